@@ -1,0 +1,1 @@
+//! Target and replica state machines.

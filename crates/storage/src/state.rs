@@ -1,0 +1,202 @@
+//! The logical state of a replica and the records that change it.
+//!
+//! A replica is a set of blocks plus a short log tail. Only committed entries reach the blocks, and
+//! each block carries a *stamp*: the sequence number of the entry that last changed it, or 0.
+//!
+//! Invariant: if the latest committed write to a block has a sequence number above `delta_start`
+//! and at most `committed`, the replica holds it, unless a gap covers the block and that number.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use voldrain_types::{BLOCK_SIZE, Epoch, Position, SequenceNumber, VolumeId};
+
+/// Every block index, whatever the size of the volume.
+pub const ALL_BLOCKS: Range<u64> = 0..u64::MAX;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// The first entry of an epoch. Changes no block.
+    StartEpoch,
+    /// `data` is a whole number of blocks.
+    Write {
+        first_block: u64,
+        data: Bytes,
+    },
+    Zero {
+        first_block: u64,
+        block_count: u64,
+    },
+}
+
+impl Operation {
+    /// Returns the blocks that the operation changes.
+    pub fn get_blocks(&self) -> Range<u64> {
+        match self {
+            Self::StartEpoch => 0..0,
+            Self::Write { first_block, data } => *first_block..first_block + (data.len() / BLOCK_SIZE) as u64,
+            Self::Zero { first_block, block_count } => *first_block..first_block + block_count,
+        }
+    }
+
+    pub fn get_data_length(&self) -> usize {
+        match self {
+            Self::Write { data, .. } => data.len(),
+            Self::StartEpoch | Self::Zero { .. } => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub position: Position,
+    pub operation: Operation,
+}
+
+/// In `blocks`, the replica may lack writes numbered above `after` and at most `gap_end`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    pub blocks: Range<u64>,
+    pub after: SequenceNumber,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExtentContent {
+    /// The contents of the blocks.
+    Data(Bytes),
+    Zeros,
+    /// The CRC-32C of each block, recomputed from its data.
+    Checksums(Vec<u32>),
+    /// The data or the metadata failed its checksum. The stamp is meaningless.
+    Corrupt,
+}
+
+/// Consecutive blocks with the same stamp.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub blocks: Range<u64>,
+    pub stamp: SequenceNumber,
+    pub content: ExtentContent,
+}
+
+/// One atomic change to a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    /// Raises `fenced_epoch`.
+    Fence(Epoch),
+    /// Adds the successor of the last entry to the tail, then commits through `committed`.
+    Append { entry: Entry, committed: SequenceNumber },
+    /// Moves the tail's entries up to this number into the blocks.
+    Commit(SequenceNumber),
+    /// Discards the tail's entries above this number.
+    Truncate(SequenceNumber),
+    /// Discards the tail and continues the log at the committed position `to`, leaving gaps.
+    /// An empty replica becomes a delta if `delta_start` is set.
+    Skip { to: Position, delta_start: Option<Position> },
+    /// Stores copied blocks (`Data` and `Zeros`), each only if its stamp is at least the block's
+    /// current stamp or that stamp is unreadable. Then raises `after` of the gaps within `progress`.
+    Install { extents: Vec<Extent>, progress: Option<Gap> },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaState {
+    pub volume: VolumeId,
+    /// Requests from older epochs are refused.
+    pub fenced_epoch: Epoch,
+    /// The last entry that has reached the blocks.
+    pub committed: Position,
+    /// The entries after `committed`, consecutively numbered.
+    pub tail: VecDeque<Entry>,
+    /// A delta replica holds no write up to this position.
+    pub delta_start: Option<Position>,
+    /// Sorted and disjoint.
+    pub gaps: Vec<Gap>,
+    /// The destination of the latest `Record::Skip`.
+    pub gap_end: Position,
+}
+
+impl ReplicaState {
+    pub fn get_last_position(&self) -> Position {
+        self.tail.back().map_or(self.committed, |entry| entry.position)
+    }
+
+    /// Whether `position` is the committed position or in the tail.
+    pub fn contains(&self, position: Position) -> bool {
+        match position.sequence.0.checked_sub(self.committed.sequence.0 + 1) {
+            Some(index) => self.tail.get(index as usize).is_some_and(|entry| entry.position == position),
+            None => position == self.committed,
+        }
+    }
+
+    /// Applies `record`, and passes each newly committed entry to `on_commit` in order.
+    /// The caller stores the extents of `Record::Install`.
+    pub fn apply(&mut self, record: &Record, on_commit: impl FnMut(Entry)) {
+        match record {
+            Record::Fence(epoch) => self.fenced_epoch = self.fenced_epoch.max(*epoch),
+            Record::Append { entry, committed } => {
+                assert_eq!(entry.position.sequence, self.get_last_position().sequence.next());
+                self.tail.push_back(entry.clone());
+                self.commit_through(*committed, on_commit);
+            }
+            Record::Commit(sequence) => self.commit_through(*sequence, on_commit),
+            Record::Truncate(sequence) => self.tail.retain(|entry| entry.position.sequence <= *sequence),
+            Record::Skip { to, delta_start } => self.skip_to(*to, *delta_start),
+            Record::Install { progress: Some(progress), .. } => self.raise_gaps(progress),
+            Record::Install { progress: None, .. } => {}
+        }
+    }
+
+    fn commit_through(&mut self, sequence: SequenceNumber, mut on_commit: impl FnMut(Entry)) {
+        while let Some(entry) = self.tail.pop_front_if(|entry| entry.position.sequence <= sequence) {
+            self.committed = entry.position;
+            on_commit(entry);
+        }
+    }
+
+    fn skip_to(&mut self, to: Position, delta_start: Option<Position>) {
+        if let (0, Some(start)) = (self.committed.sequence.0, delta_start) {
+            self.delta_start = Some(start);
+            self.committed = start;
+        }
+        let after = self.committed.sequence;
+        let mut gaps = Vec::new();
+        let mut next_block = 0;
+        for gap in self.gaps.drain(..) {
+            gaps.push(Gap { blocks: next_block..gap.blocks.start, after });
+            next_block = gap.blocks.end;
+            gaps.push(gap);
+        }
+        gaps.push(Gap { blocks: next_block..ALL_BLOCKS.end, after });
+        self.tail.clear();
+        self.committed = to;
+        self.gap_end = to;
+        self.set_gaps(gaps);
+    }
+
+    fn raise_gaps(&mut self, progress: &Gap) {
+        let mut gaps = Vec::new();
+        for Gap { blocks, after } in self.gaps.drain(..) {
+            let start = progress.blocks.start.clamp(blocks.start, blocks.end);
+            let end = progress.blocks.end.clamp(start, blocks.end);
+            gaps.push(Gap { blocks: blocks.start..start, after });
+            gaps.push(Gap { blocks: start..end, after: after.max(progress.after) });
+            gaps.push(Gap { blocks: end..blocks.end, after });
+        }
+        self.set_gaps(gaps);
+    }
+
+    /// Stores `gaps` without the empty ones, merging equal neighbours.
+    fn set_gaps(&mut self, mut gaps: Vec<Gap>) {
+        gaps.retain(|gap| !gap.blocks.is_empty() && gap.after < self.gap_end.sequence);
+        gaps.dedup_by(|next, previous| {
+            let is_continuation = previous.blocks.end == next.blocks.start && previous.after == next.after;
+            if is_continuation {
+                previous.blocks.end = next.blocks.end;
+            }
+            is_continuation
+        });
+        self.gaps = gaps;
+    }
+}

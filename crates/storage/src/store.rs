@@ -1,0 +1,96 @@
+//! The interface through which replication uses storage. No method blocks.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use voldrain_types::{ReplicaId, SequenceNumber, VolumeId};
+
+use crate::{Extent, Record, ReplicaState};
+
+/// Numbers the changes submitted to one store since it was opened, across its replicas, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LogIndex(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScanMode {
+    /// `Data` and `Zeros` for the blocks whose stamps are above `after` and at most `through`.
+    Changes { after: SequenceNumber, through: SequenceNumber },
+    /// `Data` and `Zeros` for every block. Blocks never written are `Zeros` with stamp 0.
+    Contents,
+    /// `Checksums` and `Zeros` for every block whose stamp is above 0.
+    Checksums,
+}
+
+/// The selected blocks of a prefix of the requested range, ascending. Blocks that fail a checksum
+/// appear as `Corrupt`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanResult {
+    pub extents: Vec<Extent>,
+    /// The end of the prefix: above the requested start, and equal to the requested end when no
+    /// selected block remains.
+    pub next_block: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreEvent {
+    /// Every change up to this index survives a power loss, except those of replicas whose `Failed`
+    /// event came earlier.
+    Durable(LogIndex),
+    /// The data, or the blocks that failed a checksum or could not be read.
+    ReadFinished {
+        tag: u64,
+        result: Result<Bytes, Vec<u64>>,
+    },
+    ScanFinished {
+        tag: u64,
+        result: ScanResult,
+    },
+    /// The replica cannot be written (a full disk, a failed sync). Its later records are ignored,
+    /// and its outstanding reads and scans may never finish.
+    Failed {
+        replica: ReplicaId,
+        reason: String,
+    },
+}
+
+/// The replicas of one shard.
+///
+/// A change is visible to `get_state`, and to reads and scans started later, at once. After a crash
+/// the state and the blocks are those of a prefix of the changes that includes all reported durable.
+/// A read or scan that overlaps later commits returns, for each block, one complete version that is
+/// at least as new as the one at its start. Block indexes are not bounded by a volume size.
+pub trait ReplicaStore {
+    fn list_replicas(&self) -> Vec<ReplicaId>;
+
+    fn get_state(&self, replica: ReplicaId) -> Option<&ReplicaState>;
+
+    /// Creates an empty replica.
+    fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId);
+
+    /// Deletes a replica and frees its space. Its outstanding reads and scans may never finish.
+    fn delete_replica(&mut self, replica: ReplicaId);
+
+    /// Applies and logs `record`. `Durable` follows without another call, except that
+    /// `Record::Commit` alone causes a write to the log but no sync.
+    fn submit_record(&mut self, replica: ReplicaId, record: Record) -> LogIndex;
+
+    /// Reads committed blocks. The tail is not visible.
+    fn start_read(&mut self, tag: u64, replica: ReplicaId, blocks: Range<u64>);
+
+    /// Scans committed blocks at background priority. One result covers at most `max_bytes` of block
+    /// data (at least one block) and a bounded amount of metadata.
+    fn start_scan(
+        &mut self,
+        tag: u64,
+        replica: ReplicaId,
+        blocks: Range<u64>,
+        mode: ScanMode,
+        max_bytes: usize,
+    );
+
+    /// Whether unwritten data is so far behind that background copying should wait.
+    fn is_congested(&self) -> bool;
+
+    fn poll_event(&mut self) -> Option<StoreEvent>;
+}

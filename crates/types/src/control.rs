@@ -1,0 +1,161 @@
+//! Messages on the stream between a node and the leading controller.
+//!
+//! The node sends `Hello`. The controller answers with a snapshot, after a transaction that is
+//! conditional on its leadership and began after it received `Hello`. The node then reports all its
+//! state, and from there both sides send only changes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::{
+    HostId, NodeId, ReplicaStatus, RunId, StoreRevision, TargetStatus, VerifyReport, VolumeId, VolumeRecord,
+};
+
+/// The interval between a node's heartbeats.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// An advertised TCP endpoint. `address` is an IP address or a DNS name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Endpoint {
+    pub address: String,
+    pub port: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub name: String,
+    pub run: RunId,
+    /// The cluster that the data directory belongs to. `None` for an empty directory.
+    pub cluster: Option<Uuid>,
+    /// The newest revision that the node has seen. A store behind it was rolled back.
+    pub seen_revision: StoreRevision,
+    pub failure_domain: String,
+    pub capacity_bytes: u64,
+    pub shard_count: u16,
+    pub replication_endpoint: Endpoint,
+    pub nvme_endpoint: Endpoint,
+    pub software_version: String,
+}
+
+/// Changes in a node's observed state. The first report on a stream is complete.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub targets: Vec<TargetStatus>,
+    pub replicas: Vec<ReplicaStatus>,
+    /// Volumes whose requested preparation is complete: the links are up, and every attached host
+    /// that is connected here has read the non-optimized state.
+    pub prepared_volumes: Vec<VolumeId>,
+    /// Hosts that gained (`true`) or lost (`false`) a working association with this node.
+    pub host_connections: Vec<(HostId, bool)>,
+    /// Every update up to this revision is in effect in replication and in the NVMe target.
+    pub applied_revision: StoreRevision,
+}
+
+/// Counters since the process started, and current load.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatistics {
+    /// Resync and rebuild bytes received.
+    pub catch_up_bytes: u64,
+    /// Writes acknowledged on a single copy by targets of volumes with more than one replica.
+    pub single_copy_write_count: u64,
+    pub accepted_association_count: u64,
+    /// Host requests a second, for targets whose rate changed materially since it was last sent.
+    pub volume_loads: Vec<(VolumeId, u32)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeMessage {
+    Hello(Hello),
+    /// Sent only while every shard of the node makes progress.
+    Heartbeat(NodeStatistics),
+    Report(Report),
+    /// The process received SIGTERM: drain and retire this run, then send `ShutdownPermitted`.
+    ShutdownRequested,
+    VerifyFinished {
+        request_id: u64,
+        result: Result<VerifyReport, String>,
+    },
+}
+
+/// How to reach a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: NodeId,
+    pub name: String,
+    pub run: RunId,
+    pub is_online: bool,
+    pub shard_count: u16,
+    pub replication_endpoint: Endpoint,
+    pub nvme_endpoint: Endpoint,
+}
+
+/// A DH-HMAC-CHAP secret in its `DHHC-1:` text form. `Debug` does not print it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct HostSecret(pub String);
+
+impl std::fmt::Debug for HostSecret {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("HostSecret(<redacted>)")
+    }
+}
+
+/// A host and its subsystem.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostEntry {
+    pub id: HostId,
+    pub host_nqn: String,
+    pub subsystem_nqn: String,
+    pub secret: Option<HostSecret>,
+    /// The nodes with a full replica of a volume attached to this host: its discovery log.
+    pub path_nodes: Vec<NodeId>,
+}
+
+/// A volume of which the receiving node is a member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub record: Arc<VolumeRecord>,
+    /// The receiving node is the destination of a planned move that has no epoch yet.
+    pub should_prepare: bool,
+}
+
+/// Committed changes for one node. Applied in field order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Update {
+    pub revision: StoreRevision,
+    pub peers: Vec<Peer>,
+    pub removed_peers: Vec<NodeId>,
+    /// Hosts that have a path to the receiving node.
+    pub hosts: Vec<HostEntry>,
+    pub assignments: Vec<Assignment>,
+    /// Volumes of which the node is no longer a member. Their replicas are deleted.
+    pub removed_volumes: Vec<VolumeId>,
+    pub removed_hosts: Vec<HostId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControllerMessage {
+    /// The node's complete state. Replicas that it does not assign are deleted.
+    Snapshot {
+        cluster: Uuid,
+        node: NodeId,
+        update: Update,
+    },
+    Update(Update),
+    /// The stream is refused and will be closed. The node keeps its data and its current state.
+    Refused {
+        reason: String,
+    },
+    /// Lets the node detect a frozen controller.
+    Heartbeat,
+    /// This run is retired, or cannot be retired by waiting. The node may exit.
+    ShutdownPermitted,
+    /// Asks the volume's target to compare its replicas.
+    Verify {
+        request_id: u64,
+        volume: VolumeId,
+    },
+}

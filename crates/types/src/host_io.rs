@@ -1,0 +1,64 @@
+//! The boundary between the NVMe target and replication.
+
+use bytes::Bytes;
+
+use crate::{Epoch, HostId, VolumeId};
+
+/// What a node tells hosts about its path to a volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum PathState {
+    #[default]
+    Inaccessible,
+    /// A prepared destination. Commands are held, not executed.
+    NonOptimized,
+    /// Older epochs have stopped. An association's writes may be submitted in `epoch` after a
+    /// round trip with its host that began after this state was first reported for `epoch`.
+    Optimized { epoch: Epoch },
+}
+
+/// Offsets and lengths are multiples of the volume's logical block size.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum HostOperation {
+    Read {
+        offset_bytes: u64,
+        length_bytes: u32,
+    },
+    Write {
+        offset_bytes: u64,
+        data: Bytes,
+    },
+    /// Write Zeroes and Deallocate: the range reads as zeros and its space is freed.
+    Zero {
+        offset_bytes: u64,
+        length_bytes: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HostRequest {
+    /// Chosen by the caller and returned in the response.
+    pub tag: u64,
+    pub host: HostId,
+    pub volume: VolumeId,
+    /// The epoch of the `PathState::Optimized` under which the command was admitted.
+    pub epoch: Epoch,
+    pub operation: HostOperation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HostError {
+    /// Retry on a usable path. A write may have taken effect, but cannot land after its retry.
+    Inaccessible,
+    /// The range is misaligned or exceeds the volume.
+    OutOfRange,
+    /// A block failed its checksum on every in-sync replica.
+    UnrecoverableRead,
+}
+
+/// Every request receives exactly one response.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HostResponse {
+    pub tag: u64,
+    /// The data of a read. Empty for other operations.
+    pub result: Result<Bytes, HostError>,
+}

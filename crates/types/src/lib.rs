@@ -1,0 +1,21 @@
+//! Identifiers, records and messages that more than one voldrain crate uses. No I/O and no policy.
+
+pub mod control;
+mod host_io;
+mod ids;
+mod status;
+mod volume;
+
+pub use host_io::*;
+pub use ids::*;
+pub use status::*;
+pub use volume::*;
+
+/// The unit of replication, checksums and atomic writes, whatever a volume's logical block size.
+pub const BLOCK_SIZE: usize = 4096;
+
+/// The largest read or write of one host command.
+pub const MAX_TRANSFER_BYTES: usize = 1 << 20;
+
+/// Monotonic time since an arbitrary origin. State machines receive it and never read a clock.
+pub type Timestamp = std::time::Duration;

@@ -1,0 +1,114 @@
+//! Observed state: what nodes report about their targets and replicas.
+//!
+//! Reports are level-triggered. Each replaces the previous one for its volume.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, MembershipVersion, Position, ReplicaId, VolumeId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TargetPhase {
+    /// Waiting for the handoff, or for enough members to choose a log.
+    Activating,
+    /// Every reachable member has answered, but they may all be old or empty. Needs a failed
+    /// member to return, or an operator override.
+    Unverified,
+    /// The log is chosen, but the target's own replica lacks blocks and is copying them. Another
+    /// ready in-sync member, if there is one, makes a better target.
+    Restoring,
+    /// The log is chosen, but its first entry is not yet on all required members.
+    Converging,
+    /// Has served in this epoch. A required member that is not ready stalls it.
+    Serving,
+    /// Will never serve in this epoch again. The volume needs a new epoch.
+    Stopped,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FailureReason {
+    /// The link is down, or the controller reports the node offline.
+    Unreachable,
+    /// A request exceeded the member timeout.
+    Timeout,
+    /// Acknowledges persistently later than the other members.
+    Slow,
+    /// The node reports a storage failure, or does not have the replica.
+    Refused,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberHealth {
+    /// No conclusion yet.
+    Pending,
+    /// Lacks committed writes and is catching up. A required member in this state was found old
+    /// or empty, and stalls the volume until it is dropped or has caught up.
+    Behind,
+    /// Holds every committed write, and the target waits for it at least until it sees a newer
+    /// membership version.
+    Ready,
+    Failed(FailureReason),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub replica: ReplicaId,
+    pub health: MemberHealth,
+    /// The target waits for this member although the record does not require it. If it is not
+    /// ready, only a newer membership version releases it.
+    pub is_provisional: bool,
+    /// The start position of a delta replica, to be recorded when it becomes required.
+    pub delta_start: Option<Position>,
+}
+
+/// A target's view of its volume, valid only for this `epoch` and `membership_version`.
+///
+/// A change of roles is safe if its transaction is conditional on both, and every member that is
+/// required afterwards is `Ready` here or was required before; and, if it drops a member, at least
+/// `min_copies` of those that remain are `Ready`, one of them a full replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TargetStatus {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+    pub membership_version: MembershipVersion,
+    pub phase: TargetPhase,
+    /// Whether the record that the target follows is initialized, so that it takes host I/O.
+    pub is_initialized: bool,
+    /// The members that the target contacts: all but the stale ones.
+    pub members: Vec<MemberStatus>,
+    /// From the handoff request, or the start of a failover, until the target served.
+    pub activation_time: Option<Duration>,
+}
+
+/// A node's view of one of its replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub volume: VolumeId,
+    pub replica: ReplicaId,
+    /// The newest epoch that the replica had seen. Updated only together with another field.
+    pub fenced_epoch: Epoch,
+    /// It has not restarted since it was last made identical to a trusted member.
+    pub is_verified: bool,
+    /// It has never logged an entry, or its disk was emptied.
+    pub is_empty: bool,
+    /// It lacks committed blocks and is copying them.
+    pub is_incomplete: bool,
+    /// No member can supply blocks that it lacks.
+    pub has_no_source: bool,
+    /// Its storage failed. It answers nothing until the node restarts.
+    pub is_failed: bool,
+}
+
+/// The outcome of comparing a volume's in-sync replicas.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerifyReport {
+    pub compared_replicas: Vec<ReplicaId>,
+    pub compared_block_count: u64,
+    /// Blocks with valid checksums whose contents differ between replicas.
+    pub mismatched_block_count: u64,
+    /// Blocks that failed their checksum on some replica. Each is queued for repair.
+    pub corrupt_block_count: u64,
+    /// The lowest block index that is mismatched or corrupt.
+    pub first_bad_block: Option<u64>,
+}

@@ -1,0 +1,119 @@
+//! The durable record of a volume, as the controller commits it and nodes receive it.
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::{Epoch, HostId, MembershipVersion, NodeId, Position, ReplicaId, RunId, VolumeId};
+
+/// What the target may assume about a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    /// A full replica that holds every acknowledged write.
+    InSync,
+    /// Receives writes and catches up. Never read, and never waited for.
+    Syncing,
+    /// Absent. The target does not contact it.
+    Stale,
+    /// A delta replica that holds every acknowledged write after its start position.
+    Delta,
+}
+
+impl Role {
+    /// Whether an acknowledgement needs a member with this role.
+    pub fn is_required(self) -> bool {
+        matches!(self, Self::InSync | Self::Delta)
+    }
+}
+
+/// Which writes a member is meant to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberKind {
+    Full,
+    /// Only the writes after `start`. `start` is `None` until the member first becomes required,
+    /// and never changes afterwards.
+    Delta {
+        start: Option<Position>,
+    },
+}
+
+/// One replica of a volume. A node holds at most one member of a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub replica: ReplicaId,
+    pub node: NodeId,
+    pub role: Role,
+    pub kind: MemberKind,
+}
+
+impl Member {
+    pub fn is_full(&self) -> bool {
+        self.kind == MemberKind::Full
+    }
+
+    pub fn get_delta_start(&self) -> Option<Position> {
+        match self.kind {
+            MemberKind::Full => None,
+            MemberKind::Delta { start } => start,
+        }
+    }
+}
+
+/// Grants one host access to a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    pub host: HostId,
+    /// The namespace identifier in the host's subsystem, which is also its ANA group identifier.
+    pub nsid: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeRecord {
+    pub id: VolumeId,
+    pub name: String,
+    /// The namespace UUID on every path.
+    pub uuid: Uuid,
+    /// A multiple of `BLOCK_SIZE`. It only grows.
+    pub size_bytes: u64,
+    /// 512 or 4096.
+    pub logical_block_size: u32,
+    /// The desired number of full replicas.
+    pub replica_count: u8,
+    /// The smallest number of required members with which a write is acknowledged.
+    pub min_copies: u8,
+    pub epoch: Epoch,
+    /// The node of a full member. That member is in-sync, except during a restore.
+    pub target_node: NodeId,
+    /// The only run of `target_node` that may serve `epoch`.
+    pub target_run: RunId,
+    /// Set when `epoch` is a switchover: the node that the new target asks for a handoff.
+    pub handoff_node: Option<NodeId>,
+    pub membership_version: MembershipVersion,
+    pub members: Vec<Member>,
+    pub attachments: Vec<Attachment>,
+    /// False until all required members have logged a first entry. Until then the volume takes no
+    /// host I/O and its in-sync replicas are trusted as they are, empty ones included.
+    pub is_initialized: bool,
+    /// Set after a store rollback, when the roles cannot be trusted: the target hears from every
+    /// member, whatever its role, before it chooses a log.
+    pub requires_full_comparison: bool,
+}
+
+impl VolumeRecord {
+    pub fn find_member(&self, node: NodeId) -> Option<&Member> {
+        self.members.iter().find(|member| member.node == node)
+    }
+
+    pub fn iter_required_members(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.role.is_required())
+    }
+
+    /// Returns the start positions of all deltas. Each is known to be committed.
+    pub fn iter_delta_starts(&self) -> impl Iterator<Item = Position> {
+        self.members.iter().filter_map(Member::get_delta_start)
+    }
+
+    pub fn is_attached(&self, host: HostId) -> bool {
+        self.attachments.iter().any(|attachment| attachment.host == host)
+    }
+}
