@@ -1,0 +1,160 @@
+//! The cluster summary, the event log and server-side waiting.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use uuid::Uuid;
+
+use crate::Blocker;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HistogramBucket {
+    /// Inclusive. `null` in the last bucket.
+    pub upper_bound_us: Option<u64>,
+    /// Not cumulative.
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Distribution {
+    pub count: u64,
+    pub sum_us: u64,
+    pub p50_us: u64,
+    pub p99_us: u64,
+    pub max_us: u64,
+    pub buckets: Vec<HistogramBucket>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VolumeCounts {
+    pub total: u64,
+    pub creating: u64,
+    pub healthy: u64,
+    pub degraded: u64,
+    pub unavailable: u64,
+    /// Volumes that have a delta replica.
+    pub with_delta: u64,
+}
+
+/// Counted since this controller became the leader, except where stated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Counters {
+    pub store_transaction_count: u64,
+    pub switchover_count: u64,
+    pub failover_count: u64,
+    /// Full replicas added to existing volumes.
+    pub rebuild_count: u64,
+    /// Delta replicas added.
+    pub delta_count: u64,
+    /// The sum over the nodes' current processes.
+    pub single_copy_write_count: u64,
+    /// The sum over the nodes' current processes.
+    pub accepted_association_count: u64,
+    /// The sum over the nodes' current processes.
+    pub catch_up_bytes: u64,
+}
+
+/// `GET /v1/cluster`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterSummary {
+    pub cluster_id: Uuid,
+    /// The name of the leading controller.
+    pub leader: String,
+    pub software_version: String,
+    pub revision: u64,
+    pub node_count: u64,
+    pub online_node_count: u64,
+    pub host_count: u64,
+    pub volumes: VolumeCounts,
+    /// Replicas that are stale or syncing.
+    pub out_of_sync_replica_count: u64,
+    /// Planned moves that are queued or in flight.
+    pub pending_move_count: u64,
+    pub blocker_count: u64,
+    pub counters: Counters,
+    /// How long switchovers held I/O, as their new targets measured it.
+    pub switchover_pauses: Distribution,
+    /// How long failovers took from the new epoch until service.
+    pub failover_pauses: Distribution,
+    pub store_latency: Distribution,
+    /// Set while the store is older than what nodes have seen. Says what to do next.
+    pub store_rollback: Option<String>,
+    /// Conditions that need an operator's attention.
+    pub warnings: Vec<String>,
+}
+
+/// `GET /v1/status`, which a standby answers too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ControllerStatus {
+    pub name: String,
+    pub is_leader: bool,
+    pub software_version: String,
+}
+
+/// `POST /v1/recover-store`: continue from a store that was restored from a backup.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RecoverStoreRequest {
+    /// Must be true: volumes, attachments and labels created after the backup are not in the store.
+    #[serde(default)]
+    pub accept_rollback: bool,
+}
+
+/// An entry of the durable event log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    /// Increases with every event.
+    pub sequence: u64,
+    pub time_ms: u64,
+    /// A stable kebab-case code, such as `drain`, `switchover` or `failover`.
+    pub kind: String,
+    /// The identity that sent the request, or `controller`.
+    pub actor: String,
+    pub node: Option<String>,
+    pub volume: Option<String>,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "condition", rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Condition {
+    /// Each volume is `ready`. Completes a create, apply, grow, attach, detach or recover.
+    VolumesReady { volumes: Vec<String> },
+    /// The volume is `ready` with its target on `node`.
+    VolumeMoved { volume: String, node: String },
+    /// Each node is `retired`, or `drained` unless `retire` is set.
+    NodesDrained { nodes: Vec<String>, retire: bool },
+    /// Each node is online and all its replicas are in sync.
+    NodesInSync { nodes: Vec<String> },
+    /// Each node holds no replica.
+    NodesEvacuated { nodes: Vec<String> },
+    /// No planned move is queued or in flight. Completes a rebalance.
+    MovesFinished,
+    /// Every volume is `healthy`.
+    VolumesHealthy,
+}
+
+/// `POST /v1/wait`. Answered as soon as the condition holds, or at the timeout.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WaitRequest {
+    pub until: Condition,
+    pub timeout_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WaitResult {
+    pub satisfied: bool,
+    /// The volumes, nodes or moves for which the condition does not hold.
+    pub remaining_count: u64,
+    /// A sample of the volumes that are waited for.
+    pub blockers: Vec<Blocker>,
+}
+
+/// A line of `GET /v1/watch`, which is newline-delimited JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "kebab-case")]
+pub enum WatchItem {
+    Event(Event),
+    /// The first line, then sent after changes of state and at least every 5 s.
+    Summary(Box<ClusterSummary>),
+}

@@ -1,0 +1,96 @@
+//! Drains, their plans, and the questions that operators ask before stopping nodes.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::NodeState;
+
+/// A volume that prevents a drain, a retirement or a safe stop.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Blocker {
+    pub volume: String,
+    /// A stable kebab-case code, such as `no-destination`.
+    pub reason: String,
+    /// The cause, and what to do next.
+    pub message: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Drain {
+    pub node: String,
+    /// The node's drain labels.
+    pub labels: Vec<String>,
+    pub state: NodeState,
+    /// Targets not yet active elsewhere, plus required replicas if `retire` is set.
+    pub remaining_count: u64,
+    pub blockers: Vec<Blocker>,
+    /// A label asks for retirement, so the drain is complete only in the state `retired`.
+    pub retire: bool,
+    /// Switchovers away from the node that are in flight.
+    pub moving_count: u64,
+}
+
+/// `POST /v1/drains`, answered with the drains, and `POST /v1/drain-plan`, which changes nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DrainRequest {
+    pub nodes: Vec<String>,
+    pub label: String,
+    #[serde(default)]
+    pub retire: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PlannedMove {
+    pub volume: String,
+    pub from: String,
+    pub to: String,
+    /// The destination has no replica yet.
+    pub needs_copy: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DestinationLoad {
+    pub node: String,
+    pub target_count_before: u64,
+    pub target_count_after: u64,
+    pub load_iops_before: u64,
+    pub load_iops_after: u64,
+}
+
+/// What a drain or a rebalance does if nothing else changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DrainPlan {
+    pub moves: Vec<PlannedMove>,
+    pub destinations: Vec<DestinationLoad>,
+    /// Volumes that need a new full replica.
+    pub copy_volumes: Vec<String>,
+    /// Volumes that need a delta replica when the nodes retire.
+    pub delta_volumes: Vec<String>,
+    pub blockers: Vec<Blocker>,
+}
+
+/// `POST /v1/ok-to-stop`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OkToStopRequest {
+    pub nodes: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OkToStop {
+    /// Stopping all the nodes together makes no volume unavailable.
+    pub ok: bool,
+    pub nodes: Vec<String>,
+    pub at_risk: Vec<Blocker>,
+    /// Volumes that stay available but pause, because a target or a required replica would stop.
+    pub pausing_volume_count: u64,
+}
+
+/// `POST /v1/rebalance`. Answered with the plan.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RebalanceRequest {
+    #[serde(default)]
+    pub dry_run: bool,
+}

@@ -1,0 +1,24 @@
+//! Limits on requests. A request beyond one is refused before it changes anything.
+
+use std::time::Duration;
+
+pub const MAX_BODY_BYTES: usize = 4 << 20;
+/// Names of volumes, nodes and failure domains.
+pub const MAX_NAME_BYTES: usize = 253;
+pub const MAX_LABEL_BYTES: usize = 128;
+/// Cordon and drain labels together.
+pub const MAX_LABELS_PER_NODE: usize = 32;
+/// The NVMe limit on a qualified name.
+pub const MAX_NQN_BYTES: usize = 223;
+/// Volumes in one apply or wait request. The client splits larger ones.
+pub const MAX_VOLUMES_PER_REQUEST: usize = 2_000;
+pub const MAX_NODES_PER_REQUEST: usize = 2_000;
+pub const MAX_REPLICA_COUNT: u8 = 7;
+pub const MAX_HOSTS_PER_VOLUME: usize = 16;
+pub const MAX_VOLUME_SIZE_BYTES: u64 = 8 << 40;
+pub const DEFAULT_PAGE_SIZE: usize = 500;
+pub const MAX_PAGE_SIZE: usize = 10_000;
+/// The longest wait within one HTTP request.
+pub const MAX_WAIT: Duration = Duration::from_secs(60);
+/// The event log drops its oldest entries beyond this count.
+pub const MAX_EVENT_COUNT: usize = 20_000;

@@ -1,0 +1,77 @@
+//! Paging and filters. Listings are ordered by name, and events by sequence.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{NodeState, VolumeHealth};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    /// The `after` parameter of the next page. `null` on the last page.
+    pub next: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct VolumeQuery {
+    /// A substring of the name.
+    pub search: Option<String>,
+    /// Has a replica on this node.
+    pub node: Option<String>,
+    pub target_node: Option<String>,
+    /// Is attached to this host NQN.
+    pub host: Option<String>,
+    pub health: Option<VolumeHealth>,
+    /// Starts after this name.
+    pub after: Option<String>,
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct NodeQuery {
+    pub state: Option<NodeState>,
+    pub online: Option<bool>,
+    pub failure_domain: Option<String>,
+    /// Has this cordon or drain label.
+    pub label: Option<String>,
+    /// Starts after this name.
+    pub after: Option<String>,
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct HostQuery {
+    /// Only the host with this NQN.
+    pub host: Option<String>,
+    /// Starts after this NQN.
+    pub after: Option<String>,
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct EventQuery {
+    pub node: Option<String>,
+    pub volume: Option<String>,
+    pub kind: Option<String>,
+    /// Starts after this sequence number.
+    pub after: Option<u64>,
+    /// Only this many of the newest matching events, in one page.
+    pub last: Option<usize>,
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct WatchQuery {
+    /// Replays the events after this sequence number. Default: only new events.
+    pub after: Option<u64>,
+}

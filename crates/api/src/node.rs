@@ -1,0 +1,69 @@
+//! Nodes and their labels.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+define_string_enum! {
+    /// Derived from a node's labels, targets and replicas.
+    NodeState {
+        Schedulable = "schedulable",
+        Cordoned = "cordoned",
+        Draining = "draining",
+        /// Hosts no target.
+        Drained = "drained",
+        /// Hosts no target and no required replica, so it can lose power without a pause.
+        Retired = "retired",
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Node {
+    pub name: String,
+    pub online: bool,
+    pub state: NodeState,
+    pub cordon_labels: Vec<String>,
+    pub drain_labels: Vec<String>,
+    pub target_count: u64,
+    pub replica_count: u64,
+    /// Resync and rebuild bytes received since the process started.
+    pub catch_up_bytes: u64,
+    /// Replicas on this node that are stale or syncing.
+    pub out_of_sync_replica_count: u64,
+    pub failure_domain: String,
+    pub capacity_bytes: u64,
+    /// The sum of the sizes of its full replicas.
+    pub allocated_bytes: u64,
+    /// Host requests a second on its targets.
+    pub load_iops: u64,
+    /// Its replicas are being rebuilt elsewhere.
+    pub evacuating: bool,
+    /// Changes whenever the process restarts.
+    pub run_id: String,
+    pub software_version: String,
+    /// `address:port`.
+    pub replication_endpoint: String,
+    /// `address:port`.
+    pub nvme_endpoint: String,
+    /// Since the process started.
+    pub single_copy_write_count: u64,
+    /// NVMe associations accepted since the process started.
+    pub accepted_association_count: u64,
+}
+
+/// `POST /v1/cordon` and `POST /v1/uncordon`. Answered with the nodes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LabelRequest {
+    pub nodes: Vec<String>,
+    pub label: String,
+}
+
+/// `POST /v1/evacuate`: rebuild all replicas of the nodes elsewhere. Answered with the nodes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct EvacuateRequest {
+    pub nodes: Vec<String>,
+    /// Ends the evacuation instead. Replicas that have moved stay where they are.
+    #[serde(default)]
+    pub cancel: bool,
+}

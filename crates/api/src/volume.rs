@@ -1,0 +1,206 @@
+//! Volumes, attachments and hosts.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use uuid::Uuid;
+
+use crate::{HostSecret, Role};
+
+define_string_enum! {
+    VolumeHealth {
+        /// Has not taken I/O yet.
+        Creating = "creating",
+        /// Serving, with all its replicas in sync.
+        Healthy = "healthy",
+        /// Serving, with fewer replicas in sync than desired.
+        Degraded = "degraded",
+        /// Not serving.
+        Unavailable = "unavailable",
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Replica {
+    pub node: String,
+    /// `in-sync`, `syncing`, `stale` or `delta`.
+    #[schema(value_type = String)]
+    pub role: Role,
+    /// It holds only the writes after a start position, whatever its current role.
+    pub is_delta: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Path {
+    pub node: String,
+    pub address: String,
+    pub port: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Attachment {
+    pub host_nqn: String,
+    pub subsystem_nqn: String,
+    pub nsid: u32,
+    pub paths: Vec<Path>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Volume {
+    pub name: String,
+    pub size_bytes: u64,
+    pub epoch: u64,
+    pub target_node: String,
+    pub replicas: Vec<Replica>,
+    pub attachments: Vec<Attachment>,
+    /// The namespace UUID that hosts see.
+    pub uuid: Uuid,
+    pub logical_block_size: u32,
+    /// The desired number of full replicas.
+    pub replica_count: u8,
+    pub min_copies: u8,
+    pub health: VolumeHealth,
+    /// The target serves in `epoch`, and every online member has applied the latest attachments.
+    pub ready: bool,
+    /// The destination of a planned move that is not complete.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moving_to: Option<String>,
+    pub load_iops: u64,
+    /// What the volume waits for, and what to do next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
+}
+
+/// A size in bytes. Also read from a string such as `64MiB`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
+pub struct Size(pub u64);
+
+impl<'de> Deserialize<'de> for Size {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        bytesize::ByteSize::deserialize(deserializer).map(|size| Self(size.as_u64()))
+    }
+}
+
+/// The desired state of a volume. The placement fields apply only when it is created.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct VolumeSpec {
+    pub name: String,
+    pub size: Size,
+    /// Default: the length of `replica_nodes`, or else 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replicas: Option<u8>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replica_nodes: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub target_node: Option<String>,
+    /// Default: 2, or 1 for a single replica.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_copies: Option<u8>,
+    /// 512 or 4096. Default: 4096.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub logical_block_size: Option<u32>,
+    /// Host NQNs to attach. Other attachments are kept.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<String>,
+}
+
+/// `POST /v1/apply`, and the format of `voldrain apply -f`. An invalid entry refuses all of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ApplyRequest {
+    pub volumes: Vec<VolumeSpec>,
+    /// Validates the request and changes nothing.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ApplyResult {
+    pub created_count: u64,
+    /// Existing volumes that grew or gained an attachment.
+    pub updated_count: u64,
+    pub unchanged_count: u64,
+}
+
+/// The answer to a deletion, which succeeds also when the object does not exist.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Deletion {
+    pub existed: bool,
+}
+
+/// `POST /v1/volumes/{name}/grow`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct GrowRequest {
+    pub size: Size,
+}
+
+/// `POST /v1/volumes/{name}/attach`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AttachRequest {
+    pub host_nqn: String,
+}
+
+/// `POST /v1/volumes/{name}/detach`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DetachRequest {
+    pub host_nqn: String,
+    /// Takes a new epoch. Once the volume is ready again, the host cannot write.
+    #[serde(default)]
+    pub force: bool,
+}
+
+/// `POST /v1/volumes/{name}/move`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MoveRequest {
+    pub to: String,
+}
+
+/// `POST /v1/volumes/{name}/recover`: continue from one replica and discard the others.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RecoverRequest {
+    pub from_node: String,
+    /// Must be true: acknowledged writes that this replica lacks are lost.
+    #[serde(default)]
+    pub accept_data_loss: bool,
+}
+
+/// The answer to `POST /v1/volumes/{name}/verify`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Verification {
+    pub volume: String,
+    /// No compared block differs or is corrupt.
+    pub identical: bool,
+    pub compared_nodes: Vec<String>,
+    /// Nodes with a full replica that was not compared because it is not in sync.
+    pub skipped_nodes: Vec<String>,
+    pub compared_block_count: u64,
+    pub mismatched_block_count: u64,
+    pub corrupt_block_count: u64,
+    pub first_bad_block: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Host {
+    pub host_nqn: String,
+    pub subsystem_nqn: String,
+    pub has_secret: bool,
+    pub volume_count: u64,
+    pub paths: Vec<Path>,
+    /// The nodes with which it has a working association.
+    pub connected_nodes: Vec<String>,
+}
+
+/// `PUT /v1/host-secret`. Answered with the host.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HostSecretRequest {
+    pub host_nqn: String,
+    /// A DH-HMAC-CHAP secret in the form `DHHC-1:...`. `null` removes the secret.
+    #[schema(value_type = Option<String>)]
+    pub secret: Option<HostSecret>,
+}
