@@ -1,0 +1,286 @@
+//! Flags and the configuration file. A flag overrides the key of the same name.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use ipnet::IpNet;
+use serde::Deserialize;
+use voldrain_types::control::Endpoint;
+
+const DEFAULT_REPLICATION_PORT: u16 = 7422;
+const DEFAULT_NVME_PORT: u16 = 4420;
+const DEFAULT_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const MAX_SHARD_COUNT: u16 = 64;
+
+/// Runs a storage node.
+#[derive(Clone, Debug, Default, clap::Args, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeArgs {
+    /// A TOML file whose keys are these flags in snake_case. A flag overrides its key
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    pub config_file: Option<PathBuf>,
+
+    /// The node's name in the cluster [default: the host name]
+    #[arg(long)]
+    pub name: Option<String>,
+
+    /// The directory that holds the node's identity, logs and replicas
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+
+    /// The control-stream endpoints of all controllers
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    pub controllers: Option<Vec<String>>,
+
+    /// Nodes that can fail together share a failure domain [default: the node's name]
+    #[arg(long, value_name = "NAME")]
+    pub failure_domain: Option<String>,
+
+    /// The total size of the replicas that may be placed here [default: the file system's size]
+    #[arg(long, value_name = "SIZE")]
+    pub capacity: Option<ByteSize>,
+
+    /// The number of data-path threads, fixed when the data directory is formatted
+    /// [default: one for every 8 cores, from 1 to 8]
+    #[arg(long, value_name = "COUNT")]
+    pub shards: Option<u16>,
+
+    /// Where other nodes connect [default: 127.0.0.1:7422]
+    #[arg(long, value_name = "IP:PORT")]
+    pub replication_listen: Option<SocketAddr>,
+
+    /// Where NVMe/TCP hosts connect [default: 127.0.0.1:4420]
+    #[arg(long, value_name = "IP:PORT")]
+    pub nvme_listen: Option<SocketAddr>,
+
+    /// The address that nodes and hosts use to reach this node [default: each listener's address]
+    #[arg(long, value_name = "HOST")]
+    pub advertise_address: Option<String>,
+
+    /// The endpoint that other nodes use, if a proxy or NAT changes the port
+    #[arg(long, value_name = "HOST:PORT")]
+    pub replication_advertise: Option<String>,
+
+    /// The endpoint that hosts use, if a proxy or NAT changes the port
+    #[arg(long, value_name = "HOST:PORT")]
+    pub nvme_advertise: Option<String>,
+
+    /// Serves /metrics, /healthz and /readyz [default: off]
+    #[arg(long, value_name = "IP:PORT")]
+    pub metrics_listen: Option<SocketAddr>,
+
+    /// The node's certificate, key and CA. Required to listen beyond loopback
+    #[arg(long, value_name = "DIR")]
+    pub tls_dir: Option<PathBuf>,
+
+    /// Networks whose hosts may connect without DH-HMAC-CHAP
+    #[arg(long, value_name = "CIDR", value_delimiter = ',')]
+    pub trusted_networks: Option<Vec<IpNet>>,
+
+    /// How long the node keeps serving after SIGTERM while it waits to be retired [default: 60s]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[serde(default, with = "humantime_serde")]
+    pub shutdown_timeout: Option<Duration>,
+}
+
+/// The validated settings of a node.
+#[derive(Clone, Debug)]
+pub(crate) struct NodeConfig {
+    pub name: String,
+    pub data_directory: PathBuf,
+    pub controllers: Vec<Endpoint>,
+    pub failure_domain: String,
+    pub capacity_bytes: Option<u64>,
+    pub shard_count: Option<u16>,
+    pub replication: ListenerConfig,
+    pub nvme: ListenerConfig,
+    pub metrics_listen: Option<SocketAddr>,
+    pub tls_directory: Option<PathBuf>,
+    pub trusted_networks: Vec<IpNet>,
+    pub shutdown_timeout: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct ListenerConfig {
+    pub address: SocketAddr,
+    /// Port 0 stands for the port that the listener is bound to.
+    advertised: Endpoint,
+}
+
+impl ListenerConfig {
+    fn new(
+        key: &str,
+        address: SocketAddr,
+        advertised_endpoint: Option<String>,
+        advertised_address: Option<&String>,
+    ) -> Result<Self> {
+        let advertised = match (advertised_endpoint, advertised_address) {
+            (Some(text), _) => parse_endpoint(&text).with_context(|| format!("invalid {key}_advertise"))?,
+            (None, Some(host)) => Endpoint { address: host.clone(), port: 0 },
+            (None, None) if address.ip().is_unspecified() => {
+                bail!("{key}_listen is the wildcard address {address}: set advertise_address")
+            }
+            (None, None) => Endpoint { address: address.ip().to_string(), port: 0 },
+        };
+        Ok(Self { address, advertised })
+    }
+
+    pub fn get_advertised_endpoint(&self, bound_port: u16) -> Endpoint {
+        let port = if self.advertised.port == 0 { bound_port } else { self.advertised.port };
+        Endpoint { address: self.advertised.address.clone(), port }
+    }
+}
+
+impl NodeConfig {
+    pub fn load(flags: NodeArgs) -> Result<Self> {
+        let file = match &flags.config_file {
+            Some(path) => read_file(path).with_context(|| format!("cannot load {}", path.display()))?,
+            None => NodeArgs::default(),
+        };
+        macro_rules! get_setting {
+            ($key:ident) => {
+                flags.$key.or(file.$key)
+            };
+        }
+        let make_loopback_address = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+        let name = get_setting!(name)
+            .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned());
+        let advertised_address = get_setting!(advertise_address);
+        let controllers = get_setting!(controllers).unwrap_or_default();
+        let config = Self {
+            data_directory: get_setting!(data_dir).context("data_dir is not set: pass --data-dir DIR")?,
+            controllers: (controllers.iter().map(|text| parse_endpoint(text)).collect::<Result<_>>())
+                .context("invalid controllers")?,
+            failure_domain: get_setting!(failure_domain).unwrap_or_else(|| name.clone()),
+            name,
+            capacity_bytes: get_setting!(capacity).map(|size| size.as_u64()),
+            shard_count: get_setting!(shards),
+            replication: ListenerConfig::new(
+                "replication",
+                get_setting!(replication_listen).unwrap_or(make_loopback_address(DEFAULT_REPLICATION_PORT)),
+                get_setting!(replication_advertise),
+                advertised_address.as_ref(),
+            )?,
+            nvme: ListenerConfig::new(
+                "nvme",
+                get_setting!(nvme_listen).unwrap_or(make_loopback_address(DEFAULT_NVME_PORT)),
+                get_setting!(nvme_advertise),
+                advertised_address.as_ref(),
+            )?,
+            metrics_listen: get_setting!(metrics_listen),
+            tls_directory: get_setting!(tls_dir),
+            trusted_networks: get_setting!(trusted_networks).unwrap_or_default(),
+            shutdown_timeout: get_setting!(shutdown_timeout).unwrap_or(DEFAULT_SHUTDOWN_TIMEOUT),
+        };
+        config.validate()?;
+        Ok(config)
+    }
+
+    fn validate(&self) -> Result<()> {
+        ensure!(!self.name.is_empty(), "name is empty");
+        ensure!(!self.failure_domain.is_empty(), "failure_domain is empty");
+        ensure!(!self.controllers.is_empty(), "controllers is not set: pass --controllers HOST:PORT");
+        ensure!(self.capacity_bytes != Some(0), "capacity is 0");
+        if let Some(count) = self.shard_count {
+            ensure!((1..=MAX_SHARD_COUNT).contains(&count), "shards is {count}, not 1 to {MAX_SHARD_COUNT}");
+        }
+        let listeners = [
+            ("replication_listen", Some(self.replication.address)),
+            ("nvme_listen", Some(self.nvme.address)),
+            ("metrics_listen", self.metrics_listen),
+        ];
+        for (key, address) in listeners {
+            if let Some(address) = address.filter(|address| !address.ip().to_canonical().is_loopback()) {
+                ensure!(
+                    self.tls_directory.is_some(),
+                    "{key} is {address}, which is beyond loopback and needs credentials: set tls_dir"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a host at `address` may connect without DH-HMAC-CHAP.
+    pub fn is_trusted(&self, address: IpAddr) -> bool {
+        let address = address.to_canonical();
+        address.is_loopback() || self.trusted_networks.iter().any(|network| network.contains(&address))
+    }
+}
+
+fn read_file(path: &Path) -> Result<NodeArgs> {
+    Ok(toml::from_str(&std::fs::read_to_string(path)?)?)
+}
+
+fn parse_endpoint(text: &str) -> Result<Endpoint> {
+    let parts = text.trim().rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    match parts {
+        Some((host, port)) if !host.is_empty() && !host.contains('/') && port != 0 => {
+            Ok(Endpoint { address: host.trim_matches(['[', ']']).to_owned(), port })
+        }
+        _ => bail!("{text:?} is not of the form HOST:PORT"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINIMAL_FILE: &str = "name = 'a'\ndata_dir = '/data'\ncontrollers = ['localhost:1', '[::1]:2']\n";
+
+    fn load_file(text: &str, flags: NodeArgs) -> Result<NodeConfig, String> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        NodeConfig::load(NodeArgs { config_file: Some(file.path().into()), ..flags })
+            .map_err(|error| format!("{error:#}"))
+    }
+
+    fn load_with_line(line: &str) -> Result<NodeConfig, String> {
+        load_file(&format!("{MINIMAL_FILE}{line}\n"), NodeArgs::default())
+    }
+
+    #[test]
+    fn flag_overrides_the_file() {
+        let config = load_file(MINIMAL_FILE, NodeArgs { name: Some("b".into()), ..Default::default() });
+        let config = config.unwrap();
+        assert_eq!((config.name.as_str(), config.failure_domain.as_str()), ("b", "b"));
+        assert_eq!(config.controllers[1], Endpoint { address: "::1".into(), port: 2 });
+    }
+
+    #[test]
+    fn file_with_byte_order_mark_and_crlf_is_read() {
+        let text = format!("\u{feff}\n{MINIMAL_FILE}capacity = '2GiB'\n").replace('\n', "\r\n");
+        assert_eq!(load_file(&text, NodeArgs::default()).unwrap().capacity_bytes, Some(2 << 30));
+    }
+
+    #[test]
+    fn unknown_key_is_named() {
+        assert!(load_with_line("shard = 2").unwrap_err().contains("unknown field `shard`"));
+    }
+
+    #[test]
+    fn listener_beyond_loopback_needs_credentials() {
+        for key in ["replication_listen", "nvme_listen", "metrics_listen"] {
+            let error = load_with_line(&format!("{key} = '192.0.2.1:9'")).unwrap_err();
+            assert!(error.contains(key) && error.contains("tls_dir"), "{error}");
+        }
+    }
+
+    #[test]
+    fn wildcard_listener_needs_an_advertised_address() {
+        let error = load_with_line("tls_dir = '/tls'\nnvme_listen = '0.0.0.0:4420'").unwrap_err();
+        assert!(error.contains("advertise_address"), "{error}");
+    }
+
+    #[test]
+    fn only_loopback_and_named_networks_are_trusted() {
+        let config = load_with_line("trusted_networks = ['192.0.2.0/24']").unwrap();
+        let cases = [("::1", true), ("::ffff:192.0.2.7", true), ("192.0.2.7", true), ("192.0.3.7", false)];
+        for (address, expected) in cases {
+            assert_eq!(config.is_trusted(address.parse().unwrap()), expected, "{address}");
+        }
+    }
+}
