@@ -1,0 +1,141 @@
+//! The cluster's certificate authority. Keys are ECDSA P-256, which browsers also accept.
+
+use std::fs::{self, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, SanType,
+};
+
+use crate::{Identity, IdentityError, TlsFiles};
+
+/// Certificates are backdated by this much, so that a machine with a slow clock accepts them.
+const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_secs(3600);
+const MAX_VALIDITY: Duration = Duration::from_secs(100 * 365 * 86_400);
+
+#[derive(Debug, thiserror::Error)]
+pub enum AuthorityError {
+    #[error("cannot access {}: {error}", path.display())]
+    File { path: PathBuf, error: io::Error },
+    #[error("validity must be between 1 second and 100 years, got {} seconds", .0.as_secs())]
+    Validity(Duration),
+    #[error(transparent)]
+    Identity(#[from] IdentityError),
+    #[error("certificate operation failed: {0}")]
+    Certificate(#[from] rcgen::Error),
+}
+
+/// A signing key and its self-signed certificate.
+pub struct CertificateAuthority {
+    issuer: Issuer<'static, KeyPair>,
+    /// The issuer's certificate, followed by any other trusted ones during a rotation.
+    bundle_pem: String,
+}
+
+/// A certificate with its private key and the CA certificates that its holder trusts.
+pub struct IssuedCertificate {
+    pub ca_pem: String,
+    pub certificate_pem: String,
+    pub key_pem: String,
+}
+
+impl CertificateAuthority {
+    /// The file names that [`Self::save`] and [`Self::load`] use.
+    pub const CERTIFICATE_FILE_NAME: &str = "ca.crt";
+    pub const KEY_FILE_NAME: &str = "ca.key";
+
+    pub fn generate(validity: Duration) -> Result<Self, AuthorityError> {
+        let key = KeyPair::generate()?;
+        let mut parameters = build_parameters("voldrain CA", validity)?;
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let bundle_pem = parameters.self_signed(&key)?.pem();
+        Ok(Self { issuer: Issuer::new(parameters, key), bundle_pem })
+    }
+
+    pub fn load(directory: &Path) -> Result<Self, AuthorityError> {
+        let read_file = |name| {
+            let path = directory.join(name);
+            fs::read_to_string(&path).map_err(|error| AuthorityError::File { path, error })
+        };
+        let bundle_pem = read_file(Self::CERTIFICATE_FILE_NAME)?;
+        let key = KeyPair::from_pem(&read_file(Self::KEY_FILE_NAME)?)?;
+        Ok(Self { issuer: Issuer::from_ca_cert_pem(&bundle_pem, key)?, bundle_pem })
+    }
+
+    pub fn save(&self, directory: &Path) -> Result<(), AuthorityError> {
+        save_file(&directory.join(Self::KEY_FILE_NAME), &self.issuer.key().serialize_pem(), 0o600)?;
+        save_file(&directory.join(Self::CERTIFICATE_FILE_NAME), &self.bundle_pem, 0o644)
+    }
+
+    /// Issues a certificate with a new key. `host_names` are DNS names or IP addresses for clients
+    /// that verify those, such as browsers and Prometheus.
+    pub fn issue_certificate(
+        &self,
+        identity: &Identity,
+        host_names: &[String],
+        validity: Duration,
+    ) -> Result<IssuedCertificate, AuthorityError> {
+        // Refuses a name that peers would fail to parse.
+        identity.to_string().parse::<Identity>()?;
+        let mut parameters = build_parameters(&identity.to_string(), validity)?;
+        parameters.subject_alt_names = CertificateParams::new(host_names)?.subject_alt_names;
+        parameters.subject_alt_names.push(SanType::URI(identity.to_uri().try_into()?));
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if matches!(identity, Identity::Controller | Identity::Node(_)) {
+            parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let key = KeyPair::generate()?;
+        Ok(IssuedCertificate {
+            ca_pem: self.bundle_pem.clone(),
+            certificate_pem: parameters.signed_by(&key, &self.issuer)?.pem(),
+            key_pem: key.serialize_pem(),
+        })
+    }
+}
+
+impl IssuedCertificate {
+    /// Writes the files of [`TlsFiles::in_directory`], replacing existing ones.
+    pub fn save(&self, directory: &Path) -> Result<TlsFiles, AuthorityError> {
+        let files = TlsFiles::in_directory(directory);
+        save_file(&files.ca_file, &self.ca_pem, 0o644)?;
+        save_file(&files.key_file, &self.key_pem, 0o600)?;
+        save_file(&files.certificate_file, &self.certificate_pem, 0o644)?;
+        Ok(files)
+    }
+}
+
+fn build_parameters(common_name: &str, validity: Duration) -> Result<CertificateParams, AuthorityError> {
+    if !(Duration::from_secs(1)..=MAX_VALIDITY).contains(&validity) {
+        return Err(AuthorityError::Validity(validity));
+    }
+    let now = SystemTime::now();
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    parameters.not_before = (now - CLOCK_SKEW_ALLOWANCE).into();
+    parameters.not_after = (now + validity).into();
+    Ok(parameters)
+}
+
+fn save_file(path: &Path, contents: &str, mode: u32) -> Result<(), AuthorityError> {
+    write_file_atomically(path, contents.as_bytes(), mode)
+        .map_err(|error| AuthorityError::File { path: path.to_owned(), error })
+}
+
+/// Replaces `path` in one step with a file of the Unix permissions `mode`, creating its directory.
+pub fn write_file_atomically(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    fs::create_dir_all(directory)?;
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(contents)?;
+    file.as_file().set_permissions(Permissions::from_mode(mode))?;
+    file.persist(&path)?;
+    Ok(())
+}

@@ -1,0 +1,255 @@
+//! A process's certificate, key and trusted CAs, reloaded when their files change.
+//!
+//! Every rustls configuration built here uses the current material at each handshake, so callers
+//! build one once and keep it. Established connections are not affected by a reload. Session
+//! resumption is off, because it would admit a peer whose CA has since been removed.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use arc_swap::ArcSwap;
+use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+
+use crate::verifier::{CertificateResolver, ClientVerifier, ServerVerifier};
+use crate::{CertificateAuthority, Identity, resolve_config_path};
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The `[tls]` table of a configuration file. All files are PEM.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// One or more trusted CA certificates.
+    pub ca_file: PathBuf,
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+}
+
+impl TlsFiles {
+    /// Names `ca.crt`, `tls.crt` and `tls.key` in `directory`.
+    pub fn in_directory(directory: &Path) -> Self {
+        Self {
+            ca_file: directory.join(CertificateAuthority::CERTIFICATE_FILE_NAME),
+            certificate_file: directory.join("tls.crt"),
+            key_file: directory.join("tls.key"),
+        }
+    }
+
+    /// Makes relative paths relative to the directory of `config_file`.
+    pub fn resolve_paths(&mut self, config_file: &Path) {
+        for path in [&mut self.ca_file, &mut self.certificate_file, &mut self.key_file] {
+            *path = resolve_config_path(config_file, path);
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialsError {
+    #[error("cannot read {}: {error}", path.display())]
+    Read { path: PathBuf, error: io::Error },
+    #[error("cannot use {}: {reason}", path.display())]
+    Invalid { path: PathBuf, reason: String },
+    #[error("the certificate identifies {actual}, expected {expected}")]
+    UnexpectedIdentity { expected: Identity, actual: Identity },
+    #[error("cannot start the certificate reload thread: {0}")]
+    ReloadThread(io::Error),
+}
+
+/// Whether a server completes the handshake with a client that presents no certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClientAuthentication {
+    Required,
+    /// For HTTP servers with public health endpoints. The caller must authorize each request.
+    Optional,
+}
+
+/// One consistent version of the three files.
+#[derive(Debug)]
+pub(crate) struct Material {
+    identity: Identity,
+    pub certified_key: Arc<CertifiedKey>,
+    pub roots: Arc<RootCertStore>,
+    pub client_verifier: Arc<dyn ClientCertVerifier>,
+}
+
+#[derive(Debug)]
+pub(crate) struct SharedState {
+    pub provider: Arc<CryptoProvider>,
+    pub material: ArcSwap<Material>,
+    files: TlsFiles,
+}
+
+/// A cheaply cloned handle. A background thread reloads the files until the last handle is dropped.
+#[derive(Clone, Debug)]
+pub struct Credentials(Arc<SharedState>);
+
+impl Credentials {
+    pub fn load(files: &TlsFiles) -> Result<Self, CredentialsError> {
+        let mut provider = rustls::crypto::ring::default_provider();
+        // AES-128-GCM is the fastest suite on servers with AES instructions.
+        provider
+            .cipher_suites
+            .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+        let provider = Arc::new(provider);
+        let contents = FileContents::read(files)?;
+        let material = ArcSwap::from_pointee(contents.parse(files, &provider)?);
+        let state = Arc::new(SharedState { provider, material, files: files.clone() });
+        let weak_state = Arc::downgrade(&state);
+        thread::Builder::new()
+            .name("tls-reload".to_owned())
+            .spawn(move || watch_files(&weak_state, contents))
+            .map_err(CredentialsError::ReloadThread)?;
+        Ok(Self(state))
+    }
+
+    /// Loads a daemon's credentials and checks that they were issued for that daemon.
+    pub fn load_for(files: &TlsFiles, expected: &Identity) -> Result<Self, CredentialsError> {
+        let credentials = Self::load(files)?;
+        check_identity(expected, credentials.get_identity())?;
+        Ok(credentials)
+    }
+
+    pub fn get_identity(&self) -> Identity {
+        self.0.material.load().identity.clone()
+    }
+
+    /// Accepts any client with a certificate from a trusted CA. The caller authorizes the result of
+    /// [`crate::get_peer_identity`].
+    pub fn build_server_config(&self, client_authentication: ClientAuthentication) -> ServerConfig {
+        let mut config = ServerConfig::builder_with_provider(self.0.provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the ring provider supports TLS 1.3")
+            .with_client_cert_verifier(Arc::new(ClientVerifier {
+                state: self.0.clone(),
+                client_authentication,
+            }))
+            .with_cert_resolver(Arc::new(CertificateResolver(self.0.clone())));
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        config
+    }
+
+    /// Accepts only a server whose certificate identifies `expected_server`, at any address.
+    pub fn build_client_config(&self, expected_server: Identity) -> ClientConfig {
+        let mut config = ClientConfig::builder_with_provider(self.0.provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the ring provider supports TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(ServerVerifier {
+                state: self.0.clone(),
+                expected_server,
+            }))
+            .with_client_cert_resolver(Arc::new(CertificateResolver(self.0.clone())));
+        config.resumption = Resumption::disabled();
+        config
+    }
+}
+
+/// Returns a placeholder for `rustls::ClientConnection::new`. Servers are verified by identity.
+pub fn get_server_name() -> ServerName<'static> {
+    ServerName::try_from("voldrain").expect("the literal is a valid DNS name")
+}
+
+fn check_identity(expected: &Identity, actual: Identity) -> Result<(), CredentialsError> {
+    if actual == *expected {
+        return Ok(());
+    }
+    Err(CredentialsError::UnexpectedIdentity { expected: expected.clone(), actual })
+}
+
+#[derive(PartialEq)]
+struct FileContents {
+    ca: Vec<u8>,
+    certificate: Vec<u8>,
+    key: Vec<u8>,
+}
+
+impl FileContents {
+    fn read(files: &TlsFiles) -> Result<Self, CredentialsError> {
+        let read_file = |path: &Path| match fs::read_to_string(path) {
+            Ok(text) => Ok(text.trim_start_matches('\u{feff}').into()),
+            Err(error) => Err(CredentialsError::Read { path: path.to_owned(), error }),
+        };
+        Ok(Self {
+            ca: read_file(&files.ca_file)?,
+            certificate: read_file(&files.certificate_file)?,
+            key: read_file(&files.key_file)?,
+        })
+    }
+
+    fn parse(&self, files: &TlsFiles, provider: &Arc<CryptoProvider>) -> Result<Material, CredentialsError> {
+        let mut roots = RootCertStore::empty();
+        for certificate in parse_certificates(&self.ca, &files.ca_file)? {
+            roots.add(certificate).map_err(|error| build_invalid_error(&files.ca_file, error))?;
+        }
+        let roots = Arc::new(roots);
+        let client_verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .build()
+            .map_err(|error| build_invalid_error(&files.ca_file, error))?;
+        let chain = parse_certificates(&self.certificate, &files.certificate_file)?;
+        let identity = Identity::from_certificate(&chain[0])
+            .map_err(|error| build_invalid_error(&files.certificate_file, error))?;
+        // The PEM error may quote a line of the key, so it is not reported.
+        let key = PrivateKeyDer::from_pem_slice(&self.key)
+            .map_err(|_| build_invalid_error(&files.key_file, "no PEM private key found"))?;
+        let certified_key = CertifiedKey::from_der(chain, key, provider)
+            .map_err(|error| build_invalid_error(&files.key_file, error))?;
+        Ok(Material { identity, certified_key: Arc::new(certified_key), roots, client_verifier })
+    }
+}
+
+fn parse_certificates(pem: &[u8], path: &Path) -> Result<Vec<CertificateDer<'static>>, CredentialsError> {
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem)
+        .collect::<Result<_, _>>()
+        .map_err(|error| build_invalid_error(path, error))?;
+    if certificates.is_empty() {
+        return Err(build_invalid_error(path, "no PEM certificate found"));
+    }
+    Ok(certificates)
+}
+
+fn build_invalid_error(path: &Path, reason: impl ToString) -> CredentialsError {
+    CredentialsError::Invalid { path: path.to_owned(), reason: reason.to_string() }
+}
+
+/// Files that are unreadable, mismatched or issued for another identity leave the current material in use.
+fn watch_files(state: &Weak<SharedState>, mut loaded_contents: FileContents) {
+    let mut reported_error = String::new();
+    loop {
+        thread::sleep(RELOAD_INTERVAL);
+        let Some(state) = state.upgrade() else { return };
+        match reload_if_changed(&state, &mut loaded_contents) {
+            Ok(()) => reported_error.clear(),
+            Err(error) if error.to_string() == reported_error => {}
+            Err(error) => {
+                tracing::warn!(%error, "keeping the previous TLS credentials");
+                reported_error = error.to_string();
+            }
+        }
+    }
+}
+
+fn reload_if_changed(
+    state: &SharedState,
+    loaded_contents: &mut FileContents,
+) -> Result<(), CredentialsError> {
+    let contents = FileContents::read(&state.files)?;
+    if contents != *loaded_contents {
+        let material = contents.parse(&state.files, &state.provider)?;
+        check_identity(&state.material.load().identity, material.identity.clone())?;
+        state.material.store(Arc::new(material));
+        *loaded_contents = contents;
+        tracing::info!("reloaded the TLS credentials");
+    }
+    Ok(())
+}

@@ -1,0 +1,101 @@
+//! The identity of a certificate's holder, carried in a URI subject alternative name such as
+//! `voldrain://node/node-7`. Addresses and DNS names play no part in authorization.
+
+use std::fmt;
+use std::str::FromStr;
+
+use rustls::pki_types::CertificateDer;
+use x509_parser::extensions::GeneralName;
+
+const URI_PREFIX: &str = "voldrain://";
+const MAX_NAME_BYTES: usize = 253;
+
+/// The text form is `controller`, `node/NAME`, `admin/NAME` or `read-only/NAME`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Identity {
+    Controller,
+    Node(String),
+    /// An operator who may change the cluster.
+    Admin(String),
+    /// An operator or a monitoring system that may only read.
+    ReadOnly(String),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum IdentityError {
+    #[error("invalid identity {0:?}: expected controller, node/NAME, admin/NAME or read-only/NAME")]
+    UnknownRole(String),
+    #[error("invalid identity name {0:?}: expected 1 to 253 letters, digits, '.', '_', '@' or '-'")]
+    InvalidName(String),
+    #[error("the peer presented no certificate")]
+    MissingCertificate,
+    #[error("malformed certificate: {0}")]
+    MalformedCertificate(String),
+    #[error("the certificate has {0} voldrain:// subject alternative names, expected exactly 1")]
+    NameCount(usize),
+}
+
+impl Identity {
+    /// Reads the identity from a certificate, without verifying the certificate.
+    pub fn from_certificate(certificate: &CertificateDer<'_>) -> Result<Self, IdentityError> {
+        let (_, parsed) = x509_parser::parse_x509_certificate(certificate)
+            .map_err(|error| IdentityError::MalformedCertificate(error.to_string()))?;
+        let extension = parsed
+            .subject_alternative_name()
+            .map_err(|error| IdentityError::MalformedCertificate(error.to_string()))?;
+        let identities: Vec<&str> = extension
+            .iter()
+            .flat_map(|extension| &extension.value.general_names)
+            .filter_map(|name| match name {
+                GeneralName::URI(uri) => uri.strip_prefix(URI_PREFIX),
+                _ => None,
+            })
+            .collect();
+        match identities[..] {
+            [identity] => identity.parse(),
+            _ => Err(IdentityError::NameCount(identities.len())),
+        }
+    }
+
+    pub(crate) fn to_uri(&self) -> String {
+        format!("{URI_PREFIX}{self}")
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Controller => formatter.write_str("controller"),
+            Self::Node(name) => write!(formatter, "node/{name}"),
+            Self::Admin(name) => write!(formatter, "admin/{name}"),
+            Self::ReadOnly(name) => write!(formatter, "read-only/{name}"),
+        }
+    }
+}
+
+impl FromStr for Identity {
+    type Err = IdentityError;
+
+    fn from_str(text: &str) -> Result<Self, IdentityError> {
+        match text.split_once('/') {
+            None if text == "controller" => Ok(Self::Controller),
+            Some(("node", name)) => parse_name(name).map(Self::Node),
+            Some(("admin", name)) => parse_name(name).map(Self::Admin),
+            Some(("read-only", name)) => parse_name(name).map(Self::ReadOnly),
+            _ => Err(IdentityError::UnknownRole(text.to_owned())),
+        }
+    }
+}
+
+fn parse_name(name: &str) -> Result<String, IdentityError> {
+    let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._@-".contains(&byte));
+    if is_valid { Ok(name.to_owned()) } else { Err(IdentityError::InvalidName(name.to_owned())) }
+}
+
+/// Returns the verified identity of the peer of a connection whose handshake is complete.
+/// `rustls::Connection`, `ServerConnection` and `ClientConnection` dereference to the argument.
+pub fn get_peer_identity(connection: &rustls::CommonState) -> Result<Identity, IdentityError> {
+    let certificate = connection.peer_certificates().and_then(<[_]>::first);
+    Identity::from_certificate(certificate.ok_or(IdentityError::MissingCertificate)?)
+}

@@ -1,0 +1,25 @@
+//! What every voldrain link and daemon shares: mutual TLS with identities, version negotiation,
+//! message framing, configuration files and logging.
+//!
+//! A link is set up in this order: TCP, TLS if the daemon has [`Credentials`], a [`Preamble`] in each
+//! direction, then messages. Without credentials a daemon listens on loopback only
+//! ([`check_listen_address`]).
+
+mod authority;
+mod config_file;
+mod credentials;
+mod framing;
+mod identity;
+mod logging;
+mod preamble;
+mod stream;
+mod verifier;
+
+pub use authority::{AuthorityError, CertificateAuthority, IssuedCertificate, write_file_atomically};
+pub use config_file::{ConfigFileError, read_config_file, resolve_config_path};
+pub use credentials::{ClientAuthentication, Credentials, CredentialsError, TlsFiles, get_server_name};
+pub use framing::{MAX_CONTROL_MESSAGE_BYTES, MessageCodec, MessageStream, frame_messages};
+pub use identity::{Identity, IdentityError, get_peer_identity};
+pub use logging::{LogFormat, initialize_logging};
+pub use preamble::{PREAMBLE_BYTES, Preamble, PreambleError, Protocol, exchange_preamble};
+pub use stream::{HANDSHAKE_TIMEOUT, Stream, UnprotectedListener, accept, check_listen_address, connect};
