@@ -1,0 +1,170 @@
+//! Online linearizability of one block.
+//!
+//! Written values are unique, so a write and the reads that return it form a group with an earliest
+//! completion and a latest start. A history is linearizable exactly when no two groups each complete
+//! before the other starts (Gibbons and Korach). Only a completing read can create such a pair.
+//!
+//! Zeros are not unique. A read of zeros joins a group only when one zeroing can explain it, and is
+//! otherwise accepted without constraining later reads, so a reported violation is always real.
+
+use smallvec::{SmallVec, smallvec};
+
+use crate::{ViolationKind, WriteOutcome};
+
+/// The index of an event in real-time order, from 1.
+pub(crate) type Tick = u64;
+
+const NEVER: Tick = Tick::MAX;
+
+/// Stands for zeros where a write identifier is expected.
+pub(crate) const ZEROS: u64 = 0;
+
+/// One write and the reads that returned it.
+#[derive(Debug)]
+struct Version {
+    request_id: u64,
+    /// `request_id`, or `ZEROS`.
+    value: u64,
+    write_start: Tick,
+    write_end: Tick,
+    outcome: Option<WriteOutcome>,
+    latest_start: Tick,
+    earliest_completion: Tick,
+}
+
+impl Version {
+    /// Whether a read that starts at `read_start` cannot return `older` because of this version.
+    fn supersedes(&self, older: &Version, read_start: Tick) -> bool {
+        self.request_id != older.request_id
+            && self.earliest_completion < read_start
+            && (older.earliest_completion < self.latest_start
+                || (older.outcome == Some(WriteOutcome::Failed) && older.write_end < self.write_start))
+    }
+
+    fn is_acknowledged_before(&self, tick: Tick) -> bool {
+        self.outcome == Some(WriteOutcome::Acknowledged) && self.write_end < tick
+    }
+}
+
+/// A block with requests in flight, or with more than one legal value.
+#[derive(Debug)]
+pub(crate) struct Register {
+    versions: SmallVec<[Version; 2]>,
+    /// Ascending.
+    read_starts: SmallVec<[Tick; 2]>,
+}
+
+impl Register {
+    pub fn new(settled_value: u64) -> Self {
+        let version = Version {
+            request_id: settled_value,
+            value: settled_value,
+            write_start: 0,
+            write_end: 0,
+            outcome: Some(WriteOutcome::Acknowledged),
+            latest_start: 0,
+            earliest_completion: 0,
+        };
+        Self { versions: smallvec![version], read_starts: SmallVec::new() }
+    }
+
+    pub fn begin_read(&mut self, now: Tick) {
+        self.read_starts.push(now);
+    }
+
+    pub fn end_read(&mut self, read_start: Tick) {
+        self.read_starts.retain(|start| *start != read_start);
+    }
+
+    pub fn begin_write(&mut self, now: Tick, request_id: u64, value: u64) {
+        self.versions.push(Version {
+            request_id,
+            value,
+            write_start: now,
+            write_end: NEVER,
+            outcome: None,
+            latest_start: now,
+            earliest_completion: NEVER,
+        });
+    }
+
+    pub fn end_write(&mut self, now: Tick, id: u64, outcome: WriteOutcome) -> Result<(), ViolationKind> {
+        let index = self.versions.iter().position(|version| version.request_id == id);
+        let index = index.expect("prune_versions keeps the version of a write in flight");
+        let version = &mut self.versions[index];
+        version.write_end = now;
+        version.outcome = Some(outcome);
+        match outcome {
+            WriteOutcome::Acknowledged => version.earliest_completion = version.earliest_completion.min(now),
+            WriteOutcome::Rejected if version.earliest_completion != NEVER => {
+                return Err(ViolationKind::GhostWrite);
+            }
+            WriteOutcome::Rejected => drop(self.versions.remove(index)),
+            WriteOutcome::Failed | WriteOutcome::Unanswered => {}
+        }
+        Ok(())
+    }
+
+    /// Checks that the read which started at `read_start` may return `value`, and records that it did.
+    pub fn observe_value(&mut self, now: Tick, read_start: Tick, value: u64) -> Result<(), ViolationKind> {
+        let mut kind = ViolationKind::StaleRead;
+        let mut legal_index = None;
+        for (index, version) in self.versions.iter().enumerate().filter(|(_, version)| version.value == value)
+        {
+            let mut newer =
+                self.versions.iter().filter(|other| other.supersedes(version, read_start)).peekable();
+            if newer.peek().is_none() {
+                if legal_index.replace(index).is_some() {
+                    return Ok(());
+                }
+            } else if !newer.any(|other| other.is_acknowledged_before(read_start)) {
+                kind = ViolationKind::ReadRegression;
+            }
+        }
+        let version = &mut self.versions[legal_index.ok_or(kind)?];
+        version.latest_start = version.latest_start.max(read_start);
+        version.earliest_completion = version.earliest_completion.min(now);
+        Ok(())
+    }
+
+    /// Returns the values that the read which started at `read_start` may return.
+    pub fn get_legal_values(&self, read_start: Tick) -> Vec<u64> {
+        let is_legal =
+            |version: &&Version| !self.versions.iter().any(|other| other.supersedes(version, read_start));
+        self.versions.iter().filter(is_legal).map(|version| version.value).collect()
+    }
+
+    /// Drops the versions that no current or future read may return. Returns the block's value if
+    /// nothing else about it can matter to a later request.
+    pub fn prune_versions(&mut self) -> Option<u64> {
+        if self.versions.len() > 1 {
+            let horizon = self.read_starts.first().copied().unwrap_or(NEVER);
+            let is_obsolete = |version: &Version| {
+                // Until an acknowledged version supersedes it, it is kept to classify a regression.
+                version.outcome.is_some()
+                    && version.earliest_completion.min(version.write_end) < horizon
+                    && (self.versions.iter()).any(|other| {
+                        other.is_acknowledged_before(horizon) && other.supersedes(version, horizon)
+                    })
+            };
+            let obsolete: SmallVec<[bool; 8]> = self.versions.iter().map(is_obsolete).collect();
+            // A version that is kept must not lose the only version that supersedes it.
+            let is_needed = |version: &Version| {
+                let kept = self.versions.iter().zip(&obsolete).filter(|(_, is_obsolete)| !**is_obsolete);
+                kept.into_iter().any(|(other, _)| version.supersedes(other, NEVER))
+            };
+            let is_safe =
+                !self.versions.iter().zip(&obsolete).any(|(version, flag)| *flag && is_needed(version));
+            if is_safe {
+                let mut flags = obsolete.into_iter();
+                self.versions.retain(|_| flags.next() != Some(true));
+            }
+        }
+        match &self.versions[..] {
+            [version] if self.read_starts.is_empty() && version.is_acknowledged_before(NEVER) => {
+                Some(version.value)
+            }
+            _ => None,
+        }
+    }
+}
