@@ -87,6 +87,8 @@ pub struct ClusterSummary {
 pub struct ControllerStatus {
     pub name: String,
     pub is_leader: bool,
+    /// Why it is not the leader.
+    pub message: Option<String>,
     pub software_version: String,
 }
 

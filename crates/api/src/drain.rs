@@ -40,6 +40,13 @@ pub struct DrainRequest {
     pub retire: bool,
 }
 
+/// `POST /v1/drain-status`, which changes nothing. Answered with the drains of these nodes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DrainStatusRequest {
+    pub nodes: Vec<String>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PlannedMove {
     pub volume: String,

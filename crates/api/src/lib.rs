@@ -42,6 +42,8 @@ macro_rules! define_string_enum {
     };
 }
 
+#[cfg(feature = "client")]
+mod client;
 mod cluster;
 mod drain;
 mod error;
@@ -51,6 +53,8 @@ mod node;
 mod rollout;
 mod volume;
 
+#[cfg(feature = "client")]
+pub use client::{Client, ClientConfig, ClientError, TlsFiles};
 pub use cluster::*;
 pub use drain::*;
 pub use error::*;

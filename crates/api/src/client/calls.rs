@@ -1,0 +1,276 @@
+//! One method for each API call. Listings return all pages.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use reqwest::Method;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::codec::{FramedRead, LinesCodec};
+use tokio_util::io::StreamReader;
+
+use super::{Client, ClientError, RETRY_INTERVAL, describe_error, parse_json, send_request};
+use crate::*;
+
+type Result<T> = std::result::Result<T, ClientError>;
+
+const NO_QUERY: &[(); 0] = &[];
+/// The controller sends a line at least every 5 s.
+const WATCH_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+
+impl Client {
+    pub async fn get_cluster(&self) -> Result<ClusterSummary> {
+        self.get(&["cluster"], NO_QUERY).await
+    }
+
+    /// Returns the status of the first controller that answers, which may be a standby.
+    pub async fn get_status(&self) -> Result<ControllerStatus> {
+        self.get(&["status"], NO_QUERY).await
+    }
+
+    pub async fn list_nodes(&self, query: &NodeQuery) -> Result<Vec<Node>> {
+        let limit = query.limit.or(Some(limits::MAX_PAGE_SIZE));
+        self.list("nodes", |after| NodeQuery { after: after.or(query.after.clone()), limit, ..query.clone() })
+            .await
+    }
+
+    pub async fn get_node(&self, name: &str) -> Result<Node> {
+        self.get(&["nodes", name], NO_QUERY).await
+    }
+
+    pub async fn list_volumes(&self, query: &VolumeQuery) -> Result<Vec<Volume>> {
+        let limit = query.limit.or(Some(limits::MAX_PAGE_SIZE));
+        let build_query = |after: Option<String>| VolumeQuery {
+            after: after.or(query.after.clone()),
+            limit,
+            ..query.clone()
+        };
+        self.list("volumes", build_query).await
+    }
+
+    pub async fn get_volume(&self, name: &str) -> Result<Volume> {
+        self.get(&["volumes", name], NO_QUERY).await
+    }
+
+    pub async fn list_hosts(&self, query: &HostQuery) -> Result<Vec<Host>> {
+        let limit = query.limit.or(Some(limits::MAX_PAGE_SIZE));
+        self.list("hosts", |after| HostQuery { after: after.or(query.after.clone()), limit, ..query.clone() })
+            .await
+    }
+
+    pub async fn list_events(&self, query: &EventQuery) -> Result<Vec<Event>> {
+        let limit = query.limit.or(Some(limits::MAX_PAGE_SIZE));
+        let build_query = |after: Option<String>| {
+            let after = after.and_then(|sequence| sequence.parse().ok()).or(query.after);
+            EventQuery { after, limit, ..query.clone() }
+        };
+        self.list("events", build_query).await
+    }
+
+    /// Returns the drains of all nodes that have a drain label or are shutting down.
+    pub async fn list_drains(&self) -> Result<Vec<Drain>> {
+        self.get(&["drains"], NO_QUERY).await
+    }
+
+    /// Returns the drains of `nodes`, in that order, whether or not they have a drain label.
+    pub async fn get_drains(&self, nodes: &[String]) -> Result<Vec<Drain>> {
+        self.post(&["drain-status"], &DrainStatusRequest { nodes: nodes.to_vec() }).await
+    }
+
+    pub async fn create_volume(&self, spec: &VolumeSpec) -> Result<Volume> {
+        self.post(&["volumes"], spec).await
+    }
+
+    /// Splits a request above the size limit, and then validates every part before it applies any.
+    pub async fn apply(&self, request: &ApplyRequest) -> Result<ApplyResult> {
+        if request.volumes.len() <= limits::MAX_VOLUMES_PER_REQUEST {
+            return self.post(&["apply"], request).await;
+        }
+        let mut names = HashSet::new();
+        if let Some(duplicate) = request.volumes.iter().find(|spec| !names.insert(&spec.name)) {
+            let message = format!("volume {:?} is listed more than once", duplicate.name);
+            return Err(ApiError::new(ErrorKind::InvalidArgument, message).into());
+        }
+        let validation = self.apply_in_parts(&request.volumes, true).await?;
+        if request.dry_run { Ok(validation) } else { self.apply_in_parts(&request.volumes, false).await }
+    }
+
+    async fn apply_in_parts(&self, volumes: &[VolumeSpec], dry_run: bool) -> Result<ApplyResult> {
+        let mut total = ApplyResult::default();
+        for part in volumes.chunks(limits::MAX_VOLUMES_PER_REQUEST) {
+            let result: ApplyResult =
+                self.post(&["apply"], &ApplyRequest { volumes: part.to_vec(), dry_run }).await?;
+            total.created_count += result.created_count;
+            total.updated_count += result.updated_count;
+            total.unchanged_count += result.unchanged_count;
+        }
+        Ok(total)
+    }
+
+    pub async fn delete_volume(&self, name: &str) -> Result<Deletion> {
+        self.call(Method::DELETE, &["volumes", name], |request| request).await
+    }
+
+    pub async fn grow_volume(&self, name: &str, request: &GrowRequest) -> Result<Volume> {
+        self.post(&["volumes", name, "grow"], request).await
+    }
+
+    pub async fn attach(&self, volume: &str, request: &AttachRequest) -> Result<Volume> {
+        self.post(&["volumes", volume, "attach"], request).await
+    }
+
+    pub async fn detach(&self, volume: &str, request: &DetachRequest) -> Result<Volume> {
+        self.post(&["volumes", volume, "detach"], request).await
+    }
+
+    pub async fn move_volume(&self, name: &str, request: &MoveRequest) -> Result<Volume> {
+        self.post(&["volumes", name, "move"], request).await
+    }
+
+    /// Returns when the comparison has finished.
+    pub async fn verify_volume(&self, name: &str) -> Result<Verification> {
+        self.call(Method::POST, &["volumes", name, "verify"], |request| request).await
+    }
+
+    pub async fn recover_volume(&self, name: &str, request: &RecoverRequest) -> Result<Volume> {
+        self.post(&["volumes", name, "recover"], request).await
+    }
+
+    pub async fn set_host_secret(&self, request: &HostSecretRequest) -> Result<Host> {
+        self.call(Method::PUT, &["host-secret"], |builder| builder.json(request)).await
+    }
+
+    pub async fn cordon(&self, request: &LabelRequest) -> Result<Vec<Node>> {
+        self.post(&["cordon"], request).await
+    }
+
+    pub async fn uncordon(&self, request: &LabelRequest) -> Result<Vec<Node>> {
+        self.post(&["uncordon"], request).await
+    }
+
+    pub async fn drain(&self, request: &DrainRequest) -> Result<Vec<Drain>> {
+        self.post(&["drains"], request).await
+    }
+
+    pub async fn plan_drain(&self, request: &DrainRequest) -> Result<DrainPlan> {
+        self.post(&["drain-plan"], request).await
+    }
+
+    pub async fn check_ok_to_stop(&self, request: &OkToStopRequest) -> Result<OkToStop> {
+        self.post(&["ok-to-stop"], request).await
+    }
+
+    pub async fn rebalance(&self, request: &RebalanceRequest) -> Result<DrainPlan> {
+        self.post(&["rebalance"], request).await
+    }
+
+    pub async fn evacuate(&self, request: &EvacuateRequest) -> Result<Vec<Node>> {
+        self.post(&["evacuate"], request).await
+    }
+
+    pub async fn remove_node(&self, name: &str) -> Result<Deletion> {
+        self.call(Method::DELETE, &["nodes", name], |request| request).await
+    }
+
+    pub async fn recover_store(&self, request: &RecoverStoreRequest) -> Result<ClusterSummary> {
+        self.post(&["recover-store"], request).await
+    }
+
+    pub async fn start_rollout(&self, request: &RolloutRequest) -> Result<Rollout> {
+        self.post(&["rollouts"], request).await
+    }
+
+    pub async fn get_rollout(&self, label: &str) -> Result<Rollout> {
+        self.get(&["rollouts", label], NO_QUERY).await
+    }
+
+    pub async fn list_rollouts(&self) -> Result<Vec<Rollout>> {
+        self.get(&["rollouts"], NO_QUERY).await
+    }
+
+    pub async fn update_rollout(&self, label: &str, action: &RolloutAction) -> Result<Rollout> {
+        self.post(&["rollouts", label, "actions"], action).await
+    }
+
+    /// Waits through controller restarts. At the timeout the result is not `satisfied`, or it is a
+    /// transient error if no controller answers.
+    pub async fn wait_until(&self, condition: &Condition, wait_timeout: Duration) -> Result<WaitResult> {
+        let start_time = Instant::now();
+        let Condition::VolumesReady { volumes } = condition else {
+            return self.wait_for_part(condition, start_time, wait_timeout).await;
+        };
+        let mut total = WaitResult { satisfied: true, ..WaitResult::default() };
+        for part in volumes.chunks(limits::MAX_VOLUMES_PER_REQUEST) {
+            let condition = Condition::VolumesReady { volumes: part.to_vec() };
+            let result = self.wait_for_part(&condition, start_time, wait_timeout).await?;
+            total.satisfied &= result.satisfied;
+            total.remaining_count += result.remaining_count;
+            total.blockers.extend(result.blockers);
+        }
+        Ok(total)
+    }
+
+    async fn wait_for_part(
+        &self,
+        condition: &Condition,
+        start_time: Instant,
+        wait_timeout: Duration,
+    ) -> Result<WaitResult> {
+        loop {
+            let result: Result<WaitResult> = self
+                .call(Method::POST, &["wait"], |request| {
+                    let remaining = wait_timeout.saturating_sub(start_time.elapsed()).min(limits::MAX_WAIT);
+                    let timeout_ms = remaining.as_micros().div_ceil(1000) as u64;
+                    request.json(&WaitRequest { until: condition.clone(), timeout_ms })
+                })
+                .await;
+            let is_expired = start_time.elapsed() >= wait_timeout;
+            match result {
+                Ok(result) if !result.satisfied && !is_expired => {}
+                Err(error) if error.is_transient() && !is_expired => sleep(RETRY_INTERVAL).await,
+                result => return result,
+            }
+        }
+    }
+
+    /// Opens the watch stream. It ends, or yields a transient error, when the leader changes; open it
+    /// again with `after` set to the last event's sequence number.
+    pub async fn watch(&self, query: &WatchQuery) -> Result<BoxStream<'static, Result<WatchItem>>> {
+        let response = self
+            .run_on_leader(|index| {
+                send_request(self.build_request(index, Method::GET, &["watch"]).query(query))
+            })
+            .await?;
+        let reader = StreamReader::new(response.bytes_stream().map_err(std::io::Error::other));
+        let lines = FramedRead::new(reader, LinesCodec::new_with_max_length(limits::MAX_BODY_BYTES));
+        let items = futures::stream::try_unfold(Box::pin(lines), |mut lines| async {
+            let line = timeout(WATCH_IDLE_TIMEOUT, lines.try_next())
+                .await
+                .map_err(|_| format!("the watch stream was silent for {WATCH_IDLE_TIMEOUT:?}"))
+                .and_then(|line| line.map_err(|error| describe_error(&error)))
+                .map_err(ClientError::Unreachable)?;
+            line.map(|line| Ok((parse_json(line.as_bytes())?, lines))).transpose()
+        });
+        Ok(items.boxed())
+    }
+
+    async fn list<T: DeserializeOwned, Q: Serialize>(
+        &self,
+        resource: &str,
+        build_query: impl Fn(Option<String>) -> Q,
+    ) -> Result<Vec<T>> {
+        let mut items = Vec::new();
+        let mut after = None;
+        loop {
+            let page: Page<T> = self.get(&[resource], &build_query(after)).await?;
+            items.extend(page.items);
+            after = page.next;
+            if after.is_none() {
+                return Ok(items);
+            }
+        }
+    }
+}

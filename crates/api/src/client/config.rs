@@ -1,0 +1,51 @@
+//! The client configuration file.
+
+use std::path::Path;
+
+use reqwest::Url;
+use serde::{Deserialize, Serialize};
+use voldrain_transport::{TlsFiles, read_config_file};
+
+use super::ClientError;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    /// The URL of each controller, such as `https://10.0.0.1:7400`.
+    pub endpoints: Vec<String>,
+    /// Required with `https` endpoints.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<TlsFiles>,
+}
+
+impl ClientConfig {
+    /// Reads a TOML file. Relative paths in it are relative to its directory.
+    pub fn load(path: &Path) -> Result<Self, ClientError> {
+        let mut config: Self =
+            read_config_file(path).map_err(|error| ClientError::Config(error.to_string()))?;
+        if let Some(tls) = &mut config.tls {
+            tls.resolve_paths(path);
+        }
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> Result<String, ClientError> {
+        toml::to_string(self).map_err(|error| ClientError::Config(error.to_string()))
+    }
+
+    pub(super) fn parse_endpoints(&self) -> Result<Vec<Url>, ClientError> {
+        if self.endpoints.is_empty() {
+            return Err(ClientError::Config("the client configuration lists no endpoints".to_owned()));
+        }
+        let (scheme, tls_presence) = if self.tls.is_some() { ("https", "a") } else { ("http", "no") };
+        let parse_endpoint = |endpoint: &String| {
+            Url::parse(endpoint).ok().filter(|url| url.scheme() == scheme).ok_or_else(|| {
+                ClientError::Config(format!(
+                    "invalid endpoint {endpoint:?}: expected {scheme}://ADDRESS:PORT, because the client \
+                     configuration has {tls_presence} [tls] table"
+                ))
+            })
+        };
+        self.endpoints.iter().map(parse_endpoint).collect()
+    }
+}
