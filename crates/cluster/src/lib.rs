@@ -1,0 +1,24 @@
+//! Local clusters on loopback, in which every node, controller and etcd member is its own process.
+//!
+//! All state is in the cluster's directory, so any process can [`LocalCluster::open`] it. Daemons
+//! outlive their creator unless it holds a [`ClusterGuard`].
+//!
+//! ```text
+//! config.toml           the client configuration
+//! cluster.json          the specification and the first port
+//! tls/                  the CA, and the `admin` and `read-only` credentials (with TLS)
+//! NAME/config.toml      a daemon's configuration, beside its data/, tls/, log and process.json
+//! ```
+
+mod cluster;
+mod layout;
+mod ports;
+mod process;
+mod readiness;
+mod spec;
+
+pub use cluster::{ClusterGuard, DaemonStatus, LocalCluster};
+pub use layout::{Daemon, DaemonKind};
+pub use spec::{ClusterSpec, StoreKind};
+/// Keys and values of a daemon's configuration file.
+pub use toml::Table as Settings;

@@ -1,0 +1,83 @@
+//! Waiting for started daemons. Every wait fails as soon as one of them exits.
+
+use std::collections::HashMap;
+use std::fs;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use tokio::net::TcpStream;
+use voldrain_api::{Client, NodeQuery};
+
+use crate::Daemon;
+use crate::process::Process;
+
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The run identifiers of the online nodes, by name.
+pub(crate) type NodeRuns = HashMap<String, String>;
+
+/// Returns `None` if no leader answers promptly.
+pub(crate) async fn get_node_runs(client: &Client) -> Option<NodeRuns> {
+    let nodes =
+        tokio::time::timeout(PROBE_TIMEOUT, client.list_nodes(&NodeQuery::default())).await.ok()?.ok()?;
+    Some(nodes.into_iter().filter(|node| node.online).map(|node| (node.name, node.run_id)).collect())
+}
+
+pub(crate) async fn wait_until_listening(daemons: &[&Daemon]) -> Result<()> {
+    let start = Instant::now();
+    for daemon in daemons {
+        while TcpStream::connect(daemon.get_http_address()).await.is_err() {
+            wait_before_retry(&[daemon], start, &format!("{} to listen", daemon.name)).await?;
+        }
+    }
+    check_running(daemons)
+}
+
+pub(crate) async fn wait_for_leader(client: &Client, daemons: &[&Daemon]) -> Result<NodeRuns> {
+    let start = Instant::now();
+    loop {
+        if let Some(runs) = get_node_runs(client).await {
+            return Ok(runs);
+        }
+        wait_before_retry(daemons, start, "a controller to become the leader").await?;
+    }
+}
+
+/// Waits until the leader reports each node online in another run than the one in `previous_runs`.
+pub(crate) async fn wait_until_online(
+    client: &Client,
+    nodes: &[&Daemon],
+    previous_runs: &NodeRuns,
+) -> Result<()> {
+    let start = Instant::now();
+    let mut pending_nodes = nodes.to_vec();
+    loop {
+        let runs = get_node_runs(client).await.unwrap_or_default();
+        pending_nodes
+            .retain(|node| runs.get(&node.name).is_none_or(|run| previous_runs.get(&node.name) == Some(run)));
+        let Some(node) = pending_nodes.first() else { return Ok(()) };
+        let condition = format!("{} to come online (see {})", node.name, node.get_log_path().display());
+        wait_before_retry(&pending_nodes, start, &condition).await?;
+    }
+}
+
+async fn wait_before_retry(daemons: &[&Daemon], start: Instant, condition: &str) -> Result<()> {
+    check_running(daemons)?;
+    ensure!(start.elapsed() < START_TIMEOUT, "timed out after {START_TIMEOUT:?} waiting for {condition}");
+    tokio::time::sleep(POLL_INTERVAL).await;
+    Ok(())
+}
+
+fn check_running(daemons: &[&Daemon]) -> Result<()> {
+    for daemon in daemons {
+        if Process::find(daemon)?.is_none() {
+            let log = fs::read(daemon.get_log_path())?;
+            let log = String::from_utf8_lossy(&log);
+            let last_line = log.trim_end().lines().next_back().unwrap_or("its log is empty");
+            bail!("{} exited while starting: {}", daemon.name, last_line.trim_start_matches("error: "));
+        }
+    }
+    Ok(())
+}
