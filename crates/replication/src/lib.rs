@@ -1,1 +1,24 @@
-//! Target and replica state machines.
+//! Target and replica state machines. They own no socket, file, clock or random source.
+//!
+//! One [`Engine`] runs the targets and replicas of one shard. `docs/protocol.md` states the
+//! invariants (I1 to I9) that the comments in this crate refer to.
+
+mod catch_up;
+mod codec;
+mod config;
+mod context;
+mod copy_scheduler;
+mod engine;
+mod links;
+mod message;
+mod output;
+mod replica;
+mod target;
+mod verify;
+mod volume;
+
+pub use codec::{CodecError, MAX_FRAME_BYTES, PROTOCOL_VERSION, WireMessage};
+pub use config::{EngineConfig, Safeguard};
+pub use engine::Engine;
+pub use message::{Reply, Request};
+pub use output::{ConnectionId, EngineStatistics, LinkClass, LinkKey, Output};

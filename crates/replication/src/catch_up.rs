@@ -1,0 +1,178 @@
+//! Copies blocks into a replica: to fill its gaps (resync, rebuild and restore) and to repair blocks
+//! that failed a checksum.
+//!
+//! Only committed blocks are copied, and the store keeps whichever version has the higher stamp. So
+//! copies need no ordering with live writes, and any member that covers a gap can be the source.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use voldrain_storage::{Extent, ExtentContent, Gap, LogIndex, Record, ScanMode};
+use voldrain_types::{Member, ReplicaId, Role, Timestamp, VolumeRecord};
+
+use crate::context::Context;
+use crate::message::{ScanReply, ScanRequest};
+use crate::replica::Replica;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Further corrupt ranges are found again by the next read or verification.
+const MAX_REPAIR_COUNT: usize = 1024;
+
+struct Copy {
+    tag: u64,
+    source: ReplicaId,
+    blocks: Range<u64>,
+    mode: ScanMode,
+}
+
+#[derive(Default)]
+pub(crate) struct CatchUp {
+    copy: Option<Copy>,
+    repairs: VecDeque<Range<u64>>,
+    /// The sources that have failed since the last progress.
+    failed_sources: Vec<ReplicaId>,
+    /// The sources whose own copy of the first block to repair is corrupt.
+    corrupt_sources: Vec<ReplicaId>,
+    retry_delay: Duration,
+    pub retry_at: Timestamp,
+}
+
+impl CatchUp {
+    pub fn request_repair(&mut self, blocks: Range<u64>) {
+        if self.repairs.iter().any(|repair| repair.start <= blocks.start && blocks.end <= repair.end) {
+            return;
+        }
+        let is_full = self.repairs.len() >= MAX_REPAIR_COUNT;
+        match self.repairs.back_mut() {
+            Some(last) if last.end == blocks.start => last.end = blocks.end,
+            _ if is_full => {}
+            _ => self.repairs.push_back(blocks),
+        }
+    }
+
+    pub fn has_repairs(&self) -> bool {
+        !self.repairs.is_empty()
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.copy.is_some()
+    }
+
+    /// Whether several rounds over all members have made no progress.
+    pub fn has_no_source(&self) -> bool {
+        self.retry_delay == MAX_RETRY_DELAY
+    }
+
+    pub fn has_work(&self, context: &Context, replica: &Replica) -> bool {
+        replica.get_state(context).is_some_and(|state| self.has_repairs() || !state.gaps.is_empty())
+    }
+
+    /// Requests the next copy of at most `max_bytes`. Returns its tag, if a source is available.
+    pub fn start_copy(
+        &mut self,
+        context: &mut Context,
+        record: &VolumeRecord,
+        replica: &mut Replica,
+        max_bytes: usize,
+    ) -> Option<u64> {
+        let state = replica.get_state(context)?;
+        let other_members = record.members.iter().filter(|member| member.replica != replica.id);
+        // A repair needs a complete source, which may not exist until the gaps here are filled.
+        let (blocks, mode, known_committed) = if let Some(gap) = state.gaps.first() {
+            let mode = ScanMode::Changes { after: gap.after, through: state.gap_end.sequence };
+            (gap.blocks.clone(), mode, state.gap_end)
+        } else {
+            let blocks = self.repairs.front()?.clone();
+            let mut full_members = other_members.clone().filter(|member| member.is_full());
+            if full_members.all(|member| self.corrupt_sources.contains(&member.replica)) {
+                tracing::error!(volume = %record.name, block = blocks.start, "block is corrupt on every replica");
+                self.finish_repair(blocks.start + 1);
+                return None;
+            }
+            (blocks, ScanMode::Contents, state.committed)
+        };
+        let epoch = record.epoch.max(state.fenced_epoch);
+        let get_rank = |member: &&Member| {
+            (
+                !context.links.is_peer_online(member.node),
+                member.role != Role::InSync,
+                member.node == record.target_node,
+            )
+        };
+        let untried_members = other_members.filter(|member| !self.failed_sources.contains(&member.replica));
+        let Some(source) = untried_members.min_by_key(get_rank) else {
+            self.failed_sources.clear();
+            self.retry_delay = (self.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            self.retry_at = context.now + self.retry_delay;
+            replica.has_status_change = true;
+            return None;
+        };
+        let scan = ScanRequest { blocks: blocks.clone(), mode, known_committed, max_bytes: max_bytes as u32 };
+        let tag = context.request_scan(record.id, epoch, source, scan);
+        self.copy = Some(Copy { tag, source: source.replica, blocks, mode });
+        Some(tag)
+    }
+
+    /// Installs the reply to the copy `tag`. Returns the index of the record, if one was submitted.
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        reply: Option<ScanReply>,
+    ) -> Option<LogIndex> {
+        let copy = self.copy.take()?;
+        let Some(ScanReply { mut result, covered_through }) = reply else {
+            self.failed_sources.push(copy.source);
+            return None;
+        };
+        if let Some(index) = result.extents.iter().position(|extent| extent.content == ExtentContent::Corrupt)
+        {
+            result.next_block = result.extents[index].blocks.start;
+            result.extents.truncate(index);
+        }
+        if result.next_block <= copy.blocks.start {
+            self.failed_sources.push(copy.source);
+            if copy.mode == ScanMode::Contents && !self.corrupt_sources.contains(&copy.source) {
+                self.corrupt_sources.push(copy.source);
+            }
+            return None;
+        }
+        let progress = if let ScanMode::Changes { through, .. } = copy.mode {
+            context.statistics.catch_up_bytes += result.extents.iter().map(get_data_length).sum::<u64>();
+            Some(Gap { blocks: copy.blocks.start..result.next_block, after: covered_through.min(through) })
+        } else {
+            context.statistics.repaired_block_count += result.next_block - copy.blocks.start;
+            self.finish_repair(result.next_block);
+            None
+        };
+        self.failed_sources.clear();
+        self.retry_delay = Duration::ZERO;
+        let index = replica.submit(context, Record::Install { extents: result.extents, progress });
+        replica.has_status_change = true;
+        replica.check_completion(context);
+        Some(index)
+    }
+
+    pub fn is_awaiting(&self, tag: u64) -> bool {
+        self.copy.as_ref().is_some_and(|copy| copy.tag == tag)
+    }
+
+    /// Removes the blocks below `next_block` from the first repair.
+    fn finish_repair(&mut self, next_block: u64) {
+        self.corrupt_sources.clear();
+        self.failed_sources.clear();
+        if let Some(repair) = self.repairs.front_mut() {
+            repair.start = next_block;
+        }
+        self.repairs.pop_front_if(|repair| repair.start >= repair.end);
+    }
+}
+
+fn get_data_length(extent: &Extent) -> u64 {
+    match &extent.content {
+        ExtentContent::Data(data) => data.len() as u64,
+        _ => 0,
+    }
+}

@@ -1,0 +1,92 @@
+//! Engine settings.
+
+use std::time::Duration;
+
+use voldrain_types::RunId;
+
+/// A safety mechanism that a test can remove, to show that the checkers notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Safeguard {
+    /// I1: only the run that an epoch was issued to serves it.
+    EpochPerRun,
+    /// I2: replicas refuse older epochs.
+    Fencing,
+    /// I3: an acknowledgement waits for every required member.
+    WaitForAllMembers,
+    /// I4: the target waits for a member before it reports the member ready.
+    ProvisionalMembership,
+    /// I5: reads wait for a barrier.
+    ReadConfirmation,
+    /// I5: a barrier covers only sessions that have not been revoked.
+    SessionRevocation,
+    /// I6: reads see only committed entries.
+    CommittedReads,
+    /// I7: members discard entries that the chosen log lacks.
+    TailTruncation,
+    /// I9: a starting replica is fenced at the store's epoch.
+    StartupFence,
+    /// I9: a restarted replica is not trusted alone.
+    Verification,
+    /// A copy comes only from a member that covers the requested sequence numbers.
+    SourceCoverage,
+    /// A returning member copies everything after its own committed position.
+    CatchUp,
+}
+
+#[derive(Clone, Debug)]
+pub struct EngineConfig {
+    pub run: RunId,
+    pub shard_index: u16,
+    pub shard_count: u16,
+    /// A member that leaves a request unanswered for this long is reported failed.
+    pub member_timeout: Duration,
+    /// A link that leaves a barrier unanswered for this long is reconnected.
+    pub link_timeout: Duration,
+    /// How long a new target waits for the old one to finish its writes. The cost of expiry is that
+    /// hosts retry those writes.
+    pub handoff_timeout: Duration,
+    /// How long a host request is held before the path is reported inaccessible.
+    pub hold_limit: Duration,
+    /// How long the commit position waits for a write to carry it to the members.
+    pub commit_delay: Duration,
+    /// A write latency above this, and ten times that of another member, is slow.
+    pub slow_latency: Duration,
+    /// A member whose writes are slow for this long is reported failed.
+    pub slow_duration: Duration,
+    /// The limits of a volume's uncommitted entries.
+    pub window_entry_count: usize,
+    pub window_bytes: usize,
+    /// The block data in one copy, when the shard has no other traffic. Otherwise a quarter of it.
+    pub copy_bytes: usize,
+    /// The copies in flight, when the shard has no other traffic. Otherwise half as many.
+    pub copy_count: usize,
+    /// For tests only: with any value the engine loses data or returns stale reads.
+    #[doc(hidden)]
+    pub removed_safeguard: Option<Safeguard>,
+}
+
+impl EngineConfig {
+    pub fn new(run: RunId, shard_index: u16, shard_count: u16) -> Self {
+        Self {
+            run,
+            shard_index,
+            shard_count,
+            member_timeout: Duration::from_secs(1),
+            link_timeout: Duration::from_secs(3),
+            handoff_timeout: Duration::from_millis(100),
+            hold_limit: Duration::from_secs(2),
+            commit_delay: Duration::from_secs(1),
+            slow_latency: Duration::from_millis(50),
+            slow_duration: Duration::from_secs(10),
+            window_entry_count: 512,
+            window_bytes: 8 << 20,
+            copy_bytes: 1 << 20,
+            copy_count: 8,
+            removed_safeguard: None,
+        }
+    }
+
+    pub(crate) fn has_safeguard(&self, safeguard: Safeguard) -> bool {
+        self.removed_safeguard != Some(safeguard)
+    }
+}

@@ -1,0 +1,124 @@
+//! The state that all volumes of a shard share.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use voldrain_storage::{LogIndex, ReplicaStore};
+use voldrain_types::{Epoch, HostError, HostResponse, Member, NodeId, SequenceNumber, Timestamp, VolumeId};
+
+use crate::links::Links;
+use crate::message::{Address, ScanRequest};
+use crate::{ConnectionId, EngineConfig, EngineStatistics, LinkClass, LinkKey, Output, Reply, Request};
+
+/// A scan that this shard runs for another replica.
+pub(crate) struct ServedScan {
+    pub volume: VolumeId,
+    pub connection: ConnectionId,
+    pub request_tag: u64,
+    pub covered_through: SequenceNumber,
+}
+
+/// A scan that this shard has requested.
+pub(crate) struct RequestedScan {
+    pub volume: VolumeId,
+    /// `None` for the local replica.
+    pub link: Option<LinkKey>,
+    pub sent_at: Timestamp,
+}
+
+/// `store` is the last field so that a reference to the engine's concrete context coerces to the
+/// default one, which keeps the state machines free of type parameters.
+pub(crate) struct Context<Store: ?Sized = dyn ReplicaStore> {
+    pub config: EngineConfig,
+    pub node: NodeId,
+    pub now: Timestamp,
+    /// When this process last ran again after a pause. Time before it counts toward no timeout.
+    pub resumed_at: Timestamp,
+    /// When a host request or an appended write last arrived.
+    pub last_foreground_at: Timestamp,
+    pub links: Links,
+    pub outputs: VecDeque<Output>,
+    /// Requests and replies between this shard's own targets and replicas.
+    pub local_requests: VecDeque<Request>,
+    pub local_replies: VecDeque<Reply>,
+    /// Volumes with a reply that waits for the log.
+    pub durability_waiters: VecDeque<(LogIndex, VolumeId)>,
+    pub reads: FxHashMap<u64, VolumeId>,
+    pub served_scans: BTreeMap<u64, ServedScan>,
+    pub requested_scans: BTreeMap<u64, RequestedScan>,
+    pub statistics: EngineStatistics,
+    last_tag: u64,
+    pub store: Store,
+}
+
+impl<Store> Context<Store> {
+    pub fn new(config: EngineConfig, store: Store) -> Self {
+        Self {
+            config,
+            node: NodeId::default(),
+            now: Timestamp::ZERO,
+            resumed_at: Timestamp::ZERO,
+            last_foreground_at: Timestamp::ZERO,
+            links: Links::default(),
+            outputs: VecDeque::new(),
+            local_requests: VecDeque::new(),
+            local_replies: VecDeque::new(),
+            durability_waiters: VecDeque::new(),
+            reads: FxHashMap::default(),
+            served_scans: BTreeMap::new(),
+            requested_scans: BTreeMap::new(),
+            statistics: EngineStatistics::default(),
+            last_tag: 0,
+            store,
+        }
+    }
+}
+
+impl<Store: ?Sized> Context<Store> {
+    /// Returns a number above all that it returned before.
+    pub fn allocate_tag(&mut self) -> u64 {
+        self.last_tag += 1;
+        self.last_tag
+    }
+
+    /// Returns how long this process has been running since `start`.
+    pub fn get_age(&self, start: Timestamp) -> Duration {
+        self.now.saturating_sub(start.max(self.resumed_at))
+    }
+
+    pub fn send_reply(&mut self, connection: ConnectionId, reply: Reply) {
+        if connection == ConnectionId::LOCAL {
+            self.local_replies.push_back(reply);
+        } else {
+            self.outputs.push_back(Output::SendReply(connection, reply));
+        }
+    }
+
+    pub fn respond_to_host(&mut self, tag: u64, result: Result<Bytes, HostError>) {
+        self.outputs.push_back(Output::HostResponse(HostResponse { tag, result }));
+    }
+
+    /// Asks `source` for a scan, and returns the tag of the reply, which is certain to arrive.
+    pub fn request_scan(
+        &mut self,
+        volume: VolumeId,
+        epoch: Epoch,
+        source: &Member,
+        scan: ScanRequest,
+    ) -> u64 {
+        let tag = self.allocate_tag();
+        let request =
+            Request::Scan { address: Address { volume, replica: source.replica, epoch }, tag, scan };
+        let link =
+            (source.node != self.node).then(|| self.links.get_key(source.node, volume, LinkClass::Bulk));
+        self.requested_scans.insert(tag, RequestedScan { volume, link, sent_at: self.now });
+        match link {
+            None => self.local_requests.push_back(request),
+            Some(key) if self.links.send_bulk(self.now, key, request, &mut self.outputs) => {}
+            Some(_) => self.local_replies.push_back(Reply::Scan { tag, result: None }),
+        }
+        tag
+    }
+}

@@ -1,0 +1,251 @@
+//! Outbound links: which should exist, reconnection, and the barriers that confirm reads (I5).
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use voldrain_types::control::Peer;
+use voldrain_types::{NodeId, RunId, Timestamp, VolumeId};
+
+use crate::{LinkClass, LinkKey, Output, Request};
+
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+const BULK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LinkState {
+    Connecting,
+    Up,
+    Waiting { until: Timestamp },
+}
+
+struct Link {
+    state: LinkState,
+    /// The delay after the next failure. Above `MIN_BACKOFF` after a failure, until a reply arrives.
+    backoff: Duration,
+    /// The requests of a bulk link that is connecting.
+    queued_requests: Vec<Request>,
+    last_used: Timestamp,
+    confirmed_barrier: u64,
+    /// The barriers sent and not yet answered, with their times.
+    sent_barriers: VecDeque<(u64, Timestamp)>,
+    /// Volumes to wake when a barrier is answered.
+    barrier_waiters: VecDeque<(u64, VolumeId)>,
+}
+
+struct PeerState {
+    run: RunId,
+    is_online: bool,
+    shard_count: u16,
+}
+
+#[derive(Default)]
+pub(crate) struct Links {
+    peers: FxHashMap<NodeId, PeerState>,
+    links: FxHashMap<LinkKey, Link>,
+    /// The links that have a deadline.
+    watched: BTreeSet<LinkKey>,
+    /// The links that get a barrier at the end of this batch.
+    barrier_requests: Vec<LinkKey>,
+    last_barrier: u64,
+}
+
+impl Links {
+    pub fn get_key(&self, node: NodeId, volume: VolumeId, class: LinkClass) -> LinkKey {
+        let shard_count = self.peers.get(&node).map_or(1, |peer| peer.shard_count);
+        LinkKey { node, shard: volume.get_shard_index(shard_count), class }
+    }
+
+    pub fn is_peer_online(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.is_online)
+    }
+
+    pub fn is_up(&self, key: LinkKey) -> bool {
+        self.links.get(&key).is_some_and(|link| link.state == LinkState::Up)
+    }
+
+    /// Whether the link is down after a failure, as opposed to opening for the first time.
+    pub fn has_failed(&self, key: LinkKey) -> bool {
+        self.links.get(&key).is_some_and(|link| link.state != LinkState::Up && link.backoff > MIN_BACKOFF)
+    }
+
+    pub fn has_deadlines(&self) -> bool {
+        !self.watched.is_empty()
+    }
+
+    /// Records `peer`, and returns the links to close: all of an earlier run, and those that are
+    /// backing off from a peer that has come online.
+    pub fn update_peer(&mut self, peer: &Peer) -> Vec<LinkKey> {
+        let state = PeerState { run: peer.run, is_online: peer.is_online, shard_count: peer.shard_count };
+        let previous = self.peers.insert(peer.id, state);
+        let is_new_run = previous.as_ref().is_none_or(|previous| previous.run != peer.run);
+        let has_come_online = peer.is_online && previous.is_some_and(|previous| !previous.is_online);
+        if !is_new_run && !has_come_online {
+            return Vec::new();
+        }
+        let keys = self.links.keys().copied().filter(|key| key.node == peer.id);
+        keys.filter(|key| is_new_run || !self.is_up(*key)).collect()
+    }
+
+    pub fn remove_peer(&mut self, node: NodeId) {
+        self.peers.remove(&node);
+    }
+
+    /// Opens the live links in `keys`, and returns the live links to close.
+    pub fn open_standing_links(
+        &mut self,
+        keys: &FxHashSet<LinkKey>,
+        outputs: &mut VecDeque<Output>,
+    ) -> Vec<LinkKey> {
+        for key in keys {
+            self.open(*key, outputs);
+        }
+        self.links.keys().copied().filter(|key| key.class == LinkClass::Live && !keys.contains(key)).collect()
+    }
+
+    pub fn open(&mut self, key: LinkKey, outputs: &mut VecDeque<Output>) {
+        if self.peers.contains_key(&key.node) && !self.links.contains_key(&key) {
+            outputs.push_back(Output::Connect(key));
+            let link = Link {
+                state: LinkState::Connecting,
+                backoff: MIN_BACKOFF,
+                queued_requests: Vec::new(),
+                last_used: Timestamp::ZERO,
+                confirmed_barrier: 0,
+                sent_barriers: VecDeque::new(),
+                barrier_waiters: VecDeque::new(),
+            };
+            self.links.insert(key, link);
+        }
+    }
+
+    pub fn close(&mut self, key: LinkKey, outputs: &mut VecDeque<Output>) {
+        self.links.remove(&key);
+        self.watched.remove(&key);
+        outputs.push_back(Output::Disconnect(key));
+    }
+
+    /// Sends `request` on a bulk link, opening it first if necessary. Returns false for an unknown peer.
+    pub fn send_bulk(
+        &mut self,
+        now: Timestamp,
+        key: LinkKey,
+        request: Request,
+        outputs: &mut VecDeque<Output>,
+    ) -> bool {
+        self.open(key, outputs);
+        let Some(link) = self.links.get_mut(&key) else { return false };
+        link.last_used = now;
+        self.watched.insert(key);
+        match link.state {
+            LinkState::Up => outputs.push_back(Output::SendRequest(key, request)),
+            _ => link.queued_requests.push(request),
+        }
+        true
+    }
+
+    pub fn handle_up(&mut self, key: LinkKey, outputs: &mut VecDeque<Output>) {
+        if let Some(link) = self.links.get_mut(&key) {
+            link.state = LinkState::Up;
+            outputs.extend(link.queued_requests.drain(..).map(|request| Output::SendRequest(key, request)));
+        }
+    }
+
+    pub fn handle_down(&mut self, now: Timestamp, key: LinkKey) {
+        if key.class == LinkClass::Bulk {
+            self.links.remove(&key);
+            self.watched.remove(&key);
+        } else if let Some(link) = self.links.get_mut(&key) {
+            link.state = LinkState::Waiting { until: now + link.backoff };
+            link.backoff = (link.backoff * 2).min(MAX_BACKOFF);
+            link.sent_barriers.clear();
+            link.barrier_waiters.clear();
+            self.watched.insert(key);
+        }
+    }
+
+    /// Returns the identifier of the next barrier. Any barrier with this identifier or a higher one
+    /// is sent after this call.
+    pub fn get_next_barrier(&self) -> u64 {
+        self.last_barrier + 1
+    }
+
+    pub fn get_confirmed_barrier(&self, key: LinkKey) -> u64 {
+        self.links.get(&key).map_or(0, |link| link.confirmed_barrier)
+    }
+
+    /// Returns when the oldest unanswered barrier of the link was sent.
+    pub fn get_oldest_barrier_time(&self, key: LinkKey) -> Option<Timestamp> {
+        Some(self.links.get(&key)?.sent_barriers.front()?.1)
+    }
+
+    /// Asks for the next barrier on `key`, if it is up, and for `volume` to be woken by its reply.
+    pub fn request_barrier(&mut self, key: LinkKey, volume: VolumeId) {
+        let barrier = self.get_next_barrier();
+        let Some(link) = self.links.get_mut(&key).filter(|link| link.state == LinkState::Up) else { return };
+        if link.barrier_waiters.back().is_none_or(|(requested, _)| *requested < barrier) {
+            self.barrier_requests.push(key);
+        }
+        link.barrier_waiters.push_back((barrier, volume));
+    }
+
+    pub fn send_barriers(&mut self, now: Timestamp, outputs: &mut VecDeque<Output>) {
+        if self.barrier_requests.is_empty() {
+            return;
+        }
+        self.last_barrier += 1;
+        for key in self.barrier_requests.drain(..) {
+            if let Some(link) = self.links.get_mut(&key).filter(|link| link.state == LinkState::Up) {
+                link.sent_barriers.push_back((self.last_barrier, now));
+                self.watched.insert(key);
+                outputs.push_back(Output::SendRequest(key, Request::Barrier(self.last_barrier)));
+            }
+        }
+    }
+
+    pub fn handle_barrier_reply(&mut self, key: LinkKey, barrier: u64, mut wake: impl FnMut(VolumeId)) {
+        let Some(link) = self.links.get_mut(&key) else { return };
+        if link.sent_barriers.pop_front_if(|(sent, _)| *sent == barrier).is_none() {
+            return;
+        }
+        link.confirmed_barrier = barrier;
+        link.backoff = MIN_BACKOFF;
+        while let Some((_, volume)) =
+            link.barrier_waiters.pop_front_if(|(requested, _)| *requested <= barrier)
+        {
+            wake(volume);
+        }
+    }
+
+    /// Starts the reconnections that are due. Returns the links to drop: bulk links that are idle,
+    /// and live links with a barrier for which `is_overdue` holds.
+    pub fn handle_tick(
+        &mut self,
+        now: Timestamp,
+        is_overdue: impl Fn(Timestamp) -> bool,
+        outputs: &mut VecDeque<Output>,
+    ) -> Vec<LinkKey> {
+        let mut expired_keys = Vec::new();
+        self.watched.retain(|key| {
+            let Some(link) = self.links.get_mut(key) else { return false };
+            match (link.state, key.class) {
+                (LinkState::Waiting { until }, _) if now < until => true,
+                (LinkState::Waiting { .. }, _) => {
+                    link.state = LinkState::Connecting;
+                    outputs.push_back(Output::Connect(*key));
+                    false
+                }
+                (_, LinkClass::Bulk) => {
+                    expired_keys.extend((now > link.last_used + BULK_IDLE_TIMEOUT).then_some(*key));
+                    true
+                }
+                (_, LinkClass::Live) => link.sent_barriers.front().is_some_and(|(_, sent_at)| {
+                    expired_keys.extend(is_overdue(*sent_at).then_some(*key));
+                    true
+                }),
+            }
+        });
+        expired_keys
+    }
+}

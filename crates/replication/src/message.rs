@@ -1,0 +1,158 @@
+//! Messages between nodes.
+//!
+//! A *session* is one target's use of one replica, in one epoch, on one connection. A replica has at
+//! most one session. It ends with a `Revoked` reply, a `Close` request or the connection.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use voldrain_storage::{Entry, ScanMode, ScanResult};
+use voldrain_types::{Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
+
+/// Increases with each session that an engine opens.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SessionId(pub u64);
+
+/// The replica that a request is for, and the sender's epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address {
+    pub volume: VolumeId,
+    pub replica: ReplicaId,
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered at once, behind every revocation that the receiver has made.
+    Barrier(u64),
+    Session {
+        address: Address,
+        session: SessionId,
+        body: SessionRequest,
+    },
+    /// Asks a target older than `epoch` to finish its writes and admit no more.
+    Handoff {
+        volume: VolumeId,
+        epoch: Epoch,
+    },
+    Scan {
+        address: Address,
+        tag: u64,
+        scan: ScanRequest,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionRequest {
+    /// Fences older epochs and starts a session.
+    Open(OpenMode),
+    /// Starts accepting entries after `keep_through`, discarding any that the replica has.
+    /// It holds every acknowledged write once its log reaches `verified_at`.
+    Resume {
+        keep_through: SequenceNumber,
+        verified_at: SequenceNumber,
+    },
+    /// Starts accepting entries after the committed position `to`, and copies what lies before it.
+    Skip {
+        to: Position,
+        delta_start: Option<Position>,
+        /// Committed positions that may prove part of the replica's tail committed.
+        known_committed: Vec<Position>,
+        verified_at: SequenceNumber,
+    },
+    Append {
+        entry: Entry,
+        committed: SequenceNumber,
+    },
+    Commit(SequenceNumber),
+    Close,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OpenMode {
+    /// Reports the positions in the log.
+    Describe,
+    /// Also returns the entries of the tail, for a target that has yet to choose a log.
+    ReturnTail,
+    /// If the log ends at this position, accepts entries at once, so that the fence and the first
+    /// entries share one sync.
+    ResumeAt(Position),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanRequest {
+    pub blocks: Range<u64>,
+    pub mode: ScanMode,
+    /// A committed position. Except for `ScanMode::Changes`, the source must have reached it.
+    pub known_committed: Position,
+    pub max_bytes: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Barrier(u64),
+    Session {
+        volume: VolumeId,
+        session: SessionId,
+        body: SessionReply,
+    },
+    HandoffFinished {
+        volume: VolumeId,
+        epoch: Epoch,
+    },
+    /// `None` if the replica cannot serve the scan.
+    Scan {
+        tag: u64,
+        result: Option<ScanReply>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionReply {
+    /// The fence is durable.
+    Opened(Box<LogSummary>),
+    /// The log is durable up to this number.
+    Durable(SequenceNumber),
+    /// The log is durable up to `verified_at`, and no gap remains.
+    Complete {
+        delta_start: Option<Position>,
+    },
+    Revoked(Revocation),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Revocation {
+    /// The replica has seen a newer epoch.
+    Fenced,
+    /// The node does not have the replica: not yet, or no longer.
+    UnknownReplica,
+    StorageFailed,
+    /// A newer session of the same epoch exists, or a request did not fit the log.
+    Superseded,
+}
+
+/// A replica's log at the moment a session opened.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogSummary {
+    pub committed: Position,
+    pub tail_positions: Vec<Position>,
+    /// Filled only for `OpenMode::ReturnTail`.
+    pub tail_entries: Vec<Entry>,
+    pub has_gaps: bool,
+    pub is_verified: bool,
+    /// The position of `OpenMode::ResumeAt` matched.
+    pub is_resumed: bool,
+}
+
+impl LogSummary {
+    pub fn get_last_position(&self) -> Position {
+        self.tail_positions.last().copied().unwrap_or(self.committed)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanReply {
+    pub result: ScanResult,
+    /// The source holds the latest write of every block up to this number.
+    pub covered_through: SequenceNumber,
+}

@@ -1,0 +1,73 @@
+//! What the engine asks of the daemon that drives it.
+
+use voldrain_types::{HostResponse, NodeId, PathState, ReplicaStatus, TargetStatus, VerifyReport, VolumeId};
+
+use crate::{Reply, Request};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum LinkClass {
+    /// Writes, barriers and handoffs. Kept open to every node that shares a volume with this shard.
+    Live,
+    /// Copies. Opened on demand.
+    Bulk,
+}
+
+/// An outbound connection to one shard of a peer: requests go out and replies come in, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkKey {
+    pub node: NodeId,
+    pub shard: u16,
+    pub class: LinkClass,
+}
+
+/// An inbound connection. Chosen by the daemon, below `u64::MAX`, and never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+impl ConnectionId {
+    /// The in-process connection between a target and the replica on its own node.
+    pub(crate) const LOCAL: Self = Self(u64::MAX);
+}
+
+/// Outputs must be carried out in order. The daemon drains them before it passes in the next link
+/// event, so that no request is sent on a later connection than the one it was meant for.
+#[derive(Debug)]
+pub enum Output {
+    /// Open the link, then call `handle_link_up` or, within a bounded time, `handle_link_down`.
+    Connect(LinkKey),
+    /// Close the link or abandon the attempt, and report nothing more about that connection.
+    Disconnect(LinkKey),
+    /// Discarded if the link has just closed.
+    SendRequest(LinkKey, Request),
+    /// Discarded if the connection has just closed.
+    SendReply(ConnectionId, Reply),
+    HostResponse(HostResponse),
+    /// A change of path state. Every path starts as inaccessible. `NonOptimized` also means that the
+    /// links of a requested preparation are confirmed.
+    PathState {
+        volume: VolumeId,
+        state: PathState,
+    },
+    TargetStatus(TargetStatus),
+    ReplicaStatus(ReplicaStatus),
+    /// A switchover to this node held I/O for at most `hold_time`.
+    SwitchoverFinished {
+        volume: VolumeId,
+        hold_time: std::time::Duration,
+    },
+    VerifyFinished {
+        request_id: u64,
+        result: Result<VerifyReport, String>,
+    },
+}
+
+/// Counters since the engine was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EngineStatistics {
+    /// Resync and rebuild bytes received.
+    pub catch_up_bytes: u64,
+    /// Blocks received to replace ones that failed their checksum.
+    pub repaired_block_count: u64,
+    /// Writes acknowledged on one copy for volumes with more than one replica.
+    pub single_copy_write_count: u64,
+}

@@ -1,0 +1,308 @@
+//! The replica's side of the protocol: fencing (I2), logging, and serving scans.
+//!
+//! Every reply that promises durability waits for the log. A revocation does not wait, so it is
+//! always ahead of the next barrier reply on its connection (I5).
+
+use std::collections::VecDeque;
+
+use voldrain_storage::{ALL_BLOCKS, Gap, LogIndex, Record, ReplicaState, ScanMode};
+use voldrain_types::{Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
+
+use crate::context::{Context, ServedScan};
+use crate::message::{
+    LogSummary, OpenMode, Revocation, ScanRequest, SessionId, SessionReply, SessionRequest,
+};
+use crate::{ConnectionId, Reply, Safeguard};
+
+struct Session {
+    connection: ConnectionId,
+    epoch: Epoch,
+    id: SessionId,
+    accepts_entries: bool,
+    /// Set until `Complete` is queued.
+    verified_at: Option<SequenceNumber>,
+    pending_replies: VecDeque<(LogIndex, SessionReply)>,
+}
+
+pub(crate) struct Replica {
+    pub id: ReplicaId,
+    pub volume: VolumeId,
+    /// I9: made identical to a trusted log in this run of the process.
+    pub is_verified: bool,
+    pub is_failed: bool,
+    /// Whether anything in its `ReplicaStatus` or its gaps may have changed.
+    pub has_status_change: bool,
+    session: Option<Session>,
+    /// The newest session that was opened. An `Open` delayed on an older connection is refused.
+    newest_session: (Epoch, SessionId),
+    last_index: LogIndex,
+}
+
+impl Replica {
+    /// Opens or creates the replica. Its disk may be older than any fence it once had, so it starts
+    /// fenced at `epoch`, which the controller read after this process started (I9).
+    pub fn open(
+        context: &mut Context,
+        id: ReplicaId,
+        volume: VolumeId,
+        epoch: Epoch,
+        is_failed: bool,
+    ) -> Self {
+        if context.store.get_state(id).is_none() {
+            context.store.create_replica(id, volume);
+        }
+        let mut replica = Self {
+            id,
+            volume,
+            is_verified: !context.config.has_safeguard(Safeguard::Verification),
+            is_failed: is_failed || context.store.get_state(id).is_none(),
+            has_status_change: true,
+            session: None,
+            newest_session: Default::default(),
+            last_index: LogIndex::default(),
+        };
+        if context.config.has_safeguard(Safeguard::StartupFence) {
+            replica.submit(context, Record::Fence(epoch));
+        }
+        replica
+    }
+
+    /// Returns `None` once the replica has failed.
+    pub fn get_state<'a>(&self, context: &'a Context) -> Option<&'a ReplicaState> {
+        context.store.get_state(self.id).filter(|_| !self.is_failed)
+    }
+
+    pub fn submit(&mut self, context: &mut Context, record: Record) -> LogIndex {
+        if !self.is_failed {
+            self.last_index = context.store.submit_record(self.id, record);
+        }
+        self.last_index
+    }
+
+    /// Commits the part of the tail that the committed position `known` proves: entries of one epoch
+    /// were numbered by one target, so the lower ones precede `known` in its log.
+    pub fn commit_known(&mut self, context: &mut Context, known: Position) {
+        let Some(state) = self.get_state(context) else { return };
+        let mut positions = state.tail.iter().rev().map(|entry| entry.position);
+        if let Some(proven) = positions.find(|position| position.epoch == known.epoch && *position <= known) {
+            // A lone commit is not synced, so no reply may wait for its index.
+            context.store.submit_record(self.id, Record::Commit(proven.sequence));
+        }
+    }
+
+    /// Declares the blocks complete as they are, for an operator's override.
+    pub fn discard_gaps(&mut self, context: &mut Context) {
+        let progress = Gap { blocks: ALL_BLOCKS, after: SequenceNumber(u64::MAX) };
+        self.submit(context, Record::Install { extents: Vec::new(), progress: Some(progress) });
+        self.has_status_change = true;
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        epoch: Epoch,
+        id: SessionId,
+        request: SessionRequest,
+    ) {
+        if let SessionRequest::Open(mode) = request {
+            return self.open_session(context, connection, epoch, id, mode);
+        }
+        let Some(state) = self.get_state(context) else { return };
+        let (committed, last) = (state.committed.sequence, state.get_last_position().sequence);
+        let is_current = |session: &&mut Session| {
+            (session.connection, session.epoch, session.id) == (connection, epoch, id)
+        };
+        let Some(session) = self.session.as_mut().filter(is_current) else { return };
+        match request {
+            SessionRequest::Close => self.session = None,
+            // Sent in the expectation that `OpenMode::ResumeAt` would match.
+            SessionRequest::Append { .. } | SessionRequest::Commit(_) if !session.accepts_entries => {}
+            SessionRequest::Append { entry, committed } if entry.position.sequence == last.next() => {
+                context.last_foreground_at = context.now;
+                self.submit(context, Record::Append { entry, committed });
+                self.queue_reply(context, SessionReply::Durable(last.next()));
+                self.check_completion(context);
+            }
+            SessionRequest::Append { entry, .. }
+                if entry.position.sequence <= last
+                    && !context.config.has_safeguard(Safeguard::TailTruncation) =>
+            {
+                self.queue_reply(context, SessionReply::Durable(entry.position.sequence));
+            }
+            SessionRequest::Commit(sequence) => {
+                context.store.submit_record(self.id, Record::Commit(sequence));
+            }
+            SessionRequest::Resume { keep_through, verified_at }
+                if (committed..=last).contains(&keep_through) =>
+            {
+                let has_truncation = context.config.has_safeguard(Safeguard::TailTruncation);
+                self.submit(context, Record::Truncate(if has_truncation { keep_through } else { last }));
+                self.start_accepting(context, keep_through, verified_at);
+            }
+            SessionRequest::Skip { to, delta_start, known_committed, verified_at }
+                if committed <= to.sequence =>
+            {
+                for known in
+                    known_committed.into_iter().chain([to]).filter(|known| known.sequence <= to.sequence)
+                {
+                    self.commit_known(context, known);
+                }
+                self.submit(context, Record::Skip { to, delta_start });
+                if !context.config.has_safeguard(Safeguard::CatchUp) {
+                    self.discard_gaps(context);
+                }
+                self.is_verified = false;
+                self.has_status_change = true;
+                self.start_accepting(context, to.sequence, verified_at);
+            }
+            _ => self.revoke_session(context, Revocation::Superseded),
+        }
+    }
+
+    fn open_session(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        epoch: Epoch,
+        id: SessionId,
+        mode: OpenMode,
+    ) {
+        let has_fencing = context.config.has_safeguard(Safeguard::Fencing);
+        let summary = match self.get_state(context) {
+            None => Err(Revocation::StorageFailed),
+            Some(state) if has_fencing && epoch < state.fenced_epoch => Err(Revocation::Fenced),
+            Some(_) if has_fencing && (epoch, id) <= self.newest_session => Err(Revocation::Superseded),
+            Some(state) => Ok(LogSummary {
+                committed: state.committed,
+                tail_positions: state.tail.iter().map(|entry| entry.position).collect(),
+                tail_entries: state.tail.iter().filter(|_| mode == OpenMode::ReturnTail).cloned().collect(),
+                has_gaps: !state.gaps.is_empty(),
+                is_verified: self.is_verified,
+                is_resumed: mode == OpenMode::ResumeAt(state.get_last_position()),
+            }),
+        };
+        let summary = match summary {
+            Ok(summary) => summary,
+            Err(revocation) => {
+                let body = SessionReply::Revoked(revocation);
+                return context
+                    .send_reply(connection, Reply::Session { volume: self.volume, session: id, body });
+            }
+        };
+        let is_fence = has_fencing && epoch > self.newest_session.0;
+        self.revoke_session(context, if is_fence { Revocation::Fenced } else { Revocation::Superseded });
+        self.newest_session = (epoch, id);
+        self.session = Some(Session {
+            connection,
+            epoch,
+            id,
+            accepts_entries: summary.is_resumed,
+            // The entry after the expected position is the one that starts the epoch.
+            verified_at: summary.is_resumed.then(|| summary.get_last_position().sequence.next()),
+            pending_replies: VecDeque::new(),
+        });
+        self.submit(context, Record::Fence(epoch));
+        self.queue_reply(context, SessionReply::Opened(Box::new(summary)));
+    }
+
+    fn start_accepting(&mut self, context: &mut Context, last: SequenceNumber, verified_at: SequenceNumber) {
+        if let Some(session) = &mut self.session {
+            session.accepts_entries = true;
+            session.verified_at = Some(verified_at);
+        }
+        self.queue_reply(context, SessionReply::Durable(last));
+        self.check_completion(context);
+    }
+
+    /// Reports `Complete` once the log has reached the session's goal and no gap remains.
+    pub fn check_completion(&mut self, context: &mut Context) {
+        let Some(verified_at) = self.session.as_ref().and_then(|session| session.verified_at) else { return };
+        let Some(state) = self.get_state(context) else { return };
+        if state.gaps.is_empty() && state.get_last_position().sequence >= verified_at {
+            let delta_start = state.delta_start;
+            self.has_status_change |= !self.is_verified;
+            self.is_verified = true;
+            self.queue_reply(context, SessionReply::Complete { delta_start });
+            if let Some(session) = &mut self.session {
+                session.verified_at = None;
+            }
+        }
+    }
+
+    /// Queues `reply` behind the last record submitted, which must be from the same call.
+    fn queue_reply(&mut self, context: &mut Context, reply: SessionReply) {
+        if let Some(session) = &mut self.session {
+            session.pending_replies.push_back((self.last_index, reply));
+            context.durability_waiters.push_back((self.last_index, self.volume));
+        }
+    }
+
+    pub fn handle_durable(&mut self, context: &mut Context, durable: LogIndex) {
+        let Some(session) = &mut self.session else { return };
+        while let Some((_, body)) = session.pending_replies.pop_front_if(|(index, _)| *index <= durable) {
+            let is_superseded = matches!(
+                (&body, session.pending_replies.front()),
+                (SessionReply::Durable(_), Some((index, SessionReply::Durable(_)))) if *index <= durable
+            );
+            if !is_superseded {
+                context.send_reply(
+                    session.connection,
+                    Reply::Session { volume: self.volume, session: session.id, body },
+                );
+            }
+        }
+    }
+
+    pub fn revoke_session(&mut self, context: &mut Context, revocation: Revocation) {
+        if let Some(session) = self.session.take()
+            && context.config.has_safeguard(Safeguard::SessionRevocation)
+        {
+            let body = SessionReply::Revoked(revocation);
+            context.send_reply(
+                session.connection,
+                Reply::Session { volume: self.volume, session: session.id, body },
+            );
+        }
+    }
+
+    pub fn handle_connection_closed(&mut self, connection: ConnectionId) {
+        self.session.take_if(|session| session.connection == connection);
+    }
+
+    /// Starts a scan for another member. Returns false if this replica cannot serve it.
+    pub fn serve_scan(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        epoch: Epoch,
+        request_tag: u64,
+        scan: ScanRequest,
+    ) -> bool {
+        self.commit_known(context, scan.known_committed);
+        let Some(state) = self.get_state(context) else { return false };
+        let covered_after = state.delta_start.unwrap_or_default().sequence;
+        let mut covered_through =
+            state.gaps.iter().map(|gap| gap.after).min().unwrap_or(state.committed.sequence);
+        let is_covered = match scan.mode {
+            ScanMode::Changes { through, .. } if !context.config.has_safeguard(Safeguard::SourceCoverage) => {
+                covered_through = through;
+                true
+            }
+            ScanMode::Changes { after, .. } => (covered_after..covered_through).contains(&after),
+            ScanMode::Contents | ScanMode::Checksums => {
+                covered_after.0 == 0 && self.is_verified && covered_through >= scan.known_committed.sequence
+            }
+        };
+        if !is_covered || epoch < state.fenced_epoch || scan.blocks.is_empty() {
+            return false;
+        }
+        let tag = context.allocate_tag();
+        context
+            .served_scans
+            .insert(tag, ServedScan { volume: self.volume, connection, request_tag, covered_through });
+        let max_bytes = context.config.copy_bytes.min(scan.max_bytes as usize);
+        context.store.start_scan(tag, self.id, scan.blocks, scan.mode, max_bytes);
+        true
+    }
+}

@@ -1,0 +1,53 @@
+//! The target's uncommitted entries.
+
+use std::collections::VecDeque;
+
+use voldrain_storage::{Entry, Operation};
+use voldrain_types::{Epoch, Position, SequenceNumber};
+
+use crate::EngineConfig;
+
+#[derive(Default)]
+pub(super) struct Log {
+    /// The last entry known to be on all required members.
+    pub committed: Position,
+    pub entries: VecDeque<Entry>,
+    data_bytes: usize,
+}
+
+impl Log {
+    pub fn new(committed: Position, entries: VecDeque<Entry>) -> Self {
+        let data_bytes = entries.iter().map(|entry| entry.operation.get_data_length()).sum();
+        Self { committed, entries, data_bytes }
+    }
+
+    pub fn get_last_position(&self) -> Position {
+        self.entries.back().map_or(self.committed, |entry| entry.position)
+    }
+
+    pub fn contains(&self, position: Position) -> bool {
+        position == self.committed
+            || self.entries.binary_search_by_key(&position, |entry| entry.position).is_ok()
+    }
+
+    pub fn is_full(&self, config: &EngineConfig) -> bool {
+        self.entries.len() >= config.window_entry_count || self.data_bytes >= config.window_bytes
+    }
+
+    pub fn append(&mut self, epoch: Epoch, operation: Operation) -> Entry {
+        let entry = Entry {
+            position: Position { epoch, sequence: self.get_last_position().sequence.next() },
+            operation,
+        };
+        self.data_bytes += entry.operation.get_data_length();
+        self.entries.push_back(entry.clone());
+        entry
+    }
+
+    pub fn commit_through(&mut self, sequence: SequenceNumber) {
+        while let Some(entry) = self.entries.pop_front_if(|entry| entry.position.sequence <= sequence) {
+            self.data_bytes -= entry.operation.get_data_length();
+            self.committed = entry.position;
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Compares a volume's in-sync replicas while it serves I/O.
+//!
+//! Each round scans the same blocks on every replica. All have committed the round's position, so a
+//! block whose stamps are at most that position must be identical everywhere. A block with a higher
+//! stamp was overwritten during the round and is skipped.
+
+use std::collections::BTreeSet;
+
+use voldrain_storage::{Extent, ExtentContent, ScanMode, ScanResult};
+use voldrain_types::{BLOCK_SIZE, Member, Position, Role, SequenceNumber, VerifyReport, VolumeRecord};
+
+use crate::Output;
+use crate::context::Context;
+use crate::message::{ScanReply, ScanRequest};
+
+pub(crate) struct Verification {
+    pub request_ids: Vec<u64>,
+    members: Vec<Member>,
+    next_block: u64,
+    round_sequence: SequenceNumber,
+    /// The tag and the result of each member's scan in this round.
+    scans: Vec<(u64, Option<ScanResult>)>,
+    report: VerifyReport,
+}
+
+impl Verification {
+    pub fn start(context: &mut Context, record: &VolumeRecord, committed: Position, request_id: u64) -> Self {
+        let members: Vec<Member> =
+            record.members.iter().filter(|member| member.role == Role::InSync).copied().collect();
+        let report = VerifyReport {
+            compared_replicas: members.iter().map(|member| member.replica).collect(),
+            ..VerifyReport::default()
+        };
+        let mut verification = Self {
+            request_ids: vec![request_id],
+            members,
+            next_block: 0,
+            round_sequence: committed.sequence,
+            scans: Vec::new(),
+            report,
+        };
+        verification.start_round(context, record, committed);
+        verification
+    }
+
+    fn start_round(&mut self, context: &mut Context, record: &VolumeRecord, committed: Position) {
+        self.round_sequence = committed.sequence;
+        let scan = ScanRequest {
+            blocks: self.next_block..get_block_count(record),
+            mode: ScanMode::Checksums,
+            known_committed: committed,
+            max_bytes: context.config.copy_bytes as u32,
+        };
+        let request = |member| (context.request_scan(record.id, record.epoch, member, scan.clone()), None);
+        self.scans = self.members.iter().map(request).collect();
+    }
+
+    /// Handles the reply to the scan `tag`. Returns the outcome once there is one.
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        record: &VolumeRecord,
+        committed: Position,
+        tag: u64,
+        reply: Option<ScanReply>,
+    ) -> Option<Result<VerifyReport, String>> {
+        let index = self.scans.iter().position(|(scan_tag, _)| *scan_tag == tag)?;
+        let Some(reply) = reply else {
+            return Some(Err(format!("replica {} did not answer the scan", self.members[index].replica)));
+        };
+        self.scans[index].1 = Some(reply.result);
+        let results: Vec<&ScanResult> =
+            self.scans.iter().map(|(_, result)| result.as_ref()).collect::<Option<_>>()?;
+        self.next_block = compare_results(&results, self.round_sequence, &mut self.report);
+        if self.next_block >= get_block_count(record) {
+            return Some(Ok(self.report.clone()));
+        }
+        self.start_round(context, record, committed);
+        None
+    }
+
+    pub fn finish(self, context: &mut Context, result: Result<VerifyReport, String>) {
+        for request_id in self.request_ids {
+            context.outputs.push_back(Output::VerifyFinished { request_id, result: result.clone() });
+        }
+    }
+}
+
+fn get_block_count(record: &VolumeRecord) -> u64 {
+    record.size_bytes / BLOCK_SIZE as u64
+}
+
+/// Adds the blocks that all `results` cover to `report`, and returns the end of those blocks.
+fn compare_results(
+    results: &[&ScanResult],
+    round_sequence: SequenceNumber,
+    report: &mut VerifyReport,
+) -> u64 {
+    let end = results.iter().map(|result| result.next_block).min().unwrap_or(u64::MAX);
+    let blocks: BTreeSet<u64> = results
+        .iter()
+        .flat_map(|result| &result.extents)
+        .filter(|extent| extent.content != ExtentContent::Zeros)
+        .flat_map(|extent| extent.blocks.start..extent.blocks.end.min(end))
+        .collect();
+    for block in blocks {
+        let extents: Vec<Option<&Extent>> = results.iter().map(|result| find_extent(result, block)).collect();
+        let get_checksum = |extent: &Option<&Extent>| match extent {
+            Some(Extent { blocks, content: ExtentContent::Checksums(checksums), .. }) => {
+                checksums.get((block - blocks.start) as usize).copied()
+            }
+            _ => None,
+        };
+        if extents.iter().flatten().any(|extent| extent.content == ExtentContent::Corrupt) {
+            report.corrupt_block_count += 1;
+        } else if extents.iter().flatten().any(|extent| extent.stamp > round_sequence) {
+            continue;
+        } else if extents.iter().all(|extent| get_checksum(extent) == get_checksum(&extents[0])) {
+            report.compared_block_count += 1;
+            continue;
+        } else {
+            report.mismatched_block_count += 1;
+        }
+        report.compared_block_count += 1;
+        report.first_bad_block.get_or_insert(block);
+    }
+    end
+}
+
+fn find_extent(result: &ScanResult, block: u64) -> Option<&Extent> {
+    let index = result.extents.partition_point(|extent| extent.blocks.end <= block);
+    result.extents.get(index).filter(|extent| extent.blocks.contains(&block))
+}

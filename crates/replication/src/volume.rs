@@ -1,0 +1,279 @@
+//! One volume on this node: its replica, and its target if it has one here.
+
+use std::sync::Arc;
+
+use voldrain_storage::ExtentContent;
+use voldrain_types::control::Assignment;
+use voldrain_types::{
+    Epoch, HostError, HostRequest, Member, NodeId, PathState, ReplicaStatus, Timestamp, VolumeRecord,
+};
+
+use crate::catch_up::CatchUp;
+use crate::context::Context;
+use crate::message::{Revocation, ScanReply};
+use crate::replica::Replica;
+use crate::target::Target;
+use crate::verify::Verification;
+use crate::{LinkClass, LinkKey, Output, Reply, Safeguard};
+
+/// What a target uses besides its own state.
+pub(crate) struct Scope<'a> {
+    pub context: &'a mut Context,
+    pub replica: &'a mut Replica,
+    pub catch_up: &'a mut CatchUp,
+    path_state: &'a mut PathState,
+}
+
+impl Scope<'_> {
+    /// Called before requests fail, because hosts must find the new state when they look.
+    pub fn set_path_state(&mut self, state: PathState) {
+        if std::mem::replace(self.path_state, state) != state {
+            self.context.outputs.push_back(Output::PathState { volume: self.replica.volume, state });
+        }
+    }
+}
+
+pub(crate) struct Volume {
+    pub record: Arc<VolumeRecord>,
+    pub replica: Replica,
+    pub catch_up: CatchUp,
+    /// Kept when stopped, until the record has a newer epoch, so that it never starts twice (I1).
+    target: Option<Box<Target>>,
+    /// When a target that the record has replaced stops waiting for the handoff request.
+    handoff_deadline: Option<Timestamp>,
+    /// The barrier that confirms the links of a requested preparation.
+    prepare_barrier: Option<u64>,
+    verification: Option<Box<Verification>>,
+    path_state: PathState,
+    reported_status: Option<ReplicaStatus>,
+    pub host_request_count: u64,
+    /// Whether the engine lists this volume for the next `advance`, and for the next tick.
+    pub is_woken: bool,
+    pub is_ticking: bool,
+}
+
+impl Volume {
+    pub fn open(context: &mut Context, record: Arc<VolumeRecord>, member: &Member, is_failed: bool) -> Self {
+        Self {
+            replica: Replica::open(context, member.replica, record.id, record.epoch, is_failed),
+            record,
+            catch_up: CatchUp::default(),
+            target: None,
+            handoff_deadline: None,
+            prepare_barrier: None,
+            verification: None,
+            path_state: PathState::Inaccessible,
+            reported_status: None,
+            host_request_count: 0,
+            is_woken: false,
+            is_ticking: false,
+        }
+    }
+
+    fn split<'a>(&'a mut self, context: &'a mut Context) -> (&'a mut Option<Box<Target>>, Scope<'a>) {
+        let Self { target, replica, catch_up, path_state, .. } = self;
+        (target, Scope { context, replica, catch_up, path_state })
+    }
+
+    /// Calls `action` with the target, if there is one.
+    pub fn with_target<T>(
+        &mut self,
+        context: &mut Context,
+        action: impl FnOnce(&mut Target, &mut Scope) -> T,
+    ) -> Option<T> {
+        let (target, mut scope) = self.split(context);
+        target.as_mut().map(|target| action(target, &mut scope))
+    }
+
+    pub fn get_target_epoch(&self) -> Option<Epoch> {
+        self.target.as_ref().map(|target| target.get_epoch())
+    }
+
+    /// Whether `node` has a member in the record, or in the older record that the target follows.
+    pub fn uses_node(&self, node: NodeId) -> bool {
+        self.record.find_member(node).is_some()
+            || self.target.as_ref().is_some_and(|target| target.uses_node(node))
+    }
+
+    pub fn needs_advance(&self) -> bool {
+        self.target.as_ref().is_none_or(|target| target.has_status_change)
+    }
+
+    /// Returns the live links to the other members.
+    pub fn iter_links<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = (&'a Member, LinkKey)> {
+        let remote_members = self.record.members.iter().filter(|member| member.node != context.node);
+        remote_members
+            .map(|member| (member, context.links.get_key(member.node, self.record.id, LinkClass::Live)))
+    }
+
+    pub fn apply_assignment(&mut self, context: &mut Context, assignment: &Assignment) {
+        let record = &assignment.record;
+        self.record = record.clone();
+        for start in record.iter_delta_starts() {
+            self.replica.commit_known(context, start);
+        }
+        self.prepare_barrier = assignment
+            .should_prepare
+            .then(|| self.prepare_barrier.unwrap_or(context.links.get_next_barrier()));
+        if self.get_target_epoch() == Some(record.epoch) {
+            self.with_target(context, |target, scope| {
+                if !target.is_stopped() {
+                    target.update_record(scope, record.clone());
+                }
+            });
+        } else if record.handoff_node == Some(context.node) && record.target_node != context.node {
+            // The old target serves until the new one is ready, whichever hears of the epoch first.
+            self.handoff_deadline.get_or_insert(context.now + context.config.link_timeout);
+        } else {
+            self.remove_target(context);
+            let is_own_run = record.target_run == context.config.run
+                || !context.config.has_safeguard(Safeguard::EpochPerRun);
+            if record.target_node == context.node && is_own_run {
+                let (target, mut scope) = self.split(context);
+                *target = Some(Box::new(Target::start(&mut scope, record.clone())));
+            }
+        }
+    }
+
+    fn remove_target(&mut self, context: &mut Context) {
+        self.with_target(context, Target::stop);
+        self.target = None;
+        self.handoff_deadline = None;
+    }
+
+    /// Ends all use of the replica, because it is deleted or has failed.
+    pub fn shut_down(&mut self, context: &mut Context, revocation: Revocation) {
+        self.with_target(context, Target::stop);
+        self.prepare_barrier = None;
+        self.split(context).1.set_path_state(PathState::Inaccessible);
+        self.replica.revoke_session(context, revocation);
+        self.replica.is_failed = true;
+        self.replica.has_status_change = true;
+        self.abort_verification(context);
+        let volume = self.record.id;
+        context.reads.retain(|_, reader| *reader != volume);
+        let scans: Vec<_> = context.served_scans.extract_if(.., |_, scan| scan.volume == volume).collect();
+        for (_, scan) in scans {
+            context.send_reply(scan.connection, Reply::Scan { tag: scan.request_tag, result: None });
+        }
+    }
+
+    pub fn handle_host_request(&mut self, context: &mut Context, request: HostRequest) {
+        if self.path_state == (PathState::Optimized { epoch: request.epoch }) {
+            self.host_request_count += 1;
+            self.with_target(context, |target, scope| target.handle_host_request(scope, request));
+        } else {
+            context.respond_to_host(request.tag, Err(HostError::Inaccessible));
+        }
+    }
+
+    pub fn start_verification(&mut self, context: &mut Context, request_id: u64) -> Result<(), String> {
+        let committed = self.target.as_ref().and_then(|target| target.get_committed());
+        let committed = committed.ok_or("the volume's target is not serving on this node")?;
+        match &mut self.verification {
+            Some(verification) => verification.request_ids.push(request_id),
+            None => {
+                self.verification =
+                    Some(Box::new(Verification::start(context, &self.record, committed, request_id)))
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_verification_reply(&mut self, context: &mut Context, tag: u64, reply: Option<ScanReply>) {
+        let Some(committed) = self.target.as_ref().and_then(|target| target.get_committed()) else {
+            return self.abort_verification(context);
+        };
+        let Some(verification) = &mut self.verification else { return };
+        if let Some(result) = verification.handle_reply(context, &self.record, committed, tag, reply)
+            && let Some(verification) = self.verification.take()
+        {
+            verification.finish(context, result);
+        }
+    }
+
+    fn abort_verification(&mut self, context: &mut Context) {
+        if let Some(verification) = self.verification.take() {
+            verification.finish(context, Err("the volume's target stopped during the comparison".to_owned()));
+        }
+    }
+
+    /// Queues the repair of the blocks that a scan of this replica found corrupt.
+    pub fn note_corrupt_blocks(&mut self, reply: &ScanReply) {
+        for extent in reply.result.extents.iter().filter(|extent| extent.content == ExtentContent::Corrupt) {
+            tracing::warn!(volume = %self.record.name, blocks = ?extent.blocks, "blocks failed their checksum");
+            self.catch_up.request_repair(extent.blocks.clone());
+            self.replica.has_status_change = true;
+        }
+    }
+
+    pub fn forget_reported_status(&mut self) {
+        self.reported_status = None;
+        self.replica.has_status_change = true;
+        if let Some(target) = &mut self.target {
+            target.forget_reported_status();
+        }
+    }
+
+    /// Acts on the events of this batch. Returns a deadline that cannot wait for the periodic tick.
+    pub fn advance(&mut self, context: &mut Context) -> Option<Timestamp> {
+        let deadline = self.with_target(context, |target, scope| {
+            target.advance(scope);
+            target.get_urgent_deadline(scope)
+        });
+        let state = match self.target.as_ref().filter(|target| !target.is_stopped()) {
+            Some(target) => target.get_path_state(),
+            None if self.is_prepared(context) => PathState::NonOptimized,
+            None => PathState::Inaccessible,
+        };
+        self.split(context).1.set_path_state(state);
+        deadline.flatten()
+    }
+
+    /// Whether a preparation is requested and every required member's link has answered since.
+    fn is_prepared(&self, context: &mut Context) -> bool {
+        let Some(barrier) = self.prepare_barrier.filter(|_| !self.replica.is_failed) else { return false };
+        let unconfirmed_links: Vec<LinkKey> = self
+            .iter_links(context)
+            .filter(|(member, key)| {
+                member.role.is_required() && context.links.get_confirmed_barrier(*key) < barrier
+            })
+            .map(|(_, key)| key)
+            .collect();
+        for key in &unconfirmed_links {
+            context.links.request_barrier(*key, self.record.id);
+        }
+        unconfirmed_links.is_empty()
+    }
+
+    pub fn report_replica_status(&mut self, context: &mut Context) {
+        let state = self.replica.get_state(context);
+        let is_incomplete = state.is_some_and(|state| !state.gaps.is_empty());
+        let status = ReplicaStatus {
+            volume: self.record.id,
+            replica: self.replica.id,
+            fenced_epoch: state.map_or(Epoch::default(), |state| state.fenced_epoch),
+            is_verified: self.replica.is_verified && state.is_some(),
+            is_empty: state.is_some_and(|state| state.get_last_position().sequence.0 == 0),
+            is_incomplete,
+            has_no_source: is_incomplete && self.catch_up.has_no_source(),
+            is_failed: state.is_none(),
+        };
+        let previous = self
+            .reported_status
+            .map(|previous| ReplicaStatus { fenced_epoch: status.fenced_epoch, ..previous });
+        if previous != Some(status) {
+            self.reported_status = Some(status);
+            context.outputs.push_back(Output::ReplicaStatus(status));
+        }
+    }
+
+    /// Applies all timeouts. Returns whether any is still running.
+    pub fn handle_tick(&mut self, context: &mut Context) -> bool {
+        let is_replaced = self.target.as_ref().is_none_or(|target| target.is_stopped());
+        if self.handoff_deadline.is_some_and(|deadline| is_replaced || context.now >= deadline) {
+            self.remove_target(context);
+        }
+        self.with_target(context, Target::handle_tick).unwrap_or(false) || self.handoff_deadline.is_some()
+    }
+}
