@@ -1,0 +1,33 @@
+# Starting an epoch in one sync
+
+**Problem.** A switchover's pause is the handoff plus the activation. The starting design fences, compares
+the members' positions, repairs them, and then serves: a sync for the fence, and another for the first
+write.
+
+| Option | Syncs before the first acknowledgement | Note |
+|---|---|---|
+| Fence, wait for all, choose the most advanced log, then write | 2 | A failover also waits for the dead member's timeout |
+| The same, without a first entry per epoch | 2, and 1 for a read | Unsafe with an old disk: a discarded write can come back as "most advanced" if nothing was written since |
+| Trust the local log if the local replica is verified, and send fence, first entry and writes together | 1 | **Chosen** |
+
+**Why the local log is enough.** An acknowledgement needs every required member, so a required member that
+has not restarted has every acknowledged write, and fencing it alone stops the old epoch. Entries that
+only other members have were never acknowledged and may be discarded. "Most advanced" is needed only when
+no verified member answers.
+
+The fence request carries the position at which the target expects the member's log to end. After a
+handoff it always matches. Otherwise the member ignores the entries behind the fence and is brought in line
+in a second round.
+
+**Who starts the pause.** The old target could stop when it hears of the new epoch. The pause would then
+include the skew between two controller streams, which grows with the batch. Instead the new target asks
+for the handoff over the replication link, when it is ready.
+
+**Handoff timeout.** 100 ms instead of 1 s. Expiry only makes hosts retry the writes in flight, so waiting
+longer buys nothing.
+
+**Empty volumes.** A new replica and a wiped one look the same. The record therefore has an
+`is_initialized` flag, set once the members have logged a first entry, and no I/O is served before it.
+The first draft committed that entry early. Hand tracing showed a member with a higher committed number
+than a later, empty target, which would then have skipped real writes in its resync. Nothing commits before
+initialization now.
