@@ -2,7 +2,17 @@
 
 use std::time::Duration;
 
+use uuid::Uuid;
+use voldrain_nvme::auth::Secret;
 use voldrain_types::control::{Endpoint, HostSecret};
+
+use crate::Error;
+use crate::machine::MAX_QUEUE_DEPTH;
+
+const MAX_NQN_BYTES: usize = 223;
+const MIN_DURATION: Duration = Duration::from_millis(1);
+const MAX_DURATION: Duration = Duration::from_secs(24 * 60 * 60);
+const MAX_DISCOVERY_CONNECTION_COUNT: usize = 16;
 
 /// The settings of one host. Start from [`HostConfig::new`] and assign the fields to change.
 #[derive(Clone, Debug)]
@@ -60,5 +70,54 @@ impl HostConfig {
             queue_depth: 127,
             discovery_connection_count: 2,
         }
+    }
+}
+
+/// A validated configuration.
+pub(crate) struct Settings {
+    pub config: HostConfig,
+    pub secret: Option<Secret>,
+    /// Derived from the NQN, so that it is the same after a restart.
+    pub host_id: Uuid,
+}
+
+fn require(is_valid: bool, describe_problem: impl FnOnce() -> String) -> Result<(), Error> {
+    if is_valid { Ok(()) } else { Err(Error::InvalidConfig(describe_problem())) }
+}
+
+impl Settings {
+    pub fn new(config: HostConfig) -> Result<Self, Error> {
+        for (name, nqn) in
+            [("host_nqn", Some(&config.host_nqn)), ("subsystem_nqn", config.subsystem_nqn.as_ref())]
+        {
+            let Some(nqn) = nqn else { continue };
+            require((1..=MAX_NQN_BYTES).contains(&nqn.len()) && !nqn.contains('\0'), || {
+                format!("{name} {nqn:?} must have 1 to {MAX_NQN_BYTES} bytes and no NUL")
+            })?;
+        }
+        require(!config.discovery_endpoints.is_empty(), || "discovery_endpoints is empty".into())?;
+        for (name, duration) in [
+            ("io_timeout", config.io_timeout),
+            ("keep_alive_interval", config.keep_alive_interval),
+            ("admin_timeout", config.admin_timeout),
+            ("stall_timeout", config.stall_timeout),
+            ("max_reconnect_interval", config.max_reconnect_interval),
+        ] {
+            require((MIN_DURATION..=MAX_DURATION).contains(&duration), || {
+                format!("{name} is {duration:?}, expected 1 ms to 24 h")
+            })?;
+        }
+        for (name, count, max_count) in [
+            ("queue_depth", config.queue_depth.into(), MAX_QUEUE_DEPTH.into()),
+            ("discovery_connection_count", config.discovery_connection_count, MAX_DISCOVERY_CONNECTION_COUNT),
+        ] {
+            require((1..=max_count).contains(&count), || {
+                format!("{name} is {count}, expected 1 to {max_count}")
+            })?;
+        }
+        let secret = (config.secret.as_ref().map(|text| Secret::parse(&text.0)).transpose())
+            .map_err(|error| Error::InvalidConfig(error.to_string()))?;
+        let host_id = Uuid::new_v5(&Uuid::NAMESPACE_URL, config.host_nqn.as_bytes());
+        Ok(Self { config, secret, host_id })
     }
 }

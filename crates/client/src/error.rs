@@ -31,6 +31,15 @@ pub enum Error {
         /// The size of the volume.
         size_bytes: u64,
     },
+    /// A command given to the state machine is empty or too long. [`Volume`](crate::Volume) never
+    /// returns this, because it splits requests.
+    #[error("length {length_bytes} is outside 1 to {max_length_bytes}")]
+    InvalidLength {
+        /// The length of the command.
+        length_bytes: u64,
+        /// The longest command of its kind.
+        max_length_bytes: u64,
+    },
     /// A write may have taken effect, wholly or in part, but cannot overwrite a later write.
     #[error("the request did not complete within io_timeout ({0:?})")]
     Timeout(Duration),

@@ -34,6 +34,8 @@ pub struct VolumeInfo {
     pub size_bytes: u64,
     /// The logical block size in bytes.
     pub block_size: u32,
+    /// The largest read or write that is sent as one command. Larger ones are split.
+    pub max_transfer_bytes: u32,
 }
 
 /// A volume and its connected paths.

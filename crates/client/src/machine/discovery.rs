@@ -1,0 +1,149 @@
+//! Follows the discovery log over a few persistent connections.
+//!
+//! A node is listed while any connected discovery controller names it. A node that no longer holds
+//! a path of this host returns an empty log, which says nothing about the other nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use voldrain_types::Timestamp;
+
+use super::HostMachine;
+use super::association::Failure;
+use super::peer::{Peer, PeerKind};
+use crate::{Endpoint, HostConfig};
+
+/// The shortest interval between two replacements of a working discovery connection.
+const MIN_ROTATION_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One NVMe/TCP subsystem port in a discovery log.
+pub(super) struct DiscoveredPort {
+    pub subsystem_nqn: String,
+    pub endpoint: Endpoint,
+}
+
+pub(super) struct Discovery {
+    pub subsystem_nqn: Option<Arc<str>>,
+    /// Walks the candidates. Starts at random, so that hosts spread over the nodes.
+    cursor: usize,
+    rotation_count: usize,
+    next_rotation_at: Timestamp,
+}
+
+impl Discovery {
+    pub fn new(config: &HostConfig, cursor: u16) -> Self {
+        Self {
+            subsystem_nqn: config.subsystem_nqn.as_deref().map(Arc::from),
+            cursor: cursor.into(),
+            rotation_count: 0,
+            next_rotation_at: Timestamp::ZERO,
+        }
+    }
+}
+
+impl HostMachine {
+    /// Creates the discovery peers, which keep the lowest peer indices for ever.
+    pub(super) fn start_discovery(&mut self) {
+        for _ in 0..self.shared.settings.config.discovery_connection_count {
+            let peer = Peer::new(PeerKind::Discovery { log: Vec::new() }, Endpoint::default());
+            let peer_index = self.peers.insert(peer);
+            self.start_association(peer_index);
+        }
+    }
+
+    pub(super) fn count_discovery_candidates(&self) -> u32 {
+        (self.shared.settings.config.discovery_endpoints.len() + self.iter_io_peers().count()) as u32
+    }
+
+    pub(super) fn select_discovery_endpoint(&mut self, peer_index: usize) -> Option<Endpoint> {
+        let is_free = |endpoint: &&Endpoint| {
+            !(self.peers.iter())
+                .take(self.shared.settings.config.discovery_connection_count)
+                .any(|(_, peer)| peer.association.is_some() && peer.endpoint == **endpoint)
+        };
+        // After the loss of a working connection, a node that is known to be up is tried first.
+        let is_first_attempt = self.peers[peer_index].failure_count == 0;
+        let mut candidates: Vec<&Endpoint> = (self.iter_io_peers())
+            .filter(|(_, peer)| !is_first_attempt || peer.is_ready())
+            .map(|(_, peer)| &peer.endpoint)
+            .filter(is_free)
+            .collect();
+        if !is_first_attempt || candidates.is_empty() {
+            candidates.extend(self.shared.settings.config.discovery_endpoints.iter().filter(is_free));
+        }
+        let endpoint = candidates[self.discovery.cursor.checked_rem(candidates.len())?].clone();
+        // A stride of 1 or 2 keeps two failing connections from sharing the same candidates.
+        self.discovery.cursor += 1 + usize::from(rand::Rng::random_ratio(&mut self.shared.random, 1, 8));
+        Some(endpoint)
+    }
+
+    pub(super) fn apply_discovery_log(
+        &mut self,
+        peer_index: usize,
+        ports: Vec<DiscoveredPort>,
+    ) -> Result<(), Failure> {
+        if self.discovery.subsystem_nqn.is_none() {
+            self.discovery.subsystem_nqn = ports.first().map(|port| port.subsystem_nqn.as_str().into());
+        }
+        let log: Vec<Endpoint> = (ports.into_iter())
+            .filter(|port| self.discovery.subsystem_nqn.as_deref() == Some(&port.subsystem_nqn))
+            .map(|port| port.endpoint)
+            .collect();
+        if log.is_empty() {
+            let source = self.peers[peer_index].endpoint.clone();
+            self.update_listed_peers(|endpoint, was_listed| was_listed && *endpoint != source);
+            return Err(Failure::Broken("the discovery log lists no path for this host".into()));
+        }
+        let mut known: FxHashSet<Endpoint> =
+            self.iter_io_peers().map(|(_, peer)| peer.endpoint.clone()).collect();
+        for endpoint in log.iter().filter(|endpoint| known.insert((*endpoint).clone())) {
+            let new_index = self.peers.insert(Peer::new(PeerKind::Io { is_listed: true }, endpoint.clone()));
+            self.start_association(new_index);
+        }
+        self.peers[peer_index].kind = PeerKind::Discovery { log };
+
+        let mut listed = FxHashSet::default();
+        for index in 0..self.shared.settings.config.discovery_connection_count {
+            let peer = &self.peers[index];
+            if let PeerKind::Discovery { log } = &peer.kind {
+                listed.extend(log.iter().cloned());
+            }
+            if peer.association.is_none() && peer.next_attempt_at.is_none() {
+                self.start_association(index);
+            }
+        }
+        self.update_listed_peers(|endpoint, _| listed.contains(endpoint));
+        Ok(())
+    }
+
+    fn update_listed_peers(&mut self, is_now_listed: impl Fn(&Endpoint, bool) -> bool) {
+        for peer_index in self.iter_io_peers().map(|(index, _)| index).collect::<Vec<_>>() {
+            let peer = &mut self.peers[peer_index];
+            if let PeerKind::Io { is_listed } = &mut peer.kind {
+                *is_listed = is_now_listed(&peer.endpoint, *is_listed);
+            }
+            self.remove_peer_if_unused(peer_index);
+        }
+        self.update_connectivity();
+    }
+
+    /// Moves one discovery connection to another node. Called while a volume has no usable path,
+    /// because the current nodes may be cut off from the controller and serve an old log.
+    pub(super) fn rotate_discovery(&mut self) {
+        if self.shared.now < self.discovery.next_rotation_at {
+            return;
+        }
+        self.discovery.next_rotation_at = self.shared.now + MIN_ROTATION_INTERVAL;
+        self.discovery.rotation_count += 1;
+        let peer_index =
+            self.discovery.rotation_count % self.shared.settings.config.discovery_connection_count;
+        if self.peers[peer_index].is_ready() {
+            let last_error = self.last_error.take();
+            self.update_association(peer_index, |_, _| Err(Failure::Broken("replaced".into())));
+            self.last_error = last_error;
+            // Not a first attempt: the configured endpoints are candidates too.
+            self.peers[peer_index].failure_count = 1;
+        }
+    }
+}

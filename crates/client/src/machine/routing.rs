@@ -1,0 +1,284 @@
+//! Path selection, and the fair admission of requests to associations.
+//!
+//! Each volume has two lanes, for small and for large commands. The lanes that share an association
+//! take turns, and a busy lane leaves room for quiet ones, so neither a stalled volume nor a 1 MiB
+//! writer can fill the queue ahead of a depth-1 writer.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use voldrain_types::Timestamp;
+
+use super::transmit::MAX_DATA_PDU_BYTES;
+use super::{Event, HostMachine, Operation, VolumeKey};
+use crate::{Error, PathAccess, VolumeInfo};
+
+/// The limit on waiting and outstanding requests of one host.
+const MAX_REQUEST_COUNT: usize = 1 << 16;
+/// The payload in flight on one association beyond which a lane gets no second large command.
+const MAX_LARGE_BYTES_IN_FLIGHT: usize = 4 << 20;
+/// A lane with this many commands in flight cannot use the last quarter of a queue.
+const BUSY_LANE_COMMAND_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct LaneKey {
+    pub volume: VolumeKey,
+    is_large: bool,
+}
+
+#[derive(Default)]
+struct Lane {
+    /// Indices of requests, oldest first.
+    waiting: VecDeque<usize>,
+    in_flight_count: usize,
+    /// The peer in whose `blocked_lanes` this lane is.
+    blocking_peer: Option<usize>,
+}
+
+pub(super) struct Path {
+    pub peer_index: usize,
+    pub access: PathAccess,
+}
+
+pub(super) struct VolumeState {
+    pub info: VolumeInfo,
+    /// Among paths of equal access the first is used. A path that turns optimized moves to the
+    /// front. A new path goes to the back, because a node that was away may report an old state.
+    pub paths: SmallVec<[Path; 3]>,
+    lanes: [Lane; 2],
+}
+
+impl VolumeState {
+    pub fn select_peer(&self) -> Option<usize> {
+        let path = self.paths.iter().min_by_key(|path| std::cmp::Reverse(path.access))?;
+        (path.access != PathAccess::Inaccessible).then_some(path.peer_index)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Dispatch {
+    pub peer_index: usize,
+    pub sent_at: Timestamp,
+}
+
+pub(super) struct Request {
+    tag: u64,
+    pub lane: LaneKey,
+    operation: Operation,
+    pub submitted_at: Timestamp,
+    /// `None` while the request waits in its lane.
+    pub dispatch: Option<Dispatch>,
+}
+
+impl HostMachine {
+    fn get_lane(&mut self, key: LaneKey) -> &mut Lane {
+        &mut self.volumes[key.volume.0].lanes[usize::from(key.is_large)]
+    }
+
+    pub(super) fn enqueue_request(
+        &mut self,
+        tag: u64,
+        volume: VolumeKey,
+        operation: Operation,
+    ) -> Result<(), Error> {
+        let info = &self.volumes[volume.0].info;
+        operation.check_range(info)?;
+        let (length_bytes, max_length_bytes) =
+            (operation.get_length_bytes(), operation.get_max_length_bytes(info));
+        if !(1..=max_length_bytes).contains(&length_bytes) {
+            return Err(Error::InvalidLength { length_bytes, max_length_bytes });
+        }
+        if self.requests.len() >= MAX_REQUEST_COUNT {
+            return Err(Error::Overloaded(MAX_REQUEST_COUNT));
+        }
+        let lane = LaneKey { volume, is_large: operation.get_transfer_bytes() > MAX_DATA_PDU_BYTES };
+        let submitted_at = self.shared.now;
+        let request_index =
+            self.requests.insert(Request { tag, lane, operation, submitted_at, dispatch: None });
+        self.get_lane(lane).waiting.push_back(request_index);
+        self.schedule_request_check();
+        self.dispatch_lane(lane);
+        Ok(())
+    }
+
+    fn has_room(&self, peer_index: usize, key: LaneKey) -> bool {
+        let peer = &self.peers[peer_index];
+        let Some(association) = &peer.association else { return false };
+        let in_flight_count = self.volumes[key.volume.0].lanes[usize::from(key.is_large)].in_flight_count;
+        let depth = association.get_io_queue_depth();
+        let slot_count = if in_flight_count < BUSY_LANE_COMMAND_COUNT { depth } else { depth - depth / 4 };
+        association.get_io_command_count() < slot_count
+            && (!key.is_large
+                || in_flight_count == 0
+                || peer.large_bytes_in_flight < MAX_LARGE_BYTES_IN_FLIGHT)
+    }
+
+    fn send_next_request(&mut self, peer_index: usize, key: LaneKey) {
+        let lane = self.get_lane(key);
+        let Some(request_index) = lane.waiting.pop_front() else { return };
+        lane.in_flight_count += 1;
+        let request = &mut self.requests[request_index];
+        request.dispatch = Some(Dispatch { peer_index, sent_at: self.shared.now });
+        let peer = &mut self.peers[peer_index];
+        if key.is_large {
+            peer.large_bytes_in_flight += request.operation.get_transfer_bytes();
+        }
+        let association = peer.association.as_mut().expect("has_room found the association");
+        association.send_io(
+            &mut self.shared,
+            request_index,
+            &self.volumes[key.volume.0].info,
+            &request.operation,
+        );
+    }
+
+    fn dispatch_lane(&mut self, key: LaneKey) {
+        let selected_peer = self.volumes[key.volume.0].select_peer();
+        if let Some(blocking_peer) = self.get_lane(key).blocking_peer {
+            if selected_peer == Some(blocking_peer) {
+                return;
+            }
+            self.peers[blocking_peer].blocked_lanes.retain(|other| *other != key);
+            self.get_lane(key).blocking_peer = None;
+        }
+        let Some(peer_index) = selected_peer else { return };
+        while !self.get_lane(key).waiting.is_empty() {
+            if !self.has_room(peer_index, key) {
+                self.get_lane(key).blocking_peer = Some(peer_index);
+                self.peers[peer_index].blocked_lanes.push_back(key);
+                return;
+            }
+            self.send_next_request(peer_index, key);
+        }
+    }
+
+    /// Gives the free room on an association to its blocked lanes, one command each in turn.
+    pub(super) fn dispatch_blocked_lanes(&mut self, peer_index: usize) {
+        while let Some(position) = self.peers[peer_index].blocked_lanes.iter().position(|&key| {
+            self.has_room(peer_index, key) && self.volumes[key.volume.0].select_peer() == Some(peer_index)
+        }) {
+            let key = self.peers[peer_index].blocked_lanes.remove(position).expect("position is in range");
+            self.send_next_request(peer_index, key);
+            if self.get_lane(key).waiting.is_empty() {
+                self.get_lane(key).blocking_peer = None;
+            } else {
+                self.peers[peer_index].blocked_lanes.push_back(key);
+            }
+        }
+    }
+
+    pub(super) fn dispatch_changed_volumes(&mut self) {
+        while let Some(volume) = self.changed_volumes.pop() {
+            self.dispatch_lane(LaneKey { volume, is_large: false });
+            self.dispatch_lane(LaneKey { volume, is_large: true });
+            // A lane may also have become admissible because its commands left another path.
+            if let Some(peer_index) = self.volumes[volume.0].select_peer() {
+                self.dispatch_blocked_lanes(peer_index);
+            }
+        }
+    }
+
+    fn clear_dispatch(&mut self, request_index: usize) -> LaneKey {
+        let request = &mut self.requests[request_index];
+        let key = request.lane;
+        if let Some(dispatch) = request.dispatch.take() {
+            if key.is_large {
+                self.peers[dispatch.peer_index].large_bytes_in_flight -=
+                    request.operation.get_transfer_bytes();
+            }
+            let lane = self.get_lane(key);
+            lane.in_flight_count -= 1;
+            if lane.blocking_peer.is_some_and(|peer_index| peer_index != dispatch.peer_index) {
+                self.changed_volumes.push(key.volume);
+            }
+        }
+        key
+    }
+
+    /// Ends a request that is not in its lane's waiting list.
+    pub(super) fn complete_request(&mut self, request_index: usize, result: Result<Bytes, Error>) {
+        self.clear_dispatch(request_index);
+        let tag = self.requests.remove(request_index).tag;
+        self.shared.events.push_back(Event::Completed { tag, result });
+    }
+
+    /// Returns an outstanding request to its lane, in submission order.
+    pub(super) fn requeue_request(&mut self, request_index: usize) {
+        let key = self.clear_dispatch(request_index);
+        let submitted_at = self.requests[request_index].submitted_at;
+        let waiting = &mut self.volumes[key.volume.0].lanes[usize::from(key.is_large)].waiting;
+        let position = waiting.partition_point(|&other| self.requests[other].submitted_at < submitted_at);
+        waiting.insert(position, request_index);
+        self.shared.statistics.retry_count += 1;
+        self.changed_volumes.push(key.volume);
+    }
+
+    /// Fails the waiting requests of `key` that were submitted at or before `submitted_by`.
+    pub(super) fn expire_waiting_requests(&mut self, key: LaneKey, submitted_by: Timestamp) {
+        while let Some(request_index) = self.get_lane(key).waiting.front().copied()
+            && self.requests[request_index].submitted_at <= submitted_by
+        {
+            self.get_lane(key).waiting.pop_front();
+            self.shared.statistics.timeout_count += 1;
+            self.complete_request(request_index, Err(Error::Timeout(self.shared.settings.config.io_timeout)));
+        }
+    }
+
+    /// Requeues the requests and removes the paths of an association that was closed.
+    pub(super) fn release_association_state(&mut self, peer_index: usize) {
+        let request_indices: Vec<usize> = (self.requests.iter())
+            .filter(|(_, request)| request.dispatch.is_some_and(|dispatch| dispatch.peer_index == peer_index))
+            .map(|(index, _)| index)
+            .collect();
+        for request_index in request_indices {
+            self.requeue_request(request_index);
+        }
+        for key in std::mem::take(&mut self.peers[peer_index].blocked_lanes) {
+            self.get_lane(key).blocking_peer = None;
+            self.changed_volumes.push(key.volume);
+        }
+        for nsid in self.peers[peer_index].volumes.keys().copied().collect::<Vec<_>>() {
+            self.remove_path(peer_index, nsid);
+        }
+    }
+
+    /// The volume's requests keep waiting without a path: the next one may not be known yet.
+    pub(super) fn remove_path(&mut self, peer_index: usize, nsid: u32) {
+        if let Some(volume) = self.peers[peer_index].volumes.remove(&nsid) {
+            self.volumes[volume.0].paths.retain(|path| path.peer_index != peer_index);
+            self.changed_volumes.push(volume);
+        }
+    }
+
+    pub(super) fn update_path(&mut self, peer_index: usize, info: VolumeInfo, access: PathAccess) {
+        let key = *self.volume_keys.entry((info.nsid, info.uuid)).or_insert_with(|| {
+            self.volumes.push(VolumeState { info, paths: SmallVec::new(), lanes: Default::default() });
+            VolumeKey(self.volumes.len() - 1)
+        });
+        if self.peers[peer_index].volumes.get(&info.nsid) != Some(&key) {
+            self.remove_path(peer_index, info.nsid);
+            self.peers[peer_index].volumes.insert(info.nsid, key);
+        }
+        let volume = &mut self.volumes[key.0];
+        if volume.paths.is_empty() || info.size_bytes > volume.info.size_bytes {
+            volume.info.size_bytes = volume.info.size_bytes.max(info.size_bytes);
+            self.shared.events.push_back(Event::VolumeChanged { volume: key, info: volume.info });
+        }
+        self.changed_volumes.push(key);
+        match volume.paths.iter().position(|path| path.peer_index == peer_index) {
+            None => volume.paths.push(Path { peer_index, access }),
+            Some(position) if volume.paths[position].access == access => return,
+            Some(position) => {
+                volume.paths[position].access = access;
+                if access == PathAccess::Optimized {
+                    volume.paths[..=position].rotate_right(1);
+                }
+            }
+        }
+        if access == PathAccess::Optimized {
+            let has_commands = volume.lanes.iter().any(|lane| lane.in_flight_count > 0);
+            self.suspect_other_paths(key, peer_index, has_commands);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The TCP connections of one host, all polled by one task.
+//!
+//! Each socket has its own waker, which puts its identifier on a ready list. A wake-up therefore
+//! costs nothing for the other sockets, and an idle socket needs no task and no buffer.
+
+use std::cell::RefCell;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::task::AtomicWaker;
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use voldrain_types::Timestamp;
+
+use crate::Endpoint;
+use crate::machine::{ConnectionId, HostMachine};
+
+const RECEIVE_BUFFER_BYTES: usize = 256 << 10;
+/// Reads or writes on one socket before the other sockets get their turn.
+const MAX_CALLS_PER_TURN: usize = 4;
+const MAX_SLICES_PER_WRITE: usize = 128;
+/// Bounds the unsent bytes in the kernel, which a small command cannot overtake.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
+
+thread_local! {
+    static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; RECEIVE_BUFFER_BYTES]);
+}
+
+/// The sockets that were woken since the task last ran.
+#[derive(Default)]
+pub(crate) struct ReadyList {
+    connections: Mutex<Vec<ConnectionId>>,
+    task: AtomicWaker,
+}
+
+impl ReadyList {
+    /// Moves the list into the empty `output` and registers `task` for the next wake-up.
+    pub(crate) fn take_connections(&self, task: &Waker, output: &mut Vec<ConnectionId>) {
+        self.task.register(task);
+        std::mem::swap(&mut *self.connections.lock().expect("no holder panics"), output);
+    }
+}
+
+struct SocketWaker {
+    connection: ConnectionId,
+    ready_list: Arc<ReadyList>,
+}
+
+impl Wake for SocketWaker {
+    fn wake(self: Arc<Self>) {
+        self.ready_list.connections.lock().expect("no holder panics").push(self.connection);
+        self.ready_list.task.wake();
+    }
+}
+
+enum SocketState {
+    Connecting(BoxFuture<'static, io::Result<TcpStream>>),
+    Open(TcpStream),
+}
+
+pub(crate) struct Socket {
+    connection: ConnectionId,
+    state: SocketState,
+    waker: Waker,
+}
+
+async fn connect_stream(endpoint: Endpoint) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect((endpoint.address.as_str(), endpoint.port)).await?;
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(&stream);
+    // Closing then resets the connection and discards unsent data, instead of delivering an
+    // abandoned write minutes later.
+    socket.set_linger(Some(Duration::ZERO))?;
+    #[cfg(target_os = "linux")]
+    if let Err(error) = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES) {
+        tracing::debug!(%error, "TCP_NOTSENT_LOWAT is not available; large writes may delay small ones");
+    }
+    Ok(stream)
+}
+
+impl Socket {
+    /// Returns a socket that is on `ready_list` and connects when it is first polled.
+    pub(crate) fn new(connection: ConnectionId, endpoint: Endpoint, ready_list: Arc<ReadyList>) -> Self {
+        let waker = Waker::from(Arc::new(SocketWaker { connection, ready_list }));
+        waker.wake_by_ref();
+        Self { connection, state: SocketState::Connecting(Box::pin(connect_stream(endpoint))), waker }
+    }
+
+    /// Passes the completed handshake and the received bytes to `machine`.
+    pub(crate) fn receive(&mut self, now: Timestamp, machine: &mut HostMachine) -> io::Result<()> {
+        let mut context = Context::from_waker(&self.waker);
+        if let SocketState::Connecting(future) = &mut self.state {
+            let Poll::Ready(stream) = future.as_mut().poll(&mut context) else { return Ok(()) };
+            self.state = SocketState::Open(stream?);
+            machine.handle_connected(now, self.connection);
+        }
+        let SocketState::Open(stream) = &mut self.state else { return Ok(()) };
+        RECEIVE_BUFFER.with_borrow_mut(|storage| {
+            for _ in 0..MAX_CALLS_PER_TURN {
+                let mut buffer = ReadBuf::new(storage);
+                // After a short read tokio answers `Pending` without a system call.
+                if Pin::new(&mut *stream).poll_read(&mut context, &mut buffer)?.is_pending() {
+                    return Ok(());
+                }
+                if buffer.filled().is_empty() {
+                    return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "closed by the peer"));
+                }
+                machine.handle_data(now, self.connection, buffer.filled());
+            }
+            self.waker.wake_by_ref();
+            Ok(())
+        })
+    }
+
+    /// Sends what `machine` has queued for this connection, until the socket is full.
+    pub(crate) fn transmit(&mut self, machine: &mut HostMachine) -> io::Result<()> {
+        let SocketState::Open(stream) = &mut self.state else { return Ok(()) };
+        let mut context = Context::from_waker(&self.waker);
+        for _ in 0..MAX_CALLS_PER_TURN {
+            if !machine.has_transmit(self.connection) {
+                return Ok(());
+            }
+            let mut slices = [IoSlice::new(&[]); MAX_SLICES_PER_WRITE];
+            let slice_count = machine.fill_transmit(self.connection, &mut slices);
+            match Pin::new(&mut *stream).poll_write_vectored(&mut context, &slices[..slice_count])? {
+                Poll::Ready(sent_bytes) => machine.advance_transmit(self.connection, sent_bytes),
+                Poll::Pending => return Ok(()),
+            }
+        }
+        self.waker.wake_by_ref();
+        Ok(())
+    }
+}
