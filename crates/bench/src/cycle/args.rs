@@ -1,0 +1,151 @@
+//! The flags of `voldrain bench patch-cycle`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::Serialize;
+
+use crate::load::{Mix, WorkerOptions};
+use crate::testbed::{ClusterOptions, RestartOptions};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    /// Drain each wave under two labels, retire it, stop it, start it, catch up and uncordon
+    Cycle,
+    /// The cycle, and another node is killed while the wave is away
+    KillMidWave,
+    /// The cycle, and the leading controller is killed during the drain
+    KillLeader,
+    /// The cycle, with SIGKILL after the drain instead of a retirement
+    NoRetirement,
+    /// SIGTERM without a drain, then a restart
+    StopNode,
+    /// SIGKILL without a drain, then a restart
+    KillNode,
+    /// SIGSTOP without a drain, then SIGCONT
+    FreezeNode,
+    /// A rollout over all nodes, while volumes are created, attached, detached and deleted
+    Rollout,
+    /// Load for --duration without faults. Any failover fails the run
+    Soak,
+    /// Load for --duration, while something else injects faults
+    ExternalFaults,
+}
+
+impl Scenario {
+    pub fn has_drain(self) -> bool {
+        matches!(self, Self::Cycle | Self::KillMidWave | Self::KillLeader | Self::NoRetirement)
+    }
+
+    /// Whether no node fails, so that no pause may exceed the promised limit.
+    pub fn is_planned(self) -> bool {
+        matches!(self, Self::Cycle | Self::KillLeader | Self::StopNode | Self::Rollout | Self::Soak)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Layout {
+    /// A volume's replicas are in different failure domains, and waves follow the domains
+    Domains,
+    /// Random and uneven, with volumes planted to have two and three replicas in each wave
+    Uneven,
+}
+
+/// Measure the I/O pauses of a patch cycle, beside a control run without one
+#[derive(Clone, Debug, clap::Parser)]
+pub struct CycleArgs {
+    #[arg(long, value_enum, default_value_t = Scenario::Cycle)]
+    pub scenario: Scenario,
+
+    /// The number of nodes to start. Ignored with --config
+    #[arg(long, value_name = "COUNT", default_value_t = 30, value_parser = clap::value_parser!(u32).range(4..))]
+    pub nodes: u32,
+
+    /// The number of failure domains of the started nodes [default: 10, or one a node if uneven]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(3..))]
+    pub failure_domains: Option<u32>,
+
+    #[arg(long, value_enum, default_value_t = Layout::Domains)]
+    pub layout: Layout,
+
+    /// The number of three-replica volumes [default: 150 a node]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    pub volumes: Option<u32>,
+
+    #[arg(long, value_name = "SIZE", default_value = "1MiB")]
+    pub volume_size: ByteSize,
+
+    /// Start with empty volumes instead of writing every block first
+    #[arg(long)]
+    pub no_prefill: bool,
+
+    /// The number of hosts, each with its own connections [default: one for 30 volumes]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    pub hosts: Option<u32>,
+
+    /// The open-loop rate over all volumes, without the probes
+    #[arg(long, value_name = "RATE", default_value_t = 20_000)]
+    pub iops: u32,
+
+    #[arg(long, value_enum, default_value_t)]
+    pub mix: Mix,
+
+    /// The number of volumes in each group that also carry a request every 5 ms
+    #[arg(long, value_name = "COUNT", default_value_t = 10)]
+    pub probes: usize,
+
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub waves: u32,
+
+    /// The nodes in a wave [default: a failure domain; a tenth of the nodes, up to 10, if uneven;
+    /// 1 without a drain]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    pub wave_size: Option<u32>,
+
+    /// How long a wave's nodes stay down
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
+    pub away: Duration,
+
+    /// The length of the soak and external-faults scenarios
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+
+    /// The load before each wave that is not measured
+    #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = humantime::parse_duration)]
+    pub warm_up: Duration,
+
+    /// The node that kill-mid-wave kills, in the last wave [default: one on which the fewest
+    /// volumes depend alone]
+    #[arg(long, value_name = "NODE")]
+    pub victim: Option<String>,
+
+    /// Skip the control run
+    #[arg(long)]
+    pub no_control: bool,
+
+    /// Decides the layout and the load [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+
+    #[command(flatten)]
+    pub report: ReportOptions,
+
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+
+    #[command(flatten)]
+    pub restart: RestartOptions,
+
+    #[command(flatten)]
+    pub worker: WorkerOptions,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ReportOptions {
+    /// Write report.json, report.html and timeline.svg into this directory
+    #[arg(long, value_name = "DIR")]
+    pub report_dir: Option<PathBuf>,
+}

@@ -1,0 +1,118 @@
+//! `voldrain bench patch-cycle`: sets up volumes and load, runs a scenario, and reports the pauses.
+
+mod args;
+mod charts;
+mod counters;
+mod html;
+mod layout;
+mod report;
+mod rollout;
+mod run;
+mod text;
+mod wave;
+
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use rand::prelude::*;
+use voldrain_api::VolumeQuery;
+
+pub use self::args::CycleArgs;
+use self::args::{Layout, Scenario};
+use self::layout::NodeLocation;
+pub use self::report::Report;
+use self::report::{Settings, Setup};
+use self::run::Run;
+use crate::load::{Load, create_skewed_workloads};
+use crate::testbed::{Testbed, log_progress, run_on_testbed};
+
+const VOLUMES_PER_NODE: usize = 150;
+const VOLUMES_PER_HOST: usize = 30;
+const DEFAULT_DOMAIN_COUNT: u32 = 10;
+
+pub fn run_cycle(args: &CycleArgs, config: Option<&Path>) -> Result<Report> {
+    if let Some(directory) = &args.report.report_dir {
+        std::fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+    }
+    let default_domain_count = if args.layout == Layout::Uneven { args.nodes } else { DEFAULT_DOMAIN_COUNT };
+    let domain_count = args.failure_domains.unwrap_or(default_domain_count.min(args.nodes));
+    run_on_testbed(config, &args.cluster, args.nodes, domain_count, async |testbed| {
+        run_scenario(args, testbed).await
+    })
+}
+
+async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
+    let is_steady = matches!(args.scenario, Scenario::Soak | Scenario::ExternalFaults);
+    if !is_steady {
+        testbed.check_restart_options(&args.restart)?;
+    }
+    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let mut random = StdRng::seed_from_u64(seed);
+    let nodes = testbed.list_usable_nodes().await?.into_iter();
+    let mut locations: Vec<_> =
+        nodes.map(|node| NodeLocation { node: node.name, failure_domain: node.failure_domain }).collect();
+    layout::sort_locations(&mut locations);
+    let default_wave_size = (!args.scenario.has_drain() && args.scenario != Scenario::Rollout).then_some(1);
+    let wave_size = args.wave_size.or(default_wave_size).map(|size| size as usize);
+    let waves = layout::choose_waves(&locations, args.layout, wave_size, args.waves as usize)?;
+    let volume_count = args.volumes.map_or(locations.len() * VOLUMES_PER_NODE, |count| count as usize);
+    let host_count = args.hosts.map_or(volume_count.div_ceil(VOLUMES_PER_HOST), |count| count as usize);
+    let get_names =
+        |nodes: &Vec<usize>| nodes.iter().map(|node| locations[*node].node.clone()).collect::<Vec<_>>();
+    let placements = layout::place_replicas(&locations, args.layout, &waves, volume_count, &mut random)?;
+    // Hosts take consecutive volumes, so that a host's volumes do not share a target node.
+    let placements = placements
+        .iter()
+        .enumerate()
+        .map(|(index, nodes)| (get_names(nodes), index * host_count / volume_count));
+
+    log_progress(format_args!(
+        "creating {volume_count} volumes of {} for {host_count} hosts",
+        args.volume_size
+    ));
+    let start_time = Instant::now();
+    testbed.create_volumes("fleet", args.volume_size.as_u64(), placements).await?;
+    let create_s = start_time.elapsed().as_secs_f64();
+    let start_time = Instant::now();
+    let query = VolumeQuery { search: Some(testbed.get_name("fleet")), ..VolumeQuery::default() };
+    let volumes = testbed.client.list_volumes(&query).await?;
+    let list_s = start_time.elapsed().as_secs_f64();
+
+    log_progress("connecting the hosts");
+    let start_time = Instant::now();
+    let probe_iops = (args.probes * layout::Group::ALL.len() * 200) as f64;
+    let mut load = Load::connect(&volumes, f64::from(args.iops) + probe_iops, seed, &args.worker).await?;
+    let connect_s = start_time.elapsed().as_secs_f64();
+    let start_time = Instant::now();
+    if !args.no_prefill {
+        log_progress("writing every block");
+        load.prefill_volumes().await?;
+    }
+    let setup = Setup { create_s, list_s, connect_s, prefill_s: start_time.elapsed().as_secs_f64() };
+    let settings = Settings {
+        scenario: args.scenario,
+        layout: args.layout,
+        mix: args.mix,
+        seed,
+        node_count: locations.len(),
+        volume_count,
+        volume_size_bytes: args.volume_size.as_u64(),
+        host_count,
+        worker_count: load.get_worker_count(),
+        requested_iops: args.iops,
+        probes_per_group: args.probes,
+    };
+
+    let workloads = create_skewed_workloads(volume_count, args.iops.into(), args.mix, &mut random);
+    let mut run = Run::start(args, testbed, load, query, workloads, random).await?;
+    let outcome = match args.scenario {
+        Scenario::Rollout => run.run_rollout(waves[0].len()).await,
+        _ if is_steady => run.run_steady_load().await,
+        _ => run.run_waves(waves.iter().map(get_names).collect()).await,
+    };
+    // A scenario that fails still gets its read-back and its report.
+    run.failures.extend(outcome.err().map(|error| format!("{error:#}")));
+    run.finish(settings, setup).await
+}

@@ -1,0 +1,314 @@
+//! The result of a run, as it is written to JSON, and how it is computed from the phases.
+
+use std::collections::HashSet;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use voldrain_api::{Distribution, Volume};
+use voldrain_history::Summary;
+use voldrain_types::BLOCK_SIZE;
+
+use super::args::{Layout, ReportOptions, Scenario};
+use super::counters::Counts;
+use super::layout::{Group, count_overlap};
+use super::run::Phase;
+use crate::load::{LatencyHistogram, Mix, PhaseResult, TIMELINE_INTERVAL, TimelineBucket};
+use crate::machine::Machine;
+use crate::testbed::DaemonUsage;
+
+/// The promised limit on a pause in planned maintenance.
+const PAUSE_LIMIT_MS: f64 = 5000.0;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Settings {
+    pub scenario: Scenario,
+    pub layout: Layout,
+    pub mix: Mix,
+    pub seed: u64,
+    pub node_count: usize,
+    pub volume_count: usize,
+    pub volume_size_bytes: u64,
+    pub host_count: usize,
+    pub worker_count: usize,
+    pub requested_iops: u32,
+    pub probes_per_group: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Setup {
+    pub create_s: f64,
+    pub list_s: f64,
+    pub connect_s: f64,
+    pub prefill_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Quantiles {
+    pub count: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+}
+
+impl From<&LatencyHistogram> for Quantiles {
+    fn from(histogram: &LatencyHistogram) -> Self {
+        let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|quantile| histogram.get_quantile_ms(quantile));
+        Self { count: histogram.get_count(), p50_ms, p99_ms, max_ms }
+    }
+}
+
+impl From<&Distribution> for Quantiles {
+    fn from(distribution: &Distribution) -> Self {
+        let values_us = [distribution.p50_us, distribution.p99_us, distribution.max_us];
+        let [p50_ms, p99_ms, max_ms] = values_us.map(|value_us| value_us as f64 / 1000.0);
+        Self { count: distribution.count, p50_ms, p99_ms, max_ms }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct DrainReport {
+    /// From the first drain command until no target remains.
+    pub duration_s: f64,
+    pub counts: Counts,
+    pub new_connection_count: u64,
+    /// From the kill of the leader until a leader answers.
+    pub leader_recovery_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct WaveReport {
+    pub nodes: Vec<String>,
+    pub victim: Option<String>,
+    pub target_count: usize,
+    /// Volumes with two replicas in the wave.
+    pub overlapping_volume_count: usize,
+    /// Volumes with all replicas in the wave.
+    pub trapped_volume_count: usize,
+    pub drain: Option<DrainReport>,
+    pub retire_s: Option<f64>,
+    /// From the return of the last node until all its replicas are in sync.
+    pub catch_up_s: f64,
+    /// The distinct blocks written until the restart began, once for each replica that missed them.
+    pub missed_bytes: u64,
+    /// Over the whole wave.
+    pub counts: Counts,
+}
+
+impl WaveReport {
+    pub fn new(nodes: &[String], victim: Option<String>, volumes: &[Volume]) -> Self {
+        let wave: HashSet<&str> = nodes.iter().map(String::as_str).collect();
+        let count_volumes =
+            |overlap| volumes.iter().filter(|volume| count_overlap(volume, &wave) == overlap).count();
+        Self {
+            nodes: nodes.to_vec(),
+            victim,
+            target_count: volumes.iter().filter(|volume| wave.contains(&*volume.target_node)).count(),
+            overlapping_volume_count: count_volumes(2),
+            trapped_volume_count: count_volumes(3),
+            ..Self::default()
+        }
+    }
+}
+
+/// One phase and group, over all waves.
+#[derive(Clone, Debug, Serialize)]
+pub struct Cell {
+    pub phase: &'static str,
+    pub group: Group,
+    /// Over the volumes that had a request.
+    pub pause: Quantiles,
+    /// Over the volumes that carry a probe.
+    pub probe_pause: Quantiles,
+    /// Over all requests.
+    pub latency: Quantiles,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct TimelinePoint {
+    pub time_s: f64,
+    pub iops: f64,
+    pub mean_latency_ms: f64,
+    pub max_latency_ms: f64,
+    pub max_scheduling_delay_ms: f64,
+}
+
+/// The measured phases of the scenario, or those of its control.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Measurement {
+    pub duration_s: f64,
+    /// Completed requests a second, probes included.
+    pub iops: f64,
+    pub bytes_per_second: f64,
+    pub worst_pause_ms: f64,
+    pub cells: Vec<Cell>,
+    pub read_latency: Quantiles,
+    pub write_latency: Quantiles,
+    pub bystander_latency: Quantiles,
+    /// How late the load generator ran. A pause of about this length may be the machine's.
+    pub scheduling_delay: Quantiles,
+    /// Pairs of a pause and the fraction of volumes whose longest pause is at least that long.
+    pub pause_distribution: Vec<(f64, f64)>,
+    /// The name and start time of each phase on the timeline.
+    pub phase_starts: Vec<(&'static str, f64)>,
+    pub timeline: Vec<TimelinePoint>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Measurements {
+    pub run: Measurement,
+    pub control: Option<Measurement>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// Empty if the run passed.
+    pub failures: Vec<String>,
+    pub settings: Settings,
+    pub machine: Machine,
+    pub setup: Setup,
+    pub io_error_count: u64,
+    pub history: Summary,
+    pub counts: Counts,
+    /// How long switchovers held I/O, as the nodes measured it, since the leader was elected.
+    pub switchover_hold: Quantiles,
+    pub store_latency: Quantiles,
+    pub churned_volume_count: u64,
+    pub daemon_usage: Option<DaemonUsage>,
+    pub waves: Vec<WaveReport>,
+    #[serde(flatten)]
+    pub measurements: Measurements,
+}
+
+type PhaseData<'a> = (&'a Phase, &'a PhaseResult);
+
+fn summarize_latencies<'a>(histograms: impl Iterator<Item = &'a LatencyHistogram>) -> Quantiles {
+    (&histograms.collect::<LatencyHistogram>()).into()
+}
+
+fn summarize_cell(phases: &[PhaseData], name: &'static str, group: Group) -> Cell {
+    let (mut pauses, mut probe_pauses, mut latencies) =
+        <(LatencyHistogram, LatencyHistogram, Vec<_>)>::default();
+    for (phase, result) in phases.iter().filter(|(phase, _)| phase.name == Some(name)) {
+        latencies.extend([&result.read_latencies[group as usize], &result.write_latencies[group as usize]]);
+        for (index, volume) in result.volumes.iter().enumerate() {
+            if phase.impact.groups[index] == group && volume.pause_us > 0 {
+                pauses.record_many(volume.pause_us.into(), 1);
+                probe_pauses.record_many(volume.pause_us.into(), phase.impact.probes[index].into());
+            }
+        }
+    }
+    let latency = summarize_latencies(latencies.into_iter());
+    Cell { phase: name, group, pause: (&pauses).into(), probe_pause: (&probe_pauses).into(), latency }
+}
+
+fn compute_pause_distribution(phases: &[PhaseData]) -> Vec<(f64, f64)> {
+    let get_worst_pause =
+        |index: usize| phases.iter().map(|(_, result)| result.volumes[index].pause_us).max();
+    let volume_count = phases.first().map_or(0, |(_, result)| result.volumes.len());
+    let mut pauses_us: Vec<u32> =
+        (0..volume_count).filter_map(get_worst_pause).filter(|pause| *pause > 0).collect();
+    pauses_us.sort_unstable_by(|a, b| b.cmp(a));
+    // Geometric ranks keep the tail exact and the list short.
+    let ranks = std::iter::successors(Some(1), |rank| Some(rank + rank / 12 + 1));
+    (ranks.take_while(|rank| *rank < pauses_us.len()).chain(pauses_us.last().map(|_| pauses_us.len())))
+        .map(|rank| (f64::from(pauses_us[rank - 1]) / 1000.0, rank as f64 / pauses_us.len() as f64))
+        .collect()
+}
+
+fn create_point(time_s: f64, bucket: &TimelineBucket) -> TimelinePoint {
+    TimelinePoint {
+        time_s,
+        iops: bucket.request_count as f64 / TIMELINE_INTERVAL.as_secs_f64(),
+        mean_latency_ms: (bucket.latency_sum_us / bucket.request_count.max(1)) as f64 / 1000.0,
+        max_latency_ms: f64::from(bucket.max_latency_us) / 1000.0,
+        max_scheduling_delay_ms: f64::from(bucket.max_scheduling_delay_us) / 1000.0,
+    }
+}
+
+fn summarize_measurement(phases: &[PhaseData]) -> Measurement {
+    let mut measurement = Measurement::default();
+    for (phase, result) in phases {
+        let (name, start_s) = (phase.name.unwrap_or_default(), measurement.duration_s);
+        if measurement.phase_starts.iter().all(|(other, _)| *other != name) {
+            let cells = Group::ALL.map(|group| summarize_cell(phases, name, group));
+            measurement.cells.extend(cells.into_iter().filter(|cell| cell.pause.count > 0));
+        }
+        measurement.phase_starts.push((name, start_s));
+        let times = (0..).map(|index| start_s + (TIMELINE_INTERVAL * index).as_secs_f64());
+        measurement
+            .timeline
+            .extend(times.zip(&result.timeline).map(|(time_s, bucket)| create_point(time_s, bucket)));
+        measurement.duration_s += phase.duration.as_secs_f64();
+    }
+    let results = || phases.iter().map(|(_, result)| *result);
+    let bystander = Group::Bystander as usize;
+    let read_latency = summarize_latencies(results().flat_map(|result| &result.read_latencies));
+    let write_latency = summarize_latencies(results().flat_map(|result| &result.write_latencies));
+    let pause_distribution = compute_pause_distribution(phases);
+    let duration_s = measurement.duration_s.max(f64::MIN_POSITIVE);
+    Measurement {
+        iops: (read_latency.count + write_latency.count) as f64 / duration_s,
+        bytes_per_second: results().map(|result| result.transferred_bytes).sum::<u64>() as f64 / duration_s,
+        worst_pause_ms: pause_distribution.first().map_or(0.0, |(pause_ms, _)| *pause_ms),
+        bystander_latency: summarize_latencies(
+            results()
+                .flat_map(|result| [&result.read_latencies[bystander], &result.write_latencies[bystander]]),
+        ),
+        scheduling_delay: summarize_latencies(results().map(|result| &result.scheduling_delays)),
+        read_latency,
+        write_latency,
+        pause_distribution,
+        ..measurement
+    }
+}
+
+pub fn summarize_phases(phases: &[Phase], results: &[PhaseResult]) -> Measurements {
+    let reported = phases.iter().zip(results).filter(|(phase, _)| phase.name.is_some());
+    let (control, run): (Vec<_>, Vec<_>) = reported.partition(|(phase, _)| phase.is_control);
+    Measurements {
+        run: summarize_measurement(&run),
+        control: (!control.is_empty()).then(|| summarize_measurement(&control)),
+    }
+}
+
+impl Report {
+    /// Fills in the fields of each wave that only the load generators know.
+    pub(super) fn complete_waves(&mut self, phases: &[Phase], results: &[PhaseResult]) {
+        for (pair, result) in phases.windows(2).zip(results).filter(|(pair, _)| !pair[1].is_control) {
+            let (phase, next_phase) = (&pair[0], &pair[1]);
+            let Some(wave) = self.waves.get_mut(phase.wave_index).filter(|_| !phase.is_control) else {
+                continue;
+            };
+            if let (Some("move"), Some(drain)) = (phase.name, &mut wave.drain) {
+                drain.new_connection_count = next_phase.connection_count - phase.connection_count;
+            }
+            if next_phase.name == Some("catch-up") {
+                let block_counts = result.volumes.iter().map(|volume| volume.distinct_block_count as usize);
+                let missed_counts =
+                    block_counts.zip(&phase.impact.overlaps).map(|(count, overlap)| count * overlap);
+                wave.missed_bytes = (missed_counts.sum::<usize>() * BLOCK_SIZE) as u64;
+            }
+        }
+    }
+
+    pub(super) fn check_pause_limit(&mut self) {
+        let pause_ms = self.measurements.run.worst_pause_ms;
+        if self.settings.scenario.is_planned() && pause_ms > PAUSE_LIMIT_MS {
+            self.failures
+                .push(format!("a volume paused for {pause_ms:.0} ms, more than {PAUSE_LIMIT_MS} ms"));
+        }
+    }
+
+    pub fn write_files(&self, options: &ReportOptions) -> Result<()> {
+        let Some(directory) = &options.report_dir else { return Ok(()) };
+        let files = [
+            ("report.json", serde_json::to_string(self)?),
+            ("report.html", super::html::render_page(self).into_string()),
+            ("timeline.svg", super::charts::render_timeline(&self.measurements).into_string()),
+        ];
+        files.into_iter().try_for_each(|(name, content)| {
+            let path = directory.join(name);
+            std::fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))
+        })
+    }
+}

@@ -1,0 +1,230 @@
+//! The state of a running benchmark: its phases, and the control run that repeats them.
+
+use std::collections::HashSet;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::rngs::StdRng;
+use tokio::time::sleep;
+use voldrain_api::{Condition, Volume, VolumeQuery};
+use voldrain_types::control::HEARTBEAT_INTERVAL;
+
+use super::args::{CycleArgs, Scenario};
+use super::counters::{CounterSampler, Counts};
+use super::layout::{self, Group};
+use super::report::{Report, Settings, Setup, WaveReport};
+use crate::load::{Load, PhasePlan, VolumePhasePlan, Workload};
+use crate::testbed::{DaemonUsage, Testbed, log_progress};
+
+/// What a wave does to each volume.
+#[derive(Debug, Default)]
+pub struct WaveImpact {
+    pub groups: Vec<Group>,
+    /// The number of its full replicas that go away.
+    pub overlaps: Vec<usize>,
+    pub probes: Vec<bool>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Phase {
+    /// `None` for a phase that is not reported.
+    pub name: Option<&'static str>,
+    pub is_control: bool,
+    pub wave_index: usize,
+    pub impact: Rc<WaveImpact>,
+    pub start_time: Instant,
+    pub duration: Duration,
+    /// The associations that hosts had established when the phase began.
+    pub connection_count: u64,
+}
+
+pub struct Run<'a> {
+    pub args: &'a CycleArgs,
+    pub testbed: &'a Testbed,
+    pub random: StdRng,
+    pub sampler: CounterSampler,
+    pub phases: Vec<Phase>,
+    pub waves: Vec<WaveReport>,
+    pub failures: Vec<String>,
+    pub churned_volume_count: u64,
+    /// Measured during the control run.
+    pub daemon_usage: Option<DaemonUsage>,
+    load: Load,
+    query: VolumeQuery,
+    workloads: Vec<Workload>,
+    impact: Rc<WaveImpact>,
+    initial_counts: Counts,
+}
+
+impl<'a> Run<'a> {
+    pub async fn start(
+        args: &'a CycleArgs,
+        testbed: &'a Testbed,
+        load: Load,
+        query: VolumeQuery,
+        workloads: Vec<Workload>,
+        random: StdRng,
+    ) -> Result<Self> {
+        let mut sampler = CounterSampler::default();
+        Ok(Self {
+            initial_counts: sampler.sample_counts(&testbed.client).await?,
+            args,
+            testbed,
+            random,
+            sampler,
+            phases: Vec::new(),
+            waves: Vec::new(),
+            failures: Vec::new(),
+            churned_volume_count: 0,
+            daemon_usage: None,
+            load,
+            query,
+            workloads,
+            impact: Rc::default(),
+        })
+    }
+
+    pub async fn list_volumes(&self) -> Result<Vec<Volume>> {
+        Ok(self.testbed.client.list_volumes(&self.query).await?)
+    }
+
+    pub async fn sample_counts(&mut self) -> Result<Counts> {
+        self.sampler.sample_counts(&self.testbed.client).await
+    }
+
+    /// Samples the counters once every node has sent a heartbeat with its current ones.
+    pub async fn sample_settled_counts(&mut self) -> Result<Counts> {
+        sleep(2 * HEARTBEAT_INTERVAL).await;
+        self.sample_counts().await
+    }
+
+    /// Groups the volumes for the absence of `nodes`, moves the probes, and runs the warm-up.
+    pub async fn warm_up(&mut self, volumes: &[Volume], nodes: &[String]) -> Result<()> {
+        let nodes: HashSet<&str> = nodes.iter().map(String::as_str).collect();
+        let groups: Vec<_> = volumes.iter().map(|volume| layout::classify_volume(volume, &nodes)).collect();
+        let overlaps: Vec<_> = volumes.iter().map(|volume| layout::count_overlap(volume, &nodes)).collect();
+        let probes = layout::choose_probes(&groups, &overlaps, self.args.probes, &mut self.random);
+        let volumes = (self.workloads.iter().zip(&groups).zip(&probes))
+            .map(|((&workload, &group), &is_probed)| VolumePhasePlan {
+                workload,
+                group: group as u8,
+                is_probed,
+            })
+            .collect();
+        self.impact = Rc::new(WaveImpact { groups, overlaps, probes });
+        self.push_phase(None, false, PhasePlan { volumes, ..PhasePlan::default() }).await?;
+        sleep(self.args.warm_up).await;
+        Ok(())
+    }
+
+    pub async fn begin_phase(&mut self, name: &'static str) -> Result<()> {
+        self.push_phase(Some(name), false, PhasePlan::default()).await
+    }
+
+    /// Begins the phase in which replicas start to miss writes.
+    pub async fn begin_absence(&mut self, name: &'static str) -> Result<()> {
+        self.push_phase(Some(name), false, PhasePlan { resets_distinct_blocks: true, ..PhasePlan::default() })
+            .await
+    }
+
+    pub async fn end_phase(&mut self) -> Result<()> {
+        self.push_phase(None, false, PhasePlan::default()).await
+    }
+
+    async fn push_phase(
+        &mut self,
+        name: Option<&'static str>,
+        is_control: bool,
+        plan: PhasePlan,
+    ) -> Result<()> {
+        let connection_count = self.load.begin_phase(&plan).await?.connection_count;
+        let start_time = Instant::now();
+        if let Some(previous) = self.phases.last_mut() {
+            previous.duration = start_time - previous.start_time;
+        }
+        let (wave_index, impact, duration) = (self.waves.len(), self.impact.clone(), Duration::ZERO);
+        self.phases.push(Phase {
+            name,
+            is_control,
+            wave_index,
+            impact,
+            start_time,
+            duration,
+            connection_count,
+        });
+        Ok(())
+    }
+
+    /// Repeats the current wave's phases, with the same load, probes and lengths, on a quiet cluster.
+    pub async fn run_control(&mut self) -> Result<()> {
+        self.end_phase().await?;
+        self.testbed.wait_until(Condition::VolumesHealthy).await?;
+        self.testbed.wait_until(Condition::MovesFinished).await?;
+        if self.args.no_control {
+            return Ok(());
+        }
+        let phases = self.phases.iter().filter(|phase| phase.wave_index == self.waves.len());
+        let schedule: Vec<_> = phases.filter_map(|phase| Some((phase.name?, phase.duration))).collect();
+        let total_duration: Duration = schedule.iter().map(|(_, duration)| *duration).sum();
+        log_progress(format_args!("control: the same load for {total_duration:.1?} with no maintenance"));
+        sleep(self.args.warm_up).await;
+        let usage_meter = self.testbed.start_usage_meter();
+        for (name, duration) in schedule {
+            self.push_phase(Some(name), true, PhasePlan::default()).await?;
+            sleep(duration).await;
+        }
+        self.end_phase().await?;
+        self.daemon_usage = usage_meter.map(|meter| meter.read_usage());
+        Ok(())
+    }
+
+    pub async fn run_steady_load(&mut self) -> Result<()> {
+        self.warm_up(&self.list_volumes().await?, &[]).await?;
+        log_progress(format_args!("measuring for {:?}", self.args.duration));
+        let usage_meter = self.testbed.start_usage_meter();
+        self.begin_phase("steady").await?;
+        let deadline = Instant::now() + self.args.duration;
+        while let Some(remaining) = deadline.checked_duration_since(Instant::now()) {
+            sleep(remaining.min(Duration::from_secs(2))).await;
+            // Injected faults may include the controller's, which must not end the measurement.
+            let _ = tokio::time::timeout(Duration::from_secs(1), self.sample_counts()).await;
+        }
+        self.end_phase().await?;
+        self.daemon_usage = usage_meter.map(|meter| meter.read_usage());
+        self.testbed.wait_until(Condition::VolumesHealthy).await
+    }
+
+    pub async fn finish(mut self, settings: Settings, setup: Setup) -> Result<Report> {
+        self.end_phase().await?;
+        let counts = self.sample_settled_counts().await?.get_increase_since(self.initial_counts);
+        if counts.single_copy_write_count > 0 {
+            self.failures
+                .push(format!("{} writes were acknowledged on one copy", counts.single_copy_write_count));
+        }
+        if self.args.scenario == Scenario::Soak && counts.failover_count > 0 {
+            self.failures.push(format!("{} failovers without a fault", counts.failover_count));
+        }
+        log_progress("reading back every block that was written");
+        let result = self.load.finish().await?;
+        let mut report = Report {
+            machine: self.testbed.machine.clone(),
+            counts,
+            switchover_hold: (&self.sampler.summary.switchover_pauses).into(),
+            store_latency: (&self.sampler.summary.store_latency).into(),
+            churned_volume_count: self.churned_volume_count,
+            daemon_usage: self.daemon_usage,
+            waves: self.waves,
+            failures: self.failures,
+            measurements: super::report::summarize_phases(&self.phases, &result.phases),
+            io_error_count: result.error_count,
+            history: result.summary.clone(),
+            settings,
+            setup,
+        };
+        report.complete_waves(&self.phases, &result.phases);
+        report.failures.extend(result.list_failures());
+        report.check_pause_limit();
+        Ok(report)
+    }
+}

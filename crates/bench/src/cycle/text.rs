@@ -1,0 +1,146 @@
+//! The report as words and table rows, for the terminal and the HTML page.
+
+use bytesize::ByteSize;
+
+use super::report::{Measurement, Quantiles, Report, WaveReport};
+use crate::check_history::format_summary;
+use crate::format_table;
+
+pub const PAUSE_HEADER: [&str; 10] =
+    ["PHASE", "GROUP", "VOLUMES", "P50", "P99", "MAX", "PROBES P50", "CONTROL P50", "P99", "MAX"];
+
+fn format_quantiles(quantiles: &Quantiles) -> String {
+    format!("p50 {:.2} ms, p99 {:.2} ms, max {:.1} ms", quantiles.p50_ms, quantiles.p99_ms, quantiles.max_ms)
+}
+
+fn describe_wave(wave: &WaveReport) -> String {
+    let mut steps = vec![format!(
+        "{} nodes, {} targets, {} volumes with two replicas inside and {} with three",
+        wave.nodes.len(),
+        wave.target_count,
+        wave.overlapping_volume_count,
+        wave.trapped_volume_count
+    )];
+    if let Some(drain) = &wave.drain {
+        steps.push(format!(
+            "drained in {:.2} s ({} store transactions, {} new host connections, {} copied)",
+            drain.duration_s,
+            drain.counts.store_transaction_count,
+            drain.new_connection_count,
+            ByteSize(drain.counts.catch_up_bytes)
+        ));
+        steps.extend(
+            drain.leader_recovery_s.map(|time_s| format!("a leader answered {time_s:.2} s after the kill")),
+        );
+    }
+    steps.extend(wave.retire_s.map(|time_s| format!("retired in {time_s:.2} s")));
+    steps.extend(wave.victim.as_ref().map(|victim| format!("{victim} killed")));
+    steps.push(format!(
+        "in sync {:.2} s after the return ({} copied for {} missed)",
+        wave.catch_up_s,
+        ByteSize(wave.counts.catch_up_bytes),
+        ByteSize(wave.missed_bytes)
+    ));
+    steps.join("; ")
+}
+
+impl Report {
+    /// Returns the rows under `PAUSE_HEADER`, in milliseconds.
+    pub(super) fn list_pause_rows(&self) -> Vec<Vec<String>> {
+        let list_values =
+            |pause: Quantiles| [pause.p50_ms, pause.p99_ms, pause.max_ms].map(|value| format!("{value:.1}"));
+        let rows = self.measurements.run.cells.iter().map(|cell| {
+            let mut control_cells = self.measurements.control.iter().flat_map(|control| &control.cells);
+            let control = control_cells.find(|other| (other.phase, other.group) == (cell.phase, cell.group));
+            let mut row =
+                vec![cell.phase.to_owned(), cell.group.get_name().to_owned(), cell.pause.count.to_string()];
+            row.extend(list_values(cell.pause));
+            row.push(format!("{:.1}", cell.probe_pause.p50_ms));
+            row.extend(control.map_or(["-"; 3].map(String::from), |control| list_values(control.pause)));
+            row
+        });
+        rows.collect()
+    }
+
+    /// Formats a figure of the run, followed by the same figure of the control.
+    fn format_beside_control(&self, format_figure: impl Fn(&Measurement) -> String) -> String {
+        let control = self
+            .measurements
+            .control
+            .as_ref()
+            .map(|control| format!(" (control: {})", format_figure(control)));
+        format_figure(&self.measurements.run) + &control.unwrap_or_default()
+    }
+
+    pub(crate) fn format_worst_pause(&self) -> String {
+        self.format_beside_control(|measurement| format!("{:.1} ms", measurement.worst_pause_ms))
+    }
+
+    pub(crate) fn format_pause_table(&self) -> String {
+        format_table(&PAUSE_HEADER, 2, self.list_pause_rows())
+    }
+
+    pub(super) fn list_facts(&self) -> Vec<(String, String)> {
+        let Self { settings, setup, counts, .. } = self;
+        let format_rate = |measurement: &Measurement| {
+            format!("{:.0} IOPS, {}/s", measurement.iops, ByteSize(measurement.bytes_per_second as u64))
+        };
+        let cluster = format!(
+            "{} nodes, {} volumes of {}, {} hosts on {} workers, {:?} layout, seed {}",
+            settings.node_count,
+            settings.volume_count,
+            ByteSize(settings.volume_size_bytes),
+            settings.host_count,
+            settings.worker_count,
+            settings.layout,
+            settings.seed
+        );
+        let setup = format!(
+            "create {:.1} s, list {:.2} s, connect {:.1} s, prefill {:.1} s",
+            setup.create_s, setup.list_s, setup.connect_s, setup.prefill_s
+        );
+        let changes = format!(
+            "{} switchovers, {} failovers, {} deltas, {} rebuilds, {} copied, {} writes on one copy",
+            counts.switchover_count,
+            counts.failover_count,
+            counts.delta_count,
+            counts.rebuild_count,
+            ByteSize(counts.catch_up_bytes),
+            counts.single_copy_write_count
+        );
+        let mut facts = vec![
+            ("Worst pause", self.format_worst_pause()),
+            ("Checked", format!("{}, {} I/O errors", format_summary(&self.history), self.io_error_count)),
+            ("Cluster", cluster),
+            ("Machine", self.machine.to_string()),
+            ("Setup", setup),
+            ("Load", self.format_beside_control(format_rate)),
+            ("Read latency", self.format_beside_control(|run| format_quantiles(&run.read_latency))),
+            ("Write latency", self.format_beside_control(|run| format_quantiles(&run.write_latency))),
+            (
+                "Bystander p99",
+                self.format_beside_control(|run| format!("{:.2} ms", run.bystander_latency.p99_ms)),
+            ),
+            ("Generator delay", self.format_beside_control(|run| format_quantiles(&run.scheduling_delay))),
+            ("Switchover hold", format_quantiles(&self.switchover_hold)),
+            ("Store latency", format_quantiles(&self.store_latency)),
+            ("Changes", changes),
+        ];
+        facts.extend(self.daemon_usage.map(|usage| ("Daemons", usage.to_string())));
+        if self.churned_volume_count > 0 {
+            facts.push((
+                "Churn",
+                format!("{} volumes created, verified and deleted", self.churned_volume_count),
+            ));
+        }
+        let waves =
+            self.waves.iter().zip(1..).map(|(wave, number)| (format!("Wave {number}"), describe_wave(wave)));
+        facts.into_iter().map(|(name, value)| (name.to_owned(), value)).chain(waves).collect()
+    }
+
+    pub fn format_text(&self) -> String {
+        let facts: String =
+            self.list_facts().iter().map(|(name, value)| format!("{name:<17}{value}\n")).collect();
+        format!("Pause of each volume, in milliseconds\n{}\n\n{facts}", self.format_pause_table())
+    }
+}

@@ -1,0 +1,93 @@
+//! Benchmarks that check every answer, the demo, and verified load for fault tests.
+
+mod check_history;
+mod cycle;
+mod demo;
+mod io;
+mod load;
+mod machine;
+mod testbed;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use serde::Serialize;
+
+pub use check_history::{CheckHistoryArgs, run_check_history};
+pub use demo::{DemoArgs, run_demo};
+pub use load::{LoadOptions, LoadOutcome, Progress, VerifiedLoad};
+
+/// The exit code of a run whose checks found a fault.
+const EXIT_NOT_SAFE: u8 = 3;
+
+/// The global flags of the command line.
+#[derive(Clone, Debug, Default)]
+pub struct Invocation {
+    /// The client configuration of the cluster to measure. `None` starts a temporary cluster.
+    pub config: Option<PathBuf>,
+    pub is_json: bool,
+}
+
+/// Measure a cluster under load that checks every answer
+#[derive(Clone, Debug, clap::Args)]
+pub struct BenchArgs {
+    #[command(subcommand)]
+    command: BenchCommand,
+}
+
+#[derive(Clone, Debug, clap::Subcommand)]
+enum BenchCommand {
+    PatchCycle(Box<cycle::CycleArgs>),
+    Io(Box<io::IoArgs>),
+    Worker(load::WorkerArgs),
+}
+
+/// Runs a benchmark to completion. Must not be called inside a tokio runtime.
+pub fn run_bench(args: BenchArgs, invocation: &Invocation) -> Result<ExitCode> {
+    machine::raise_descriptor_limit()?;
+    match args.command {
+        BenchCommand::PatchCycle(args) => {
+            let report = cycle::run_cycle(&args, invocation.config.as_deref())?;
+            report.write_files(&args.report)?;
+            print_result(invocation, &report, &report.format_text(), &report.failures)
+        }
+        BenchCommand::Io(args) => {
+            let report = io::run_io(&args, invocation.config.as_deref())?;
+            print_result(invocation, &report, &report.format_text(), &report.failures)
+        }
+        BenchCommand::Worker(args) => load::run_worker(args).map(|()| ExitCode::SUCCESS),
+    }
+}
+
+/// Prints `value` or `text` on standard output and `failures` on standard error.
+fn print_result(
+    invocation: &Invocation,
+    value: &impl Serialize,
+    text: &str,
+    failures: &[String],
+) -> Result<ExitCode> {
+    use std::io::Write;
+
+    let output = if invocation.is_json { &serde_json::to_string_pretty(value)? } else { text };
+    writeln!(std::io::stdout(), "{}", output.trim_end())?;
+    failures.iter().for_each(|failure| eprintln!("FAILED: {failure}"));
+    Ok(if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::from(EXIT_NOT_SAFE) })
+}
+
+/// Formats a table whose first `text_column_count` columns are aligned left and the others right.
+fn format_table(
+    header: &[&str],
+    text_column_count: usize,
+    rows: impl IntoIterator<Item = Vec<String>>,
+) -> String {
+    let mut table = comfy_table::Table::new();
+    table.load_preset(comfy_table::presets::NOTHING).set_header(header).add_rows(rows);
+    for (index, column) in table.column_iter_mut().enumerate() {
+        column.set_padding((0, 2));
+        if index >= text_column_count {
+            column.set_cell_alignment(comfy_table::CellAlignment::Right);
+        }
+    }
+    table.trim_fmt()
+}

@@ -1,0 +1,434 @@
+//! Issues, times and checks the requests of one worker.
+//!
+//! One timer serves all volumes. It is a timerfd, because tokio's timers round up to a millisecond,
+//! which would be added to every open-loop latency.
+
+use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fs::File;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+use std::time::{Duration, Instant, SystemTime};
+
+use rand::prelude::*;
+use rand_distr::Exp1;
+use roaring::RoaringBitmap;
+use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use tokio::io::unix::AsyncFd;
+use voldrain_client::{Error, Volume};
+use voldrain_history::{
+    Checker, Event, HistoryWriter, Operation, Request, WriteOutcome, fill_blocks, observe_blocks,
+};
+use voldrain_types::BLOCK_SIZE;
+
+use super::meter::{PauseMeter, VolumePhaseResult, convert_to_microseconds};
+use super::protocol::{VolumePlan, WorkerResult};
+use super::workload::Access;
+use super::{Pacing, PhasePlan, PhaseResult, Progress, VolumePhasePlan};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(5);
+/// Bounds the memory of a stalled open-loop volume. Later requests wait, and keep their due times.
+const MAX_IN_FLIGHT_PER_SOURCE: u32 = 64;
+const MAX_KEPT_ERRORS: usize = 20;
+/// Bounds the interval of a workload whose rate is nearly zero.
+const MAX_ARRIVAL_INTERVAL_S: f64 = 1e6;
+
+/// A volume's application, or its probe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum SourceKind {
+    Application,
+    Probe,
+}
+
+#[derive(Debug, Default)]
+struct Source {
+    /// When the next open-loop request is due. Entries of `schedule` with another time are obsolete.
+    next_due: Option<Instant>,
+    in_flight_count: u32,
+    issued_count: u64,
+}
+
+struct VolumeState {
+    plan: VolumePlan,
+    handle: Volume,
+    size_blocks: u64,
+    phase_plan: VolumePhasePlan,
+    cursor: u64,
+    sources: [Source; 2],
+    /// Indexed by whether the request is a read.
+    pause_meters: [PauseMeter; 2],
+    written_blocks: RoaringBitmap,
+    distinct_blocks: RoaringBitmap,
+}
+
+struct State {
+    volumes: Vec<VolumeState>,
+    schedule: BinaryHeap<Reverse<(Instant, usize, SourceKind)>>,
+    random: SmallRng,
+    checker: Checker,
+    history: Option<HistoryWriter<File>>,
+    history_error: Option<io::Error>,
+    last_request_id: u64,
+    in_flight_count: u64,
+    phase_starts: Vec<Instant>,
+    phase_start_cpu_time: Duration,
+    result: WorkerResult,
+}
+
+pub struct Generator {
+    state: RefCell<State>,
+    timer: AsyncFd<OwnedFd>,
+}
+
+fn get_thread_cpu_time() -> Duration {
+    time::clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+impl State {
+    fn record_event(&mut self, event: Event) {
+        self.checker.apply_event(&event);
+        if let Some(history) = &mut self.history
+            && let Err(error) =
+                history.append_event(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), &event)
+        {
+            (self.history, self.history_error) = (None, Some(error));
+        }
+    }
+
+    fn record_error(&mut self, index: usize, access: Access, error: &Error) {
+        self.result.error_count += 1;
+        if self.result.errors.len() < MAX_KEPT_ERRORS {
+            let Access { operation, first_block, .. } = access;
+            let name = &self.volumes[index].plan.name;
+            self.result.errors.push(format!("volume {name}: {operation:?} at block {first_block}: {error}"));
+        }
+    }
+
+    /// Returns the time from one request of a source to the next, or `None` unless it is open-loop.
+    fn choose_interval(&mut self, index: usize, kind: SourceKind) -> Option<Duration> {
+        let plan = self.volumes[index].phase_plan;
+        match (kind, plan.workload.pacing) {
+            (SourceKind::Probe, _) => plan.is_probed.then_some(PROBE_INTERVAL),
+            (SourceKind::Application, Pacing::Open { iops }) => Some(Duration::from_secs_f64(
+                (self.random.sample::<f64, _>(Exp1) / iops).min(MAX_ARRIVAL_INTERVAL_S),
+            )),
+            (SourceKind::Application, _) => None,
+        }
+    }
+
+    fn set_next_due(&mut self, index: usize, kind: SourceKind, due: Option<Instant>) {
+        self.volumes[index].sources[kind as usize].next_due = due;
+        self.schedule.extend(due.map(|due| Reverse((due, index, kind))));
+    }
+
+    fn record_completion(&mut self, index: usize, access: Access, due: Instant, now: Instant) {
+        let is_read = access.operation.is_read();
+        let volume = &mut self.volumes[index];
+        let pause_start = volume.pause_meters[usize::from(is_read)].complete_request(now);
+        for (phase, start) in self.result.phases.iter_mut().zip(&self.phase_starts).rev() {
+            let pause_us = &mut phase.volumes[index].pause_us;
+            *pause_us = convert_to_microseconds(now - pause_start).max(*pause_us).max(1);
+            if *start <= pause_start {
+                break;
+            }
+        }
+        let (Some(phase), Some(start)) = (self.result.phases.last_mut(), self.phase_starts.last()) else {
+            return;
+        };
+        let latency_us = convert_to_microseconds(now - due);
+        let latencies = if is_read { &mut phase.read_latencies } else { &mut phase.write_latencies };
+        latencies[usize::from(volume.phase_plan.group)].record_many(latency_us.into(), 1);
+        phase.transferred_bytes += u64::from(access.block_count) * BLOCK_SIZE as u64;
+        let bucket = phase.get_bucket_mut(now - *start);
+        bucket.request_count += 1;
+        bucket.latency_sum_us += u64::from(latency_us);
+        bucket.max_latency_us = bucket.max_latency_us.max(latency_us);
+    }
+
+    fn record_scheduling_delay(&mut self, due: Instant, now: Instant) {
+        let (Some(phase), Some(start)) = (self.result.phases.last_mut(), self.phase_starts.last()) else {
+            return;
+        };
+        let delay_us = convert_to_microseconds(now - due);
+        phase.scheduling_delays.record_many(delay_us.into(), 1);
+        let bucket = phase.get_bucket_mut(now - *start);
+        bucket.max_scheduling_delay_us = bucket.max_scheduling_delay_us.max(delay_us);
+    }
+}
+
+impl Generator {
+    /// Must be called inside a `LocalSet`. Nothing is issued before the first phase.
+    pub fn start(
+        volumes: Vec<(VolumePlan, Volume)>,
+        seed: u64,
+        history_file: Option<File>,
+    ) -> io::Result<Rc<Self>> {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let create_state = |(plan, handle): (VolumePlan, Volume)| {
+            let size_blocks = handle.get_info().size_bytes / BLOCK_SIZE as u64;
+            VolumeState {
+                plan,
+                handle,
+                size_blocks,
+                phase_plan: VolumePhasePlan::default(),
+                cursor: random.random_range(0..size_blocks),
+                sources: Default::default(),
+                pause_meters: Default::default(),
+                written_blocks: RoaringBitmap::new(),
+                distinct_blocks: RoaringBitmap::new(),
+            }
+        };
+        let state = State {
+            volumes: volumes.into_iter().map(create_state).collect(),
+            schedule: BinaryHeap::new(),
+            random,
+            checker: Checker::default(),
+            history: history_file.map(HistoryWriter::new).transpose()?,
+            history_error: None,
+            last_request_id: 0,
+            in_flight_count: 0,
+            phase_starts: Vec::new(),
+            phase_start_cpu_time: Duration::ZERO,
+            result: WorkerResult::default(),
+        };
+        let timer =
+            time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        #[allow(deprecated, reason = "an OwnedFd stays open for as long as the AsyncFd owns it")]
+        let generator = Rc::new(Self { state: RefCell::new(state), timer: AsyncFd::new(timer)? });
+        let dispatcher = generator.clone();
+        tokio::task::spawn_local(async move {
+            while let Ok(mut guard) = dispatcher.timer.readable().await {
+                guard.clear_ready();
+                dispatcher.dispatch_due_requests();
+            }
+        });
+        Ok(generator)
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        let state = self.state.borrow();
+        let summary = state.checker.get_summary();
+        Progress {
+            read_count: summary.read_count,
+            write_count: summary.acknowledged_write_count,
+            error_count: state.result.error_count,
+            violation_count: summary.violation_count,
+            connection_count: 0,
+        }
+    }
+
+    pub fn get_volume_sizes(&self) -> Vec<u64> {
+        self.state.borrow().volumes.iter().map(|volume| volume.size_blocks).collect()
+    }
+
+    pub fn get_written_blocks(&self, index: usize) -> RoaringBitmap {
+        self.state.borrow().volumes[index].written_blocks.clone()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.state.borrow().in_flight_count == 0
+    }
+
+    /// Ends the current phase and begins one that follows `plan`.
+    pub fn begin_phase(self: &Rc<Self>, plan: PhasePlan) {
+        let state = &mut *self.state.borrow_mut();
+        let (now, cpu_time) = (Instant::now(), get_thread_cpu_time());
+        if let Some(phase) = state.result.phases.last_mut() {
+            phase.cpu_time = cpu_time - state.phase_start_cpu_time;
+            for (result, volume) in phase.volumes.iter_mut().zip(&state.volumes) {
+                result.distinct_block_count = volume.distinct_blocks.len() as u32;
+            }
+        }
+        let volumes = vec![VolumePhaseResult::default(); state.volumes.len()];
+        state.result.phases.push(PhaseResult { volumes, ..PhaseResult::default() });
+        state.phase_starts.push(now);
+        state.phase_start_cpu_time = cpu_time;
+        if plan.resets_distinct_blocks {
+            state.volumes.iter_mut().for_each(|volume| volume.distinct_blocks.clear());
+        }
+        for (index, plan) in plan.volumes.into_iter().enumerate() {
+            let previous = std::mem::replace(&mut state.volumes[index].phase_plan, plan);
+            let changes = [
+                (SourceKind::Application, previous.workload != plan.workload),
+                (SourceKind::Probe, previous.is_probed != plan.is_probed),
+            ];
+            for (kind, _) in changes.into_iter().filter(|(_, is_changed)| *is_changed) {
+                // A random offset keeps the probes from firing together.
+                let delay = state
+                    .choose_interval(index, kind)
+                    .map(|interval| interval.mul_f64(state.random.random()));
+                state.set_next_due(index, kind, delay.map(|delay| now + delay));
+            }
+            self.fill_closed_loop(state, index, now);
+        }
+        self.arm_timer(state);
+    }
+
+    /// Returns the results of all phases but the last, which is the one that stopped the load.
+    pub fn take_result(&self) -> io::Result<WorkerResult> {
+        let state = &mut *self.state.borrow_mut();
+        state.history_error.take().map_or(Ok(()), Err)?;
+        state.history.take().map(HistoryWriter::finish).transpose()?;
+        state.result.phases.pop();
+        Ok(WorkerResult { summary: state.checker.get_summary().clone(), ..std::mem::take(&mut state.result) })
+    }
+
+    fn arm_timer(&self, state: &State) {
+        let Some(Reverse((due, ..))) = state.schedule.peek() else { return };
+        // A zero delay would disarm the timer.
+        let delay = due.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
+        let it_value = delay.try_into().expect("MAX_ARRIVAL_INTERVAL_S fits a timespec");
+        let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+        time::timerfd_settime(self.timer.get_ref(), TimerfdTimerFlags::empty(), &setting)
+            .expect("the timer is valid");
+    }
+
+    fn dispatch_due_requests(self: &Rc<Self>) {
+        let state = &mut *self.state.borrow_mut();
+        let now = Instant::now();
+        while let Some(&Reverse((due, index, kind))) = state.schedule.peek().filter(|entry| entry.0.0 <= now)
+        {
+            state.schedule.pop();
+            if state.volumes[index].sources[kind as usize].next_due == Some(due)
+                && self.issue_due_requests(state, index, kind, now)
+            {
+                state.record_scheduling_delay(due, now);
+            }
+        }
+        self.arm_timer(state);
+    }
+
+    /// Issues a source's overdue requests, up to its limit, and returns whether there was one. A source
+    /// that reaches the limit leaves the schedule, and its completions continue it.
+    fn issue_due_requests(
+        self: &Rc<Self>,
+        state: &mut State,
+        index: usize,
+        kind: SourceKind,
+        now: Instant,
+    ) -> bool {
+        let mut has_issued = false;
+        loop {
+            let source = &state.volumes[index].sources[kind as usize];
+            match source.next_due {
+                Some(due) if due <= now && source.in_flight_count < MAX_IN_FLIGHT_PER_SOURCE => {
+                    self.issue_request(state, index, kind, due);
+                    let next_due = state.choose_interval(index, kind).map(|interval| due + interval);
+                    state.volumes[index].sources[kind as usize].next_due = next_due;
+                    has_issued = true;
+                }
+                Some(due) if due > now && has_issued => break state.set_next_due(index, kind, Some(due)),
+                _ => break,
+            }
+        }
+        has_issued
+    }
+
+    fn fill_closed_loop(self: &Rc<Self>, state: &mut State, index: usize, now: Instant) {
+        let volume = &state.volumes[index];
+        if let Pacing::Closed { depth } = volume.phase_plan.workload.pacing {
+            for _ in volume.sources[SourceKind::Application as usize].in_flight_count..depth {
+                self.issue_request(state, index, SourceKind::Application, now);
+            }
+        }
+    }
+
+    fn issue_request(self: &Rc<Self>, state: &mut State, index: usize, kind: SourceKind, due: Instant) {
+        let volume = &mut state.volumes[index];
+        let source = &mut volume.sources[kind as usize];
+        source.in_flight_count += 1;
+        source.issued_count += 1;
+        let access = match kind {
+            SourceKind::Application => {
+                let pattern = volume.phase_plan.workload.pattern;
+                pattern.choose_access(volume.size_blocks, &mut volume.cursor, &mut state.random)
+            }
+            SourceKind::Probe => Access {
+                operation: if source.issued_count.is_multiple_of(2) {
+                    Operation::Read
+                } else {
+                    Operation::Write
+                },
+                first_block: volume.cursor % volume.size_blocks,
+                block_count: 1,
+            },
+        };
+        volume.pause_meters[usize::from(access.operation.is_read())].begin_request(due);
+        state.in_flight_count += 1;
+        let generator = self.clone();
+        tokio::task::spawn_local(async move {
+            let is_successful = generator.execute_access(index, access).await;
+            let now = Instant::now();
+            generator.state.borrow_mut().record_completion(index, access, due, now);
+            if !is_successful {
+                // A closed loop must not spin on an immediate error.
+                tokio::time::sleep(PROBE_INTERVAL).await;
+            }
+            let state = &mut *generator.state.borrow_mut();
+            state.in_flight_count -= 1;
+            state.volumes[index].sources[kind as usize].in_flight_count -= 1;
+            generator.fill_closed_loop(state, index, now);
+            if generator.issue_due_requests(state, index, kind, now) {
+                generator.arm_timer(state);
+            }
+        });
+    }
+
+    /// Sends one request, records it in the history, and returns whether it succeeded.
+    pub async fn execute_access(&self, index: usize, access: Access) -> bool {
+        let Access { operation, first_block, block_count } = access;
+        let (handle, volume, id) = {
+            let state = &mut *self.state.borrow_mut();
+            state.last_request_id += 1;
+            let volume = &mut state.volumes[index];
+            if !operation.is_read() {
+                // The largest volume has 2^31 blocks.
+                let blocks = first_block as u32..first_block as u32 + block_count;
+                volume.written_blocks.insert_range(blocks.clone());
+                volume.distinct_blocks.insert_range(blocks);
+            }
+            let (handle, volume, id) = (volume.handle.clone(), volume.plan.key, state.last_request_id);
+            state.record_event(Event::Begin(Request { volume, id, operation, first_block, block_count }));
+            (handle, volume, id)
+        };
+        let (offset_bytes, length_bytes) =
+            (first_block * BLOCK_SIZE as u64, block_count as usize * BLOCK_SIZE);
+        let acknowledge = |()| Event::WriteCompleted { volume, id, outcome: WriteOutcome::Acknowledged };
+        let result = match operation {
+            Operation::Read | Operation::ReadBack => {
+                handle.read(offset_bytes, length_bytes).await.map(|data| Event::ReadCompleted {
+                    volume,
+                    id,
+                    observations: observe_blocks(&data, BLOCK_SIZE, volume, first_block),
+                })
+            }
+            Operation::Write => {
+                let mut data = vec![0; length_bytes];
+                fill_blocks(&mut data, BLOCK_SIZE, volume, first_block, id);
+                handle.write(offset_bytes, data.into()).await.map(acknowledge)
+            }
+            Operation::Zero => handle.deallocate(offset_bytes, length_bytes as u64).await.map(acknowledge),
+        };
+        let state = &mut *self.state.borrow_mut();
+        let is_successful = result.is_ok();
+        let event = result.unwrap_or_else(|error| {
+            state.record_error(index, access, &error);
+            let outcome = match error {
+                Error::Misaligned { .. } | Error::OutOfRange { .. } | Error::Overloaded(_) => {
+                    WriteOutcome::Rejected
+                }
+                Error::Timeout(_) | Error::Status(_) => WriteOutcome::Failed,
+                _ => WriteOutcome::Unanswered,
+            };
+            if operation.is_read() {
+                Event::ReadFailed { volume, id }
+            } else {
+                Event::WriteCompleted { volume, id, outcome }
+            }
+        });
+        state.record_event(event);
+        is_successful
+    }
+}

@@ -1,0 +1,191 @@
+//! Pauses and latencies.
+//!
+//! A pause is a span in which a request was due and none of its kind completed. A request's clock
+//! starts when it was due. A pause counts in full in every phase that it overlaps.
+
+use std::time::{Duration, Instant};
+
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+
+use super::GROUP_COUNT;
+
+pub const TIMELINE_INTERVAL: Duration = Duration::from_millis(100);
+
+pub fn convert_to_microseconds(duration: Duration) -> u32 {
+    duration.as_micros().try_into().unwrap_or(u32::MAX)
+}
+
+/// Measures the pauses of one kind of request on one volume.
+#[derive(Debug, Default)]
+pub struct PauseMeter {
+    outstanding_count: u32,
+    /// The start of the current pause, or the last completion if nothing is outstanding.
+    pause_start: Option<Instant>,
+}
+
+impl PauseMeter {
+    pub fn begin_request(&mut self, due: Instant) {
+        if self.outstanding_count == 0 {
+            self.pause_start = self.pause_start.max(Some(due));
+        }
+        self.outstanding_count += 1;
+    }
+
+    /// Returns the start of the pause that ends at `now`.
+    pub fn complete_request(&mut self, now: Instant) -> Instant {
+        self.outstanding_count -= 1;
+        self.pause_start.replace(now).unwrap_or(now)
+    }
+}
+
+/// Microseconds, to 1%.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub struct LatencyHistogram(Histogram<u64>);
+
+impl Default for LatencyHistogram {
+    fn default() -> Self {
+        Self(Histogram::new(2).expect("2 significant digits are supported"))
+    }
+}
+
+impl From<Vec<(u64, u64)>> for LatencyHistogram {
+    fn from(counts: Vec<(u64, u64)>) -> Self {
+        let mut histogram = Self::default();
+        counts.into_iter().for_each(|(value_us, count)| histogram.record_many(value_us, count));
+        histogram
+    }
+}
+
+impl From<LatencyHistogram> for Vec<(u64, u64)> {
+    fn from(histogram: LatencyHistogram) -> Self {
+        histogram.0.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
+    }
+}
+
+impl LatencyHistogram {
+    pub fn record_many(&mut self, value_us: u64, count: u64) {
+        self.0.record_n(value_us.min(u32::MAX.into()), count).expect("the histogram resizes itself");
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("the histogram resizes itself");
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.0.len()
+    }
+
+    pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
+        self.0.value_at_quantile(quantile) as f64 / 1000.0
+    }
+}
+
+impl<'a> FromIterator<&'a LatencyHistogram> for LatencyHistogram {
+    fn from_iter<I: IntoIterator<Item = &'a Self>>(histograms: I) -> Self {
+        let mut total = Self::default();
+        histograms.into_iter().for_each(|histogram| total.merge(histogram));
+        total
+    }
+}
+
+/// The requests that completed in one `TIMELINE_INTERVAL`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct TimelineBucket {
+    pub request_count: u64,
+    pub latency_sum_us: u64,
+    pub max_latency_us: u32,
+    pub max_scheduling_delay_us: u32,
+}
+
+impl TimelineBucket {
+    pub fn merge(&mut self, other: &Self) {
+        self.request_count += other.request_count;
+        self.latency_sum_us += other.latency_sum_us;
+        self.max_latency_us = self.max_latency_us.max(other.max_latency_us);
+        self.max_scheduling_delay_us = self.max_scheduling_delay_us.max(other.max_scheduling_delay_us);
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct VolumePhaseResult {
+    /// The longest pause of reads or writes. 0 if the volume had no request.
+    pub pause_us: u32,
+    /// Distinct blocks written from the last reset until the end of this phase.
+    pub distinct_block_count: u32,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PhaseResult {
+    pub volumes: Vec<VolumePhaseResult>,
+    pub read_latencies: [LatencyHistogram; GROUP_COUNT],
+    pub write_latencies: [LatencyHistogram; GROUP_COUNT],
+    /// How late the generator noticed that a request was due. It is part of every latency and pause,
+    /// and is caused by the generator's machine, not by the cluster.
+    pub scheduling_delays: LatencyHistogram,
+    pub timeline: Vec<TimelineBucket>,
+    pub transferred_bytes: u64,
+    /// The generator, the checker and the client library together.
+    pub cpu_time: Duration,
+}
+
+impl PhaseResult {
+    pub fn get_bucket_mut(&mut self, elapsed: Duration) -> &mut TimelineBucket {
+        let index = (elapsed.as_millis() / TIMELINE_INTERVAL.as_millis()) as usize;
+        self.timeline.resize(self.timeline.len().max(index + 1), TimelineBucket::default());
+        &mut self.timeline[index]
+    }
+
+    pub fn iter_latencies(&self) -> impl Iterator<Item = &LatencyHistogram> {
+        self.read_latencies.iter().chain(&self.write_latencies)
+    }
+
+    /// Adds a worker's result. `volume_indexes` maps its volumes to those of `self`.
+    pub fn merge(&mut self, other: &Self, volume_indexes: &[usize]) {
+        for (&index, volume) in volume_indexes.iter().zip(&other.volumes) {
+            self.volumes[index] = *volume;
+        }
+        let histograms = self.read_latencies.iter_mut().chain(&mut self.write_latencies);
+        histograms.zip(other.iter_latencies()).for_each(|(histogram, other)| histogram.merge(other));
+        self.scheduling_delays.merge(&other.scheduling_delays);
+        self.timeline.resize(self.timeline.len().max(other.timeline.len()), TimelineBucket::default());
+        self.timeline.iter_mut().zip(&other.timeline).for_each(|(bucket, other)| bucket.merge(other));
+        self.transferred_bytes += other.transferred_bytes;
+        self.cpu_time += other.cpu_time;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Replays `(is_completion, time_ms)` pairs and returns the pauses in milliseconds.
+    fn measure_pauses(events: &[(bool, u64)]) -> Vec<u128> {
+        let (origin, mut meter, mut pauses) = (Instant::now(), PauseMeter::default(), Vec::new());
+        for &(is_completion, time_ms) in events {
+            let time = origin + Duration::from_millis(time_ms);
+            if is_completion {
+                pauses.push((time - meter.complete_request(time)).as_millis());
+            } else {
+                meter.begin_request(time);
+            }
+        }
+        pauses
+    }
+
+    #[test]
+    fn idle_time_is_no_pause() {
+        assert_eq!(measure_pauses(&[(false, 0), (true, 1), (false, 500), (true, 502)]), [1, 2]);
+    }
+
+    #[test]
+    fn a_pause_runs_from_the_oldest_due_request_to_any_completion() {
+        assert_eq!(measure_pauses(&[(false, 0), (false, 30), (true, 40), (true, 45)]), [40, 5]);
+    }
+
+    #[test]
+    fn a_request_that_is_sent_late_counts_from_its_due_time_or_the_last_completion() {
+        assert_eq!(measure_pauses(&[(false, 0), (true, 10), (false, 5), (true, 100)]), [10, 90]);
+    }
+}

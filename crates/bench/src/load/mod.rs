@@ -1,0 +1,21 @@
+//! The verifying load generator.
+//!
+//! A worker is one thread that owns some hosts, their volumes and a checker. It runs inside this
+//! process, in a child process or on another machine, and a [`Load`] drives any mix of them. A run is
+//! a sequence of phases that the coordinator announces, so no measurement compares two clocks.
+
+mod background;
+mod coordinator;
+mod generator;
+mod meter;
+mod protocol;
+mod worker;
+mod workload;
+
+pub use background::{LoadOptions, LoadOutcome, VerifiedLoad};
+pub(crate) use coordinator::{Load, WorkerOptions};
+pub(crate) use meter::{LatencyHistogram, PhaseResult, TIMELINE_INTERVAL, TimelineBucket};
+pub use protocol::Progress;
+pub(crate) use protocol::{GROUP_COUNT, PhasePlan, VolumePhasePlan};
+pub(crate) use worker::{WorkerArgs, run_worker};
+pub(crate) use workload::{Mix, Pacing, Pattern, Workload, create_skewed_workloads};

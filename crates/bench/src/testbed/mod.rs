@@ -1,0 +1,252 @@
+//! The cluster under test: a temporary local one, or the one that `--config` names.
+//!
+//! Whatever ends a run, Ctrl-C included, a temporary cluster is removed. On an existing cluster the
+//! run's volumes and labels are removed, and it touches no others.
+
+mod outage;
+mod usage;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::signal::unix::{SignalKind, signal};
+use voldrain_api::{
+    ApplyRequest, Client, ClientConfig, Condition, DetachRequest, LabelRequest, Node, NodeQuery, NodeState,
+    RolloutAction, RolloutState, Size, VolumeQuery, VolumeSpec,
+};
+use voldrain_cluster::{ClusterSpec, LocalCluster, StoreKind};
+
+pub use self::outage::{Outage, RestartOptions};
+pub use self::usage::DaemonUsage;
+use crate::machine::Machine;
+
+/// The longest wait for one step of a scenario.
+pub const STEP_TIMEOUT: Duration = Duration::from_secs(300);
+const CLEANUP_CONCURRENCY: usize = 64;
+
+/// How to start a temporary cluster.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Temporary cluster (without --config)")]
+pub struct ClusterOptions {
+    /// Where its files go, which decides the medium [default: the temporary directory]
+    #[arg(long, value_name = "DIR")]
+    pub dir: Option<PathBuf>,
+
+    #[arg(long, value_enum, default_value_t)]
+    pub store: StoreKind,
+
+    /// More than one needs --store etcd
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    pub controllers: usize,
+
+    /// The data-path threads of each node
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    pub shards: u16,
+
+    /// Use mutual TLS on the API, the control streams and the replication links
+    #[arg(long)]
+    pub tls: bool,
+
+    /// A line for each node's configuration file
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub node_setting: Vec<voldrain_cluster::Settings>,
+
+    /// A line for each controller's configuration file
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub controller_setting: Vec<voldrain_cluster::Settings>,
+
+    /// Keep its data and logs after its processes have ended
+    #[arg(long)]
+    pub keep_files: bool,
+}
+
+pub fn log_progress(message: impl std::fmt::Display) {
+    static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
+    eprintln!("{:7.1}s  {message}", START_TIME.elapsed().as_secs_f64());
+}
+
+pub struct Testbed {
+    pub client: Client,
+    pub machine: Machine,
+    /// Set if the daemons are processes of this machine.
+    pub local: Option<LocalCluster>,
+    /// Begins the name of every volume, host and label of this run.
+    prefix: String,
+    /// The nodes that this run has taken down and not yet brought back.
+    absent_nodes: RefCell<BTreeSet<String>>,
+}
+
+/// Kills the cluster in a directory when dropped, also if it has started only in part.
+struct TemporaryCluster(tempfile::TempDir);
+
+impl Drop for TemporaryCluster {
+    fn drop(&mut self) {
+        if LocalCluster::exists(self.0.path())
+            && let Err(error) = LocalCluster::open(self.0.path()).and_then(|cluster| cluster.down())
+        {
+            eprintln!("cannot stop the cluster in {}: {error:#}", self.0.path().display());
+        }
+    }
+}
+
+/// Runs `future` until it ends or the process receives SIGINT, SIGTERM or SIGHUP.
+async fn run_until_signal<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let [mut interrupt, mut terminate, mut hangup] =
+        [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?, signal(SignalKind::hangup())?];
+    tokio::select! {
+        result = future => result,
+        _ = async { tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {}, _ = hangup.recv() => {} } } => {
+            Err(anyhow!("interrupted by a signal"))
+        }
+    }
+}
+
+impl ClusterOptions {
+    fn build_spec(&self, node_count: u32, domain_count: u32) -> Result<ClusterSpec> {
+        let mut spec = ClusterSpec::new(std::env::current_exe()?, node_count as usize);
+        spec.failure_domain_count = Some(domain_count as usize);
+        (spec.store, spec.controller_count, spec.has_tls) = (self.store, self.controllers, self.tls);
+        // Replica files are sparse.
+        spec.node_capacity_bytes = 1 << 50;
+        spec.node_settings.insert("shards".to_owned(), i64::from(self.shards).into());
+        spec.node_settings.extend(self.node_setting.iter().flat_map(Clone::clone));
+        spec.controller_settings.extend(self.controller_setting.iter().flat_map(Clone::clone));
+        Ok(spec)
+    }
+
+    fn create_directory(&self) -> Result<TemporaryCluster> {
+        let parent = self.dir.clone().unwrap_or_else(std::env::temp_dir);
+        let mut builder = tempfile::Builder::new();
+        builder.prefix("voldrain-bench-").disable_cleanup(self.keep_files);
+        let directory = std::fs::create_dir_all(&parent).and_then(|()| builder.tempdir_in(&parent));
+        Ok(TemporaryCluster(
+            directory.with_context(|| format!("cannot create a directory in {}", parent.display()))?,
+        ))
+    }
+}
+
+/// Runs `body` on the cluster of `config`, or else on a temporary one with `node_count` nodes.
+pub fn run_on_testbed<T>(
+    config: Option<&Path>,
+    options: &ClusterOptions,
+    node_count: u32,
+    domain_count: u32,
+    body: impl AsyncFnOnce(&Testbed) -> Result<T>,
+) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let Some(config) = config else {
+        let temporary = options.create_directory()?;
+        let directory = temporary.0.path();
+        return runtime.block_on(run_until_signal(async {
+            log_progress(format_args!("starting {node_count} nodes in {}", directory.display()));
+            let cluster = LocalCluster::up(directory, &options.build_spec(node_count, domain_count)?).await?;
+            body(&Testbed::new(cluster.create_client()?, Some(cluster))?).await
+        }));
+    };
+    let client = Client::new(&ClientConfig::load(config)?)?;
+    let config = config.canonicalize()?;
+    let local = config.parent().filter(|directory| LocalCluster::exists(directory)).map(LocalCluster::open);
+    let testbed = Testbed::new(client, local.transpose()?)?;
+    runtime.block_on(async {
+        testbed.client.get_cluster().await?;
+        let result = run_until_signal(body(&testbed)).await;
+        if let Err(error) = run_until_signal(testbed.remove_own_objects()).await {
+            eprintln!("cannot remove the volumes and labels named {}*: {error:#}", testbed.prefix);
+        }
+        result
+    })
+}
+
+impl Testbed {
+    fn new(client: Client, local: Option<LocalCluster>) -> Result<Self> {
+        let machine = Machine::inspect(local.as_ref().map(LocalCluster::get_directory))?;
+        let prefix = format!("bench-{:08x}", rand::random::<u32>());
+        Ok(Self { client, machine, local, prefix, absent_nodes: RefCell::default() })
+    }
+
+    pub fn get_name(&self, suffix: &str) -> String {
+        format!("{}-{suffix}", self.prefix)
+    }
+
+    /// Returns the nodes that are online and have no label.
+    pub async fn list_usable_nodes(&self) -> Result<Vec<Node>> {
+        let query =
+            NodeQuery { state: Some(NodeState::Schedulable), online: Some(true), ..NodeQuery::default() };
+        Ok(self.client.list_nodes(&query).await?)
+    }
+
+    pub async fn wait_until(&self, condition: Condition) -> Result<()> {
+        let result = self.client.wait_until(&condition, STEP_TIMEOUT).await?;
+        let blockers = result
+            .blockers
+            .iter()
+            .take(5)
+            .map(|blocker| format!("; {}: {}", blocker.volume, blocker.message));
+        ensure!(
+            result.satisfied,
+            "{} remain after {STEP_TIMEOUT:?} of waiting for {:.200}{}",
+            result.remaining_count,
+            serde_json::to_string(&condition)?,
+            blockers.collect::<String>()
+        );
+        Ok(())
+    }
+
+    /// Creates one attached volume for each pair of replica nodes, target first, and host index. The
+    /// controller places a volume without nodes. Returns the names, which sort in the given order.
+    pub async fn create_volumes(
+        &self,
+        set_name: &str,
+        size_bytes: u64,
+        placements: impl IntoIterator<Item = (Vec<String>, usize)>,
+    ) -> Result<Vec<String>> {
+        let prefix = self.get_name(set_name);
+        let create_spec = |(index, (nodes, host_index)): (usize, (Vec<String>, usize))| VolumeSpec {
+            name: format!("{prefix}-{index:07}"),
+            size: Size(size_bytes),
+            target_node: nodes.first().cloned(),
+            replica_nodes: nodes,
+            hosts: vec![format!("nqn.2026-01.io.voldrain:{prefix}-host-{host_index}")],
+            ..VolumeSpec::default()
+        };
+        let volumes: Vec<_> = placements.into_iter().enumerate().map(create_spec).collect();
+        let names: Vec<_> = volumes.iter().map(|spec| spec.name.clone()).collect();
+        self.client.apply(&ApplyRequest { volumes, dry_run: false }).await?;
+        self.wait_until(Condition::VolumesReady { volumes: names.clone() }).await?;
+        Ok(names)
+    }
+
+    async fn remove_own_objects(&self) -> Result<()> {
+        log_progress("removing the benchmark's volumes and labels");
+        self.restore_absent_nodes().await?;
+        let client = &self.client;
+        for rollout in client.list_rollouts().await? {
+            let is_finished = matches!(rollout.state, RolloutState::Completed | RolloutState::Aborted);
+            if rollout.label.starts_with(&self.prefix) && !is_finished {
+                client.update_rollout(&rollout.label, &RolloutAction::Abort).await?;
+            }
+        }
+        for node in client.list_nodes(&NodeQuery::default()).await? {
+            for label in node.drain_labels.into_iter().filter(|label| label.starts_with(&self.prefix)) {
+                client.uncordon(&LabelRequest { nodes: vec![node.name.clone()], label }).await?;
+            }
+        }
+        let query = VolumeQuery { search: Some(self.prefix.clone()), ..VolumeQuery::default() };
+        let volumes = stream::iter(client.list_volumes(&query).await?).map(anyhow::Ok);
+        (volumes.try_for_each_concurrent(CLEANUP_CONCURRENCY, async |volume| {
+            for attachment in volume.attachments {
+                client
+                    .detach(&volume.name, &DetachRequest { host_nqn: attachment.host_nqn, force: false })
+                    .await?;
+            }
+            client.delete_volume(&volume.name).await?;
+            Ok(())
+        }))
+        .await
+    }
+}
