@@ -1,4 +1,5 @@
-//! NVMe/TCP without sockets or clocks: the wire format and DH-HMAC-CHAP.
+//! NVMe/TCP without sockets or clocks: the wire format, DH-HMAC-CHAP and the target's state machine.
 
 pub mod auth;
 pub mod codec;
+pub mod target;

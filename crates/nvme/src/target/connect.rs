@@ -1,0 +1,246 @@
+//! Connect and authentication. A connection changes no association until it has authenticated.
+
+use ring::hmac;
+use voldrain_types::{HostId, MAX_TRANSFER_BYTES, NodeId, Timestamp};
+
+use super::association::{Association, Subsystem};
+use super::connection::Phase;
+use super::{ConnectionKey, MAX_QUEUE_SIZE, Target};
+use crate::auth::{self, AuthenticationError, Transaction};
+use crate::codec::{
+    CONNECT_AUTHENTICATION_REQUIRED, Command, ConnectData, DISCOVERY_NQN, Operation, QueueKind, Status,
+};
+
+/// Discovery needs no authentication, so its associations are limited.
+const MAX_DISCOVERY_ASSOCIATIONS_PER_HOST: usize = 16;
+const MAX_DISCOVERY_HOST_COUNT: usize = 16_384;
+const MAX_CONTROLLER_ID: u32 = 0xFFEF;
+
+/// The target's side of one DH-HMAC-CHAP transaction, with the message that the host receives next.
+pub(super) enum Authentication {
+    Idle,
+    Challenged(Vec<u8>),
+    Succeeded(Vec<u8>),
+    Failed(Vec<u8>),
+}
+
+/// A host has one association with each node, so one identifier for each node is enough.
+pub(super) fn get_controller_id(node: NodeId) -> u16 {
+    (node.0 % MAX_CONTROLLER_ID + 1) as u16
+}
+
+impl Target {
+    pub(super) fn handle_connect(
+        &mut self,
+        now: Timestamp,
+        key: ConnectionKey,
+        command: &Command,
+        data: &[u8],
+    ) -> Result<(), Status> {
+        let Some(Operation::Connect { queue_id, queue_size, disable_flow_control, keep_alive_timeout_ms }) =
+            command.parse(QueueKind::Admin)
+        else {
+            return Err(Status::INVALID_OPCODE);
+        };
+        let request = ConnectData::decode(data).map_err(|_| Status::INVALID_DATA_LENGTH)?;
+        let is_discovery = request.subsystem_nqn == DISCOVERY_NQN;
+        if !(2..=MAX_QUEUE_SIZE).contains(&queue_size) || (is_discovery && queue_id != 0) {
+            return Err(Status::CONNECT_INVALID_PARAMETERS);
+        }
+        if !self.has_snapshot {
+            return Err(Status::CONNECT_CONTROLLER_BUSY);
+        }
+        let Some(connection) = self.connections.get_mut(&key) else { return Ok(()) };
+        connection.queue_id = queue_id;
+        connection.queue_size = queue_size;
+        connection.is_flow_control_disabled = disable_flow_control;
+        connection.keep_alive_timeout_ms = keep_alive_timeout_ms;
+        let controller_id = get_controller_id(self.node);
+        if is_discovery {
+            self.create_discovery_association(now, key, request.host_nqn)?;
+            self.complete_command(key, command.id, controller_id.into());
+            return Ok(());
+        }
+
+        let host = self
+            .host_ids
+            .get(&request.host_nqn)
+            .and_then(|id| self.hosts.get_mut(id))
+            .filter(|host| host.is_assigned && host.entry.subsystem_nqn == request.subsystem_nqn)
+            .ok_or(Status::CONNECT_INVALID_HOST)?;
+        let has_secret = host.entry.secret.is_some();
+        if !has_secret && !connection.options.allows_unauthenticated_host {
+            tracing::warn!(
+                host_nqn = request.host_nqn,
+                "refused a host without a secret on an untrusted network"
+            );
+            return Err(Status::CONNECT_INVALID_HOST);
+        }
+        let association = match queue_id {
+            0 => None,
+            _ if request.controller_id != controller_id => return Err(Status::CONNECT_INVALID_PARAMETERS),
+            _ => Some(host.association.ok_or(Status::CONNECT_CONTROLLER_BUSY)?),
+        };
+        if association.is_some() && host.abandoned_write_count > 0 {
+            connection.phase = Phase::Waiting;
+            host.waiting_connects.retain(|(waiting_key, ..)| self.connections.contains_key(waiting_key));
+            host.waiting_connects.push((key, *command, data.to_vec()));
+            return Ok(());
+        }
+        connection.host = Some(host.entry.id);
+        if has_secret {
+            connection.phase = Phase::Authenticating { association };
+            self.complete_command(
+                key,
+                command.id,
+                u64::from(controller_id) | CONNECT_AUTHENTICATION_REQUIRED,
+            );
+        } else {
+            self.bind_queue(now, key, association)?;
+            self.complete_command(key, command.id, controller_id.into());
+        }
+        Ok(())
+    }
+
+    /// Repeats the Connects that waited for the host's abandoned writes.
+    pub(super) fn resume_connects(&mut self, now: Timestamp, host: HostId) {
+        let Some(host) = self.hosts.get_mut(&host) else { return };
+        for (key, command, data) in std::mem::take(&mut host.waiting_connects) {
+            if let Some(connection) =
+                self.connections.get_mut(&key).filter(|open| open.phase == Phase::Waiting)
+            {
+                connection.phase = Phase::Unconnected;
+                if let Err(status) = self.handle_connect(now, key, &command, &data) {
+                    self.fail_command(key, command.id, status);
+                }
+            }
+        }
+    }
+
+    fn create_discovery_association(
+        &mut self,
+        now: Timestamp,
+        key: ConnectionKey,
+        host_nqn: String,
+    ) -> Result<(), Status> {
+        if self.discovery_associations.len() >= MAX_DISCOVERY_HOST_COUNT
+            && !self.host_ids.contains_key(&host_nqn)
+        {
+            return Err(Status::CONNECT_CONTROLLER_BUSY);
+        }
+        let keys = self.discovery_associations.entry(host_nqn.clone()).or_default();
+        keys.push(key);
+        if keys.len() > MAX_DISCOVERY_ASSOCIATIONS_PER_HOST {
+            let oldest_key = keys[0];
+            self.end_association(now, oldest_key);
+        }
+        self.create_association(key, Subsystem::Discovery { host_nqn }, 0);
+        Ok(())
+    }
+
+    fn create_association(&mut self, key: ConnectionKey, subsystem: Subsystem, namespace_count: usize) {
+        let Some(connection) = self.connections.get_mut(&key) else { return };
+        connection.phase = Phase::Admin;
+        connection.phase_deadline = None;
+        // The host sends no write before it has received the answer that follows, which therefore
+        // begins a round trip.
+        self.associations.insert(key, Association::new(subsystem, self.change_count, namespace_count));
+    }
+
+    /// Makes an authenticated connection an I/O queue of `association`, or else a new admin queue.
+    fn bind_queue(
+        &mut self,
+        now: Timestamp,
+        key: ConnectionKey,
+        association: Option<ConnectionKey>,
+    ) -> Result<(), Status> {
+        let connection = self.connections.get_mut(&key).ok_or(Status::INTERNAL_ERROR)?;
+        let host =
+            connection.host.and_then(|id| self.hosts.get_mut(&id)).ok_or(Status::CONNECT_INVALID_HOST)?;
+        let host_id = host.entry.id;
+        if let Some(association_key) = association {
+            let association =
+                self.associations.get_mut(&association_key).ok_or(Status::CONNECT_CONTROLLER_BUSY)?;
+            association.add_io_queue(connection.queue_id, key)?;
+            connection.phase = Phase::Io { association: association_key };
+            connection.phase_deadline = None;
+            connection.decoder.set_max_data_bytes(MAX_TRANSFER_BYTES);
+            self.report_host_connection(host_id);
+        } else {
+            let namespace_count = host.namespaces.len();
+            let older_association = host.association.replace(key);
+            self.create_association(key, Subsystem::Host(host_id), namespace_count);
+            if let Some(older_key) = older_association {
+                self.end_association(now, older_key);
+            }
+        }
+        Ok(())
+    }
+
+    /// Also serves a host that authenticates again on a working queue, after a change of its secret.
+    pub(super) fn handle_authentication_send(
+        &mut self,
+        key: ConnectionKey,
+        command: &Command,
+        message: &[u8],
+    ) -> Result<(), Status> {
+        let connection = self.connections.get_mut(&key).ok_or(Status::INTERNAL_ERROR)?;
+        let host =
+            connection.host.and_then(|id| self.hosts.get(&id)).ok_or(Status::COMMAND_SEQUENCE_ERROR)?;
+        let id = auth::get_transaction_id(message);
+        let result = match (&connection.authentication, &host.secret) {
+            (Authentication::Idle, Some(_)) => {
+                self.challenge_count += 1;
+                let nonce = hmac::sign(&self.challenge_key, &self.challenge_count.to_le_bytes());
+                let nonce = nonce.as_ref().try_into().expect("HMAC-SHA-512 yields 64 bytes");
+                auth::create_challenge(message, nonce, (self.challenge_count as u32).max(1))
+                    .map(Authentication::Challenged)
+            }
+            (Authentication::Challenged(challenge), Some(secret)) => Transaction {
+                id,
+                secret,
+                host_nqn: &host.entry.host_nqn,
+                subsystem_nqn: &host.entry.subsystem_nqn,
+            }
+            .verify_reply(challenge, message)
+            .map(Authentication::Succeeded),
+            (_, Some(_)) => Err(AuthenticationError::IncorrectMessage),
+            (_, None) => Err(AuthenticationError::Failed),
+        };
+        connection.authentication = result.unwrap_or_else(|error| {
+            tracing::warn!(host_nqn = host.entry.host_nqn, %error, "host authentication failed");
+            Authentication::Failed(auth::encode_failure(id, error))
+        });
+        self.complete_command(key, command.id, 0);
+        Ok(())
+    }
+
+    pub(super) fn handle_authentication_receive(
+        &mut self,
+        now: Timestamp,
+        key: ConnectionKey,
+        command: &Command,
+    ) -> Result<(), Status> {
+        let connection = self.connections.get_mut(&key).ok_or(Status::INTERNAL_ERROR)?;
+        let message = match &connection.authentication {
+            Authentication::Idle => return Err(Status::COMMAND_SEQUENCE_ERROR),
+            Authentication::Challenged(message) => message.clone(),
+            Authentication::Succeeded(message) => {
+                let message = message.clone();
+                connection.authentication = Authentication::Idle;
+                if let Phase::Authenticating { association } = connection.phase {
+                    self.bind_queue(now, key, association)?;
+                }
+                message
+            }
+            Authentication::Failed(message) => {
+                let message = message.clone();
+                // The state stays `Failed`. The delay lets the host read the reason.
+                connection.phase_deadline =
+                    Some(connection.phase_deadline.unwrap_or(Timestamp::MAX).min(now + super::HOLD_TIMEOUT));
+                message
+            }
+        };
+        self.complete_with_page(key, command, message, 0)
+    }
+}

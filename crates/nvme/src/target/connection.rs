@@ -1,0 +1,218 @@
+//! One TCP connection, which carries one queue pair.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes, BytesMut};
+use slab::Slab;
+use voldrain_types::{HostId, MAX_TRANSFER_BYTES, Timestamp};
+
+use super::connect::Authentication;
+use super::{
+    ASSOCIATION_BUFFER_BYTES, CAPSULE_DATA_BYTES, ConnectionKey, ConnectionOptions, Output, TRANSFER_TIMEOUT,
+};
+use crate::codec::{
+    ADMIN_CAPSULE_DATA_BYTES, Completion, ConnectData, ConnectionParameters, DataRange, Decoder, Operation,
+    Pdu, ProtocolError, QueueKind, Sender, Status, TransmitQueue,
+};
+
+/// A host that sends commands while it leaves more than this unread is not following its queue size.
+const MAX_UNSENT_IO_BYTES: usize = ASSOCIATION_BUFFER_BYTES + 4 * MAX_TRANSFER_BYTES;
+const MAX_UNSENT_ADMIN_BYTES: usize = 4 * MAX_TRANSFER_BYTES;
+
+/// A new connection up to its Connect, which names the host and so selects the `Target` instance.
+/// The owner limits how long it waits for that, for example to `TRANSFER_TIMEOUT`.
+#[derive(Debug)]
+pub struct Handshake {
+    decoder: Decoder,
+    transmit_queue: TransmitQueue,
+    connect: Option<Pdu>,
+}
+
+impl Default for Handshake {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Handshake {
+    pub fn new() -> Self {
+        let decoder = Decoder::new(Sender::Host, ADMIN_CAPSULE_DATA_BYTES);
+        Self { decoder, transmit_queue: TransmitQueue::default(), connect: None }
+    }
+
+    /// Consumes PDUs up to the Connect and returns its host NQN, which is not yet authenticated.
+    /// Write the transmit queue after every call, and close the socket after an error.
+    pub fn process(&mut self, buffer: &mut BytesMut) -> Result<Option<String>, ProtocolError> {
+        self.decode_connect(buffer)
+            .inspect_err(|error| self.transmit_queue.push(Pdu::ControllerTermination(*error)))
+    }
+
+    pub fn get_transmit_queue(&mut self) -> &mut TransmitQueue {
+        &mut self.transmit_queue
+    }
+
+    fn decode_connect(&mut self, buffer: &mut BytesMut) -> Result<Option<String>, ProtocolError> {
+        loop {
+            if let Some(Pdu::Command { data, .. }) = &self.connect {
+                let connect_data = ConnectData::decode(data).map_err(|_| ProtocolError::DataOutOfRange)?;
+                return Ok(Some(connect_data.host_nqn));
+            }
+            match self.decoder.decode(buffer)? {
+                None => return Ok(None),
+                Some(Pdu::InitializeRequest(parameters)) => {
+                    answer_initialization(&mut self.transmit_queue, parameters)
+                }
+                Some(Pdu::Command { command, data })
+                    if matches!(command.parse(QueueKind::Admin), Some(Operation::Connect { .. })) =>
+                {
+                    self.connect = Some(Pdu::Command { command, data });
+                }
+                Some(_) => return Err(ProtocolError::Sequence),
+            }
+        }
+    }
+}
+
+pub(super) fn answer_initialization(transmit_queue: &mut TransmitQueue, request: ConnectionParameters) {
+    let response =
+        ConnectionParameters { digests: request.digests, alignment: 0, limit: MAX_TRANSFER_BYTES as u32 };
+    transmit_queue.push(Pdu::InitializeResponse(response));
+    transmit_queue.configure(request);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    Unconnected,
+    /// The Connect of an I/O queue waits for the writes of the host's older association.
+    Waiting,
+    /// Connected, but without any effect on the host's associations yet. `association` is the one
+    /// that an I/O queue will join.
+    Authenticating {
+        association: Option<ConnectionKey>,
+    },
+    Admin,
+    Io {
+        association: ConnectionKey,
+    },
+    /// Kept only so that the owner can write the rest of the transmit queue.
+    Closed,
+}
+
+pub(super) struct Connection {
+    pub key: ConnectionKey,
+    pub options: ConnectionOptions,
+    pub decoder: Decoder,
+    pub transmit_queue: TransmitQueue,
+    pub phase: Phase,
+    /// Set in every phase but `Admin` and `Io`.
+    pub phase_deadline: Option<Timestamp>,
+    /// Set by the Connect of a queue that is not for discovery.
+    pub host: Option<HostId>,
+    pub authentication: Authentication,
+    pub queue_id: u16,
+    pub queue_size: u32,
+    pub keep_alive_timeout_ms: u32,
+    pub is_flow_control_disabled: bool,
+    /// The command index and the deadline of each R2T, by transfer tag.
+    pub transfers: Slab<(usize, Timestamp)>,
+    pub last_received_time: Timestamp,
+    incomplete_pdu_deadline: Option<Timestamp>,
+    received_command_count: u64,
+    outstanding_command_count: u32,
+}
+
+impl Connection {
+    /// Returns the connection, and the Connect that `handshake` has already received.
+    pub fn new(
+        key: ConnectionKey,
+        now: Timestamp,
+        handshake: Handshake,
+        options: ConnectionOptions,
+    ) -> (Self, Option<Pdu>) {
+        let connection = Self {
+            key,
+            options,
+            decoder: handshake.decoder,
+            transmit_queue: handshake.transmit_queue,
+            phase: Phase::Unconnected,
+            phase_deadline: Some(now + TRANSFER_TIMEOUT),
+            host: None,
+            authentication: Authentication::Idle,
+            queue_id: 0,
+            queue_size: 2,
+            keep_alive_timeout_ms: 0,
+            is_flow_control_disabled: false,
+            transfers: Slab::new(),
+            last_received_time: now,
+            incomplete_pdu_deadline: None,
+            received_command_count: 0,
+            outstanding_command_count: 0,
+        };
+        (connection, handshake.connect)
+    }
+
+    pub fn record_reception(&mut self, now: Timestamp, has_decoded: bool, has_incomplete_pdu: bool) {
+        if has_decoded {
+            self.last_received_time = now;
+            self.incomplete_pdu_deadline = None;
+        }
+        if has_incomplete_pdu {
+            self.incomplete_pdu_deadline.get_or_insert(now + TRANSFER_TIMEOUT);
+        }
+    }
+
+    pub fn is_expired(&self, now: Timestamp) -> bool {
+        let transfer_deadlines = self.transfers.iter().map(|(_, (_, deadline))| *deadline);
+        transfer_deadlines
+            .chain(self.phase_deadline)
+            .chain(self.incomplete_pdu_deadline)
+            .any(|deadline| now >= deadline)
+    }
+
+    /// Accounts for a received command, and checks the limits that bound this connection's memory.
+    pub fn begin_command(&mut self, data_bytes: usize) -> Result<(), ProtocolError> {
+        self.received_command_count += 1;
+        self.outstanding_command_count += 1;
+        let max_unsent_bytes = if self.queue_id == 0 { MAX_UNSENT_ADMIN_BYTES } else { MAX_UNSENT_IO_BYTES };
+        if self.outstanding_command_count > self.queue_size
+            || self.transmit_queue.remaining() > max_unsent_bytes
+        {
+            return Err(ProtocolError::Sequence);
+        }
+        if data_bytes > CAPSULE_DATA_BYTES {
+            return Err(ProtocolError::DataLimitExceeded);
+        }
+        Ok(())
+    }
+
+    pub fn send(&mut self, outputs: &mut VecDeque<Output>, pdu: Pdu) {
+        if self.transmit_queue.is_empty() {
+            outputs.push_back(Output::Transmit(self.key));
+        }
+        self.transmit_queue.push(pdu);
+    }
+
+    pub fn complete(&mut self, outputs: &mut VecDeque<Output>, command_id: u16, status: Status, result: u64) {
+        self.outstanding_command_count -= 1;
+        let queue_head = match self.is_flow_control_disabled {
+            true => u16::MAX,
+            false => (self.received_command_count % u64::from(self.queue_size)) as u16,
+        };
+        self.send(
+            outputs,
+            Pdu::Response(Completion { result, queue_head, queue_id: self.queue_id, command_id, status }),
+        );
+    }
+
+    /// Completes a command successfully with `data`, which is not empty.
+    pub fn complete_with_data(&mut self, outputs: &mut VecDeque<Output>, command_id: u16, data: Bytes) {
+        let range = DataRange { command_id, transfer_tag: 0, offset: 0, length: data.len() as u32 };
+        let is_success = self.is_flow_control_disabled;
+        self.send(outputs, Pdu::ControllerData { range, is_last: true, is_success, data });
+        if is_success {
+            self.outstanding_command_count -= 1;
+        } else {
+            self.complete(outputs, command_id, Status::SUCCESS, 0);
+        }
+    }
+}
