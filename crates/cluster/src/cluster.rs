@@ -138,7 +138,7 @@ impl LocalCluster {
         self.layout.get_client_config_path()
     }
 
-    /// With TLS: the CA's directory, whose subdirectories `admin` and `read-only` hold credentials.
+    /// With TLS: the CA's directory, with operator credentials in `admin/local` and `read-only/local`.
     pub fn get_authority_directory(&self) -> PathBuf {
         self.layout.get_authority_directory()
     }

@@ -10,10 +10,11 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use toml::toml;
 use voldrain_api::ClientConfig;
-use voldrain_transport::{CertificateAuthority, Identity, TlsFiles, write_file_atomically};
+use voldrain_transport::{CertificateDirectory, Identity, TlsFiles, write_file_atomically};
 
 use crate::{ClusterSpec, Settings, StoreKind};
 
+const OPERATOR_NAME: &str = "local";
 const ETCD_MEMBER_COUNT: usize = 3;
 const CERTIFICATE_VALIDITY: Duration = Duration::from_secs(10 * 365 * 86_400);
 
@@ -55,8 +56,13 @@ impl Daemon {
         self.directory.join("data")
     }
 
-    pub fn get_tls_directory(&self) -> PathBuf {
-        self.directory.join("tls")
+    /// Returns `None` for an etcd member.
+    pub fn get_identity(&self) -> Option<Identity> {
+        match self.kind {
+            DaemonKind::Etcd => None,
+            DaemonKind::Controller => Some(Identity::Controller),
+            DaemonKind::Node => Some(Identity::Node(self.name.clone())),
+        }
     }
 
     pub fn get_config_path(&self) -> PathBuf {
@@ -121,6 +127,10 @@ impl Layout {
         self.directory.join("tls")
     }
 
+    fn get_tls_directory(&self, identity: &Identity) -> PathBuf {
+        CertificateDirectory::new(&self.get_authority_directory()).get_identity_directory(identity)
+    }
+
     pub fn build_client_config(&self) -> ClientConfig {
         let scheme = if self.spec.has_tls { "https" } else { "http" };
         ClientConfig {
@@ -128,7 +138,7 @@ impl Layout {
             tls: self
                 .spec
                 .has_tls
-                .then(|| TlsFiles::in_directory(&self.get_authority_directory().join("admin"))),
+                .then(|| TlsFiles::in_directory(&self.get_tls_directory(&Identity::Admin(OPERATOR_NAME.to_owned())))),
         }
     }
 
@@ -154,21 +164,12 @@ impl Layout {
     }
 
     fn write_certificates(&self) -> Result<()> {
-        let authority = CertificateAuthority::generate(CERTIFICATE_VALIDITY)?;
-        let authority_directory = self.get_authority_directory();
-        authority.save(&authority_directory)?;
-        let operators = [
-            (Identity::Admin("local".to_owned()), authority_directory.join("admin")),
-            (Identity::ReadOnly("local".to_owned()), authority_directory.join("read-only")),
-        ];
-        let daemons = self.daemons.iter().filter_map(|daemon| match daemon.kind {
-            DaemonKind::Etcd => None,
-            DaemonKind::Controller => Some((Identity::Controller, daemon.get_tls_directory())),
-            DaemonKind::Node => Some((Identity::Node(daemon.name.clone()), daemon.get_tls_directory())),
-        });
+        let directory = CertificateDirectory::new(&self.get_authority_directory());
+        directory.create_authority_if_missing()?;
+        let operators = [Identity::Admin, Identity::ReadOnly].map(|role| role(OPERATOR_NAME.to_owned()));
         let host_names = ["localhost".to_owned(), Ipv4Addr::LOCALHOST.to_string()];
-        for (identity, directory) in daemons.chain(operators) {
-            authority.issue_certificate(&identity, &host_names, CERTIFICATE_VALIDITY)?.save(&directory)?;
+        for identity in self.daemons.iter().filter_map(Daemon::get_identity).chain(operators) {
+            directory.issue_certificate(&identity, &host_names, CERTIFICATE_VALIDITY)?;
         }
         Ok(())
     }
@@ -208,8 +209,8 @@ impl Layout {
     ) -> Result<()> {
         settings.insert("name".to_owned(), daemon.name.as_str().into());
         settings.insert("data_dir".to_owned(), toml::Value::try_from(daemon.get_data_directory())?);
-        if self.spec.has_tls {
-            settings.insert("tls_dir".to_owned(), toml::Value::try_from(daemon.get_tls_directory())?);
+        if let Some(identity) = daemon.get_identity().filter(|_| self.spec.has_tls) {
+            settings.insert("tls_dir".to_owned(), toml::Value::try_from(self.get_tls_directory(&identity))?);
         }
         settings.extend(overrides.clone());
         write_toml_file(&daemon.get_config_path(), &settings)

@@ -6,8 +6,8 @@
 //! ```text
 //! config.toml           the client configuration
 //! cluster.json          the specification and the first port
-//! tls/                  the CA, and the `admin` and `read-only` credentials (with TLS)
-//! NAME/config.toml      a daemon's configuration, beside its data/, tls/, log and process.json
+//! tls/                  with TLS, a `voldrain_transport::CertificateDirectory`
+//! NAME/config.toml      a daemon's configuration, beside its data/, log and process.json
 //! ```
 
 mod cluster;

@@ -23,6 +23,8 @@ pub enum AuthorityError {
     File { path: PathBuf, error: io::Error },
     #[error("validity must be between 1 second and 100 years, got {} seconds", .0.as_secs())]
     Validity(Duration),
+    #[error("CA rotation out of order: {0}")]
+    RotationOrder(&'static str),
     #[error(transparent)]
     Identity(#[from] IdentityError),
     #[error("certificate operation failed: {0}")]
@@ -32,8 +34,7 @@ pub enum AuthorityError {
 /// A signing key and its self-signed certificate.
 pub struct CertificateAuthority {
     issuer: Issuer<'static, KeyPair>,
-    /// The issuer's certificate, followed by any other trusted ones during a rotation.
-    bundle_pem: String,
+    certificate_pem: String,
 }
 
 /// A certificate with its private key and the CA certificates that its holder trusts.
@@ -50,26 +51,25 @@ impl CertificateAuthority {
 
     pub fn generate(validity: Duration) -> Result<Self, AuthorityError> {
         let key = KeyPair::generate()?;
-        let mut parameters = build_parameters("voldrain CA", validity)?;
+        // Two CAs share a bundle during a rotation, and some verifiers tell them apart by name only.
+        let key_suffix: String = key.public_key_raw().iter().rev().take(4).map(|byte| format!("{byte:02x}")).collect();
+        let common_name = format!("voldrain CA {key_suffix}");
+        let mut parameters = build_parameters(&common_name, validity)?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let bundle_pem = parameters.self_signed(&key)?.pem();
-        Ok(Self { issuer: Issuer::new(parameters, key), bundle_pem })
+        let certificate_pem = parameters.self_signed(&key)?.pem();
+        Ok(Self { issuer: Issuer::new(parameters, key), certificate_pem })
     }
 
     pub fn load(directory: &Path) -> Result<Self, AuthorityError> {
-        let read_file = |name| {
-            let path = directory.join(name);
-            fs::read_to_string(&path).map_err(|error| AuthorityError::File { path, error })
-        };
-        let bundle_pem = read_file(Self::CERTIFICATE_FILE_NAME)?;
-        let key = KeyPair::from_pem(&read_file(Self::KEY_FILE_NAME)?)?;
-        Ok(Self { issuer: Issuer::from_ca_cert_pem(&bundle_pem, key)?, bundle_pem })
+        let certificate_pem = read_file(&directory.join(Self::CERTIFICATE_FILE_NAME))?;
+        let key = KeyPair::from_pem(&read_file(&directory.join(Self::KEY_FILE_NAME))?)?;
+        Ok(Self { issuer: Issuer::from_ca_cert_pem(&certificate_pem, key)?, certificate_pem })
     }
 
     pub fn save(&self, directory: &Path) -> Result<(), AuthorityError> {
         save_file(&directory.join(Self::KEY_FILE_NAME), &self.issuer.key().serialize_pem(), 0o600)?;
-        save_file(&directory.join(Self::CERTIFICATE_FILE_NAME), &self.bundle_pem, 0o644)
+        save_file(&directory.join(Self::CERTIFICATE_FILE_NAME), &self.certificate_pem, 0o644)
     }
 
     /// Issues a certificate with a new key. `host_names` are DNS names or IP addresses for clients
@@ -93,7 +93,7 @@ impl CertificateAuthority {
         }
         let key = KeyPair::generate()?;
         Ok(IssuedCertificate {
-            ca_pem: self.bundle_pem.clone(),
+            ca_pem: self.certificate_pem.clone(),
             certificate_pem: parameters.signed_by(&key, &self.issuer)?.pem(),
             key_pem: key.serialize_pem(),
         })
@@ -123,7 +123,11 @@ fn build_parameters(common_name: &str, validity: Duration) -> Result<Certificate
     Ok(parameters)
 }
 
-fn save_file(path: &Path, contents: &str, mode: u32) -> Result<(), AuthorityError> {
+pub(crate) fn read_file(path: &Path) -> Result<String, AuthorityError> {
+    fs::read_to_string(path).map_err(|error| AuthorityError::File { path: path.to_owned(), error })
+}
+
+pub(crate) fn save_file(path: &Path, contents: &str, mode: u32) -> Result<(), AuthorityError> {
     write_file_atomically(path, contents.as_bytes(), mode)
         .map_err(|error| AuthorityError::File { path: path.to_owned(), error })
 }

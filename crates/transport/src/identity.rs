@@ -3,6 +3,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::SystemTime;
 
 use rustls::pki_types::CertificateDer;
 use x509_parser::extensions::GeneralName;
@@ -25,7 +26,7 @@ pub enum Identity {
 pub enum IdentityError {
     #[error("invalid identity {0:?}: expected controller, node/NAME, admin/NAME or read-only/NAME")]
     UnknownRole(String),
-    #[error("invalid identity name {0:?}: expected 1 to 253 letters, digits, '.', '_', '@' or '-'")]
+    #[error("invalid identity name {0:?}: expected 1 to 253 letters, digits, '.', '_', '@' or '-', starting with a letter or digit")]
     InvalidName(String),
     #[error("the peer presented no certificate")]
     MissingCertificate,
@@ -38,14 +39,9 @@ pub enum IdentityError {
 impl Identity {
     /// Reads the identity from a certificate, without verifying the certificate.
     pub fn from_certificate(certificate: &CertificateDer<'_>) -> Result<Self, IdentityError> {
-        let (_, parsed) = x509_parser::parse_x509_certificate(certificate)
-            .map_err(|error| IdentityError::MalformedCertificate(error.to_string()))?;
-        let extension = parsed
-            .subject_alternative_name()
-            .map_err(|error| IdentityError::MalformedCertificate(error.to_string()))?;
-        let identities: Vec<&str> = extension
+        let (names, _) = parse_certificate(certificate)?;
+        let identities: Vec<&str> = names
             .iter()
-            .flat_map(|extension| &extension.value.general_names)
             .filter_map(|name| match name {
                 GeneralName::URI(uri) => uri.strip_prefix(URI_PREFIX),
                 _ => None,
@@ -87,8 +83,19 @@ impl FromStr for Identity {
     }
 }
 
+/// Returns a certificate's subject alternative names and the time at which it expires.
+pub(crate) fn parse_certificate(certificate: &[u8]) -> Result<(Vec<GeneralName<'_>>, SystemTime), IdentityError> {
+    let (_, parsed) = x509_parser::parse_x509_certificate(certificate)
+        .map_err(|error| IdentityError::MalformedCertificate(error.to_string()))?;
+    let extension =
+        parsed.subject_alternative_name().map_err(|error| IdentityError::MalformedCertificate(error.to_string()))?;
+    let names = extension.map(|extension| extension.value.general_names.clone()).unwrap_or_default();
+    Ok((names, parsed.validity().not_after.to_datetime().into()))
+}
+
 fn parse_name(name: &str) -> Result<String, IdentityError> {
-    let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len())
+    let is_valid = name.len() <= MAX_NAME_BYTES
+        && name.starts_with(|character: char| character.is_ascii_alphanumeric())
         && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._@-".contains(&byte));
     if is_valid { Ok(name.to_owned()) } else { Err(IdentityError::InvalidName(name.to_owned())) }
 }

@@ -8,6 +8,7 @@
 mod authority;
 mod config_file;
 mod credentials;
+mod directory;
 mod framing;
 mod identity;
 mod logging;
@@ -18,6 +19,7 @@ mod verifier;
 pub use authority::{AuthorityError, CertificateAuthority, IssuedCertificate, write_file_atomically};
 pub use config_file::{ConfigFileError, read_config_file, resolve_config_path};
 pub use credentials::{ClientAuthentication, Credentials, CredentialsError, TlsFiles, get_server_name};
+pub use directory::{CertificateDirectory, CertificateSummary};
 pub use framing::{MAX_CONTROL_MESSAGE_BYTES, MessageCodec, MessageStream, frame_messages};
 pub use identity::{Identity, IdentityError, get_peer_identity};
 pub use logging::{LogFormat, initialize_logging};

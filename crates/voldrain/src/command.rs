@@ -1,0 +1,141 @@
+//! The command tree and its dispatch.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+use voldrain_transport::{LogFormat, initialize_logging};
+
+use crate::context::Context;
+use crate::output::{OutputFormat, write_stdout};
+use crate::{certificate, cluster, describe, drain, get, host_secret, node_maintenance, rollout, volume};
+
+const OVERVIEW: &str = "\
+Examples:
+  voldrain demo
+  voldrain cluster up --dir /tmp/lab --nodes 5 && export VOLDRAIN_CONFIG=/tmp/lab/config.toml
+  voldrain create volume db-1 --size 1GiB
+  voldrain drain node-0 --label kernel-patch --retire
+
+Exit codes: 0 done, 1 error, 2 wrong usage, 3 not complete or not safe.";
+
+/// Replicated block volumes whose nodes can be drained and rebooted without applications noticing
+#[derive(Parser)]
+#[command(name = "voldrain", version, after_help = OVERVIEW)]
+pub struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+
+    /// The client configuration [default: $VOLDRAIN_CONFIG, or else /etc/voldrain/client.toml]
+    #[arg(long, global = true, value_name = "FILE", help_heading = "Global options")]
+    config: Option<PathBuf>,
+
+    /// The format of the result on stdout
+    #[arg(short, long, global = true, value_enum, default_value_t, value_name = "FORMAT")]
+    #[arg(help_heading = "Global options")]
+    output: OutputFormat,
+
+    /// The format of a daemon's log on stderr. VOLDRAIN_LOG sets its level
+    #[arg(long, global = true, value_enum, default_value_t, value_name = "FORMAT")]
+    #[arg(env = "VOLDRAIN_LOG_FORMAT", help_heading = "Global options")]
+    log_format: LogFormat,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Client(ClientCommand),
+    /// The storage node daemon
+    #[command(subcommand)]
+    Node(DaemonCommand<voldrain_node::NodeArgs>),
+    /// Create the certificate authority, and issue and rotate certificates
+    #[command(subcommand)]
+    Certificate(certificate::CertificateCommand),
+    /// Print a shell completion script
+    #[command(after_help = "Example:\n  source <(voldrain completions bash)")]
+    Completions { shell: clap_complete::Shell },
+}
+
+#[derive(Subcommand)]
+enum DaemonCommand<Arguments: clap::Args> {
+    /// Run the daemon in the foreground until SIGTERM
+    Run(Box<Arguments>),
+}
+
+/// The commands that run on this module's tokio runtime.
+#[derive(Subcommand)]
+enum ClientCommand {
+    /// Summarize the cluster's health
+    Status,
+    /// List nodes, volumes, drains, events, hosts or controllers
+    #[command(subcommand)]
+    Get(get::GetCommand),
+    /// Show one node or volume with its recent events
+    #[command(subcommand)]
+    Describe(describe::DescribeCommand),
+    #[command(flatten)]
+    Volume(volume::VolumeCommand),
+    #[command(flatten)]
+    Drain(drain::DrainCommand),
+    /// Drain, restart and uncordon nodes in waves
+    #[command(subcommand)]
+    Rollout(rollout::RolloutCommand),
+    #[command(flatten)]
+    NodeMaintenance(node_maintenance::NodeMaintenanceCommand),
+    /// Manage the DH-HMAC-CHAP secrets with which hosts authenticate
+    #[command(subcommand)]
+    HostSecret(host_secret::HostSecretCommand),
+    /// Run a local cluster in which every daemon is its own process
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+}
+
+impl CommandLine {
+    pub fn run(self) -> Result<ExitCode> {
+        let context = Context { config_flag: self.config, output: self.output };
+        match self.command {
+            Command::Client(command) => {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                runtime.block_on(command.run(&context))?;
+            }
+            Command::Node(DaemonCommand::Run(arguments)) => {
+                initialize_logging(self.log_format);
+                voldrain_node::run(*arguments)?;
+            }
+            Command::Certificate(command) => command.run(&context)?,
+            Command::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Self::command(), "voldrain", &mut script);
+                write_stdout(&String::from_utf8(script)?)?;
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl ClientCommand {
+    async fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Status => describe::describe_cluster(context).await,
+            Self::Get(command) => command.run(context).await,
+            Self::Describe(command) => command.run(context).await,
+            Self::Volume(command) => command.run(context).await,
+            Self::Drain(command) => command.run(context).await,
+            Self::Rollout(command) => command.run(context).await,
+            Self::NodeMaintenance(command) => command.run(context).await,
+            Self::HostSecret(command) => command.run(context).await,
+            Self::Cluster(command) => command.run(context).await,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn command_tree_has_no_conflicting_definitions() {
+        CommandLine::command().debug_assert();
+    }
+}

@@ -1,0 +1,117 @@
+//! `status` and `describe`.
+
+use anyhow::Result;
+use serde_json::json;
+use voldrain_api::{Distribution, EventQuery};
+
+use crate::context::Context;
+use crate::output::{format_boolean, format_fields, format_list, format_section, format_size};
+
+const RECENT_EVENT_COUNT: usize = 10;
+
+#[derive(clap::Subcommand)]
+pub enum DescribeCommand {
+    /// A node, its drain and what blocks it
+    #[command(after_help = "Example:\n  voldrain describe node node-3")]
+    Node { name: String },
+    /// A volume, its replicas and its attachments
+    #[command(after_help = "Example:\n  voldrain describe volume db-1")]
+    Volume { name: String },
+}
+
+impl DescribeCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Node { name } => describe_node(context, name).await,
+            Self::Volume { name } => describe_volume(context, name).await,
+        }
+    }
+}
+
+async fn describe_node(context: &Context, name: String) -> Result<()> {
+    let client = context.create_client()?;
+    let node = client.get_node(&name).await?;
+    let drain = client.get_drains(std::slice::from_ref(&name)).await?.pop();
+    let query = EventQuery { node: Some(name), last: Some(RECENT_EVENT_COUNT), ..EventQuery::default() };
+    let events = client.list_events(&query).await?;
+    context.output.print(&json!({ "node": node, "drain": drain, "events": events }), || {
+        let allocation = format!("{} of {}", format_size(node.allocated_bytes), format_size(node.capacity_bytes));
+        format_fields([
+            ("Name", node.name),
+            ("Online", format_boolean(node.online)),
+            ("State", node.state.to_string()),
+            ("Cordon labels", format_list(&node.cordon_labels)),
+            ("Drain labels", format_list(&node.drain_labels)),
+            ("Evacuating", format_boolean(node.evacuating)),
+            ("Failure domain", node.failure_domain),
+            ("Targets", format!("{} ({} IOPS)", node.target_count, node.load_iops)),
+            ("Replicas", format!("{} ({} out of sync)", node.replica_count, node.out_of_sync_replica_count)),
+            ("Allocated", allocation),
+            ("Catch-up received", format_size(node.catch_up_bytes)),
+            ("Replication endpoint", node.replication_endpoint),
+            ("NVMe endpoint", node.nvme_endpoint),
+            ("Version", node.software_version),
+        ]) + &format_section("Blockers", &drain.map(|drain| drain.blockers).unwrap_or_default())
+            + &format_section("Events", &events)
+    })
+}
+
+async fn describe_volume(context: &Context, name: String) -> Result<()> {
+    let client = context.create_client()?;
+    let volume = client.get_volume(&name).await?;
+    let query = EventQuery { volume: Some(name), last: Some(RECENT_EVENT_COUNT), ..EventQuery::default() };
+    let events = client.list_events(&query).await?;
+    context.output.print(&json!({ "volume": volume, "events": events }), || {
+        let fields = [
+            ("Name", volume.name),
+            ("UUID", volume.uuid.to_string()),
+            ("Size", format!("{} in {}-byte blocks", format_size(volume.size_bytes), volume.logical_block_size)),
+            ("Health", volume.health.to_string()),
+            ("Target", format!("{} in epoch {}", volume.target_node, volume.epoch)),
+            ("Replica count", volume.replica_count.to_string()),
+            ("Minimum copies", volume.min_copies.to_string()),
+            ("Load", format!("{} IOPS", volume.load_iops)),
+        ];
+        let moving_to = volume.moving_to.map(|node| ("Moving to", node));
+        let message = volume.message.map(|message| ("Message", message));
+        format_fields(fields.into_iter().chain(moving_to).chain(message))
+            + &format_section("Replicas", &volume.replicas)
+            + &format_section("Attachments", &volume.attachments)
+            + &format_section("Events", &events)
+    })
+}
+
+pub async fn describe_cluster(context: &Context) -> Result<()> {
+    let summary = context.create_client()?.get_cluster().await?;
+    context.output.print(&summary, || {
+        let counts = summary.volumes;
+        let volumes = format!(
+            "{} ({} healthy, {} degraded, {} unavailable, {} creating)",
+            counts.total, counts.healthy, counts.degraded, counts.unavailable, counts.creating
+        );
+        let fields = [
+            ("Cluster", summary.cluster_id.to_string()),
+            ("Leader", format!("{} (version {})", summary.leader, summary.software_version)),
+            ("Nodes", format!("{} ({} online)", summary.node_count, summary.online_node_count)),
+            ("Volumes", volumes),
+            ("Hosts", summary.host_count.to_string()),
+            ("Replicas out of sync", summary.out_of_sync_replica_count.to_string()),
+            ("Pending moves", summary.pending_move_count.to_string()),
+            ("Blockers", summary.blocker_count.to_string()),
+            ("Switchover pauses", format_distribution(&summary.switchover_pauses)),
+            ("Failover pauses", format_distribution(&summary.failover_pauses)),
+            ("Store transactions", format_distribution(&summary.store_latency)),
+        ];
+        let warnings = summary.store_rollback.iter().chain(&summary.warnings);
+        format_fields(fields.into_iter().chain(warnings.map(|warning| ("Warning", warning.clone()))))
+    })
+}
+
+fn format_distribution(distribution: &Distribution) -> String {
+    if distribution.count == 0 {
+        return "0".to_owned();
+    }
+    let [p50_ms, p99_ms, max_ms] =
+        [distribution.p50_us, distribution.p99_us, distribution.max_us].map(|time_us| time_us as f64 / 1e3);
+    format!("{} (p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, max {max_ms:.1} ms)", distribution.count)
+}

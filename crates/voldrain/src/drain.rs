@@ -1,0 +1,224 @@
+//! Cordons, drains and `ok-to-stop`.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use humantime::format_duration;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tokio::time::{Instant, sleep, timeout_at};
+use voldrain_api::{
+    Blocker, Client, ClientError, Condition, Drain, DrainPlan, DrainRequest, LabelRequest, NodeState, OkToStopRequest,
+};
+
+use crate::Incomplete;
+use crate::context::{Context, WaitOptions};
+use crate::output::{format_fields, format_list, format_section, print_blockers, print_message};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+/// Most blockers clear by themselves within moments, so only those that last this long are announced.
+const BLOCKER_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
+/// How long after the timeout the final status request may take.
+const FINAL_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+const DRAIN_EXAMPLES: &str = "\
+Examples:
+  voldrain drain node-0 node-1 --label kernel-patch --retire --dry-run
+  voldrain drain node-0 node-1 --label kernel-patch --retire --timeout 10m
+  voldrain uncordon node-0 node-1 --label kernel-patch --wait";
+
+#[derive(clap::Args)]
+pub struct LabelledNodes {
+    #[arg(value_name = "NODE", required = true)]
+    nodes: Vec<String>,
+    /// Names the reason. A node is released when its last label is removed
+    #[arg(long)]
+    label: String,
+}
+
+#[derive(clap::Subcommand)]
+pub enum DrainCommand {
+    /// Keep new targets and replicas off nodes
+    #[command(after_help = "Example:\n  voldrain cordon node-3 --label failing-disk")]
+    Cordon(LabelledNodes),
+    /// Move all targets off nodes. Exits with 3 and names the blockers if that does not finish
+    #[command(after_help = DRAIN_EXAMPLES, mut_arg("timeout", |timeout| timeout.default_value("1h")))]
+    Drain {
+        #[command(flatten)]
+        selection: LabelledNodes,
+        /// Also retire the nodes' replicas, so that the nodes can lose power without a pause
+        #[arg(long)]
+        retire: bool,
+        /// Show the plan and change nothing. Exits with 3 if the plan has blockers
+        #[arg(long)]
+        dry_run: bool,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Remove a cordon or drain label, which cancels that drain
+    #[command(after_help = "Example:\n  voldrain uncordon node-0 --label kernel-patch --wait --timeout 30m")]
+    Uncordon {
+        #[command(flatten)]
+        selection: LabelledNodes,
+        /// Then wait until the nodes are online and all their replicas are in sync
+        #[arg(long)]
+        wait: bool,
+        /// With --wait, exit with code 3 after this long
+        #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = crate::context::parse_duration)]
+        timeout: Duration,
+    },
+    /// Exit with 0 if stopping all these nodes together leaves every volume available, or else with 3
+    #[command(after_help = "Example:\n  voldrain ok-to-stop node-0 && ssh node-0 systemctl reboot")]
+    OkToStop {
+        #[arg(value_name = "NODE", required = true)]
+        nodes: Vec<String>,
+    },
+}
+
+impl DrainCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = context.create_client()?;
+        match self {
+            Self::Cordon(LabelledNodes { nodes, label }) => {
+                context.output.print_rows(&client.cordon(&LabelRequest { nodes, label }).await?)
+            }
+            Self::Uncordon { selection: LabelledNodes { nodes, label }, wait, timeout } => {
+                let request = LabelRequest { nodes, label };
+                let mut nodes = client.uncordon(&request).await?;
+                if wait {
+                    let condition = Condition::NodesInSync { nodes: request.nodes.clone() };
+                    WaitOptions { no_wait: false, timeout }.wait_until(&client, condition, "catch-up").await?;
+                    for node in &mut nodes {
+                        *node = client.get_node(&node.name).await?;
+                    }
+                }
+                context.output.print_rows(&nodes)
+            }
+            Self::Drain { selection: LabelledNodes { nodes, label }, retire, dry_run, wait } => {
+                let request = DrainRequest { nodes, label, retire };
+                if dry_run {
+                    return print_plan(context, &client.plan_drain(&request).await?);
+                }
+                let mut drains = client.drain(&request).await?;
+                let result =
+                    if wait.no_wait { Ok(()) } else { follow_drains(&client, &request, wait.timeout, &mut drains).await };
+                context.output.print_rows(&drains)?;
+                if result.is_err() {
+                    print_blockers(drains.iter().flat_map(|drain| &drain.blockers));
+                }
+                result
+            }
+            Self::OkToStop { nodes } => check_ok_to_stop(context, &client, nodes).await,
+        }
+    }
+}
+
+/// Keeps `drains` current until all are complete, through controller restarts.
+async fn follow_drains(client: &Client, request: &DrainRequest, timeout: Duration, drains: &mut Vec<Drain>) -> Result<()> {
+    let deadline = Instant::now() + timeout;
+    let mut progress = DrainProgress::new()?;
+    let is_complete = |drain: &Drain| drain.state == NodeState::Retired || (drain.state == NodeState::Drained && !request.retire);
+    let mut connection_error = None;
+    loop {
+        if let Some(drain) = drains.iter().find(|drain| !drain.labels.contains(&request.label)) {
+            bail!(Incomplete(format!("the drain was cancelled: label {} was removed from {}", request.label, drain.node)));
+        }
+        if drains.iter().all(is_complete) {
+            return Ok(());
+        }
+        if Instant::now() >= deadline {
+            let nodes = format_list(drains.iter().filter(|drain| !is_complete(drain)).map(|drain| &drain.node));
+            let cause = connection_error.map(|error| format!(" ({error})")).unwrap_or_default();
+            bail!(Incomplete(format!(
+                "the drain of {nodes} is not complete after {}{cause}; it continues until the label is removed",
+                format_duration(timeout)
+            )));
+        }
+        progress.update(drains);
+        match timeout_at(deadline + FINAL_STATUS_TIMEOUT, wait_for_drains(client, request, deadline)).await {
+            Ok(Ok(current_drains)) => (*drains, connection_error) = (current_drains, None),
+            Ok(Err(error)) if error.is_transient() => {
+                if connection_error.replace(error.to_string()).is_none() {
+                    progress.bar.suspend(|| print_message(format!("{error}; retrying")));
+                }
+                sleep(PROGRESS_INTERVAL).await;
+            }
+            Ok(Err(error)) => return Err(error.into()),
+            Err(_) => connection_error = Some("the controller does not answer".to_owned()),
+        }
+    }
+}
+
+/// Returns the drains as soon as they are complete, or when the progress bar is due for an update.
+async fn wait_for_drains(client: &Client, request: &DrainRequest, deadline: Instant) -> Result<Vec<Drain>, ClientError> {
+    let condition = Condition::NodesDrained { nodes: request.nodes.clone(), retire: request.retire };
+    client.wait_until(&condition, PROGRESS_INTERVAL.min(deadline - Instant::now())).await?;
+    client.get_drains(&request.nodes).await
+}
+
+/// The progress bar, which is hidden unless stderr is a terminal, and lasting blockers.
+struct DrainProgress {
+    bar: ProgressBar,
+    sample_time: Instant,
+    sampled_volumes: HashSet<String>,
+    announced_volumes: HashSet<String>,
+}
+
+impl DrainProgress {
+    fn new() -> Result<Self> {
+        let style = ProgressStyle::with_template("draining [{bar:40}] {pos}/{len} {elapsed} {msg}")?;
+        Ok(Self {
+            bar: ProgressBar::new(0).with_style(style.progress_chars("=> ")).with_finish(ProgressFinish::AndClear),
+            sample_time: Instant::now(),
+            sampled_volumes: HashSet::new(),
+            announced_volumes: HashSet::new(),
+        })
+    }
+
+    fn update(&mut self, drains: &[Drain]) {
+        let remaining_count: u64 = drains.iter().map(|drain| drain.remaining_count).sum();
+        let moving_count: u64 = drains.iter().map(|drain| drain.moving_count).sum();
+        let blockers: Vec<&Blocker> = drains.iter().flat_map(|drain| &drain.blockers).collect();
+        let total_count = remaining_count.max(self.bar.length().unwrap_or(0));
+        self.bar.set_length(total_count);
+        self.bar.set_position(total_count - remaining_count);
+        self.bar.set_message(format!("{moving_count} moving, {} blocked", blockers.len()));
+        if self.sample_time.elapsed() >= BLOCKER_ANNOUNCEMENT_INTERVAL {
+            let lasting_blockers = blockers.iter().copied().filter(|blocker| {
+                self.sampled_volumes.contains(&blocker.volume) && self.announced_volumes.insert(blocker.volume.clone())
+            });
+            self.bar.suspend(|| print_blockers(lasting_blockers));
+            self.sampled_volumes = blockers.iter().map(|blocker| blocker.volume.clone()).collect();
+            self.sample_time = Instant::now();
+        }
+    }
+}
+
+/// Prints the plan of a drain or a rebalance, and fails with exit code 3 if it has blockers.
+pub fn print_plan(context: &Context, plan: &DrainPlan) -> Result<()> {
+    context.output.print(plan, || {
+        format_fields([
+            ("Move count", plan.moves.len().to_string()),
+            ("Need a full copy", format_list(&plan.copy_volumes)),
+            ("Need a delta replica", format_list(&plan.delta_volumes)),
+        ]) + &format_section("Moves", &plan.moves)
+            + &format_section("Destinations", &plan.destinations)
+            + &format_section("Blockers", &plan.blockers)
+    })?;
+    ensure!(plan.blockers.is_empty(), Incomplete(format!("the plan has blockers: {}", plan.blockers.len())));
+    Ok(())
+}
+
+async fn check_ok_to_stop(context: &Context, client: &Client, nodes: Vec<String>) -> Result<()> {
+    let answer = client.check_ok_to_stop(&OkToStopRequest { nodes }).await?;
+    let nodes = format_list(&answer.nodes);
+    context.output.print(&answer, || match (answer.ok, answer.pausing_volume_count) {
+        (false, _) => format_section("Volumes at risk", &answer.at_risk).trim_start().to_owned(),
+        (true, 0) => format!("ok to stop {nodes}"),
+        (true, count) => format!(
+            "ok to stop {nodes}; volumes that would pause for a failover: {count} (`voldrain drain --retire` avoids that)"
+        ),
+    })?;
+    ensure!(answer.ok, Incomplete(format!("not safe to stop {nodes}: volumes at risk: {}", answer.at_risk.len())));
+    Ok(())
+}

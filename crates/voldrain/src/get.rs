@@ -1,0 +1,259 @@
+//! `get`: listings, their filters and `--watch`.
+
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt};
+use serde::Serialize;
+use voldrain_api::{
+    Client, ClientError, Event, EventQuery, HostQuery, NodeQuery, NodeState, VolumeHealth, VolumeQuery,
+};
+
+use crate::context::Context;
+use crate::output::{
+    OutputFormat, TableRow, format_boolean, format_list, format_rows, format_section, print_message, write_stdout,
+};
+use crate::tables::define_table;
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+const LOOKUP_CONCURRENCY: usize = 16;
+
+#[derive(clap::Args)]
+pub struct ListOptions {
+    /// Only these
+    #[arg(value_name = "NAME")]
+    names: Vec<String>,
+
+    /// Keep running and print rows that change. With -o json, one array a line
+    #[arg(short, long)]
+    watch: bool,
+}
+
+#[derive(clap::Subcommand)]
+pub enum GetCommand {
+    /// Storage nodes, with their states and labels
+    #[command(alias = "node", after_help = "Examples:\n  voldrain get nodes --state draining --watch\n  voldrain get nodes node-3 -o json")]
+    Nodes {
+        #[command(flatten)]
+        options: ListOptions,
+        /// schedulable, cordoned, draining, drained or retired
+        #[arg(long, conflicts_with = "names")]
+        state: Option<NodeState>,
+        #[arg(long, value_name = "BOOL", conflicts_with = "names")]
+        online: Option<bool>,
+        #[arg(long, value_name = "NAME", conflicts_with = "names")]
+        failure_domain: Option<String>,
+        /// Has this cordon or drain label
+        #[arg(long, conflicts_with = "names")]
+        label: Option<String>,
+    },
+    /// Volumes, with their targets and replicas
+    #[command(alias = "volume", after_help = "Example:\n  voldrain get volumes --node node-3 --health degraded")]
+    Volumes {
+        #[command(flatten)]
+        options: ListOptions,
+        /// Has this text in its name
+        #[arg(long, value_name = "TEXT", conflicts_with = "names")]
+        search: Option<String>,
+        /// Has a replica on this node
+        #[arg(long, conflicts_with = "names")]
+        node: Option<String>,
+        /// Has its target on this node
+        #[arg(long, value_name = "NODE", conflicts_with = "names")]
+        target_node: Option<String>,
+        /// Is attached to this host
+        #[arg(long, value_name = "NQN", conflicts_with = "names")]
+        host: Option<String>,
+        /// creating, healthy, degraded or unavailable
+        #[arg(long, conflicts_with = "names")]
+        health: Option<VolumeHealth>,
+    },
+    /// Drains by node, with every volume that blocks them
+    #[command(alias = "drain")]
+    Drains(ListOptions),
+    /// The event log. Each NAME is a node or a volume
+    #[command(alias = "event", after_help = "Examples:\n  voldrain get events db-1\n  voldrain get events --kind failover --last 20 --watch")]
+    Events {
+        #[command(flatten)]
+        options: ListOptions,
+        /// Such as drain, switchover or failover
+        #[arg(long)]
+        kind: Option<String>,
+        /// Only this many of the newest events
+        #[arg(long, value_name = "COUNT")]
+        last: Option<usize>,
+    },
+    /// Hosts by NQN, with their paths
+    #[command(alias = "host")]
+    Hosts(ListOptions),
+    /// Each endpoint of the client configuration, and which one leads
+    #[command(alias = "controller")]
+    Controllers,
+}
+
+#[derive(Serialize)]
+struct ControllerRow {
+    endpoint: String,
+    name: Option<String>,
+    is_leader: bool,
+    software_version: Option<String>,
+    message: Option<String>,
+}
+
+define_table!(ControllerRow, |controller| {
+    "ENDPOINT" => controller.endpoint,
+    "NAME" => format_list(&controller.name),
+    "LEADER" => format_boolean(controller.is_leader),
+    "VERSION" => format_list(&controller.software_version),
+    "MESSAGE" => format_list(&controller.message),
+});
+
+impl GetCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = context.create_client()?;
+        let output = context.output;
+        match self {
+            Self::Nodes { options, state, online, failure_domain, label } => {
+                let query = NodeQuery { state, online, failure_domain, label, ..NodeQuery::default() };
+                let list_rows = async || match &options.names[..] {
+                    [] => client.list_nodes(&query).await,
+                    names => look_up_each(names, |name| client.get_node(name)).await,
+                };
+                options.print_listing(output, list_rows).await
+            }
+            Self::Volumes { options, search, node, target_node, host, health } => {
+                let query = VolumeQuery { search, node, target_node, host, health, ..VolumeQuery::default() };
+                let list_rows = async || match &options.names[..] {
+                    [] => client.list_volumes(&query).await,
+                    names => look_up_each(names, |name| client.get_volume(name)).await,
+                };
+                options.print_listing(output, list_rows).await
+            }
+            Self::Drains(options) => {
+                let list_rows = async || match &options.names[..] {
+                    [] => client.list_drains().await,
+                    names => client.get_drains(names).await,
+                };
+                if options.watch {
+                    return watch_listing(output, list_rows).await;
+                }
+                let drains = list_rows().await?;
+                output.print(&drains, || {
+                    let sections =
+                        drains.iter().map(|drain| format_section(&format!("Blockers of {}", drain.node), &drain.blockers));
+                    format_rows(&drains) + &sections.collect::<String>()
+                })
+            }
+            Self::Events { options, kind, last } => {
+                let mut query = EventQuery { kind, last, ..EventQuery::default() };
+                options.print_listing(output, async || list_events(&client, &options.names, &mut query).await).await
+            }
+            Self::Hosts(options) => {
+                let list_rows = async || {
+                    let mut hosts = client.list_hosts(&HostQuery::default()).await?;
+                    hosts.retain(|host| options.names.is_empty() || options.names.contains(&host.host_nqn));
+                    Ok(hosts)
+                };
+                options.print_listing(output, list_rows).await
+            }
+            Self::Controllers => output.print_rows(&list_controllers(&client).await),
+        }
+    }
+}
+
+impl ListOptions {
+    async fn print_listing<Row: TableRow>(
+        &self,
+        output: OutputFormat,
+        mut list_rows: impl AsyncFnMut() -> Result<Vec<Row>, ClientError>,
+    ) -> Result<()> {
+        if self.watch { watch_listing(output, list_rows).await } else { output.print_rows(&list_rows().await?) }
+    }
+}
+
+/// Prints the listing, then the rows whose printed form changes, until stdout is closed.
+async fn watch_listing<Row: TableRow>(
+    output: OutputFormat,
+    mut list_rows: impl AsyncFnMut() -> Result<Vec<Row>, ClientError>,
+) -> Result<()> {
+    let format_row = |row: &Row| match output {
+        OutputFormat::Json => serde_json::to_string(row),
+        OutputFormat::Table => Ok(row.format_cells().join(" ")),
+    };
+    let mut previous_rows: Option<HashSet<String>> = None;
+    loop {
+        let start = Instant::now();
+        let mut rows = match list_rows().await {
+            Err(error) if error.is_transient() && previous_rows.is_some() => {
+                print_message(format!("{error}; retrying"));
+                tokio::time::sleep(WATCH_INTERVAL).await;
+                continue;
+            }
+            result => result?,
+        };
+        let current_rows: Vec<String> = rows.iter().map(format_row).collect::<Result<_, _>>()?;
+        if let Some(previous_rows) = &previous_rows {
+            let mut is_changed = current_rows.iter().map(|row| !previous_rows.contains(row));
+            rows.retain(|_| is_changed.next() == Some(true));
+        }
+        if previous_rows.is_none() || !rows.is_empty() {
+            let text = match output {
+                OutputFormat::Json => serde_json::to_string(&rows)? + "\n",
+                OutputFormat::Table => {
+                    format_rows(&rows).split_inclusive('\n').skip(previous_rows.iter().len()).collect()
+                }
+            };
+            if !write_stdout(&text)? {
+                return Ok(());
+            }
+        }
+        previous_rows = Some(current_rows.into_iter().collect());
+        // A large listing is repeated less often, which bounds the load on the controller.
+        tokio::time::sleep(WATCH_INTERVAL.max(start.elapsed() * 10)).await;
+    }
+}
+
+async fn look_up_each<'a, Row, Lookup: Future<Output = Result<Row, ClientError>>>(
+    names: &'a [String],
+    look_up: impl FnMut(&'a String) -> Lookup,
+) -> Result<Vec<Row>, ClientError> {
+    futures::stream::iter(names).map(look_up).buffered(LOOKUP_CONCURRENCY).try_collect().await
+}
+
+/// Advances `query`, so that the next call returns only newer events.
+async fn list_events(client: &Client, names: &[String], query: &mut EventQuery) -> Result<Vec<Event>, ClientError> {
+    // The controller cannot match a name as either a node or a volume, so that filter runs here.
+    let last = query.last.filter(|_| names.is_empty());
+    let mut events = client.list_events(&EventQuery { last, ..query.clone() }).await?;
+    query.after = events.last().map(|event| event.sequence).or(query.after);
+    if !names.is_empty() {
+        events.retain(|event| event.node.iter().chain(&event.volume).any(|name| names.contains(name)));
+    }
+    if let Some(count) = query.last.take() {
+        events.drain(..events.len().saturating_sub(count));
+    }
+    Ok(events)
+}
+
+async fn list_controllers(client: &Client) -> Vec<ControllerRow> {
+    let statuses = client.get_statuses().await.into_iter();
+    statuses
+        .map(|(endpoint, result)| match result {
+            Ok(status) => ControllerRow {
+                endpoint,
+                name: Some(status.name),
+                is_leader: status.is_leader,
+                software_version: Some(status.software_version),
+                message: status.message,
+            },
+            Err(error) => {
+                let message = match error {
+                    ClientError::Unreachable(cause) => cause,
+                    error => error.to_string(),
+                };
+                ControllerRow { endpoint, name: None, is_leader: false, software_version: None, message: Some(message) }
+            }
+        })
+        .collect()
+}

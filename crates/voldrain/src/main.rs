@@ -1,0 +1,55 @@
+//! The `voldrain` executable: both daemons and the operator's commands.
+//!
+//! Results go to stdout and everything else to stderr. The exit code is 0 for done, 1 for an error,
+//! 2 for wrong usage and 3 for not complete or not safe.
+
+mod certificate;
+mod cluster;
+mod command;
+mod context;
+mod describe;
+mod drain;
+mod get;
+mod host_secret;
+mod manifest;
+mod node_maintenance;
+mod output;
+mod rollout;
+mod rollout_runner;
+mod shell_template;
+mod tables;
+mod volume;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use voldrain_api::{ClientError, ErrorKind};
+
+const EXIT_INCOMPLETE: u8 = 3;
+
+/// An outcome with exit code 3: the operation is not complete, or not safe.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Incomplete(String);
+
+fn main() -> ExitCode {
+    let command_line = command::CommandLine::parse();
+    raise_open_file_limit();
+    command_line.run().unwrap_or_else(|error| {
+        output::print_message(format!("error: {error:#}"));
+        let api_error_kind = error.downcast_ref::<ClientError>().and_then(ClientError::get_kind);
+        if error.is::<Incomplete>() || matches!(api_error_kind, Some(ErrorKind::Unsafe | ErrorKind::Timeout)) {
+            ExitCode::from(EXIT_INCOMPLETE)
+        } else {
+            ExitCode::FAILURE
+        }
+    })
+}
+
+/// The usual soft limit of 1,024 descriptors is below the connection count of a large cluster.
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // Small clusters work under the existing limit, so a failure is not fatal.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

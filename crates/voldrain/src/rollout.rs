@@ -1,0 +1,129 @@
+//! `rollout`. Its durable state machine is the controller's.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use clap::builder::NonEmptyStringValueParser;
+use voldrain_api::{Rollout, RolloutAction, RolloutNodePhase, RolloutRequest, RolloutState};
+
+use crate::Incomplete;
+use crate::context::{Context, parse_duration};
+use crate::output::{format_list, format_rows, format_section};
+use crate::rollout_runner::{RolloutRunner, lock_rollout};
+use crate::shell_template::ShellTemplate;
+use crate::tables::get_rollout_nodes;
+
+const RUN_HELP: &str = "\
+The command runs under `sh -c`, for all nodes of a wave at once. It must restart the node's daemon,
+and may return before the node is back. It must be safe to repeat: after an interruption it runs
+again for nodes whose result was not recorded.
+
+Exit codes: 0 complete, 1 a command failed, 3 aborted, timed out, or nodes were left behind.
+
+Examples:
+  voldrain rollout run --label kernel-6.12 --wave-size 10 --exec 'ssh {node} sudo systemctl reboot'
+  voldrain rollout run --label restart --wave-size 2 \\
+    --exec 'voldrain cluster stop --dir /tmp/lab {node} && voldrain cluster start --dir /tmp/lab {node}'";
+
+#[derive(clap::Args)]
+pub struct RolloutSelection {
+    /// The rollout's label
+    #[arg(long)]
+    label: String,
+}
+
+#[derive(clap::Subcommand)]
+pub enum RolloutCommand {
+    /// Start or resume a rollout, and run a command for each node once its wave is retired
+    #[command(after_help = RUN_HELP)]
+    Run {
+        /// Identifies the rollout, and is the drain label of its waves
+        #[arg(long)]
+        label: String,
+        /// The most nodes that are down together
+        #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+        wave_size: u32,
+        /// The shell command. {node} and $VOLDRAIN_NODE stand for the node's name
+        #[arg(long, value_name = "COMMAND", value_parser = NonEmptyStringValueParser::new())]
+        exec: String,
+        /// Leave a node behind, if that is safe, when it is not back this long after its command
+        /// [default: wait for it]
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        late_node_timeout: Option<Duration>,
+        /// Start no further command after this long, and exit with code 3 [default: no limit]
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        timeout: Option<Duration>,
+        /// [default: all nodes]
+        #[arg(value_name = "NODE")]
+        nodes: Vec<String>,
+    },
+    /// List rollouts, or show the nodes and blockers of one
+    Status {
+        #[arg(long)]
+        label: Option<String>,
+    },
+    /// Start no further command or wave. `rollout run` keeps waiting
+    Pause(RolloutSelection),
+    /// Continue a paused or failed rollout. Its commands need a running `rollout run`
+    Resume(RolloutSelection),
+    /// End a rollout and remove its label from all nodes
+    Abort(RolloutSelection),
+    /// Leave a node behind. Exits with 3 if that is not safe
+    Skip {
+        #[command(flatten)]
+        selection: RolloutSelection,
+        node: String,
+    },
+}
+
+impl RolloutCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = context.create_client()?;
+        let (selection, action) = match self {
+            Self::Run { label, wave_size, exec, late_node_timeout, timeout, nodes } => {
+                let _lock = lock_rollout(&client, &label).await?;
+                let late_node_timeout_ms = late_node_timeout.map(|timeout| timeout.as_millis() as u64);
+                let rollout =
+                    client.start_rollout(&RolloutRequest { label, wave_size, nodes, late_node_timeout_ms }).await?;
+                let mut runner = RolloutRunner::new(client, ShellTemplate::new(&exec), rollout);
+                let result = runner.run_until_stopped(timeout).await;
+                print_rollout(context, runner.get_rollout())?;
+                return result.and_then(|()| check_completion(runner.get_rollout()));
+            }
+            Self::Status { label: None } => return context.output.print_rows(&client.list_rollouts().await?),
+            Self::Status { label: Some(label) } => return print_rollout(context, &client.get_rollout(&label).await?),
+            Self::Pause(selection) => (selection, RolloutAction::Pause),
+            Self::Resume(selection) => (selection, RolloutAction::Resume),
+            Self::Abort(selection) => (selection, RolloutAction::Abort),
+            Self::Skip { selection, node } => (selection, RolloutAction::Skip { node }),
+        };
+        context.output.print_row(&client.update_rollout(&selection.label, &action).await?)
+    }
+}
+
+fn print_rollout(context: &Context, rollout: &Rollout) -> Result<()> {
+    context.output.print(rollout, || {
+        format_rows(std::slice::from_ref(rollout))
+            + &format_section("Nodes", &rollout.nodes)
+            + &format_section("Blockers", &rollout.blockers)
+    })
+}
+
+fn check_completion(rollout: &Rollout) -> Result<()> {
+    let label = &rollout.label;
+    match rollout.state {
+        RolloutState::Completed => {
+            let skipped_nodes: Vec<&str> = get_rollout_nodes(rollout, RolloutNodePhase::Skipped).collect();
+            ensure!(
+                skipped_nodes.is_empty(),
+                Incomplete(format!("rollout {label} finished, but left behind {}", format_list(skipped_nodes)))
+            );
+            Ok(())
+        }
+        RolloutState::Failed => bail!(
+            "rollout {label} stopped because the command failed for {}: fix the cause and run it again to resume",
+            format_list(get_rollout_nodes(rollout, RolloutNodePhase::Failed))
+        ),
+        state => bail!(Incomplete(format!("rollout {label} is {state}"))),
+    }
+}

@@ -1,0 +1,271 @@
+//! Commands on volumes and attachments.
+
+use std::path::PathBuf;
+
+use anyhow::{Context as _, Result, ensure};
+use futures::{StreamExt, TryStreamExt};
+use voldrain_api::{
+    AttachRequest, Client, Condition, DetachRequest, GrowRequest, MoveRequest, RecoverRequest,
+    RecoverStoreRequest, Size, VolumeQuery, VolumeSpec,
+};
+
+use crate::Incomplete;
+use crate::context::{Context, WaitOptions, parse_size};
+use crate::manifest::read_manifest;
+use crate::output::{format_list, format_rows, format_size, print_message};
+
+/// Each comparison reads all replicas of a volume, in competition with host I/O.
+const VERIFY_CONCURRENCY: usize = 8;
+
+const APPLY_EXAMPLE: &str = "\
+Example manifest. Only name and size are required:
+  volumes:
+    - name: db-1
+      size: 64MiB
+      replicas: 3
+      replica_nodes: [node-0, node-1, node-2]
+      target_node: node-0
+      hosts: [nqn.2014-08.org.example:host-1]";
+
+#[derive(clap::Subcommand)]
+pub enum VolumeCommand {
+    /// Create a volume
+    #[command(subcommand)]
+    Create(CreateCommand),
+    /// Create, grow and attach the volumes of a YAML or JSON manifest
+    #[command(after_help = APPLY_EXAMPLE)]
+    Apply {
+        /// The manifest, or - for stdin
+        #[arg(short, long)]
+        file: PathBuf,
+        /// Validate the manifest against the cluster and change nothing
+        #[arg(long)]
+        dry_run: bool,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Delete a volume, or remove a node
+    #[command(subcommand)]
+    Delete(DeleteCommand),
+    /// Enlarge a volume while it is in use
+    #[command(after_help = "Example:\n  voldrain grow db-1 --size 2GiB")]
+    Grow {
+        volume: String,
+        /// The new size
+        #[arg(long, value_parser = parse_size)]
+        size: Size,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Give a host access to a volume
+    #[command(after_help = "Example:\n  voldrain attach db-1 --host \"$(cat /etc/nvme/hostnqn)\"")]
+    Attach {
+        volume: String,
+        #[arg(long, value_name = "NQN")]
+        host: String,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// End a host's access to a volume
+    #[command(after_help = "Example:\n  voldrain detach db-1 --host nqn.2014-08.org.example:host-1 --force")]
+    Detach {
+        volume: String,
+        #[arg(long, value_name = "NQN")]
+        host: String,
+        /// Also fence the host with a new epoch: once this exits with 0, the host cannot write
+        #[arg(long, conflicts_with = "no_wait")]
+        force: bool,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Switch a volume's target over to another node
+    #[command(after_help = "Example:\n  voldrain move db-1 --to node-2")]
+    Move {
+        volume: String,
+        #[arg(long, value_name = "NODE")]
+        to: String,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Compare the replicas of volumes online. Exits with 3 if they differ or one is out of sync
+    #[command(after_help = "Examples:\n  voldrain verify db-1 db-2\n  voldrain verify --all")]
+    Verify {
+        #[arg(value_name = "VOLUME", required_unless_present = "all")]
+        volumes: Vec<String>,
+        /// Verify every volume
+        #[arg(long, conflicts_with = "volumes")]
+        all: bool,
+    },
+    /// Override a safety check after a disaster. Can lose data
+    #[command(subcommand)]
+    Recover(RecoverCommand),
+}
+
+#[derive(clap::Subcommand)]
+pub enum CreateCommand {
+    /// Create a volume and wait until it can take I/O
+    #[command(after_help = "Examples:\n  voldrain create volume db-1 --size 10GiB\n  voldrain create volume db-2 --size 64MiB --replica-nodes node-0,node-1,node-2")]
+    Volume {
+        name: String,
+        /// A multiple of 4KiB, such as 64MiB
+        #[arg(long, value_parser = parse_size)]
+        size: Size,
+        /// The number of full replicas [default: the length of --replica-nodes, or else 3]
+        #[arg(long, value_name = "COUNT")]
+        replicas: Option<u8>,
+        /// Where to place the replicas [default: spread over failure domains]
+        #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
+        replica_nodes: Vec<String>,
+        /// Where to place the target at first
+        #[arg(long, value_name = "NODE")]
+        target_node: Option<String>,
+        /// The fewest copies on which a write is acknowledged [default: 2, or 1 for one replica]
+        #[arg(long, value_name = "COUNT")]
+        min_copies: Option<u8>,
+        /// 512 or 4096 [default: 4096]
+        #[arg(long, value_name = "BYTES")]
+        logical_block_size: Option<u32>,
+        /// Also attach this host. May be repeated
+        #[arg(long = "host", value_name = "NQN")]
+        hosts: Vec<String>,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum DeleteCommand {
+    /// Delete a volume and all its data
+    Volume { name: String },
+    /// Forget a node that has been evacuated and stopped
+    #[command(after_help = "Example:\n  voldrain evacuate node-3\n  ssh node-3 systemctl disable --now voldrain-node\n  voldrain delete node node-3")]
+    Node { name: String },
+}
+
+#[derive(clap::Subcommand)]
+pub enum RecoverCommand {
+    /// Continue an unavailable volume from one replica, and discard the others
+    #[command(after_help = "Example:\n  voldrain recover volume db-1 --from-node node-2 --accept-data-loss")]
+    Volume {
+        name: String,
+        #[arg(long, value_name = "NODE")]
+        from_node: String,
+        /// Confirm that acknowledged writes which this replica lacks are lost
+        #[arg(long)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Continue from a control store that was restored from a backup
+    Store {
+        /// Confirm that changes made after the backup are not in the store
+        #[arg(long)]
+        accept_rollback: bool,
+    },
+}
+
+impl VolumeCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = &context.create_client()?;
+        let (name, wait) = match self {
+            Self::Create(CreateCommand::Volume {
+                name, size, replicas, replica_nodes, target_node, min_copies, logical_block_size, hosts, wait,
+            }) => {
+                let spec =
+                    VolumeSpec { name, size, replicas, replica_nodes, target_node, min_copies, logical_block_size, hosts };
+                client.create_volume(&spec).await?;
+                (spec.name, wait)
+            }
+            Self::Grow { volume, size, wait } => {
+                client.grow_volume(&volume, &GrowRequest { size }).await?;
+                (volume, wait)
+            }
+            Self::Attach { volume, host, wait } => {
+                client.attach(&volume, &AttachRequest { host_nqn: host }).await?;
+                wait_until_ready(client, &wait, vec![volume.clone()]).await?;
+                let volume = client.get_volume(&volume).await?;
+                return context.output.print(&volume, || format_rows(&volume.attachments));
+            }
+            Self::Detach { volume, host, force, wait } => {
+                client.detach(&volume, &DetachRequest { host_nqn: host, force }).await?;
+                (volume, wait)
+            }
+            Self::Recover(RecoverCommand::Volume { name, from_node, accept_data_loss, wait }) => {
+                client.recover_volume(&name, &RecoverRequest { from_node, accept_data_loss }).await?;
+                (name, wait)
+            }
+            Self::Recover(RecoverCommand::Store { accept_rollback }) => {
+                let summary = client.recover_store(&RecoverStoreRequest { accept_rollback }).await?;
+                return context.output.print(&summary, || format!("the store is at revision {}", summary.revision));
+            }
+            Self::Move { volume, to, wait } => {
+                client.move_volume(&volume, &MoveRequest { to: to.clone() }).await?;
+                let goal = format!("volume {volume} to move to {to}");
+                wait.wait_until(client, Condition::VolumeMoved { volume: volume.clone(), node: to }, &goal).await?;
+                return context.output.print_row(&client.get_volume(&volume).await?);
+            }
+            Self::Apply { file, dry_run, wait } => return apply_manifest(context, client, file, dry_run, wait).await,
+            Self::Delete(command) => return command.run(context, client).await,
+            Self::Verify { volumes, all } => return verify_volumes(context, client, volumes, all).await,
+        };
+        wait_until_ready(client, &wait, vec![name.clone()]).await?;
+        context.output.print_row(&client.get_volume(&name).await?)
+    }
+}
+
+impl DeleteCommand {
+    async fn run(self, context: &Context, client: &Client) -> Result<()> {
+        let (kind, deletion, name) = match self {
+            Self::Volume { name } => ("volume", client.delete_volume(&name).await?, name),
+            Self::Node { name } => ("node", client.remove_node(&name).await?, name),
+        };
+        let outcome = if deletion.existed { "deleted" } else { "does not exist" };
+        context.output.print(&deletion, || format!("{kind} {name:?} {outcome}"))
+    }
+}
+
+async fn wait_until_ready(client: &Client, wait: &WaitOptions, volumes: Vec<String>) -> Result<()> {
+    let goal = match &volumes[..] {
+        [name] => format!("volume {name} to take I/O"),
+        names => format!("{} volumes to take I/O", names.len()),
+    };
+    wait.wait_until(client, Condition::VolumesReady { volumes }, &goal).await
+}
+
+async fn apply_manifest(context: &Context, client: &Client, file: PathBuf, dry_run: bool, wait: WaitOptions) -> Result<()> {
+    let mut request = read_manifest(&file)?;
+    request.dry_run |= dry_run;
+    let result = client.apply(&request).await?;
+    if !request.dry_run {
+        wait_until_ready(client, &wait, request.volumes.into_iter().map(|spec| spec.name).collect()).await?;
+    }
+    context.output.print(&result, || {
+        let suffix = if request.dry_run { " (dry run)" } else { "" };
+        format!(
+            "{} created, {} updated, {} unchanged{suffix}",
+            result.created_count, result.updated_count, result.unchanged_count
+        )
+    })
+}
+
+async fn verify_volumes(context: &Context, client: &Client, mut names: Vec<String>, all: bool) -> Result<()> {
+    if all {
+        let volumes = client.list_volumes(&VolumeQuery::default()).await?;
+        let size = format_size(volumes.iter().map(|volume| volume.size_bytes).sum());
+        print_message(format!("verifying {} volumes of {size} in total", volumes.len()));
+        names = volumes.into_iter().map(|volume| volume.name).collect();
+    }
+    let verifications: Vec<_> = futures::stream::iter(&names)
+        .map(async |name| client.verify_volume(name).await.with_context(|| format!("cannot verify {name}")))
+        .buffered(VERIFY_CONCURRENCY)
+        .try_collect()
+        .await?;
+    context.output.print_rows(&verifications)?;
+    let (identical, differing): (Vec<_>, Vec<_>) = verifications.iter().partition(|result| result.identical);
+    let names = format_list(differing.iter().map(|result| &result.volume));
+    ensure!(differing.is_empty(), Incomplete(format!("replicas differ or are corrupt in: {names}")));
+    let partial: Vec<_> = identical.iter().filter(|result| !result.skipped_nodes.is_empty()).collect();
+    let names = format_list(partial.iter().map(|result| &result.volume));
+    ensure!(partial.is_empty(), Incomplete(format!("replicas that are not in sync were not compared in: {names}")));
+    Ok(())
+}
