@@ -135,10 +135,9 @@ impl Layout {
         let scheme = if self.spec.has_tls { "https" } else { "http" };
         ClientConfig {
             endpoints: self.format_addresses(DaemonKind::Controller, 0, &format!("{scheme}://")),
-            tls: self
-                .spec
-                .has_tls
-                .then(|| TlsFiles::in_directory(&self.get_tls_directory(&Identity::Admin(OPERATOR_NAME.to_owned())))),
+            tls: self.spec.has_tls.then(|| {
+                TlsFiles::in_directory(&self.get_tls_directory(&Identity::Admin(OPERATOR_NAME.to_owned())))
+            }),
         }
     }
 

@@ -52,7 +52,8 @@ impl CertificateAuthority {
     pub fn generate(validity: Duration) -> Result<Self, AuthorityError> {
         let key = KeyPair::generate()?;
         // Two CAs share a bundle during a rotation, and some verifiers tell them apart by name only.
-        let key_suffix: String = key.public_key_raw().iter().rev().take(4).map(|byte| format!("{byte:02x}")).collect();
+        let key_suffix: String =
+            key.public_key_raw().iter().rev().take(4).map(|byte| format!("{byte:02x}")).collect();
         let common_name = format!("voldrain CA {key_suffix}");
         let mut parameters = build_parameters(&common_name, validity)?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));

@@ -95,7 +95,10 @@ pub struct Credentials(Arc<SharedState>);
 
 impl Credentials {
     pub fn load(files: &TlsFiles) -> Result<Self, CredentialsError> {
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
+        #[allow(
+            deprecated,
+            reason = "ring has no post-quantum key exchange, but builds with only a C compiler"
+        )]
         let mut provider = rustls::crypto::ring::default_provider();
         // AES-128-GCM is the fastest suite on servers with AES instructions.
         provider

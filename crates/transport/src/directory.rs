@@ -62,12 +62,18 @@ impl CertificateDirectory {
     }
 
     /// Issues or replaces a certificate. With no `host_names`, a replacement keeps the existing ones.
-    pub fn issue_certificate(&self, identity: &Identity, host_names: &[String], validity: Duration) -> Result<()> {
+    pub fn issue_certificate(
+        &self,
+        identity: &Identity,
+        host_names: &[String],
+        validity: Duration,
+    ) -> Result<()> {
         let mut host_names = host_names.to_vec();
         if host_names.is_empty() && self.has_certificate(identity) {
             host_names = read_summary(&self.get_files(identity).certificate_file)?.host_names;
         }
-        let mut issued = CertificateAuthority::load(&self.path)?.issue_certificate(identity, &host_names, validity)?;
+        let mut issued =
+            CertificateAuthority::load(&self.path)?.issue_certificate(identity, &host_names, validity)?;
         issued.ca_pem = self.build_trust_bundle()?;
         issued.save(&self.get_identity_directory(identity)).map(drop)
     }
@@ -78,7 +84,12 @@ impl CertificateDirectory {
         for path in ["node", "admin", "read-only"].map(|role| self.path.join(role)) {
             if path.exists() {
                 let entries = fs::read_dir(&path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-                directories.extend(entries.map_err(|error| AuthorityError::File { path, error })?.iter().map(fs::DirEntry::path));
+                directories.extend(
+                    entries
+                        .map_err(|error| AuthorityError::File { path, error })?
+                        .iter()
+                        .map(fs::DirEntry::path),
+                );
             }
         }
         directories.sort();
@@ -101,7 +112,9 @@ impl CertificateDirectory {
         let (next_path, previous_path) = (self.get_next_path(), self.get_previous_path());
         if !next_path.exists() {
             let is_activated = previous_path.exists();
-            return is_activated.then_some(()).ok_or(AuthorityError::RotationOrder("run the step `prepare` first"));
+            return is_activated
+                .then_some(())
+                .ok_or(AuthorityError::RotationOrder("run the step `prepare` first"));
         }
         if !previous_path.exists() {
             save_file(&previous_path, &read_file(&get_authority_certificate_path(&self.path))?, 0o644)?;
@@ -149,8 +162,9 @@ impl CertificateDirectory {
 
     fn write_trust_bundles(&self) -> Result<()> {
         let bundle = self.build_trust_bundle()?;
-        (self.list_certificates()?.iter())
-            .try_for_each(|certificate| save_file(&self.get_files(&certificate.identity).ca_file, &bundle, 0o644))
+        (self.list_certificates()?.iter()).try_for_each(|certificate| {
+            save_file(&self.get_files(&certificate.identity).ca_file, &bundle, 0o644)
+        })
     }
 }
 
@@ -170,5 +184,9 @@ fn read_summary(path: &Path) -> Result<CertificateSummary> {
         }
         _ => None,
     });
-    Ok(CertificateSummary { identity: Identity::from_certificate(&certificate)?, host_names: host_names.collect(), expiry_time })
+    Ok(CertificateSummary {
+        identity: Identity::from_certificate(&certificate)?,
+        host_names: host_names.collect(),
+        expiry_time,
+    })
 }

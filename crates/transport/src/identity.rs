@@ -26,7 +26,9 @@ pub enum Identity {
 pub enum IdentityError {
     #[error("invalid identity {0:?}: expected controller, node/NAME, admin/NAME or read-only/NAME")]
     UnknownRole(String),
-    #[error("invalid identity name {0:?}: expected 1 to 253 letters, digits, '.', '_', '@' or '-', starting with a letter or digit")]
+    #[error(
+        "invalid identity name {0:?}: expected 1 to 253 letters, digits, '.', '_', '@' or '-', starting with a letter or digit"
+    )]
     InvalidName(String),
     #[error("the peer presented no certificate")]
     MissingCertificate,
@@ -84,11 +86,14 @@ impl FromStr for Identity {
 }
 
 /// Returns a certificate's subject alternative names and the time at which it expires.
-pub(crate) fn parse_certificate(certificate: &[u8]) -> Result<(Vec<GeneralName<'_>>, SystemTime), IdentityError> {
+pub(crate) fn parse_certificate(
+    certificate: &[u8],
+) -> Result<(Vec<GeneralName<'_>>, SystemTime), IdentityError> {
     let (_, parsed) = x509_parser::parse_x509_certificate(certificate)
         .map_err(|error| IdentityError::MalformedCertificate(error.to_string()))?;
-    let extension =
-        parsed.subject_alternative_name().map_err(|error| IdentityError::MalformedCertificate(error.to_string()))?;
+    let extension = parsed
+        .subject_alternative_name()
+        .map_err(|error| IdentityError::MalformedCertificate(error.to_string()))?;
     let names = extension.map(|extension| extension.value.general_names.clone()).unwrap_or_default();
     Ok((names, parsed.validity().not_after.to_datetime().into()))
 }

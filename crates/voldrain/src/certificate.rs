@@ -115,7 +115,9 @@ impl CertificateCommand {
             }
             Self::List(_) => {}
             Self::RotateCa { step: RotationStep::Prepare, .. } => directory.prepare_rotation()?,
-            Self::RotateCa { step: RotationStep::Activate, validity, .. } => directory.activate_rotation(validity.valid_for)?,
+            Self::RotateCa { step: RotationStep::Activate, validity, .. } => {
+                directory.activate_rotation(validity.valid_for)?
+            }
             Self::RotateCa { step: RotationStep::Finish, .. } => directory.finish_rotation()?,
         }
         let rows: Vec<CertificateRow> = (directory.list_certificates()?.into_iter())

@@ -100,8 +100,12 @@ impl ClusterCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let statuses = match &self {
             Self::Up(arguments) => {
-                let cluster = LocalCluster::up(&arguments.location.directory, &arguments.build_spec()?).await?;
-                print_message(format!("ready; use it with: export VOLDRAIN_CONFIG={}", cluster.get_config_path().display()));
+                let cluster =
+                    LocalCluster::up(&arguments.location.directory, &arguments.build_spec()?).await?;
+                print_message(format!(
+                    "ready; use it with: export VOLDRAIN_CONFIG={}",
+                    cluster.get_config_path().display()
+                ));
                 cluster.get_status()?
             }
             Self::Down { location, .. } if !LocalCluster::exists(&location.directory) => {
@@ -112,12 +116,20 @@ impl ClusterCommand {
                 let cluster = location.open_cluster()?;
                 if *remove { cluster.remove() } else { cluster.down() }?;
                 let statuses = cluster.get_status()?;
-                return context.output.print(&statuses, || format!("all {} daemons are stopped", statuses.len()));
+                return context
+                    .output
+                    .print(&statuses, || format!("all {} daemons are stopped", statuses.len()));
             }
             Self::Status(location) => location.open_cluster()?.get_status()?,
-            Self::Stop(selection) => selection.apply(async |cluster, names| cluster.stop(names).await).await?,
-            Self::Kill(selection) => selection.apply(async |cluster, names| cluster.kill(names).await).await?,
-            Self::Start(selection) => selection.apply(async |cluster, names| cluster.start(names).await).await?,
+            Self::Stop(selection) => {
+                selection.apply(async |cluster, names| cluster.stop(names).await).await?
+            }
+            Self::Kill(selection) => {
+                selection.apply(async |cluster, names| cluster.kill(names).await).await?
+            }
+            Self::Start(selection) => {
+                selection.apply(async |cluster, names| cluster.start(names).await).await?
+            }
             Self::Freeze(selection) => selection.apply(async |cluster, names| cluster.freeze(names)).await?,
             Self::Thaw(selection) => selection.apply(async |cluster, names| cluster.thaw(names)).await?,
         };
@@ -133,7 +145,10 @@ impl Location {
 
 impl Selection {
     /// Returns the status of the selected daemons after `operation`.
-    async fn apply(&self, operation: impl AsyncFnOnce(&LocalCluster, &[String]) -> Result<()>) -> Result<Vec<DaemonStatus>> {
+    async fn apply(
+        &self,
+        operation: impl AsyncFnOnce(&LocalCluster, &[String]) -> Result<()>,
+    ) -> Result<Vec<DaemonStatus>> {
         let cluster = self.location.open_cluster()?;
         operation(&cluster, &self.names).await?;
         let mut statuses = cluster.get_status()?;
@@ -150,7 +165,9 @@ impl UpArguments {
             failure_domain_count: self.failure_domains,
             controller_count: self.controllers,
             store: self.store,
-            node_capacity_bytes: self.node_capacity.map_or(ClusterSpec::DEFAULT_NODE_CAPACITY_BYTES, |size| size.0),
+            node_capacity_bytes: self
+                .node_capacity
+                .map_or(ClusterSpec::DEFAULT_NODE_CAPACITY_BYTES, |size| size.0),
             base_port: self.base_port,
             has_tls: self.tls,
             node_settings: self.node_setting.iter().cloned().collect(),

@@ -22,7 +22,9 @@ pub struct Context {
 impl Context {
     pub fn get_config_path(&self) -> Result<PathBuf> {
         (self.config_flag.clone())
-            .or_else(|| std::env::var_os("VOLDRAIN_CONFIG").filter(|path| !path.is_empty()).map(PathBuf::from))
+            .or_else(|| {
+                std::env::var_os("VOLDRAIN_CONFIG").filter(|path| !path.is_empty()).map(PathBuf::from)
+            })
             .or_else(|| Some(PathBuf::from(DEFAULT_CONFIG_PATH)).filter(|path| path.exists()))
             .with_context(|| {
                 format!(
@@ -75,6 +77,9 @@ impl WaitOptions {
             Err(error) if error.is_transient() => error.to_string(),
             Err(error) => return Err(error.into()),
         };
-        bail!(Incomplete(format!("timed out after {} waiting for {goal}: {detail}", format_duration(self.timeout))))
+        bail!(Incomplete(format!(
+            "timed out after {} waiting for {goal}: {detail}",
+            format_duration(self.timeout)
+        )))
     }
 }

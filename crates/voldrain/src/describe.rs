@@ -35,7 +35,8 @@ async fn describe_node(context: &Context, name: String) -> Result<()> {
     let query = EventQuery { node: Some(name), last: Some(RECENT_EVENT_COUNT), ..EventQuery::default() };
     let events = client.list_events(&query).await?;
     context.output.print(&json!({ "node": node, "drain": drain, "events": events }), || {
-        let allocation = format!("{} of {}", format_size(node.allocated_bytes), format_size(node.capacity_bytes));
+        let allocation =
+            format!("{} of {}", format_size(node.allocated_bytes), format_size(node.capacity_bytes));
         format_fields([
             ("Name", node.name),
             ("Online", format_boolean(node.online)),
@@ -65,7 +66,10 @@ async fn describe_volume(context: &Context, name: String) -> Result<()> {
         let fields = [
             ("Name", volume.name),
             ("UUID", volume.uuid.to_string()),
-            ("Size", format!("{} in {}-byte blocks", format_size(volume.size_bytes), volume.logical_block_size)),
+            (
+                "Size",
+                format!("{} in {}-byte blocks", format_size(volume.size_bytes), volume.logical_block_size),
+            ),
             ("Health", volume.health.to_string()),
             ("Target", format!("{} in epoch {}", volume.target_node, volume.epoch)),
             ("Replica count", volume.replica_count.to_string()),

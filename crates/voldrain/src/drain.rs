@@ -8,7 +8,8 @@ use humantime::format_duration;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::time::{Instant, sleep, timeout_at};
 use voldrain_api::{
-    Blocker, Client, ClientError, Condition, Drain, DrainPlan, DrainRequest, LabelRequest, NodeState, OkToStopRequest,
+    Blocker, Client, ClientError, Condition, Drain, DrainPlan, DrainRequest, LabelRequest, NodeState,
+    OkToStopRequest,
 };
 
 use crate::Incomplete;
@@ -87,7 +88,9 @@ impl DrainCommand {
                 let mut nodes = client.uncordon(&request).await?;
                 if wait {
                     let condition = Condition::NodesInSync { nodes: request.nodes.clone() };
-                    WaitOptions { no_wait: false, timeout }.wait_until(&client, condition, "catch-up").await?;
+                    WaitOptions { no_wait: false, timeout }
+                        .wait_until(&client, condition, "catch-up")
+                        .await?;
                     for node in &mut nodes {
                         *node = client.get_node(&node.name).await?;
                     }
@@ -100,8 +103,11 @@ impl DrainCommand {
                     return print_plan(context, &client.plan_drain(&request).await?);
                 }
                 let mut drains = client.drain(&request).await?;
-                let result =
-                    if wait.no_wait { Ok(()) } else { follow_drains(&client, &request, wait.timeout, &mut drains).await };
+                let result = if wait.no_wait {
+                    Ok(())
+                } else {
+                    follow_drains(&client, &request, wait.timeout, &mut drains).await
+                };
                 context.output.print_rows(&drains)?;
                 if result.is_err() {
                     print_blockers(drains.iter().flat_map(|drain| &drain.blockers));
@@ -114,20 +120,31 @@ impl DrainCommand {
 }
 
 /// Keeps `drains` current until all are complete, through controller restarts.
-async fn follow_drains(client: &Client, request: &DrainRequest, timeout: Duration, drains: &mut Vec<Drain>) -> Result<()> {
+async fn follow_drains(
+    client: &Client,
+    request: &DrainRequest,
+    timeout: Duration,
+    drains: &mut Vec<Drain>,
+) -> Result<()> {
     let deadline = Instant::now() + timeout;
     let mut progress = DrainProgress::new()?;
-    let is_complete = |drain: &Drain| drain.state == NodeState::Retired || (drain.state == NodeState::Drained && !request.retire);
+    let is_complete = |drain: &Drain| {
+        drain.state == NodeState::Retired || (drain.state == NodeState::Drained && !request.retire)
+    };
     let mut connection_error = None;
     loop {
         if let Some(drain) = drains.iter().find(|drain| !drain.labels.contains(&request.label)) {
-            bail!(Incomplete(format!("the drain was cancelled: label {} was removed from {}", request.label, drain.node)));
+            bail!(Incomplete(format!(
+                "the drain was cancelled: label {} was removed from {}",
+                request.label, drain.node
+            )));
         }
         if drains.iter().all(is_complete) {
             return Ok(());
         }
         if Instant::now() >= deadline {
-            let nodes = format_list(drains.iter().filter(|drain| !is_complete(drain)).map(|drain| &drain.node));
+            let nodes =
+                format_list(drains.iter().filter(|drain| !is_complete(drain)).map(|drain| &drain.node));
             let cause = connection_error.map(|error| format!(" ({error})")).unwrap_or_default();
             bail!(Incomplete(format!(
                 "the drain of {nodes} is not complete after {}{cause}; it continues until the label is removed",
@@ -150,7 +167,11 @@ async fn follow_drains(client: &Client, request: &DrainRequest, timeout: Duratio
 }
 
 /// Returns the drains as soon as they are complete, or when the progress bar is due for an update.
-async fn wait_for_drains(client: &Client, request: &DrainRequest, deadline: Instant) -> Result<Vec<Drain>, ClientError> {
+async fn wait_for_drains(
+    client: &Client,
+    request: &DrainRequest,
+    deadline: Instant,
+) -> Result<Vec<Drain>, ClientError> {
     let condition = Condition::NodesDrained { nodes: request.nodes.clone(), retire: request.retire };
     client.wait_until(&condition, PROGRESS_INTERVAL.min(deadline - Instant::now())).await?;
     client.get_drains(&request.nodes).await
@@ -168,7 +189,9 @@ impl DrainProgress {
     fn new() -> Result<Self> {
         let style = ProgressStyle::with_template("draining [{bar:40}] {pos}/{len} {elapsed} {msg}")?;
         Ok(Self {
-            bar: ProgressBar::new(0).with_style(style.progress_chars("=> ")).with_finish(ProgressFinish::AndClear),
+            bar: ProgressBar::new(0)
+                .with_style(style.progress_chars("=> "))
+                .with_finish(ProgressFinish::AndClear),
             sample_time: Instant::now(),
             sampled_volumes: HashSet::new(),
             announced_volumes: HashSet::new(),
@@ -185,7 +208,8 @@ impl DrainProgress {
         self.bar.set_message(format!("{moving_count} moving, {} blocked", blockers.len()));
         if self.sample_time.elapsed() >= BLOCKER_ANNOUNCEMENT_INTERVAL {
             let lasting_blockers = blockers.iter().copied().filter(|blocker| {
-                self.sampled_volumes.contains(&blocker.volume) && self.announced_volumes.insert(blocker.volume.clone())
+                self.sampled_volumes.contains(&blocker.volume)
+                    && self.announced_volumes.insert(blocker.volume.clone())
             });
             self.bar.suspend(|| print_blockers(lasting_blockers));
             self.sampled_volumes = blockers.iter().map(|blocker| blocker.volume.clone()).collect();
@@ -219,6 +243,9 @@ async fn check_ok_to_stop(context: &Context, client: &Client, nodes: Vec<String>
             "ok to stop {nodes}; volumes that would pause for a failover: {count} (`voldrain drain --retire` avoids that)"
         ),
     })?;
-    ensure!(answer.ok, Incomplete(format!("not safe to stop {nodes}: volumes at risk: {}", answer.at_risk.len())));
+    ensure!(
+        answer.ok,
+        Incomplete(format!("not safe to stop {nodes}: volumes at risk: {}", answer.at_risk.len()))
+    );
     Ok(())
 }

@@ -12,7 +12,8 @@ use voldrain_api::{
 
 use crate::context::Context;
 use crate::output::{
-    OutputFormat, TableRow, format_boolean, format_list, format_rows, format_section, print_message, write_stdout,
+    OutputFormat, TableRow, format_boolean, format_list, format_rows, format_section, print_message,
+    write_stdout,
 };
 use crate::tables::define_table;
 
@@ -33,7 +34,10 @@ pub struct ListOptions {
 #[derive(clap::Subcommand)]
 pub enum GetCommand {
     /// Storage nodes, with their states and labels
-    #[command(alias = "node", after_help = "Examples:\n  voldrain get nodes --state draining --watch\n  voldrain get nodes node-3 -o json")]
+    #[command(
+        alias = "node",
+        after_help = "Examples:\n  voldrain get nodes --state draining --watch\n  voldrain get nodes node-3 -o json"
+    )]
     Nodes {
         #[command(flatten)]
         options: ListOptions,
@@ -49,7 +53,10 @@ pub enum GetCommand {
         label: Option<String>,
     },
     /// Volumes, with their targets and replicas
-    #[command(alias = "volume", after_help = "Example:\n  voldrain get volumes --node node-3 --health degraded")]
+    #[command(
+        alias = "volume",
+        after_help = "Example:\n  voldrain get volumes --node node-3 --health degraded"
+    )]
     Volumes {
         #[command(flatten)]
         options: ListOptions,
@@ -73,7 +80,10 @@ pub enum GetCommand {
     #[command(alias = "drain")]
     Drains(ListOptions),
     /// The event log. Each NAME is a node or a volume
-    #[command(alias = "event", after_help = "Examples:\n  voldrain get events db-1\n  voldrain get events --kind failover --last 20 --watch")]
+    #[command(
+        alias = "event",
+        after_help = "Examples:\n  voldrain get events db-1\n  voldrain get events --kind failover --last 20 --watch"
+    )]
     Events {
         #[command(flatten)]
         options: ListOptions,
@@ -140,14 +150,17 @@ impl GetCommand {
                 }
                 let drains = list_rows().await?;
                 output.print(&drains, || {
-                    let sections =
-                        drains.iter().map(|drain| format_section(&format!("Blockers of {}", drain.node), &drain.blockers));
+                    let sections = drains
+                        .iter()
+                        .map(|drain| format_section(&format!("Blockers of {}", drain.node), &drain.blockers));
                     format_rows(&drains) + &sections.collect::<String>()
                 })
             }
             Self::Events { options, kind, last } => {
                 let mut query = EventQuery { kind, last, ..EventQuery::default() };
-                options.print_listing(output, async || list_events(&client, &options.names, &mut query).await).await
+                options
+                    .print_listing(output, async || list_events(&client, &options.names, &mut query).await)
+                    .await
             }
             Self::Hosts(options) => {
                 let list_rows = async || {
@@ -168,7 +181,11 @@ impl ListOptions {
         output: OutputFormat,
         mut list_rows: impl AsyncFnMut() -> Result<Vec<Row>, ClientError>,
     ) -> Result<()> {
-        if self.watch { watch_listing(output, list_rows).await } else { output.print_rows(&list_rows().await?) }
+        if self.watch {
+            watch_listing(output, list_rows).await
+        } else {
+            output.print_rows(&list_rows().await?)
+        }
     }
 }
 
@@ -222,7 +239,11 @@ async fn look_up_each<'a, Row, Lookup: Future<Output = Result<Row, ClientError>>
 }
 
 /// Advances `query`, so that the next call returns only newer events.
-async fn list_events(client: &Client, names: &[String], query: &mut EventQuery) -> Result<Vec<Event>, ClientError> {
+async fn list_events(
+    client: &Client,
+    names: &[String],
+    query: &mut EventQuery,
+) -> Result<Vec<Event>, ClientError> {
     // The controller cannot match a name as either a node or a volume, so that filter runs here.
     let last = query.last.filter(|_| names.is_empty());
     let mut events = client.list_events(&EventQuery { last, ..query.clone() }).await?;
@@ -252,7 +273,13 @@ async fn list_controllers(client: &Client) -> Vec<ControllerRow> {
                     ClientError::Unreachable(cause) => cause,
                     error => error.to_string(),
                 };
-                ControllerRow { endpoint, name: None, is_leader: false, software_version: None, message: Some(message) }
+                ControllerRow {
+                    endpoint,
+                    name: None,
+                    is_leader: false,
+                    software_version: None,
+                    message: Some(message),
+                }
             }
         })
         .collect()

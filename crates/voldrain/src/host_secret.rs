@@ -13,7 +13,9 @@ use crate::manifest::read_input;
 #[derive(clap::Subcommand)]
 pub enum HostSecretCommand {
     /// Require a host to authenticate with the secret in a file
-    #[command(after_help = "Examples:\n  voldrain host-secret set --host NQN --file host-1.secret --generate\n  nvme gen-dhchap-key --nqn NQN | tee host-1.secret | voldrain host-secret set --host NQN --file -")]
+    #[command(
+        after_help = "Examples:\n  voldrain host-secret set --host NQN --file host-1.secret --generate\n  nvme gen-dhchap-key --nqn NQN | tee host-1.secret | voldrain host-secret set --host NQN --file -"
+    )]
     Set {
         #[arg(long, value_name = "NQN")]
         host: String,

@@ -39,7 +39,8 @@ fn main() -> ExitCode {
     command_line.run().unwrap_or_else(|error| {
         output::print_message(format!("error: {error:#}"));
         let api_error_kind = error.downcast_ref::<ClientError>().and_then(ClientError::get_kind);
-        if error.is::<Incomplete>() || matches!(api_error_kind, Some(ErrorKind::Unsafe | ErrorKind::Timeout)) {
+        if error.is::<Incomplete>() || matches!(api_error_kind, Some(ErrorKind::Unsafe | ErrorKind::Timeout))
+        {
             ExitCode::from(EXIT_INCOMPLETE)
         } else {
             ExitCode::FAILURE

@@ -8,7 +8,8 @@ use voldrain_api::ApplyRequest;
 
 /// Reads a file, or stdin for `-`, without its byte order mark.
 pub fn read_input(path: &Path) -> Result<String> {
-    let result = if path == Path::new("-") { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
+    let result =
+        if path == Path::new("-") { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
     let text = result.with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
@@ -19,7 +20,8 @@ pub fn read_manifest(path: &Path) -> Result<ApplyRequest> {
 }
 
 fn parse_manifest(text: &str) -> Result<ApplyRequest> {
-    let documents: Vec<ApplyRequest> = serde_saphyr::from_multiple(text).map_err(|error| anyhow!("{}", error.without_snippet()))?;
+    let documents: Vec<ApplyRequest> =
+        serde_saphyr::from_multiple(text).map_err(|error| anyhow!("{}", error.without_snippet()))?;
     ensure!(!documents.is_empty(), "it is empty, expected a `volumes` list");
     Ok(ApplyRequest {
         dry_run: documents.iter().any(|document| document.dry_run),
@@ -36,13 +38,16 @@ mod tests {
     #[test]
     fn yaml_and_json_are_equivalent() {
         let yaml = parse_manifest("volumes:\r\n\r\n  - name: a\r\n    size: 64MiB\r\n    hosts: [nqn.x]\r\n");
-        let json = parse_manifest("{\n\t\"volumes\": [{\"name\":\"a\",\"size\":67108864,\"hosts\":[\"nqn.x\"]}]\n}");
+        let json =
+            parse_manifest("{\n\t\"volumes\": [{\"name\":\"a\",\"size\":67108864,\"hosts\":[\"nqn.x\"]}]\n}");
         assert_eq!(yaml.unwrap(), json.unwrap());
     }
 
     #[test]
     fn every_document_is_read() {
-        let request = parse_manifest("---\nvolumes: [{name: a, size: 4KiB}]\n---\nvolumes: [{name: b, size: 8192}]\n---\n");
+        let request = parse_manifest(
+            "---\nvolumes: [{name: a, size: 4KiB}]\n---\nvolumes: [{name: b, size: 8192}]\n---\n",
+        );
         let sizes: Vec<Size> = request.unwrap().volumes.iter().map(|spec| spec.size).collect();
         assert_eq!(sizes, [Size(4096), Size(8192)]);
     }
@@ -54,13 +59,16 @@ mod tests {
 
     #[test]
     fn unknown_key_is_named_with_its_line() {
-        let error = parse_manifest("volumes:\n  - name: a\n    size: 4KiB\n    replica: 2\n").unwrap_err().to_string();
+        let error = parse_manifest("volumes:\n  - name: a\n    size: 4KiB\n    replica: 2\n")
+            .unwrap_err()
+            .to_string();
         assert!(error.contains("`replica`") && error.contains("line 4") && !error.contains('\n'), "{error}");
     }
 
     #[test]
     fn manifest_of_150_000_volumes_is_read() {
-        let entries = (0..150_000).map(|index| format!("- {{name: v{index}, size: 1GiB, replica_nodes: [a, b, c]}}\n"));
+        let entries =
+            (0..150_000).map(|index| format!("- {{name: v{index}, size: 1GiB, replica_nodes: [a, b, c]}}\n"));
         let request = parse_manifest(&format!("volumes:\n{}", entries.collect::<String>())).unwrap();
         assert_eq!(request.volumes.len(), 150_000);
     }

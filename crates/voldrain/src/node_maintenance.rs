@@ -71,7 +71,9 @@ impl NodeMaintenanceCommand {
                     (Condition::NodesInSync { nodes }, "catch-up", "the nodes are online and in sync")
                 };
                 WaitOptions { no_wait: false, timeout }.wait_until(&client, condition, goal).await?;
-                context.output.print(&WaitResult { satisfied: true, ..WaitResult::default() }, || outcome.to_owned())
+                context
+                    .output
+                    .print(&WaitResult { satisfied: true, ..WaitResult::default() }, || outcome.to_owned())
             }
         }
     }

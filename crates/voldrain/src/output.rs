@@ -59,7 +59,10 @@ pub fn print_message(message: impl AsRef<str>) {
 
 pub fn print_blockers<'a>(blockers: impl IntoIterator<Item = &'a Blocker>) {
     for blocker in blockers {
-        print_message(format!("blocked by volume {} ({}): {}", blocker.volume, blocker.reason, blocker.message));
+        print_message(format!(
+            "blocked by volume {} ({}): {}",
+            blocker.volume, blocker.reason, blocker.message
+        ));
     }
 }
 
@@ -92,7 +95,9 @@ pub fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) ->
 fn format_columns(rows: impl Iterator<Item = Vec<String>>) -> String {
     let mut table = comfy_table::Table::new();
     table.load_style(comfy_table::presets::NOTHING);
-    table.add_rows(rows.map(|cells| cells.iter().map(|cell| escape_control_characters(cell)).collect::<Vec<_>>()));
+    table.add_rows(
+        rows.map(|cells| cells.iter().map(|cell| escape_control_characters(cell)).collect::<Vec<_>>()),
+    );
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 3)));
     table.trim_fmt() + "\n"
 }

@@ -83,15 +83,18 @@ impl RolloutCommand {
             Self::Run { label, wave_size, exec, late_node_timeout, timeout, nodes } => {
                 let _lock = lock_rollout(&client, &label).await?;
                 let late_node_timeout_ms = late_node_timeout.map(|timeout| timeout.as_millis() as u64);
-                let rollout =
-                    client.start_rollout(&RolloutRequest { label, wave_size, nodes, late_node_timeout_ms }).await?;
+                let rollout = client
+                    .start_rollout(&RolloutRequest { label, wave_size, nodes, late_node_timeout_ms })
+                    .await?;
                 let mut runner = RolloutRunner::new(client, ShellTemplate::new(&exec), rollout);
                 let result = runner.run_until_stopped(timeout).await;
                 print_rollout(context, runner.get_rollout())?;
                 return result.and_then(|()| check_completion(runner.get_rollout()));
             }
             Self::Status { label: None } => return context.output.print_rows(&client.list_rollouts().await?),
-            Self::Status { label: Some(label) } => return print_rollout(context, &client.get_rollout(&label).await?),
+            Self::Status { label: Some(label) } => {
+                return print_rollout(context, &client.get_rollout(&label).await?);
+            }
             Self::Pause(selection) => (selection, RolloutAction::Pause),
             Self::Resume(selection) => (selection, RolloutAction::Resume),
             Self::Abort(selection) => (selection, RolloutAction::Abort),
@@ -116,7 +119,10 @@ fn check_completion(rollout: &Rollout) -> Result<()> {
             let skipped_nodes: Vec<&str> = get_rollout_nodes(rollout, RolloutNodePhase::Skipped).collect();
             ensure!(
                 skipped_nodes.is_empty(),
-                Incomplete(format!("rollout {label} finished, but left behind {}", format_list(skipped_nodes)))
+                Incomplete(format!(
+                    "rollout {label} finished, but left behind {}",
+                    format_list(skipped_nodes)
+                ))
             );
             Ok(())
         }

@@ -39,8 +39,12 @@ pub async fn lock_rollout(client: &Client, label: &str) -> Result<File> {
         .with_context(|| format!("cannot open {}", path.display()))?;
     match file.try_lock() {
         Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => bail!("another `rollout run` with label {label} is running on this machine"),
-        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
+        Err(TryLockError::WouldBlock) => {
+            bail!("another `rollout run` with label {label} is running on this machine")
+        }
+        Err(TryLockError::Error(error)) => {
+            Err(error).with_context(|| format!("cannot lock {}", path.display()))
+        }
     }
 }
 
@@ -61,11 +65,17 @@ pub struct RolloutRunner {
 impl RolloutRunner {
     pub fn new(client: Client, template: ShellTemplate, rollout: Rollout) -> Self {
         let done_count = get_rollout_nodes(&rollout, RolloutNodePhase::Done).count();
-        print_message(format!("rollout {}: {done_count} of {} nodes are done", rollout.label, rollout.nodes.len()));
+        print_message(format!(
+            "rollout {}: {done_count} of {} nodes are done",
+            rollout.label,
+            rollout.nodes.len()
+        ));
         Self {
             client,
             template,
-            claimed_nodes: get_rollout_nodes(&rollout, RolloutNodePhase::Executing).map(str::to_owned).collect(),
+            claimed_nodes: get_rollout_nodes(&rollout, RolloutNodePhase::Executing)
+                .map(str::to_owned)
+                .collect(),
             rollout,
             commands: JoinSet::new(),
             unreported_results: VecDeque::new(),
@@ -104,11 +114,16 @@ impl RolloutRunner {
                 Err(error) => return Err(error.into()),
             }
             if self.busy_nodes.is_empty() {
-                if matches!(self.rollout.state, RolloutState::Completed | RolloutState::Failed | RolloutState::Aborted) {
+                if matches!(
+                    self.rollout.state,
+                    RolloutState::Completed | RolloutState::Failed | RolloutState::Aborted
+                ) {
                     return Ok(());
                 }
                 if let Some(timeout) = expired_timeout.map(format_duration) {
-                    bail!(Incomplete(format!("the rollout is not complete after {timeout}; run it again to resume it")));
+                    bail!(Incomplete(format!(
+                        "the rollout is not complete after {timeout}; run it again to resume it"
+                    )));
                 }
             }
             tokio::select! {
@@ -131,8 +146,8 @@ impl RolloutRunner {
         if !may_start_commands || self.rollout.state != RolloutState::Running {
             return Ok(());
         }
-        let interrupted_nodes =
-            get_rollout_nodes(&self.rollout, RolloutNodePhase::Executing).filter(|node| self.claimed_nodes.contains(*node));
+        let interrupted_nodes = get_rollout_nodes(&self.rollout, RolloutNodePhase::Executing)
+            .filter(|node| self.claimed_nodes.contains(*node));
         let offered_nodes: Vec<String> = get_rollout_nodes(&self.rollout, RolloutNodePhase::Ready)
             .chain(interrupted_nodes)
             .filter(|node| !self.busy_nodes.contains(*node))
@@ -142,7 +157,9 @@ impl RolloutRunner {
             self.claimed_nodes.insert(node.clone());
             match self.send_action(&RolloutAction::CommandStarted { node: node.clone() }).await? {
                 None => self.start_command(node),
-                Some(refusal) if self.is_stall_report_due() => print_message(format!("{node}: waiting: {refusal}")),
+                Some(refusal) if self.is_stall_report_due() => {
+                    print_message(format!("{node}: waiting: {refusal}"))
+                }
                 Some(_) => {}
             }
         }
@@ -153,7 +170,9 @@ impl RolloutRunner {
     async fn send_action(&mut self, action: &RolloutAction) -> Result<Option<ClientError>, ClientError> {
         match self.client.update_rollout(&self.rollout.label, action).await {
             Ok(rollout) => self.update_rollout(rollout),
-            Err(error) if matches!(error.get_kind(), Some(ErrorKind::Conflict | ErrorKind::Unsafe)) => return Ok(Some(error)),
+            Err(error) if matches!(error.get_kind(), Some(ErrorKind::Conflict | ErrorKind::Unsafe)) => {
+                return Ok(Some(error));
+            }
             Err(error) => return Err(error),
         }
         Ok(None)
@@ -167,7 +186,9 @@ impl RolloutRunner {
         let child = command.stdout(std::io::stderr()).spawn();
         self.commands.spawn(async move {
             let message = match async { child?.wait().await }.await {
-                Ok(status) if status.success() => return (node.clone(), RolloutAction::CommandSucceeded { node }),
+                Ok(status) if status.success() => {
+                    return (node.clone(), RolloutAction::CommandSucceeded { node });
+                }
                 Ok(status) => format!("the command ended with {status}"),
                 Err(error) => format!("cannot run sh: {error}"),
             };
@@ -189,7 +210,10 @@ impl RolloutRunner {
         if self.rollout.state != previous.state {
             print_message(format!("rollout {}: {}", self.rollout.label, self.rollout.state));
         }
-        if self.rollout.message.is_some() && self.rollout.state != RolloutState::Paused && self.is_stall_report_due() {
+        if self.rollout.message.is_some()
+            && self.rollout.state != RolloutState::Paused
+            && self.is_stall_report_due()
+        {
             self.rollout.message.iter().for_each(print_message);
             print_blockers(&self.rollout.blockers);
         }

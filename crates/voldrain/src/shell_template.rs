@@ -35,7 +35,9 @@ impl ShellTemplate {
                 (Some(quote), _) if quote == character => open_quote = None,
                 (None | Some('"'), '\\') => script.extend(characters.next()),
                 // `${node}` is the operator's own shell variable.
-                (None | Some('"'), '$') if characters.as_str().starts_with('{') => script.extend(characters.next()),
+                (None | Some('"'), '$') if characters.as_str().starts_with('{') => {
+                    script.extend(characters.next())
+                }
                 _ => {}
             }
         }

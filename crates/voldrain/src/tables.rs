@@ -1,8 +1,8 @@
 //! The columns of each listing.
 
 use voldrain_api::{
-    Attachment, Blocker, DestinationLoad, Drain, Event, Host, Node, Path, PlannedMove, Replica, Role, Rollout,
-    RolloutNode, RolloutNodePhase, Verification, Volume,
+    Attachment, Blocker, DestinationLoad, Drain, Event, Host, Node, Path, PlannedMove, Replica, Role,
+    Rollout, RolloutNode, RolloutNodePhase, Verification, Volume,
 };
 use voldrain_cluster::DaemonStatus;
 

@@ -104,7 +104,9 @@ pub enum VolumeCommand {
 #[derive(clap::Subcommand)]
 pub enum CreateCommand {
     /// Create a volume and wait until it can take I/O
-    #[command(after_help = "Examples:\n  voldrain create volume db-1 --size 10GiB\n  voldrain create volume db-2 --size 64MiB --replica-nodes node-0,node-1,node-2")]
+    #[command(
+        after_help = "Examples:\n  voldrain create volume db-1 --size 10GiB\n  voldrain create volume db-2 --size 64MiB --replica-nodes node-0,node-1,node-2"
+    )]
     Volume {
         name: String,
         /// A multiple of 4KiB, such as 64MiB
@@ -138,7 +140,9 @@ pub enum DeleteCommand {
     /// Delete a volume and all its data
     Volume { name: String },
     /// Forget a node that has been evacuated and stopped
-    #[command(after_help = "Example:\n  voldrain evacuate node-3\n  ssh node-3 systemctl disable --now voldrain-node\n  voldrain delete node node-3")]
+    #[command(
+        after_help = "Example:\n  voldrain evacuate node-3\n  ssh node-3 systemctl disable --now voldrain-node\n  voldrain delete node node-3"
+    )]
     Node { name: String },
 }
 
@@ -169,10 +173,26 @@ impl VolumeCommand {
         let client = &context.create_client()?;
         let (name, wait) = match self {
             Self::Create(CreateCommand::Volume {
-                name, size, replicas, replica_nodes, target_node, min_copies, logical_block_size, hosts, wait,
+                name,
+                size,
+                replicas,
+                replica_nodes,
+                target_node,
+                min_copies,
+                logical_block_size,
+                hosts,
+                wait,
             }) => {
-                let spec =
-                    VolumeSpec { name, size, replicas, replica_nodes, target_node, min_copies, logical_block_size, hosts };
+                let spec = VolumeSpec {
+                    name,
+                    size,
+                    replicas,
+                    replica_nodes,
+                    target_node,
+                    min_copies,
+                    logical_block_size,
+                    hosts,
+                };
                 client.create_volume(&spec).await?;
                 (spec.name, wait)
             }
@@ -196,15 +216,20 @@ impl VolumeCommand {
             }
             Self::Recover(RecoverCommand::Store { accept_rollback }) => {
                 let summary = client.recover_store(&RecoverStoreRequest { accept_rollback }).await?;
-                return context.output.print(&summary, || format!("the store is at revision {}", summary.revision));
+                return context
+                    .output
+                    .print(&summary, || format!("the store is at revision {}", summary.revision));
             }
             Self::Move { volume, to, wait } => {
                 client.move_volume(&volume, &MoveRequest { to: to.clone() }).await?;
                 let goal = format!("volume {volume} to move to {to}");
-                wait.wait_until(client, Condition::VolumeMoved { volume: volume.clone(), node: to }, &goal).await?;
+                wait.wait_until(client, Condition::VolumeMoved { volume: volume.clone(), node: to }, &goal)
+                    .await?;
                 return context.output.print_row(&client.get_volume(&volume).await?);
             }
-            Self::Apply { file, dry_run, wait } => return apply_manifest(context, client, file, dry_run, wait).await,
+            Self::Apply { file, dry_run, wait } => {
+                return apply_manifest(context, client, file, dry_run, wait).await;
+            }
             Self::Delete(command) => return command.run(context, client).await,
             Self::Verify { volumes, all } => return verify_volumes(context, client, volumes, all).await,
         };
@@ -232,7 +257,13 @@ async fn wait_until_ready(client: &Client, wait: &WaitOptions, volumes: Vec<Stri
     wait.wait_until(client, Condition::VolumesReady { volumes }, &goal).await
 }
 
-async fn apply_manifest(context: &Context, client: &Client, file: PathBuf, dry_run: bool, wait: WaitOptions) -> Result<()> {
+async fn apply_manifest(
+    context: &Context,
+    client: &Client,
+    file: PathBuf,
+    dry_run: bool,
+    wait: WaitOptions,
+) -> Result<()> {
     let mut request = read_manifest(&file)?;
     request.dry_run |= dry_run;
     let result = client.apply(&request).await?;
@@ -266,6 +297,9 @@ async fn verify_volumes(context: &Context, client: &Client, mut names: Vec<Strin
     ensure!(differing.is_empty(), Incomplete(format!("replicas differ or are corrupt in: {names}")));
     let partial: Vec<_> = identical.iter().filter(|result| !result.skipped_nodes.is_empty()).collect();
     let names = format_list(partial.iter().map(|result| &result.volume));
-    ensure!(partial.is_empty(), Incomplete(format!("replicas that are not in sync were not compared in: {names}")));
+    ensure!(
+        partial.is_empty(),
+        Incomplete(format!("replicas that are not in sync were not compared in: {names}"))
+    );
     Ok(())
 }
