@@ -1,0 +1,67 @@
+//! Sizes and limits of one store. Any of them may change between runs on the same directory.
+
+use std::time::Duration;
+
+const MIB: u64 = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    /// The prewritten size of a log segment.
+    pub segment_bytes: u64,
+    /// The size at which a log frame takes no more records.
+    pub max_frame_bytes: u64,
+    /// Whether the log bypasses the page cache.
+    pub is_log_direct: bool,
+    /// The log size that starts a checkpoint once `checkpoint_interval` has passed since the last.
+    pub min_checkpoint_bytes: u64,
+    pub checkpoint_interval: Duration,
+    /// The log size at which `Durable` events wait for a checkpoint. Half of it starts one at once.
+    pub max_log_bytes: u64,
+    /// The amount of committed data in memory that starts a flush to the replica files.
+    pub flush_bytes: u64,
+    /// The amount of committed data in memory at which `Durable` events wait for a flush.
+    pub max_dirty_bytes: u64,
+    /// The most data that a checkpoint queues on the device ahead of a log sync.
+    pub writeback_bytes: u64,
+    /// The most replica files that are open at once.
+    pub max_open_files: usize,
+    /// The most reads that wait for the disk at once.
+    pub max_read_jobs: usize,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 4 * MIB,
+            max_frame_bytes: 2 * MIB,
+            is_log_direct: true,
+            min_checkpoint_bytes: 16 * MIB,
+            checkpoint_interval: Duration::from_secs(20),
+            max_log_bytes: 512 * MIB,
+            flush_bytes: 2 * MIB,
+            max_dirty_bytes: 64 * MIB,
+            writeback_bytes: MIB,
+            max_open_files: 1024,
+            max_read_jobs: 16,
+        }
+    }
+}
+
+impl StoreConfig {
+    /// Returns sizes at which a few dozen writes exercise rotation, checkpoints and backpressure.
+    pub fn new_small() -> Self {
+        Self {
+            segment_bytes: 64 << 10,
+            max_frame_bytes: 32 << 10,
+            is_log_direct: false,
+            min_checkpoint_bytes: 128 << 10,
+            checkpoint_interval: Duration::ZERO,
+            max_log_bytes: MIB,
+            flush_bytes: 16 << 10,
+            max_dirty_bytes: 256 << 10,
+            writeback_bytes: 16 << 10,
+            max_open_files: 2,
+            max_read_jobs: 4,
+        }
+    }
+}

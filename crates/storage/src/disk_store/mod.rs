@@ -1,0 +1,256 @@
+//! The store's state machine. After `open` its only I/O is reading cached pages.
+//!
+//! Invariants:
+//! - A change reaches a replica file only after its log frame is durable.
+//! - A frame is overwritten only after a durable checkpoint covers it.
+//! - After a failed sync nothing more is written, so the log and the last checkpoint stay valid.
+
+mod flush;
+mod open;
+mod replica;
+mod schedule;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use voldrain_types::{ReplicaId, Timestamp, VolumeId};
+
+use self::flush::Flusher;
+use self::replica::Replica;
+use crate::disk::Disk;
+use crate::log::{LogRecord, LogWriter};
+use crate::replica::ReplicaFile;
+use crate::{
+    Entry, ExtentContent, LogIndex, Operation, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent,
+};
+
+/// Counters since the store was opened, and current sizes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreStatistics {
+    pub log_sync_count: u64,
+    pub checkpoint_count: u64,
+    /// Reads that finished within `start_read`.
+    pub cached_read_count: u64,
+    pub disk_read_count: u64,
+    /// Log syncs whose `Durable` event waited for a flush or a checkpoint.
+    pub throttled_sync_count: u64,
+    /// The log that a restart would replay.
+    pub log_bytes: u64,
+    /// Committed data that is only in memory and in the log.
+    pub dirty_bytes: u64,
+}
+
+struct ReadRequest {
+    tag: u64,
+    replica: ReplicaId,
+    blocks: Range<u64>,
+}
+
+/// The production [`ReplicaStore`].
+pub struct DiskStore {
+    disk: Arc<Disk>,
+    replicas: FxHashMap<ReplicaId, Replica>,
+    next_file_number: u64,
+    log: LogWriter,
+    flusher: Flusher,
+    events: VecDeque<StoreEvent>,
+    reported_index: LogIndex,
+    reads: VecDeque<ReadRequest>,
+    scans: VecDeque<(ReadRequest, ScanMode, usize)>,
+    /// The files of deleted replicas, each with the frame that deletes it.
+    removals: VecDeque<(u64, Arc<ReplicaFile>)>,
+    read_job_count: usize,
+    scan_job_count: usize,
+    is_creating_segment: bool,
+    is_removing_files: bool,
+    is_shutting_down: bool,
+    failure: Option<String>,
+    now: Timestamp,
+    statistics: StoreStatistics,
+}
+
+impl DiskStore {
+    /// Sets the time for `StoreConfig::checkpoint_interval`. The store needs no timer.
+    pub fn set_time(&mut self, now: Timestamp) {
+        self.now = now;
+    }
+
+    /// Returns why the whole store has failed. It takes no more changes until it is opened again.
+    pub fn get_failure(&self) -> Option<&str> {
+        self.failure.as_deref()
+    }
+
+    pub fn get_statistics(&self) -> StoreStatistics {
+        StoreStatistics {
+            log_bytes: self.get_log_bytes(),
+            dirty_bytes: self.flusher.dirty_bytes,
+            ..self.statistics
+        }
+    }
+
+    /// Starts no more background work. Once no job is left, every submitted change is durable.
+    pub fn begin_shutdown(&mut self) {
+        self.is_shutting_down = true;
+        self.scans.clear();
+        // The first frame syncs all others. The second records that they are durable,
+        // so that damage to them cannot pass as a torn write.
+        self.log.append_empty_frame();
+        self.log.append_empty_frame();
+    }
+
+    /// Changes the state in memory, for a submitted or a replayed record.
+    fn apply_record(&mut self, record: &LogRecord) {
+        match record {
+            LogRecord::Create { replica, volume } => {
+                let state = ReplicaState { volume: *volume, ..ReplicaState::default() };
+                let created =
+                    Replica::new(&self.disk, *replica, self.next_file_number, state, Arc::default());
+                self.replicas.insert(*replica, created);
+                self.next_file_number += 1;
+            }
+            LogRecord::Delete { replica } => {
+                if let Some(deleted) = self.replicas.remove(replica) {
+                    self.flusher.dirty_bytes -= deleted.get_dirty_bytes();
+                    self.removals.push_back((self.log.get_open_frame(), deleted.file));
+                }
+            }
+            LogRecord::Apply { replica: id, record } => {
+                let Some(replica) = self.replicas.get_mut(id) else { return };
+                let (was_clean, previous_bytes) = (replica.changes.is_empty(), replica.get_dirty_bytes());
+                replica.apply_record(record);
+                self.flusher.dirty_bytes += replica.get_dirty_bytes() - previous_bytes;
+                if was_clean && !replica.changes.is_empty() {
+                    self.flusher.dirty_replicas.push(*id);
+                }
+            }
+        }
+    }
+
+    fn submit_log_record(&mut self, record: LogRecord, needs_sync: bool) -> LogIndex {
+        self.apply_record(&record);
+        if self.failure.is_some() {
+            self.log.get_last_index()
+        } else {
+            self.log.append_record(record, needs_sync)
+        }
+    }
+
+    fn fail_replica(&mut self, id: ReplicaId, reason: &str) {
+        if let Some(replica) = self.replicas.get_mut(&id).filter(|replica| !replica.is_failed) {
+            self.flusher.dirty_bytes -= replica.get_dirty_bytes();
+            replica.is_failed = true;
+            self.events.push_back(StoreEvent::Failed { replica: id, reason: reason.to_owned() });
+        }
+    }
+
+    fn fail_store(&mut self, error: &std::io::Error) {
+        let reason = self.failure.get_or_insert_with(|| error.to_string()).clone();
+        for replica in self.list_replicas() {
+            self.fail_replica(replica, &reason);
+        }
+    }
+}
+
+/// Copies the data of `record`, because a slice of a socket buffer would retain the whole buffer.
+fn copy_record_data(record: &mut Record) {
+    match record {
+        Record::Append { entry: Entry { operation: Operation::Write { data, .. }, .. }, .. } => {
+            *data = Bytes::copy_from_slice(data);
+        }
+        Record::Install { extents, .. } => {
+            for extent in extents {
+                if let ExtentContent::Data(data) = &mut extent.content {
+                    *data = Bytes::copy_from_slice(data);
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
+impl ReplicaStore for DiskStore {
+    fn list_replicas(&self) -> Vec<ReplicaId> {
+        let mut replicas: Vec<_> = self.replicas.keys().copied().collect();
+        replicas.sort_unstable();
+        replicas
+    }
+
+    fn get_state(&self, replica: ReplicaId) -> Option<&ReplicaState> {
+        self.replicas.get(&replica).map(|replica| &replica.state)
+    }
+
+    fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId) {
+        if !self.replicas.contains_key(&replica) {
+            self.submit_log_record(LogRecord::Create { replica, volume }, true);
+            if let Some(reason) = self.failure.clone() {
+                self.fail_replica(replica, &reason);
+            }
+        }
+    }
+
+    fn delete_replica(&mut self, replica: ReplicaId) {
+        if self.replicas.contains_key(&replica) {
+            self.reads.retain(|request| request.replica != replica);
+            self.scans.retain(|(request, ..)| request.replica != replica);
+            self.submit_log_record(LogRecord::Delete { replica }, true);
+        }
+    }
+
+    fn submit_record(&mut self, replica: ReplicaId, mut record: Record) -> LogIndex {
+        let Some(state) =
+            self.replicas.get(&replica).filter(|replica| !replica.is_failed).map(|replica| &replica.state)
+        else {
+            return self.log.get_last_index();
+        };
+        // In the log, an invalid record would make every later replay fail.
+        if let Err(reason) = replica::validate_record(state, &record) {
+            self.fail_replica(replica, &reason);
+            return self.log.get_last_index();
+        }
+        copy_record_data(&mut record);
+        let needs_sync = !matches!(record, Record::Commit(_));
+        self.submit_log_record(LogRecord::Apply { replica, record }, needs_sync)
+    }
+
+    fn start_read(&mut self, tag: u64, replica: ReplicaId, blocks: Range<u64>) {
+        let Some(snapshot) = self.replicas.get(&replica).map(|replica| replica.take_snapshot(blocks.clone()))
+        else {
+            return;
+        };
+        match snapshot.read_cached_blocks() {
+            Some(data) => {
+                self.statistics.cached_read_count += 1;
+                self.events.push_back(StoreEvent::ReadFinished { tag, result: Ok(data) });
+            }
+            None => self.reads.push_back(ReadRequest { tag, replica, blocks }),
+        }
+    }
+
+    fn start_scan(
+        &mut self,
+        tag: u64,
+        replica: ReplicaId,
+        blocks: Range<u64>,
+        mode: ScanMode,
+        max_bytes: usize,
+    ) {
+        if self.replicas.contains_key(&replica) {
+            self.scans.push_back((ReadRequest { tag, replica, blocks }, mode, max_bytes));
+        }
+    }
+
+    fn is_congested(&self) -> bool {
+        let config = &self.disk.config;
+        self.failure.is_none()
+            && (self.log.get_queued_bytes() > config.max_frame_bytes
+                || self.flusher.dirty_bytes > config.max_dirty_bytes / 4
+                || self.get_log_bytes() > config.max_log_bytes / 4 * 3)
+    }
+
+    fn poll_event(&mut self) -> Option<StoreEvent> {
+        self.events.pop_front()
+    }
+}

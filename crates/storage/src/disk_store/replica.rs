@@ -1,0 +1,149 @@
+//! One replica in memory.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use voldrain_types::{BLOCK_SIZE, ReplicaId};
+
+use crate::disk::Disk;
+use crate::replica::{Change, ChangeMap, DirtyRanges, FileIndex, ReplicaFile, Snapshot};
+use crate::{ALL_BLOCKS, ExtentContent, Operation, Record, ReplicaState};
+
+/// Bounds the time that the event loop spends on the snapshot for a scan.
+const MAX_SCAN_CHANGES: usize = 512;
+
+pub struct Replica {
+    pub state: ReplicaState,
+    pub file: Arc<ReplicaFile>,
+    /// The blocks are those of `index` and the file, then `frozen_changes`, then `changes`.
+    pub index: Arc<FileIndex>,
+    /// The changes that the current flush writes, or that could not be written.
+    pub frozen_changes: Option<Arc<ChangeMap>>,
+    pub changes: ChangeMap,
+    /// `Some` if the file was modified since the last checkpoint.
+    pub unsynced_ranges: Option<DirtyRanges>,
+    pub is_failed: bool,
+}
+
+impl Replica {
+    pub fn new(
+        disk: &Disk,
+        id: ReplicaId,
+        file_number: u64,
+        state: ReplicaState,
+        index: Arc<FileIndex>,
+    ) -> Self {
+        Self {
+            state,
+            file: ReplicaFile::new(disk, id, file_number, index.clone()),
+            index,
+            frozen_changes: None,
+            changes: ChangeMap::default(),
+            unsynced_ranges: None,
+            is_failed: false,
+        }
+    }
+
+    /// Returns the memory that flushing will release.
+    pub fn get_dirty_bytes(&self) -> u64 {
+        if self.is_failed { 0 } else { self.list_change_maps().map(ChangeMap::get_size_bytes).sum() }
+    }
+
+    fn list_change_maps(&self) -> impl Iterator<Item = &ChangeMap> {
+        self.frozen_changes.as_deref().into_iter().chain([&self.changes])
+    }
+
+    pub fn apply_record(&mut self, record: &Record) {
+        self.state.apply(record, |entry| {
+            let blocks = entry.operation.get_blocks();
+            let data = match entry.operation {
+                Operation::Write { data, .. } => Some(data),
+                Operation::StartEpoch | Operation::Zero { .. } => None,
+            };
+            self.changes.insert_change(Change {
+                blocks,
+                stamp: entry.position.sequence,
+                data,
+                is_conditional: false,
+            });
+        });
+        let Record::Install { extents, .. } = record else { return };
+        for extent in extents {
+            let data = match &extent.content {
+                ExtentContent::Data(data) => Some(data.clone()),
+                ExtentContent::Zeros => None,
+                ExtentContent::Checksums(_) | ExtentContent::Corrupt => continue,
+            };
+            self.changes.insert_change(Change {
+                blocks: extent.blocks.clone(),
+                stamp: extent.stamp,
+                data,
+                is_conditional: true,
+            });
+        }
+    }
+
+    pub fn freeze_changes(&mut self) {
+        let changes = std::mem::take(&mut self.changes);
+        match &mut self.frozen_changes {
+            Some(unwritten) => Arc::make_mut(unwritten).insert_range(&changes, ALL_BLOCKS),
+            None => self.frozen_changes = Some(Arc::new(changes)),
+        }
+    }
+
+    pub fn take_snapshot(&self, blocks: Range<u64>) -> Snapshot {
+        let mut changes = ChangeMap::default();
+        self.list_change_maps().for_each(|map| changes.insert_range(map, blocks.clone()));
+        Snapshot { file: self.file.clone(), index: self.index.clone(), changes, blocks }
+    }
+
+    /// Returns a snapshot of a prefix of `blocks`.
+    pub fn take_bounded_snapshot(&self, blocks: Range<u64>) -> Snapshot {
+        let excess_changes =
+            self.list_change_maps().filter_map(|map| map.find_changes(blocks.clone()).nth(MAX_SCAN_CHANGES));
+        let end = excess_changes.map(|change| change.blocks.start).min().unwrap_or(blocks.end);
+        self.take_snapshot(blocks.start..end)
+    }
+}
+
+/// Returns why `record` cannot be applied to `state`.
+pub fn validate_record(state: &ReplicaState, record: &Record) -> Result<(), String> {
+    let check_blocks = |first_block: u64, block_count: u64, data_length: Option<usize>| {
+        if first_block.checked_add(block_count).is_none() {
+            return Err(format!(
+                "{block_count} blocks from block {first_block} exceed the block index range"
+            ));
+        }
+        match data_length.filter(|length| block_count.checked_mul(BLOCK_SIZE as u64) != Some(*length as u64))
+        {
+            Some(length) => Err(format!("data of {length} bytes does not fill {block_count} blocks exactly")),
+            None => Ok(()),
+        }
+    };
+    match record {
+        Record::Append { entry, .. } => {
+            let (sequence, last_sequence) = (entry.position.sequence, state.get_last_position().sequence);
+            if last_sequence.0.checked_add(1) != Some(sequence.0) {
+                return Err(format!("entry {sequence} does not follow entry {last_sequence}"));
+            }
+            match &entry.operation {
+                Operation::Write { first_block, data } => {
+                    check_blocks(*first_block, (data.len() / BLOCK_SIZE) as u64, Some(data.len()))
+                }
+                Operation::Zero { first_block, block_count } => {
+                    check_blocks(*first_block, *block_count, None)
+                }
+                Operation::StartEpoch => Ok(()),
+            }
+        }
+        Record::Install { extents, .. } => extents.iter().try_for_each(|extent| match &extent.content {
+            ExtentContent::Data(data) => check_blocks(
+                extent.blocks.start,
+                extent.blocks.end.saturating_sub(extent.blocks.start),
+                Some(data.len()),
+            ),
+            _ => Ok(()),
+        }),
+        Record::Fence(_) | Record::Commit(_) | Record::Truncate(_) | Record::Skip { .. } => Ok(()),
+    }
+}

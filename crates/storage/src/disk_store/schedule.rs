@@ -1,0 +1,123 @@
+//! Chooses the next job and takes in results. Each kind of job has its own concurrency limit.
+
+use super::{DiskStore, ReadRequest};
+use crate::job::{Outcome, Task};
+use crate::{Job, JobResult, StoreEvent};
+
+const MAX_SCAN_JOBS: usize = 2;
+
+impl DiskStore {
+    /// Returns disk work. Call it until it returns `None`, once per batch of changes and results.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        let task = self
+            .poll_write_task()
+            .or_else(|| self.poll_read_task())
+            .or_else(|| self.poll_removal_task())
+            .or_else(|| self.poll_scan_task())?;
+        Some(Job { disk: self.disk.clone(), task })
+    }
+
+    /// Runs jobs on this thread until none is left.
+    pub fn run_jobs(&mut self) {
+        while let Some(job) = self.poll_job() {
+            self.handle_job_result(job.run());
+        }
+    }
+
+    fn poll_write_task(&mut self) -> Option<Task> {
+        if self.failure.is_some() {
+            return None;
+        }
+        if let Some(write) = self.log.start_write() {
+            return Some(Task::WriteFrame(write));
+        }
+        if self.is_shutting_down {
+            return None;
+        }
+        if !self.is_creating_segment && !self.flusher.is_removing_segments && self.log.needs_segment() {
+            self.is_creating_segment = true;
+            return Some(Task::CreateSegment { index: self.log.get_segment_count() });
+        }
+        // A flush may have requested a log sync.
+        self.poll_flush_task().or_else(|| self.log.start_write().map(Task::WriteFrame))
+    }
+
+    fn poll_read_task(&mut self) -> Option<Task> {
+        if self.read_job_count >= self.disk.config.max_read_jobs.max(1) {
+            return None;
+        }
+        let ReadRequest { tag, replica, blocks } = self.reads.pop_front()?;
+        self.read_job_count += 1;
+        self.statistics.disk_read_count += 1;
+        Some(Task::Read { tag, snapshot: self.replicas[&replica].take_snapshot(blocks) })
+    }
+
+    fn poll_scan_task(&mut self) -> Option<Task> {
+        if self.scan_job_count >= MAX_SCAN_JOBS {
+            return None;
+        }
+        let (ReadRequest { tag, replica, blocks }, mode, max_bytes) = self.scans.pop_front()?;
+        self.scan_job_count += 1;
+        Some(Task::Scan {
+            tag,
+            snapshot: self.replicas[&replica].take_bounded_snapshot(blocks),
+            mode,
+            max_bytes,
+        })
+    }
+
+    fn poll_removal_task(&mut self) -> Option<Task> {
+        // A failed store cannot log a deletion, but the space may be what it needs to recover. The
+        // replica then reappears at the next `open`, as failed.
+        let durable_frame = if self.failure.is_some() { u64::MAX } else { self.log.get_durable_frame() };
+        let count = self.removals.partition_point(|(frame, _)| *frame <= durable_frame);
+        if count == 0 || self.is_removing_files {
+            return None;
+        }
+        self.is_removing_files = true;
+        Some(Task::RemoveFiles(self.removals.drain(..count).map(|(_, file)| file).collect()))
+    }
+
+    /// Takes the result of a job of this store. Events and further jobs may follow.
+    pub fn handle_job_result(&mut self, result: JobResult) {
+        match result.0 {
+            Outcome::FrameWritten(Ok(write)) => {
+                if self.log.finish_write(write) {
+                    self.statistics.log_sync_count += 1;
+                    self.statistics.throttled_sync_count += u64::from(self.is_throttled());
+                }
+            }
+            Outcome::SegmentCreated(Ok(segment)) => {
+                self.is_creating_segment = false;
+                self.log.add_segment(segment);
+            }
+            Outcome::FrameWritten(Err(error)) | Outcome::SegmentCreated(Err(error)) => {
+                self.fail_store(&error)
+            }
+            Outcome::Flushed(outcomes) => self.finish_flush_job(outcomes),
+            Outcome::Checkpointed(result) => self.finish_checkpoint(result),
+            Outcome::FilesRemoved => self.is_removing_files = false,
+            Outcome::Read(event) => {
+                self.read_job_count -= 1;
+                self.events.extend(event);
+            }
+            Outcome::Scanned(event) => {
+                self.scan_job_count -= 1;
+                self.events.extend(event);
+            }
+        }
+        if self.reported_index < self.log.get_durable_index() && !self.is_throttled() {
+            self.reported_index = self.log.get_durable_index();
+            self.events.push_back(StoreEvent::Durable(self.reported_index));
+        }
+    }
+
+    /// Whether `Durable` events wait. Writers have a bounded number of changes in flight, so this
+    /// bounds memory and the log.
+    fn is_throttled(&self) -> bool {
+        let config = &self.disk.config;
+        !self.is_shutting_down
+            && (self.flusher.dirty_bytes > config.max_dirty_bytes
+                || self.get_log_bytes() > config.max_log_bytes)
+    }
+}

@@ -1,0 +1,98 @@
+//! Blocking disk work. The jobs of a store may run in any order and concurrently.
+
+use std::io;
+use std::sync::Arc;
+
+use voldrain_types::ReplicaId;
+
+use crate::checkpoint::CheckpointWrite;
+use crate::disk::Disk;
+use crate::log::{FrameWrite, Segment};
+use crate::replica::{ChangeMap, DirtyRanges, FileIndex, ReplicaFile, Snapshot, write_changes};
+use crate::{ScanMode, StoreEvent};
+
+pub(crate) struct ReplicaFlush {
+    pub replica: ReplicaId,
+    pub file: Arc<ReplicaFile>,
+    pub changes: Arc<ChangeMap>,
+}
+
+pub(crate) struct FlushOutcome {
+    pub replica: ReplicaId,
+    pub file_number: u64,
+    pub dirty_ranges: DirtyRanges,
+    pub result: io::Result<Arc<FileIndex>>,
+}
+
+pub(crate) enum Task {
+    WriteFrame(FrameWrite),
+    CreateSegment { index: usize },
+    Flush(Vec<ReplicaFlush>),
+    Checkpoint(CheckpointWrite),
+    RemoveFiles(Vec<Arc<ReplicaFile>>),
+    Read { tag: u64, snapshot: Snapshot },
+    Scan { tag: u64, snapshot: Snapshot, mode: ScanMode, max_bytes: usize },
+}
+
+pub(crate) enum Outcome {
+    FrameWritten(io::Result<FrameWrite>),
+    SegmentCreated(io::Result<Segment>),
+    Flushed(Vec<FlushOutcome>),
+    Checkpointed(io::Result<()>),
+    FilesRemoved,
+    /// The event is `None` if the replica was deleted meanwhile.
+    Read(Option<StoreEvent>),
+    Scanned(Option<StoreEvent>),
+}
+
+/// Disk work from `DiskStore::poll_job`.
+#[must_use = "the store waits for the result of every job"]
+pub struct Job {
+    pub(crate) disk: Arc<Disk>,
+    pub(crate) task: Task,
+}
+
+/// The argument of `DiskStore::handle_job_result`.
+#[must_use = "the store waits for the result of every job"]
+pub struct JobResult(pub(crate) Outcome);
+
+impl Job {
+    /// Whether a host request may be waiting for this job.
+    pub fn is_foreground(&self) -> bool {
+        matches!(self.task, Task::WriteFrame(_) | Task::Read { .. })
+    }
+
+    /// Does the work, blocking until it is complete.
+    pub fn run(self) -> JobResult {
+        let disk = &*self.disk;
+        JobResult(match self.task {
+            Task::WriteFrame(mut write) => {
+                Outcome::FrameWritten(write.write_frame(disk.salt).map(|()| write))
+            }
+            Task::CreateSegment { index } => Outcome::SegmentCreated(Segment::create_file(disk, index)),
+            Task::Flush(flushes) => {
+                Outcome::Flushed(flushes.into_iter().map(|flush| flush_replica(disk, flush)).collect())
+            }
+            Task::Checkpoint(write) => Outcome::Checkpointed(write.write_checkpoint(disk)),
+            Task::RemoveFiles(files) => {
+                files.iter().for_each(|file| file.remove_file(disk));
+                Outcome::FilesRemoved
+            }
+            Task::Read { tag, snapshot } => {
+                let event = StoreEvent::ReadFinished { tag, result: snapshot.read_blocks(disk) };
+                Outcome::Read((!snapshot.file.is_removed()).then_some(event))
+            }
+            Task::Scan { tag, snapshot, mode, max_bytes } => {
+                let event =
+                    StoreEvent::ScanFinished { tag, result: snapshot.scan_blocks(disk, mode, max_bytes) };
+                Outcome::Scanned((!snapshot.file.is_removed()).then_some(event))
+            }
+        })
+    }
+}
+
+fn flush_replica(disk: &Disk, flush: ReplicaFlush) -> FlushOutcome {
+    let mut dirty_ranges = DirtyRanges::new();
+    let result = write_changes(disk, &flush.file, &flush.changes, &mut dirty_ranges);
+    FlushOutcome { replica: flush.replica, file_number: flush.file.number, dirty_ranges, result }
+}

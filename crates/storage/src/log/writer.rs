@@ -1,0 +1,255 @@
+//! Groups records into frames and assigns the frames to segments. Only `FrameWrite` does I/O.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use super::frame::{FrameIdentity, encode_frame, get_frame_length};
+use super::{LogRecord, LogStart, RecoveredLog, Segment, get_segment_name};
+use crate::error::add_context;
+use crate::{File, LogIndex, StoreConfig};
+
+#[derive(Default)]
+struct Batch {
+    records: Vec<LogRecord>,
+    payload_length: usize,
+    last_index: LogIndex,
+    needs_sync: bool,
+    is_sealed: bool,
+}
+
+#[derive(Default)]
+pub struct LogWriter {
+    max_frame_bytes: u64,
+    run: u64,
+    segments: Vec<Segment>,
+    segment_index: usize,
+    offset: u64,
+    /// The frames after `started_frame`.
+    batches: VecDeque<Batch>,
+    /// The encoded size of the records that are queued or being written.
+    queued_bytes: u64,
+    last_index: LogIndex,
+    durable_index: LogIndex,
+    started_frame: u64,
+    durable_frame: u64,
+    checkpointed_frame: u64,
+    is_writing: bool,
+    /// The space of all frames that were replayed or started.
+    total_bytes: u64,
+    /// The encoding buffer, which each `FrameWrite` borrows.
+    storage: Vec<u8>,
+}
+
+impl LogWriter {
+    pub fn new(config: &StoreConfig, last_frame: u64, run: u64) -> Self {
+        Self {
+            max_frame_bytes: config.max_frame_bytes,
+            run,
+            started_frame: last_frame,
+            durable_frame: last_frame,
+            checkpointed_frame: last_frame,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn resume_after(&mut self, log: RecoveredLog) {
+        self.segments = log.segments;
+        for location in log.frames {
+            let length = location.header.get_frame_length() as u64;
+            self.started_frame += 1;
+            self.total_bytes += length;
+            self.segments[location.segment_index].last_frame = self.started_frame;
+            (self.segment_index, self.offset) = (location.segment_index, location.offset + length);
+        }
+        self.durable_frame = self.started_frame;
+    }
+
+    pub fn get_last_index(&self) -> LogIndex {
+        self.last_index
+    }
+
+    pub fn get_durable_index(&self) -> LogIndex {
+        self.durable_index
+    }
+
+    /// Returns the number of the frame that holds the last record.
+    pub fn get_last_frame(&self) -> u64 {
+        self.started_frame + self.batches.len() as u64
+    }
+
+    /// Returns the number of the frame that takes the next record.
+    pub fn get_open_frame(&self) -> u64 {
+        self.get_last_frame() + u64::from(self.batches.back().is_none_or(|batch| batch.is_sealed))
+    }
+
+    pub fn get_durable_frame(&self) -> u64 {
+        self.durable_frame
+    }
+
+    pub fn get_queued_bytes(&self) -> u64 {
+        self.queued_bytes
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    pub fn append_record(&mut self, record: LogRecord, needs_sync: bool) -> LogIndex {
+        let (size, max_frame_bytes) = (record.get_encoded_size(), self.max_frame_bytes);
+        self.last_index.0 += 1;
+        self.queued_bytes += size as u64;
+        if self.get_open_frame() > self.get_last_frame() {
+            self.batches.push_back(Batch::default());
+        }
+        let batch = self.batches.back_mut().expect("a batch was just added");
+        batch.records.push(record);
+        batch.payload_length += size;
+        batch.last_index = self.last_index;
+        batch.needs_sync |= needs_sync;
+        batch.is_sealed = batch.payload_length as u64 >= max_frame_bytes;
+        self.last_index
+    }
+
+    /// Queues a synced frame without records.
+    pub fn append_empty_frame(&mut self) {
+        self.batches.push_back(Batch { last_index: self.last_index, needs_sync: true, ..Batch::default() });
+    }
+
+    /// Makes sure that frame `number` becomes durable.
+    pub fn request_sync(&mut self, number: u64) {
+        if number <= self.durable_frame {
+            return;
+        }
+        match self.batches.back_mut() {
+            Some(batch) => batch.needs_sync = true,
+            None if !self.is_writing => self.append_empty_frame(),
+            // The caller asks again if the frame in flight turns out to be unsynced.
+            None => {}
+        }
+    }
+
+    /// Ends the last frame, and returns the position after it.
+    pub fn seal_frame(&mut self) -> LogStart {
+        if let Some(batch) = self.batches.back_mut() {
+            batch.is_sealed = true;
+        }
+        LogStart { last_frame: self.get_last_frame(), run: self.run }
+    }
+
+    pub fn start_write(&mut self) -> Option<FrameWrite> {
+        if self.is_writing {
+            return None;
+        }
+        let batch = self.batches.pop_front()?;
+        let length = get_frame_length(batch.payload_length) as u64;
+        let mut unsynced_file = None;
+        // Without a free segment the current one grows, which makes syncs slower but never stalls them.
+        if self.offset > 0
+            && self.offset + length > self.segments[self.segment_index].length
+            && let Some(free_index) = (0..self.segments.len()).find(|index| self.is_segment_free(*index))
+        {
+            unsynced_file = (self.durable_frame < self.started_frame)
+                .then(|| self.segments[self.segment_index].file.clone());
+            (self.segment_index, self.offset) = (free_index, 0);
+        }
+        let offset = self.offset;
+        self.is_writing = true;
+        self.started_frame += 1;
+        self.offset += length;
+        self.total_bytes += length;
+        let segment = &mut self.segments[self.segment_index];
+        segment.last_frame = self.started_frame;
+        segment.length = segment.length.max(self.offset);
+        Some(FrameWrite {
+            unsynced_file,
+            file: segment.file.clone(),
+            segment_index: self.segment_index,
+            offset,
+            identity: FrameIdentity {
+                number: self.started_frame,
+                run: self.run,
+                durable_number: self.durable_frame,
+            },
+            batch,
+            storage: std::mem::take(&mut self.storage),
+        })
+    }
+
+    /// Returns whether the frame was synced.
+    pub fn finish_write(&mut self, write: FrameWrite) -> bool {
+        self.is_writing = false;
+        self.storage = write.storage;
+        self.queued_bytes -= write.batch.payload_length as u64;
+        if write.batch.needs_sync {
+            self.durable_frame = write.identity.number;
+            self.durable_index = write.batch.last_index;
+        }
+        write.batch.needs_sync
+    }
+
+    fn is_segment_free(&self, index: usize) -> bool {
+        index != self.segment_index && self.segments[index].last_frame <= self.checkpointed_frame
+    }
+
+    pub fn get_segment_count(&self) -> usize {
+        self.segments.len()
+    }
+
+    /// Whether the current segment is half full and none is free.
+    pub fn needs_segment(&self) -> bool {
+        self.offset * 2 >= self.segments[self.segment_index].length
+            && !(0..self.segments.len()).rev().any(|index| self.is_segment_free(index))
+    }
+
+    pub fn add_segment(&mut self, segment: Segment) {
+        self.segments.push(segment);
+    }
+
+    /// Removes the last segments while they are free and the others have `retained_bytes` of space.
+    pub fn remove_surplus_segments(&mut self, retained_bytes: u64) -> Vec<Segment> {
+        let mut total_length: u64 = self.segments.iter().map(|segment| segment.length).sum();
+        let mut count = self.segments.len();
+        while self.is_segment_free(count - 1)
+            && total_length - self.segments[count - 1].length >= retained_bytes
+        {
+            count -= 1;
+            total_length -= self.segments[count].length;
+        }
+        self.segments.split_off(count)
+    }
+
+    pub fn release_frames(&mut self, last_frame: u64) {
+        self.checkpointed_frame = last_frame;
+    }
+}
+
+/// The write of one frame.
+pub struct FrameWrite {
+    /// The previous segment, if it has unsynced frames.
+    unsynced_file: Option<Arc<dyn File>>,
+    file: Arc<dyn File>,
+    segment_index: usize,
+    offset: u64,
+    identity: FrameIdentity,
+    batch: Batch,
+    storage: Vec<u8>,
+}
+
+impl FrameWrite {
+    pub fn write_frame(&mut self, salt: u64) -> io::Result<()> {
+        let records = std::mem::take(&mut self.batch.records);
+        let frame = encode_frame(
+            &mut self.storage,
+            salt,
+            self.offset,
+            self.identity,
+            &records,
+            self.batch.payload_length,
+        );
+        (self.unsynced_file.take().map_or(Ok(()), |file| file.sync_data()))
+            .and_then(|()| self.file.write_at(frame, self.offset))
+            .and_then(|()| if self.batch.needs_sync { self.file.sync_data() } else { Ok(()) })
+            .map_err(|error| add_context("write", &get_segment_name(self.segment_index))(error))
+    }
+}
