@@ -138,7 +138,7 @@ impl ListenerConfig {
 impl NodeConfig {
     pub fn load(flags: NodeArgs) -> Result<Self> {
         let file = match &flags.config_file {
-            Some(path) => read_file(path).with_context(|| format!("cannot load {}", path.display()))?,
+            Some(path) => read_file(path)?,
             None => NodeArgs::default(),
         };
         macro_rules! get_setting {
@@ -194,11 +194,9 @@ impl NodeConfig {
             ("metrics_listen", self.metrics_listen),
         ];
         for (key, address) in listeners {
-            if let Some(address) = address.filter(|address| !address.ip().to_canonical().is_loopback()) {
-                ensure!(
-                    self.tls_directory.is_some(),
-                    "{key} is {address}, which is beyond loopback and needs credentials: set tls_dir"
-                );
+            if let Some(address) = address {
+                voldrain_transport::check_listen_address(address, self.tls_directory.is_some())
+                    .with_context(|| format!("{key} needs tls_dir"))?;
             }
         }
         Ok(())
@@ -212,7 +210,11 @@ impl NodeConfig {
 }
 
 fn read_file(path: &Path) -> Result<NodeArgs> {
-    Ok(toml::from_str(&std::fs::read_to_string(path)?)?)
+    let mut file: NodeArgs = voldrain_transport::read_config_file(path)?;
+    for directory in [&mut file.data_dir, &mut file.tls_dir].into_iter().flatten() {
+        *directory = voldrain_transport::resolve_config_path(path, directory);
+    }
+    Ok(file)
 }
 
 fn parse_endpoint(text: &str) -> Result<Endpoint> {

@@ -1,0 +1,48 @@
+//! Accepts NVMe/TCP connections, and passes each to the shard of its host once the host is known.
+
+use anyhow::{Context, Result};
+use bytes::BytesMut;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_util::either::Either;
+use voldrain_nvme::target::{ConnectionOptions, Handshake};
+use voldrain_transport::HANDSHAKE_TIMEOUT;
+
+use super::{Node, enable_keepalive};
+use crate::shard::{HostConnection, ShardMessage};
+use crate::socket::Socket;
+
+/// Holds an initialization request or a Connect command with its data.
+const HANDSHAKE_BUFFER_BYTES: usize = 2048;
+
+pub(super) async fn accept_host(node: &Node, mut stream: TcpStream) -> Result<()> {
+    stream.set_nodelay(true)?;
+    enable_keepalive(&stream)?;
+    let options =
+        ConnectionOptions { allows_unauthenticated_host: node.config.is_trusted(stream.peer_addr()?.ip()) };
+    let (mut handshake, mut input) = (Handshake::new(), BytesMut::with_capacity(HANDSHAKE_BUFFER_BYTES));
+    let identify_host = async {
+        node.view.subscribe().wait_for(|view| view.node.is_some()).await?;
+        loop {
+            let result = handshake.process(&mut input);
+            stream.write_all_buf(handshake.get_transmit_queue()).await?;
+            if let Some(host_nqn) = result.context("invalid NVMe/TCP handshake")? {
+                return anyhow::Ok(Some(host_nqn));
+            }
+            if stream.read_buf(&mut input).await? == 0 {
+                return Ok(None);
+            }
+        }
+    };
+    let result = timeout(HANDSHAKE_TIMEOUT, identify_host).await.map_err(std::io::Error::from)?;
+    let Some(host_nqn) = result? else { return Ok(()) };
+    // Every shard knows every host, so any shard can refuse one that is unknown.
+    let host = node.view.borrow().hosts_by_nqn.get(&host_nqn).copied().unwrap_or_default();
+    let shard_index = (host.0 % u32::from(node.shards.get_shard_count())) as u16;
+    let mut socket = Socket::from_stream(Either::Left(stream))?;
+    socket.input = input;
+    let connection = Box::new(HostConnection { socket, handshake, options });
+    node.shards.get_shard(shard_index).send(ShardMessage::HostConnection(connection));
+    Ok(())
+}

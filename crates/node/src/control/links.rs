@@ -1,0 +1,205 @@
+//! Sets up replication links: TCP, TLS, version negotiation, then a `LinkHello` and its `LinkVerdict`.
+//!
+//! The hello names the cluster and both ends, so a node that took over another's address refuses the
+//! link. With TLS each end's certificate must be that of the node that the controller knows by that id.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_util::either::Either;
+use uuid::Uuid;
+use voldrain_replication::{LinkClass, LinkKey, PROTOCOL_VERSION};
+use voldrain_transport::{HANDSHAKE_TIMEOUT, Identity, Preamble, Protocol, Stream};
+use voldrain_types::NodeId;
+
+use super::{ClusterView, Node, enable_keepalive, log_connection_error};
+use crate::shard::{ConnectRequest, ShardMessage};
+use crate::socket::Socket;
+
+const PREAMBLE: Preamble = Preamble {
+    protocol: Protocol::Replication,
+    min_version: PROTOCOL_VERSION,
+    max_version: PROTOCOL_VERSION,
+};
+/// How long a link waits for this node's first snapshot, or for the update that introduces its source.
+const UNKNOWN_PEER_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct LinkHello {
+    cluster: Uuid,
+    source: NodeId,
+    destination: NodeId,
+    shard_index: u16,
+    shard_count: u16,
+    is_bulk: bool,
+}
+
+/// The reason, if the link is refused.
+type LinkVerdict = Result<(), String>;
+
+pub(super) async fn connect_link(node: Rc<Node>, request: ConnectRequest) {
+    let ConnectRequest { shard_index, key, attempt_number } = request;
+    let result = timeout(HANDSHAKE_TIMEOUT, open_link(&node, key)).await;
+    let result = result.unwrap_or_else(|elapsed| Err(std::io::Error::from(elapsed).into()));
+    let socket = result.inspect_err(|error| log_connection_error(error, &format!("node {}", key.node))).ok();
+    node.shards.get_shard(shard_index).send(ShardMessage::OutboundLink { key, attempt_number, socket });
+}
+
+async fn open_link(node: &Node, key: LinkKey) -> Result<Box<Socket>> {
+    let (peer, hello) = {
+        let view = node.view.borrow();
+        let peer = view.peers.get(&key.node).context("the controller has not introduced the node")?;
+        let hello = LinkHello {
+            cluster: view.cluster.context("no snapshot has arrived")?,
+            source: view.node.context("no snapshot has arrived")?,
+            destination: key.node,
+            shard_index: key.shard,
+            shard_count: peer.shard_count,
+            is_bulk: key.class == LinkClass::Bulk,
+        };
+        (peer.clone(), hello)
+    };
+    let address = (peer.replication_endpoint.address.as_str(), peer.replication_endpoint.port);
+    let mut stream =
+        voldrain_transport::connect(address, node.credentials.as_ref(), Identity::Node(peer.name)).await?;
+    voldrain_transport::exchange_preamble(&mut stream, PREAMBLE).await?;
+    write_message(&mut stream, &hello).await?;
+    read_message::<LinkVerdict>(&mut stream).await?.map_err(|reason| anyhow!("refused: {reason}"))?;
+    finish_link(stream)
+}
+
+pub(super) async fn accept_link(node: &Node, socket: TcpStream) -> Result<()> {
+    let (mut stream, identity) = voldrain_transport::accept(socket, node.credentials.as_ref()).await?;
+    voldrain_transport::exchange_preamble(&mut stream, PREAMBLE).await?;
+    let hello: LinkHello = timeout(HANDSHAKE_TIMEOUT, read_message(&mut stream)).await??;
+    let mut view = node.view.subscribe();
+    drop(timeout(UNKNOWN_PEER_TIMEOUT, view.wait_for(|view| view.peers.contains_key(&hello.source))).await);
+    let result = check_hello(&view.borrow(), node.directory.get_shard_count(), &hello, identity);
+    let verdict: LinkVerdict = result.as_ref().copied().map_err(ToString::to_string);
+    timeout(HANDSHAKE_TIMEOUT, write_message(&mut stream, &verdict)).await??;
+    result?;
+    node.shards.get_shard(hello.shard_index).send(ShardMessage::InboundLink(finish_link(stream)?));
+    Ok(())
+}
+
+fn check_hello(
+    view: &ClusterView,
+    shard_count: u16,
+    hello: &LinkHello,
+    identity: Option<Identity>,
+) -> Result<()> {
+    let LinkHello { source, destination, .. } = hello;
+    let (Some(cluster), Some(node)) = (view.cluster, view.node) else {
+        bail!("the destination has not heard from a controller since it started")
+    };
+    ensure!(
+        hello.cluster == cluster,
+        "the source is in cluster {}, the destination in another",
+        hello.cluster
+    );
+    ensure!(*destination == node, "the link is for node {destination} and reached node {node}");
+    ensure!(
+        hello.shard_count == shard_count && hello.shard_index < shard_count,
+        "the link is for shard {} of {}, and the destination has {shard_count}",
+        hello.shard_index,
+        hello.shard_count
+    );
+    let peer = view.peers.get(source).with_context(|| format!("source node {source} is unknown"))?;
+    match identity {
+        Some(identity) if identity != Identity::Node(peer.name.clone()) => {
+            bail!("the certificate identifies {identity}, and source node {source} is {}", peer.name)
+        }
+        _ => Ok(()),
+    }
+}
+
+fn finish_link(stream: Stream) -> Result<Box<Socket>> {
+    enable_keepalive(match &stream {
+        Either::Left(socket) => socket,
+        Either::Right(stream) => stream.get_ref().0,
+    })?;
+    Ok(Box::new(Socket::from_stream(stream)?))
+}
+
+async fn write_message(stream: &mut Stream, message: &impl Serialize) -> Result<()> {
+    let body = postcard::to_stdvec(message)?;
+    stream.write_all(&[&u16::try_from(body.len())?.to_be_bytes()[..], &body].concat()).await?;
+    Ok(stream.flush().await?)
+}
+
+/// Reads exactly one message, because the following bytes belong to the shard.
+async fn read_message<Message: DeserializeOwned>(stream: &mut Stream) -> Result<Message> {
+    let mut body = vec![0; stream.read_u16().await?.into()];
+    stream.read_exact(&mut body).await?;
+    postcard::from_bytes(&body).context("malformed link handshake")
+}
+
+#[cfg(test)]
+mod tests {
+    use voldrain_types::RunId;
+    use voldrain_types::control::Peer;
+
+    use super::*;
+
+    const HELLO: LinkHello = LinkHello {
+        cluster: Uuid::from_u128(1),
+        source: NodeId(2),
+        destination: NodeId(1),
+        shard_index: 1,
+        shard_count: 2,
+        is_bulk: false,
+    };
+
+    fn check_link(hello: LinkHello, identity: &str) -> Result<(), String> {
+        let peer = Peer {
+            id: HELLO.source,
+            name: "b".into(),
+            run: RunId(1),
+            is_online: true,
+            shard_count: 1,
+            replication_endpoint: Default::default(),
+            nvme_endpoint: Default::default(),
+        };
+        let view = ClusterView {
+            cluster: Some(HELLO.cluster),
+            node: Some(HELLO.destination),
+            peers: [(peer.id, peer)].into_iter().collect(),
+            ..Default::default()
+        };
+        check_hello(&view, 2, &hello, Some(identity.parse().unwrap())).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn only_the_certificate_of_the_source_node_is_accepted() {
+        assert_eq!(check_link(HELLO, "node/b"), Ok(()));
+        for identity in ["node/c", "admin/b", "controller"] {
+            assert!(check_link(HELLO, identity).unwrap_err().contains("certificate identifies"));
+        }
+    }
+
+    #[test]
+    fn link_for_another_cluster_node_or_shard_is_refused() {
+        let cases = [
+            (LinkHello { cluster: Uuid::from_u128(2), ..HELLO }, "cluster"),
+            (LinkHello { destination: NodeId(3), ..HELLO }, "for node 3"),
+            (LinkHello { source: NodeId(4), ..HELLO }, "unknown"),
+            (LinkHello { shard_index: 2, ..HELLO }, "shard 2"),
+            (LinkHello { shard_count: 3, ..HELLO }, "of 3"),
+        ];
+        for (hello, expected) in cases {
+            assert!(check_link(hello, "node/b").unwrap_err().contains(expected), "{hello:?}");
+        }
+    }
+
+    #[test]
+    fn node_without_a_snapshot_refuses_links() {
+        let view = ClusterView { cluster: Some(HELLO.cluster), ..Default::default() };
+        assert!(check_hello(&view, 2, &HELLO, None).unwrap_err().to_string().contains("controller"));
+    }
+}

@@ -1,0 +1,260 @@
+//! The control thread: everything that is not per-request work.
+//!
+//! It keeps the stream to the controller, accepts and sets up connections (DNS, TLS, handshakes) before
+//! it hands them to shards, and runs the shutdown. Shards never wait for it.
+
+mod endpoint;
+mod hosts;
+mod links;
+mod report;
+mod service_manager;
+mod stream;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use rustc_hash::FxHashMap;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
+use tokio::task::spawn_local;
+use uuid::Uuid;
+use voldrain_transport::Credentials;
+use voldrain_types::control::{Hello, Peer, Update};
+use voldrain_types::{HostId, NodeId, RunId, StoreRevision};
+
+use crate::config::NodeConfig;
+use crate::data_directory::DataDirectory;
+use crate::shard::{ShardEvent, ShardSet};
+
+/// Connections of one listener whose handshake is in progress. Further ones wait in the listen queue.
+const MAX_HANDSHAKE_COUNT: usize = 1024;
+const LISTEN_BACKLOG: u32 = 4096;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const REVISION_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const KEEPALIVE_TIME: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const KEEPALIVE_PROBE_COUNT: u32 = 3;
+
+/// What the controller has said about the cluster, as far as connection set-up needs it.
+#[derive(Default)]
+struct ClusterView {
+    cluster: Option<Uuid>,
+    /// `None` until the first snapshot of this run.
+    node: Option<NodeId>,
+    peers: FxHashMap<NodeId, Peer>,
+    hosts_by_nqn: FxHashMap<String, HostId>,
+}
+
+impl ClusterView {
+    fn apply_update(&mut self, update: &Update) {
+        self.peers.extend(update.peers.iter().map(|peer| (peer.id, peer.clone())));
+        for node in &update.removed_peers {
+            self.peers.remove(node);
+        }
+        self.hosts_by_nqn.extend(update.hosts.iter().map(|host| (host.host_nqn.clone(), host.id)));
+        if !update.removed_hosts.is_empty() {
+            self.hosts_by_nqn.retain(|_, host| !update.removed_hosts.contains(host));
+        }
+    }
+}
+
+/// The state that the tasks of the control thread share.
+struct Node {
+    config: NodeConfig,
+    credentials: Option<Credentials>,
+    directory: Arc<DataDirectory>,
+    shards: ShardSet,
+    view: watch::Sender<ClusterView>,
+    seen_revision: watch::Sender<StoreRevision>,
+    outbox: RefCell<report::Outbox>,
+    outbox_changed: Notify,
+    has_controller: Cell<bool>,
+    is_shutting_down: Cell<bool>,
+    shutdown_permitted: Notify,
+}
+
+pub(crate) struct Listeners {
+    replication: TcpListener,
+    nvme: TcpListener,
+    metrics: Option<TcpListener>,
+}
+
+impl Listeners {
+    pub fn bind(config: &NodeConfig) -> Result<Self> {
+        let bind_listener = |key: &str, address: std::net::SocketAddr| {
+            let listen = || {
+                let socket = match address.is_ipv4() {
+                    true => tokio::net::TcpSocket::new_v4()?,
+                    false => tokio::net::TcpSocket::new_v6()?,
+                };
+                socket.set_reuseaddr(true)?;
+                socket.bind(address)?;
+                socket.listen(LISTEN_BACKLOG)
+            };
+            listen().with_context(|| format!("cannot listen on {key} {address}"))
+        };
+        Ok(Self {
+            replication: bind_listener("replication_listen", config.replication.address)?,
+            nvme: bind_listener("nvme_listen", config.nvme.address)?,
+            metrics: config
+                .metrics_listen
+                .map(|address| bind_listener("metrics_listen", address))
+                .transpose()?,
+        })
+    }
+}
+
+/// Serves until the node may exit. Must run inside a `LocalSet`.
+pub(crate) async fn serve(
+    config: NodeConfig,
+    credentials: Option<Credentials>,
+    directory: Arc<DataDirectory>,
+    listeners: Listeners,
+    run: RunId,
+    shards: ShardSet,
+    events: mpsc::UnboundedReceiver<ShardEvent>,
+) -> Result<()> {
+    let hello = Hello {
+        name: config.name.clone(),
+        run,
+        cluster: directory.get_initial_cluster(),
+        seen_revision: directory.get_initial_revision(),
+        failure_domain: config.failure_domain.clone(),
+        capacity_bytes: config.capacity_bytes.map_or_else(|| directory.get_file_system_bytes(), Ok)?,
+        shard_count: directory.get_shard_count(),
+        replication_endpoint: config
+            .replication
+            .get_advertised_endpoint(listeners.replication.local_addr()?.port()),
+        nvme_endpoint: config.nvme.get_advertised_endpoint(listeners.nvme.local_addr()?.port()),
+        software_version: env!("CARGO_PKG_VERSION").to_owned(),
+    };
+    tracing::info!(name = hello.name, %run, shard_count = hello.shard_count, "node started");
+    let node = Rc::new(Node {
+        view: watch::Sender::new(ClusterView { cluster: hello.cluster, ..Default::default() }),
+        seen_revision: watch::Sender::new(hello.seen_revision),
+        outbox: RefCell::new(report::Outbox::new(hello.shard_count)),
+        outbox_changed: Notify::new(),
+        has_controller: Cell::new(false),
+        is_shutting_down: Cell::new(false),
+        shutdown_permitted: Notify::new(),
+        directory,
+        config,
+        credentials,
+        shards,
+    });
+    spawn_local(accept_connections(node.clone(), listeners.replication, links::accept_link));
+    spawn_local(accept_connections(node.clone(), listeners.nvme, hosts::accept_host));
+    if let Some(listener) = listeners.metrics {
+        spawn_local(accept_connections(node.clone(), listener, endpoint::serve_connection));
+    }
+    spawn_local(save_revisions(node.clone()));
+    service_manager::notify("READY=1\nSTATUS=Waiting for a controller");
+    let result = tokio::select! {
+        result = stream::follow_controllers(&node, hello) => result,
+        result = handle_shard_events(&node, events) => result,
+        result = wait_for_shutdown(&node) => result,
+    };
+    let saved = node.directory.save_revision(*node.seen_revision.borrow());
+    result.and(saved.context("cannot save the seen revision"))
+}
+
+async fn wait_for_shutdown(node: &Node) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    if node.view.borrow().node.is_none() {
+        return Ok(());
+    }
+    let timeout = node.config.shutdown_timeout;
+    tracing::info!(?timeout, "shutdown requested: serving until the controller retires this node");
+    service_manager::notify("STOPPING=1\nSTATUS=Waiting to be retired");
+    node.is_shutting_down.set(true);
+    node.outbox_changed.notify_one();
+    tokio::select! {
+        () = node.shutdown_permitted.notified() => tracing::info!("shutdown permitted"),
+        () = tokio::time::sleep(timeout) => {
+            tracing::warn!(?timeout, "not retired within shutdown_timeout: this exit counts as a crash");
+        }
+        _ = interrupt.recv() => tracing::warn!("interrupted: this exit counts as a crash"),
+    }
+    Ok(())
+}
+
+async fn handle_shard_events(node: &Rc<Node>, mut events: mpsc::UnboundedReceiver<ShardEvent>) -> Result<()> {
+    while let Some(event) = events.recv().await {
+        match event {
+            ShardEvent::Connect(request) => {
+                spawn_local(links::connect_link(node.clone(), request));
+            }
+            ShardEvent::Report(report) => {
+                node.outbox.borrow_mut().add_report(report);
+                node.outbox_changed.notify_one();
+            }
+            ShardEvent::Exited => break,
+        }
+    }
+    bail!("a shard thread exited")
+}
+
+/// The first change after an idle interval is saved at once, and no update waits for the disk.
+async fn save_revisions(node: Rc<Node>) {
+    let mut revisions = node.seen_revision.subscribe();
+    while revisions.changed().await.is_ok() {
+        let (directory, revision) = (node.directory.clone(), *revisions.borrow_and_update());
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || directory.save_revision(revision)).await {
+            tracing::error!(%error, %revision, "cannot save the seen revision");
+        }
+        tokio::time::sleep(REVISION_SAVE_INTERVAL).await;
+    }
+}
+
+async fn accept_connections(
+    node: Rc<Node>,
+    listener: TcpListener,
+    handle_connection: impl AsyncFn(&Node, TcpStream) -> Result<()> + Copy + 'static,
+) {
+    let permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((socket, peer)) => {
+                let node = node.clone();
+                spawn_local(async move {
+                    if let Err(error) = handle_connection(&node, socket).await {
+                        log_connection_error(&error, &peer);
+                    }
+                    drop(permit);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+/// A peer that is down is routine and the controller reports it. A refusal needs an operator.
+fn log_connection_error(error: &anyhow::Error, peer: &dyn std::fmt::Display) {
+    let kind = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
+    if matches!(kind, None | Some(std::io::ErrorKind::InvalidData | std::io::ErrorKind::Other)) {
+        tracing::warn!(%peer, error = format!("{error:#}"), "connection set-up failed");
+    } else {
+        tracing::debug!(%peer, error = format!("{error:#}"), "connection set-up failed");
+    }
+}
+
+/// Frees the connection of a peer that lost power while the connection was idle.
+fn enable_keepalive(socket: &TcpStream) -> std::io::Result<()> {
+    let keepalive = TcpKeepalive::new()
+        .with_time(KEEPALIVE_TIME)
+        .with_interval(KEEPALIVE_INTERVAL)
+        .with_retries(KEEPALIVE_PROBE_COUNT);
+    SockRef::from(socket).set_tcp_keepalive(&keepalive)
+}

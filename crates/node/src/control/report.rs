@@ -1,0 +1,122 @@
+//! Merges the shards' reports into the node's, keeping only the newest unsent value of each item.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+use voldrain_types::control::{NodeMessage, Report};
+use voldrain_types::{HostId, ReplicaStatus, StoreRevision, TargetStatus, VolumeId};
+
+use crate::shard::ShardReport;
+
+#[derive(Default)]
+struct Changes {
+    targets: BTreeMap<VolumeId, TargetStatus>,
+    replicas: BTreeMap<VolumeId, ReplicaStatus>,
+    prepared_volumes: BTreeSet<VolumeId>,
+    host_connections: BTreeMap<HostId, bool>,
+    volume_loads: BTreeMap<VolumeId, u32>,
+    verify_results: Vec<NodeMessage>,
+    /// `None` until the first report of the stream.
+    sent_revision: Option<StoreRevision>,
+}
+
+pub(super) struct Outbox {
+    /// Counts snapshots. A shard reports its complete state after each, so older reports are dropped.
+    snapshot_number: u64,
+    /// `None` for a shard that has not reported since the snapshot.
+    applied_revisions: Vec<Option<StoreRevision>>,
+    changes: Changes,
+}
+
+impl Outbox {
+    pub fn new(shard_count: u16) -> Self {
+        Self {
+            snapshot_number: 0,
+            applied_revisions: vec![None; shard_count.into()],
+            changes: Changes::default(),
+        }
+    }
+
+    /// Forgets everything unsent and returns the number of the new snapshot.
+    pub fn start_snapshot(&mut self) -> u64 {
+        self.snapshot_number += 1;
+        self.applied_revisions.fill(None);
+        self.changes = Changes::default();
+        self.snapshot_number
+    }
+
+    pub fn add_report(&mut self, shard_report: ShardReport) {
+        let ShardReport { shard_index, snapshot_number, report, volume_loads, verify_results } = shard_report;
+        if snapshot_number != self.snapshot_number {
+            return;
+        }
+        self.applied_revisions[usize::from(shard_index)] = Some(report.applied_revision);
+        let changes = &mut self.changes;
+        changes.targets.extend(report.targets.into_iter().map(|status| (status.volume, status)));
+        changes.replicas.extend(report.replicas.into_iter().map(|status| (status.volume, status)));
+        changes.prepared_volumes.extend(report.prepared_volumes);
+        changes.host_connections.extend(report.host_connections);
+        changes.volume_loads.extend(volume_loads);
+        changes.verify_results.extend(verify_results);
+    }
+
+    pub fn take_volume_loads(&mut self) -> Vec<(VolumeId, u32)> {
+        take(&mut self.changes.volume_loads).into_iter().collect()
+    }
+
+    /// Returns nothing until every shard has reported, because the first report must be complete.
+    pub fn take_messages(&mut self) -> Vec<NodeMessage> {
+        let Some(&Some(applied_revision)) = self.applied_revisions.iter().min() else { return Vec::new() };
+        let changes = &mut self.changes;
+        let report = Report {
+            targets: take(&mut changes.targets).into_values().collect(),
+            replicas: take(&mut changes.replicas).into_values().collect(),
+            prepared_volumes: take(&mut changes.prepared_volumes).into_iter().collect(),
+            host_connections: take(&mut changes.host_connections).into_iter().collect(),
+            applied_revision,
+        };
+        let is_changed = changes.sent_revision.replace(applied_revision) != Some(applied_revision)
+            || report != Report { applied_revision, ..Default::default() };
+        let report = is_changed.then_some(NodeMessage::Report(report));
+        report.into_iter().chain(take(&mut changes.verify_results)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_report(revision: u64, host_connections: &[(u32, bool)]) -> Report {
+        Report {
+            applied_revision: StoreRevision(revision),
+            host_connections: host_connections.iter().map(|&(host, state)| (HostId(host), state)).collect(),
+            ..Default::default()
+        }
+    }
+
+    fn add_report(outbox: &mut Outbox, shard_index: u16, snapshot_number: u64, report: Report) {
+        outbox.add_report(ShardReport { shard_index, snapshot_number, report, ..Default::default() });
+    }
+
+    #[test]
+    fn first_report_waits_for_every_shard_and_has_the_lowest_revision() {
+        let mut outbox = Outbox::new(2);
+        let snapshot_number = outbox.start_snapshot();
+        add_report(&mut outbox, 0, snapshot_number, build_report(7, &[(1, true)]));
+        assert_eq!(outbox.take_messages(), []);
+        add_report(&mut outbox, 0, snapshot_number, build_report(8, &[(1, false)]));
+        add_report(&mut outbox, 1, snapshot_number, build_report(7, &[(2, true)]));
+        assert_eq!(outbox.take_messages(), [NodeMessage::Report(build_report(7, &[(1, false), (2, true)]))]);
+        assert_eq!(outbox.take_messages(), []);
+    }
+
+    #[test]
+    fn report_from_before_the_snapshot_is_dropped() {
+        let mut outbox = Outbox::new(1);
+        let (old_number, new_number) = (outbox.start_snapshot(), outbox.start_snapshot());
+        add_report(&mut outbox, 0, old_number, build_report(3, &[(1, true)]));
+        assert_eq!(outbox.take_messages(), []);
+        add_report(&mut outbox, 0, new_number, build_report(4, &[]));
+        assert_eq!(outbox.take_messages(), [NodeMessage::Report(build_report(4, &[]))]);
+    }
+}

@@ -1,0 +1,214 @@
+//! The data directory: `identity.json`, `seen-revision` and one `shard-N` directory for each shard.
+//!
+//! The identity is written before any shard directory exists, and names its cluster before any replica
+//! exists. One process at a time holds a lock on the directory.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+use voldrain_types::StoreRevision;
+
+use crate::config::MAX_SHARD_COUNT;
+
+const FORMAT_VERSION: u32 = 1;
+const IDENTITY_FILE_NAME: &str = "identity.json";
+const REVISION_FILE_NAME: &str = "seen-revision";
+const CORES_PER_DEFAULT_SHARD: usize = 8;
+const MAX_DEFAULT_SHARD_COUNT: usize = 8;
+
+#[derive(Deserialize)]
+struct FormatHeader {
+    format_version: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Identity {
+    format_version: u32,
+    node_name: String,
+    cluster: Option<Uuid>,
+    shard_count: u16,
+}
+
+#[derive(Debug)]
+pub(crate) struct DataDirectory {
+    path: PathBuf,
+    identity: Identity,
+    revision_file: File,
+    initial_revision: StoreRevision,
+    locked_directory: File,
+}
+
+impl DataDirectory {
+    /// Opens the directory of `node_name`, and formats it if it is new.
+    pub fn open(path: &Path, node_name: &str, shard_count: Option<u16>) -> Result<Self> {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let locked_directory = File::open(path)?;
+        match locked_directory.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another node process is using it"),
+            result => result?,
+        }
+        let identity = match fs::read_to_string(path.join(IDENTITY_FILE_NAME)) {
+            Ok(text) => parse_identity(&text)?,
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                format_directory(path, node_name, shard_count)?
+            }
+            Err(error) => return Err(error).context(format!("cannot read {IDENTITY_FILE_NAME}")),
+        };
+        ensure!(
+            identity.node_name == node_name,
+            "it belongs to node {:?}, and this node is {node_name:?}",
+            identity.node_name
+        );
+        if let Some(count) = shard_count.filter(|count| *count != identity.shard_count) {
+            bail!(
+                "it was formatted with shards = {}, and cannot be changed to {count}",
+                identity.shard_count
+            );
+        }
+        let revision_path = path.join(REVISION_FILE_NAME);
+        let revision_file = File::options().write(true).create(true).truncate(false).open(&revision_path)?;
+        locked_directory.sync_all()?;
+        // A power loss during the first write leaves the file empty or filled with zero bytes.
+        let initial_revision = match fs::read_to_string(&revision_path)?.trim_matches(['\0', '\n']) {
+            "" => StoreRevision(0),
+            text => StoreRevision(text.parse().context(format!("{REVISION_FILE_NAME} is corrupt"))?),
+        };
+        Ok(Self { path: path.to_owned(), identity, revision_file, initial_revision, locked_directory })
+    }
+
+    pub fn get_shard_count(&self) -> u16 {
+        self.identity.shard_count
+    }
+
+    pub fn get_shard_path(&self, shard_index: u16) -> PathBuf {
+        self.path.join(format!("shard-{shard_index}"))
+    }
+
+    /// Returns the cluster that the directory belonged to when it was opened.
+    pub fn get_initial_cluster(&self) -> Option<Uuid> {
+        self.identity.cluster
+    }
+
+    pub fn get_initial_revision(&self) -> StoreRevision {
+        self.initial_revision
+    }
+
+    pub fn get_file_system_bytes(&self) -> Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.locked_directory)?;
+        Ok(statistics.f_blocks.saturating_mul(statistics.f_frsize))
+    }
+
+    pub fn save_cluster(&self, cluster: Uuid) -> Result<()> {
+        write_identity(&self.path, &Identity { cluster: Some(cluster), ..self.identity.clone() })
+    }
+
+    /// Overwrites part of one sector, which is atomic and needs no file system journal commit.
+    pub fn save_revision(&self, revision: StoreRevision) -> std::io::Result<()> {
+        self.revision_file.write_all_at(format!("{:020}\n", revision.0).as_bytes(), 0)?;
+        self.revision_file.sync_data()
+    }
+}
+
+fn parse_identity(text: &str) -> Result<Identity> {
+    let describe_error = || format!("{IDENTITY_FILE_NAME} is corrupt");
+    let FormatHeader { format_version } = serde_json::from_str(text).with_context(describe_error)?;
+    ensure!(
+        format_version == FORMAT_VERSION,
+        "it has format version {format_version}, and this release supports only version {FORMAT_VERSION}"
+    );
+    let identity: Identity = serde_json::from_str(text).with_context(describe_error)?;
+    ensure!((1..=MAX_SHARD_COUNT).contains(&identity.shard_count), describe_error());
+    Ok(identity)
+}
+
+fn format_directory(path: &Path, node_name: &str, shard_count: Option<u16>) -> Result<Identity> {
+    ensure!(
+        !path.join("shard-0").exists(),
+        "it holds shard directories but no {IDENTITY_FILE_NAME}: restore that file, or empty the directory \
+         to have its replicas rebuilt"
+    );
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let default_count = (core_count / CORES_PER_DEFAULT_SHARD).clamp(1, MAX_DEFAULT_SHARD_COUNT) as u16;
+    let identity = Identity {
+        format_version: FORMAT_VERSION,
+        node_name: node_name.to_owned(),
+        cluster: None,
+        shard_count: shard_count.unwrap_or(default_count),
+    };
+    write_identity(path, &identity)?;
+    Ok(identity)
+}
+
+fn write_identity(directory: &Path, identity: &Identity) -> Result<()> {
+    let temporary_path = directory.join(format!("{IDENTITY_FILE_NAME}.new"));
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(format!("{}\n", serde_json::to_string_pretty(identity)?).as_bytes())?;
+    file.sync_all()?;
+    fs::rename(temporary_path, directory.join(IDENTITY_FILE_NAME))?;
+    Ok(File::open(directory)?.sync_all()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_directory() -> tempfile::TempDir {
+        let root = tempfile::tempdir().unwrap();
+        DataDirectory::open(root.path(), "a", Some(3)).unwrap();
+        root
+    }
+
+    fn assert_refused(path: &Path, node_name: &str, shard_count: Option<u16>, expected: &str) {
+        let error = format!("{:#}", DataDirectory::open(path, node_name, shard_count).unwrap_err());
+        assert!(error.contains(expected), "{error}");
+    }
+
+    #[test]
+    fn identity_and_revision_survive_a_restart() {
+        let (root, cluster) = (create_directory(), Uuid::new_v4());
+        let directory = DataDirectory::open(root.path(), "a", None).unwrap();
+        directory.save_cluster(cluster).unwrap();
+        directory.save_revision(StoreRevision(42)).unwrap();
+        drop(directory);
+        let directory = DataDirectory::open(root.path(), "a", None).unwrap();
+        assert_eq!(directory.get_initial_cluster(), Some(cluster));
+        assert_eq!(directory.get_initial_revision(), StoreRevision(42));
+        assert_eq!(directory.get_shard_count(), 3);
+    }
+
+    #[test]
+    fn directory_of_another_node_is_refused() {
+        assert_refused(create_directory().path(), "b", None, "belongs to node \"a\"");
+    }
+
+    #[test]
+    fn changed_shard_count_is_refused() {
+        assert_refused(create_directory().path(), "a", Some(2), "shards = 3");
+    }
+
+    #[test]
+    fn second_process_is_refused() {
+        let root = create_directory();
+        let _first = DataDirectory::open(root.path(), "a", None).unwrap();
+        assert_refused(root.path(), "a", None, "another node process");
+    }
+
+    #[test]
+    fn unknown_format_version_is_refused() {
+        let root = create_directory();
+        fs::write(root.path().join(IDENTITY_FILE_NAME), r#"{"format_version": 2}"#).unwrap();
+        assert_refused(root.path(), "a", None, "format version 2");
+    }
+
+    #[test]
+    fn replicas_without_an_identity_are_not_adopted() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir(root.path().join("shard-0")).unwrap();
+        assert_refused(root.path(), "a", None, "no identity.json");
+    }
+}

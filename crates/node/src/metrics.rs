@@ -1,0 +1,68 @@
+//! The node's metrics. No label carries a name or an identifier, so their number is fixed.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use voldrain_types::VolumeId;
+use voldrain_types::control::NodeStatistics;
+
+macro_rules! define_metrics {
+    ($($name:ident: $kind:ty = $initial:expr, $help:literal;)*) => {
+        pub(crate) struct Metrics {
+            registry: Registry,
+            $(#[doc = $help] pub $name: $kind,)*
+        }
+
+        impl Default for Metrics {
+            fn default() -> Self {
+                let mut registry = Registry::with_prefix("voldrain_node");
+                $(
+                    let $name: $kind = $initial;
+                    registry.register(stringify!($name), $help, $name.clone());
+                )*
+                Self { registry, $($name,)* }
+            }
+        }
+    };
+}
+
+define_metrics! {
+    host_reads: Counter = Counter::default(), "Host reads submitted to targets";
+    host_writes: Counter = Counter::default(), "Host writes and zeroing requests submitted to targets";
+    host_read_bytes: Counter = Counter::default(), "Bytes requested by host reads";
+    host_written_bytes: Counter = Counter::default(), "Bytes of data in host writes";
+    host_retries: Counter = Counter::default(), "Host requests answered with the inaccessible status";
+    host_errors: Counter = Counter::default(), "Host requests answered with a final error";
+    catch_up_bytes: Counter = Counter::default(), "Resync and rebuild bytes received";
+    repaired_blocks: Counter = Counter::default(), "Blocks replaced after they failed their checksum";
+    single_copy_writes: Counter = Counter::default(), "Writes of replicated volumes acknowledged on one copy";
+    accepted_associations: Counter = Counter::default(), "NVMe associations accepted";
+    connections: Gauge = Gauge::default(), "Open host connections and replication links";
+    failed_stores: Gauge = Gauge::default(), "Shards whose store has failed and takes no writes";
+    controller_connected: Gauge = Gauge::default(), "1 while the node has a stream to a controller";
+    switchover_hold_seconds: Histogram = create_histogram(), "From the handoff request until the target served";
+}
+
+/// From 125 microseconds to 16 seconds.
+fn create_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(125e-6, 2.0, 18))
+}
+
+impl Metrics {
+    pub fn encode(&self) -> String {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry)
+            .expect("a String accepts writes");
+        text
+    }
+
+    pub fn get_statistics(&self, volume_loads: Vec<(VolumeId, u32)>) -> NodeStatistics {
+        NodeStatistics {
+            catch_up_bytes: self.catch_up_bytes.get(),
+            single_copy_write_count: self.single_copy_writes.get(),
+            accepted_association_count: self.accepted_associations.get(),
+            volume_loads,
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! The sockets of a shard, and the lists of those with work to do in this loop iteration.
+
+use std::io;
+
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use voldrain_nvme::target::ConnectionKey;
+use voldrain_replication::{ConnectionId, LinkKey};
+
+use crate::socket::{OutputQueue, Socket};
+
+/// A `ConnectionId` holds the slot index in its low bits, and a serial number above them.
+const SLOT_BITS: u32 = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ConnectionRole {
+    Host(ConnectionKey),
+    InboundLink(ConnectionId),
+    OutboundLink(LinkKey),
+}
+
+pub(super) struct Connection {
+    pub socket: Socket,
+    pub role: ConnectionRole,
+    /// Unused for hosts, whose output the NVMe target holds.
+    pub output: OutputQueue,
+    /// The peer does not read its replies, so its requests are not read either.
+    pub is_throttled: bool,
+    is_listed_for_receive: bool,
+    is_listed_for_send: bool,
+}
+
+enum LinkState {
+    Connecting { attempt_number: u64 },
+    Open { slot: usize },
+}
+
+/// A listed slot may have been closed or reused since. That costs at most one spurious system call.
+#[derive(Default)]
+pub(super) struct Connections {
+    slots: Slab<Connection>,
+    hosts: FxHashMap<ConnectionKey, usize>,
+    links: FxHashMap<LinkKey, LinkState>,
+    last_serial_number: u64,
+    receive_list: Vec<usize>,
+    send_list: Vec<usize>,
+}
+
+impl Connections {
+    pub fn get_mut(&mut self, slot: usize) -> Option<&mut Connection> {
+        self.slots.get_mut(slot)
+    }
+
+    pub fn allocate_connection_id(&mut self) -> ConnectionId {
+        self.last_serial_number += 1;
+        ConnectionId(self.last_serial_number << SLOT_BITS | self.slots.vacant_key() as u64)
+    }
+
+    pub fn insert(
+        &mut self,
+        registry: &mio::Registry,
+        mut socket: Socket,
+        role: ConnectionRole,
+    ) -> io::Result<()> {
+        socket.register(registry, mio::Token(self.slots.vacant_key()))?;
+        let slot = self.slots.insert(Connection {
+            socket,
+            role,
+            output: OutputQueue::default(),
+            is_throttled: false,
+            is_listed_for_receive: false,
+            is_listed_for_send: false,
+        });
+        match role {
+            ConnectionRole::Host(key) => _ = self.hosts.insert(key, slot),
+            ConnectionRole::OutboundLink(key) => _ = self.links.insert(key, LinkState::Open { slot }),
+            ConnectionRole::InboundLink(_) => {}
+        }
+        self.list_for_receive(slot);
+        self.list_for_send(slot);
+        Ok(())
+    }
+
+    pub fn remove(&mut self, slot: usize) -> Option<Connection> {
+        let connection = self.slots.try_remove(slot)?;
+        match connection.role {
+            ConnectionRole::Host(key) => _ = self.hosts.remove(&key),
+            ConnectionRole::OutboundLink(key) => _ = self.links.remove(&key),
+            ConnectionRole::InboundLink(_) => {}
+        }
+        Some(connection)
+    }
+
+    pub fn find_slot(&self, role: ConnectionRole) -> Option<usize> {
+        match role {
+            ConnectionRole::Host(key) => self.hosts.get(&key).copied(),
+            ConnectionRole::OutboundLink(key) => match self.links.get(&key)? {
+                LinkState::Open { slot } => Some(*slot),
+                LinkState::Connecting { .. } => None,
+            },
+            ConnectionRole::InboundLink(id) => {
+                let slot = (id.0 % (1 << SLOT_BITS)) as usize;
+                (self.slots.get(slot)?.role == role).then_some(slot)
+            }
+        }
+    }
+
+    /// Closes the link or abandons the attempt to open it.
+    pub fn remove_link(&mut self, key: LinkKey) {
+        if let Some(LinkState::Open { slot }) = self.links.remove(&key) {
+            self.remove(slot);
+        }
+    }
+
+    /// Replaces any connection or attempt for `key`, and returns the number of the new attempt.
+    pub fn start_attempt(&mut self, key: LinkKey) -> u64 {
+        self.remove_link(key);
+        self.last_serial_number += 1;
+        self.links.insert(key, LinkState::Connecting { attempt_number: self.last_serial_number });
+        self.last_serial_number
+    }
+
+    /// Returns false for an attempt that was abandoned.
+    pub fn finish_attempt(&mut self, key: LinkKey, number: u64) -> bool {
+        matches!(self.links.get(&key), Some(LinkState::Connecting { attempt_number }) if *attempt_number == number)
+            && self.links.remove(&key).is_some()
+    }
+
+    pub fn handle_event(&mut self, event: &mio::event::Event) {
+        let slot = event.token().0;
+        let Some(connection) = self.slots.get_mut(slot) else { return };
+        if connection.socket.handle_event(event) {
+            self.list_for_send(slot);
+        }
+        self.list_for_receive(slot);
+    }
+
+    /// Lists the connection if it may have input.
+    pub fn list_for_receive(&mut self, slot: usize) {
+        if let Some(connection) = self.slots.get_mut(slot)
+            && connection.socket.is_readable()
+            && !connection.is_throttled
+            && !std::mem::replace(&mut connection.is_listed_for_receive, true)
+        {
+            self.receive_list.push(slot);
+        }
+    }
+
+    pub fn list_for_send(&mut self, slot: usize) -> &mut Connection {
+        let connection = &mut self.slots[slot];
+        if !std::mem::replace(&mut connection.is_listed_for_send, true) {
+            self.send_list.push(slot);
+        }
+        connection
+    }
+
+    /// Moves the receive list into the empty `slots`.
+    pub fn take_receive_list(&mut self, slots: &mut Vec<usize>) {
+        std::mem::swap(&mut self.receive_list, slots);
+        slots.retain(|slot| {
+            self.slots.get_mut(*slot).is_some_and(|c| std::mem::take(&mut c.is_listed_for_receive))
+        });
+    }
+
+    /// Moves the send list into the empty `slots`.
+    pub fn take_send_list(&mut self, slots: &mut Vec<usize>) {
+        std::mem::swap(&mut self.send_list, slots);
+        slots.retain(|slot| {
+            self.slots.get_mut(*slot).is_some_and(|c| std::mem::take(&mut c.is_listed_for_send))
+        });
+    }
+
+    pub fn has_listed_connections(&self) -> bool {
+        !self.receive_list.is_empty() || !self.send_list.is_empty()
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.slots.len()
+    }
+}

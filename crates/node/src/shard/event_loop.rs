@@ -1,0 +1,293 @@
+//! The event loop of a shard.
+//!
+//! One iteration reads each ready socket once, runs the state machines over the whole batch, and writes
+//! each socket once. Batches therefore grow with load, and an idle shard blocks without a timer.
+
+use std::io;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Buf;
+use slab::Slab;
+use tokio::sync::mpsc::UnboundedSender;
+use voldrain_nvme::target::{Target, TargetConfig};
+use voldrain_replication::{Engine, EngineConfig, Reply, Request, WireMessage};
+use voldrain_storage::{DiskStore, JobRunner};
+use voldrain_types::control::Update;
+use voldrain_types::{NodeId, Timestamp};
+
+use super::connections::{ConnectionRole, Connections};
+use super::load_meter::LoadMeter;
+use super::replica_side::{PublishedCounters, RequestOrigin};
+use super::reporter::Reporter;
+use super::{ShardEvent, ShardMessage, ShardSet};
+use crate::socket::{ReceiveBuffer, Socket};
+
+const MAX_EVENT_COUNT: usize = 256;
+/// With more unsent output than this, a host's or a peer's requests are not read.
+const THROTTLE_BYTES: usize = 4 << 20;
+/// A link with more unsent requests than this is closed. Targets do not wait for a syncing member, so
+/// nothing else bounds the writes queued for one.
+const MAX_UNSENT_REQUEST_BYTES: usize = 256 << 20;
+
+pub(super) struct Shard {
+    pub index: u16,
+    pub now: Timestamp,
+    pub shards: ShardSet,
+    pub events: UnboundedSender<ShardEvent>,
+    pub poll: mio::Poll,
+    pub engine: Engine<DiskStore>,
+    job_runner: JobRunner,
+    /// Replaced at the first snapshot, which gives the node's id. It has no connections until then.
+    pub target: Target,
+    pub connections: Connections,
+    /// The origin of each request in the engine, by the tag that the engine knows.
+    pub request_origins: Slab<RequestOrigin>,
+    /// Messages for each other shard, sent at the end of the iteration.
+    pub shard_batches: Vec<Vec<ShardMessage>>,
+    pub reporter: Reporter,
+    pub load_meter: LoadMeter,
+    pub counters: PublishedCounters,
+    receive_buffer: ReceiveBuffer,
+    has_snapshot: bool,
+    is_stopping: bool,
+}
+
+fn create_target(node: NodeId) -> Target {
+    Target::new(TargetConfig { node, random_seed: rand::random() })
+}
+
+impl Shard {
+    pub fn new(
+        config: EngineConfig,
+        store: DiskStore,
+        poll: mio::Poll,
+        shards: ShardSet,
+        events: UnboundedSender<ShardEvent>,
+    ) -> Self {
+        let (index, runner_shards) = (config.shard_index, shards.clone());
+        Self {
+            index,
+            job_runner: JobRunner::new(move || runner_shards.get_shard(index).notify()),
+            now: shards.get_time(),
+            shard_batches: (0..config.shard_count).map(|_| Vec::new()).collect(),
+            reporter: Reporter::new(config.shard_index, config.shard_count),
+            engine: Engine::new(config, store),
+            target: create_target(NodeId::default()),
+            connections: Connections::default(),
+            request_origins: Slab::new(),
+            load_meter: LoadMeter::default(),
+            counters: PublishedCounters::default(),
+            receive_buffer: ReceiveBuffer::default(),
+            has_snapshot: false,
+            is_stopping: false,
+            shards,
+            events,
+            poll,
+        }
+    }
+
+    pub fn run(mut self) -> Result<()> {
+        let mut events = mio::Events::with_capacity(MAX_EVENT_COUNT);
+        let (mut messages, mut slots) = (Vec::new(), Vec::new());
+        while !self.is_stopping {
+            self.wait_for_events(&mut events)?;
+            events.iter().for_each(|event| self.connections.handle_event(event));
+            self.shards.get_shard(self.index).receive_batch(&mut messages);
+            messages.drain(..).for_each(|message| self.handle_message(message));
+            self.connections.take_receive_list(&mut slots);
+            slots.drain(..).for_each(|slot| self.receive(slot));
+            self.job_runner.collect_results(self.engine.get_store_mut());
+            self.run_state_machines();
+            self.send_shard_batches();
+            self.connections.take_send_list(&mut slots);
+            slots.drain(..).for_each(|slot| self.send(slot));
+            self.job_runner.dispatch_jobs(self.engine.get_store_mut());
+            self.publish_changes();
+        }
+        // Hosts and peers learn of the exit now, not after the store has been flushed.
+        drop(self.connections);
+        Ok(self.job_runner.shutdown(self.engine.get_store_mut())?)
+    }
+
+    fn wait_for_events(&mut self, events: &mut mio::Events) -> io::Result<()> {
+        let may_block = !self.connections.has_listed_connections()
+            && self.shards.get_shard(self.index).prepare_to_block();
+        let deadlines = [
+            self.engine.get_next_deadline(),
+            self.target.get_next_deadline(),
+            self.load_meter.get_next_deadline(),
+        ];
+        let timeout = match may_block {
+            true => deadlines.into_iter().flatten().min().map(|deadline| deadline.saturating_sub(self.now)),
+            false => Some(Duration::ZERO),
+        };
+        self.shards.set_busy_since(self.index, Timestamp::ZERO);
+        let result = self.poll.poll(events, timeout);
+        self.now = self.shards.get_time();
+        self.shards.set_busy_since(self.index, self.now);
+        result.or_else(|error| if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) })
+    }
+
+    fn handle_message(&mut self, message: ShardMessage) {
+        match message {
+            ShardMessage::Snapshot { node, snapshot_number, update } => {
+                self.apply_snapshot(node, snapshot_number, &update);
+            }
+            ShardMessage::Update(update) => {
+                self.target.handle_update(self.now, &update);
+                self.engine.handle_update(self.now, &update);
+                self.drain_engine_outputs();
+                self.reporter.handle_update(&update);
+            }
+            ShardMessage::Verify { request_id, volume } => {
+                self.engine.start_verify(self.now, request_id, volume)
+            }
+            ShardMessage::InboundLink(socket) => {
+                let id = self.connections.allocate_connection_id();
+                self.add_connection(*socket, ConnectionRole::InboundLink(id));
+            }
+            ShardMessage::OutboundLink { key, attempt_number, socket } => {
+                self.handle_connect_result(key, attempt_number, socket);
+            }
+            ShardMessage::HostConnection(connection) => self.accept_host(*connection),
+            ShardMessage::Stop => self.is_stopping = true,
+            ShardMessage::HostRequest { origin_index, request } => self.submit_request(origin_index, request),
+            ShardMessage::HostResponse(response) => self.target.handle_host_response(self.now, response),
+            ShardMessage::PathState { volume, state } => {
+                self.target.handle_path_state(self.now, volume, state)
+            }
+            ShardMessage::VolumePrepared { origin_index, volume } => {
+                self.reporter.handle_volume_prepared(origin_index, volume);
+            }
+        }
+    }
+
+    fn apply_snapshot(&mut self, node: NodeId, snapshot_number: u64, update: &Update) {
+        if !std::mem::replace(&mut self.has_snapshot, true) {
+            self.target = create_target(node);
+        }
+        self.drain_engine_outputs();
+        self.reporter.start_snapshot(snapshot_number);
+        self.load_meter.forget_reported_rates();
+        self.target.handle_snapshot(self.now, update);
+        self.engine.handle_snapshot(self.now, node, update);
+        self.drain_engine_outputs();
+        self.reporter.handle_update(update);
+    }
+
+    /// Runs until neither state machine has anything for the other.
+    fn run_state_machines(&mut self) {
+        self.target.process(self.now);
+        self.drain_target_outputs();
+        loop {
+            self.engine.process(self.now);
+            self.drain_engine_outputs();
+            self.target.process(self.now);
+            if !self.drain_target_outputs() {
+                return;
+            }
+        }
+    }
+
+    fn send_shard_batches(&mut self) {
+        for (index, batch) in (0..).zip(&mut self.shard_batches).filter(|(_, batch)| !batch.is_empty()) {
+            self.shards.get_shard(index).send_batch(batch);
+        }
+    }
+
+    /// Returns whether the connection was added. If not, its state machine has been told.
+    pub fn add_connection(&mut self, socket: Socket, role: ConnectionRole) -> bool {
+        let result = self.connections.insert(self.poll.registry(), socket, role);
+        if let Err(error) = &result {
+            tracing::warn!(%error, ?role, "cannot register a connection");
+            self.report_closed(role);
+        }
+        result.is_ok()
+    }
+
+    fn fail_connection(&mut self, slot: usize, error: &io::Error) {
+        let Some(connection) = self.connections.remove(slot) else { return };
+        match error.kind() {
+            io::ErrorKind::Other => tracing::warn!(%error, role = ?connection.role, "closing a connection"),
+            _ => tracing::debug!(%error, role = ?connection.role, "connection closed"),
+        }
+        self.report_closed(connection.role);
+    }
+
+    pub fn report_closed(&mut self, role: ConnectionRole) {
+        match role {
+            ConnectionRole::Host(key) => self.target.handle_connection_closed(self.now, key),
+            ConnectionRole::InboundLink(id) => self.engine.handle_connection_closed(id),
+            ConnectionRole::OutboundLink(key) => self.engine.handle_link_down(self.now, key),
+        }
+        self.drain_engine_outputs();
+        // The state machines must run again, also if they have already run in this iteration.
+        self.shards.get_shard(self.index).notify();
+    }
+
+    fn receive(&mut self, slot: usize) {
+        match self.receive_messages(slot) {
+            Ok(()) => self.connections.list_for_receive(slot),
+            Err(error) => self.fail_connection(slot, &error),
+        }
+    }
+
+    fn receive_messages(&mut self, slot: usize) -> io::Result<()> {
+        let Some(connection) = self.connections.get_mut(slot) else { return Ok(()) };
+        let socket = &mut connection.socket;
+        // Messages that arrived before the end of the stream still count.
+        let result = socket.receive(&mut self.receive_buffer);
+        let frame_bytes = match connection.role {
+            ConnectionRole::Host(key) => {
+                self.target.handle_received(self.now, key, &mut socket.input);
+                Some(socket.input.len() + self.target.get_missing_bytes(key))
+            }
+            ConnectionRole::InboundLink(id) => {
+                while let Some(request) = Request::decode(&mut socket.input).map_err(io::Error::other)? {
+                    self.engine.handle_request(self.now, id, request);
+                }
+                Request::get_frame_length(&socket.input).map_err(io::Error::other)?
+            }
+            ConnectionRole::OutboundLink(key) => {
+                while let Some(reply) = Reply::decode(&mut socket.input).map_err(io::Error::other)? {
+                    self.engine.handle_reply(self.now, key, reply);
+                }
+                Reply::get_frame_length(&socket.input).map_err(io::Error::other)?
+            }
+        };
+        socket.compact_input(frame_bytes.unwrap_or(0));
+        result
+    }
+
+    fn send(&mut self, slot: usize) {
+        if let Err(error) = self.send_output(slot) {
+            self.fail_connection(slot, &error);
+        }
+    }
+
+    fn send_output(&mut self, slot: usize) -> io::Result<()> {
+        let Some(connection) = self.connections.get_mut(slot) else { return Ok(()) };
+        let output: &mut dyn Buf = match connection.role {
+            ConnectionRole::Host(key) => match self.target.get_transmit_queue(key) {
+                Some(queue) => queue,
+                None => return Ok(()),
+            },
+            _ => &mut connection.output,
+        };
+        let can_continue = connection.socket.send(output)?;
+        let unsent_bytes = output.remaining();
+        match connection.role {
+            ConnectionRole::OutboundLink(_) if unsent_bytes > MAX_UNSENT_REQUEST_BYTES => {
+                return Err(io::Error::other(format!("the peer has left {unsent_bytes} bytes unread")));
+            }
+            ConnectionRole::OutboundLink(_) => {}
+            _ => connection.is_throttled = unsent_bytes > THROTTLE_BYTES,
+        }
+        if can_continue {
+            self.connections.list_for_send(slot);
+        }
+        self.connections.list_for_receive(slot);
+        Ok(())
+    }
+}

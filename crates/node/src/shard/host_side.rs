@@ -1,0 +1,67 @@
+//! Carries out the outputs of the shard's NVMe target.
+
+use voldrain_nvme::target::Output;
+
+use super::connections::ConnectionRole;
+use super::event_loop::Shard;
+use super::{HostConnection, ShardMessage};
+
+impl Shard {
+    pub fn accept_host(&mut self, connection: HostConnection) {
+        let HostConnection { socket, handshake, options } = connection;
+        let key = self.target.accept_connection(self.now, handshake, options);
+        self.add_connection(socket, ConnectionRole::Host(key));
+    }
+
+    /// Returns whether the engine received a request.
+    pub fn drain_target_outputs(&mut self) -> bool {
+        let shard_count = self.shards.get_shard_count();
+        let mut has_local_request = false;
+        while let Some(output) = self.target.poll_output() {
+            match output {
+                Output::Request(request) => match request.volume.get_shard_index(shard_count) {
+                    index if index == self.index => {
+                        has_local_request = true;
+                        self.submit_request(index, request);
+                    }
+                    index => self.send_to_shard(
+                        index,
+                        ShardMessage::HostRequest { origin_index: self.index, request },
+                    ),
+                },
+                Output::Transmit(key) => {
+                    if let Some(slot) = self.connections.find_slot(ConnectionRole::Host(key)) {
+                        self.connections.list_for_send(slot);
+                    }
+                }
+                Output::Close(key) => {
+                    let slot = self.connections.find_slot(ConnectionRole::Host(key));
+                    let connection = slot.and_then(|slot| self.connections.remove(slot));
+                    if let (Some(mut connection), Some(queue)) =
+                        (connection, self.target.get_transmit_queue(key))
+                    {
+                        // The last PDU may explain the closure. It is sent only if that needs no waiting.
+                        let _ = connection.socket.send(queue);
+                    }
+                    self.target.handle_connection_closed(self.now, key);
+                }
+                Output::HostConnection { host, is_connected } => {
+                    self.shards.get_metrics().accepted_associations.inc_by(is_connected.into());
+                    self.reporter.set_host_connected(host, is_connected);
+                }
+                Output::VolumePrepared(volume) => match volume.get_shard_index(shard_count) {
+                    index if index == self.index => self.reporter.handle_volume_prepared(index, volume),
+                    index => self.send_to_shard(
+                        index,
+                        ShardMessage::VolumePrepared { origin_index: self.index, volume },
+                    ),
+                },
+            }
+        }
+        has_local_request
+    }
+
+    pub fn send_to_shard(&mut self, shard_index: u16, message: ShardMessage) {
+        self.shard_batches[usize::from(shard_index)].push(message);
+    }
+}

@@ -1,0 +1,217 @@
+//! Shard threads, and the messages to and from them.
+
+mod connections;
+mod event_loop;
+mod host_side;
+mod load_meter;
+mod mailbox;
+mod replica_side;
+mod reporter;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use tokio::sync::mpsc::UnboundedSender;
+use voldrain_nvme::target::{ConnectionOptions, Handshake};
+use voldrain_replication::{EngineConfig, LinkKey};
+use voldrain_storage::{DiskStore, RealFileSystem, StoreConfig};
+use voldrain_types::control::{NodeMessage, Report, Update};
+use voldrain_types::{HostRequest, HostResponse, NodeId, PathState, RunId, Timestamp, VolumeId};
+
+use self::event_loop::Shard;
+use self::mailbox::Mailbox;
+use crate::data_directory::DataDirectory;
+use crate::metrics::Metrics;
+use crate::socket::Socket;
+
+/// A shard that spends this long in one loop iteration stops the node's heartbeats.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+const WAKER_TOKEN: mio::Token = mio::Token(usize::MAX);
+
+/// A host's connection whose Connect command has arrived.
+pub(crate) struct HostConnection {
+    pub socket: Socket,
+    pub handshake: Handshake,
+    pub options: ConnectionOptions,
+}
+
+pub(crate) enum ShardMessage {
+    Snapshot {
+        node: NodeId,
+        snapshot_number: u64,
+        update: Arc<Update>,
+    },
+    Update(Arc<Update>),
+    Verify {
+        request_id: u64,
+        volume: VolumeId,
+    },
+    InboundLink(Box<Socket>),
+    /// The outcome of a `ConnectRequest`. `None` if it failed.
+    OutboundLink {
+        key: LinkKey,
+        attempt_number: u64,
+        socket: Option<Box<Socket>>,
+    },
+    HostConnection(Box<HostConnection>),
+    Stop,
+    // The remaining messages pass between shards.
+    HostRequest {
+        origin_index: u16,
+        request: HostRequest,
+    },
+    HostResponse(HostResponse),
+    PathState {
+        volume: VolumeId,
+        state: PathState,
+    },
+    /// The hosts connected to shard `origin_index` have read the volume's non-optimized state.
+    VolumePrepared {
+        origin_index: u16,
+        volume: VolumeId,
+    },
+}
+
+pub(crate) struct ConnectRequest {
+    pub shard_index: u16,
+    pub key: LinkKey,
+    pub attempt_number: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct ShardReport {
+    pub shard_index: u16,
+    /// The last snapshot that the shard had applied.
+    pub snapshot_number: u64,
+    pub report: Report,
+    pub volume_loads: Vec<(VolumeId, u32)>,
+    pub verify_results: Vec<NodeMessage>,
+}
+
+/// From a shard to the control thread. Their number follows controller updates and link failures, not I/O.
+pub(crate) enum ShardEvent {
+    Connect(ConnectRequest),
+    Report(ShardReport),
+    Exited,
+}
+
+/// Aligned so that shards share no cache line.
+#[repr(align(128))]
+struct ShardHandle {
+    mailbox: Mailbox<ShardMessage>,
+    /// When the current loop iteration began, in microseconds. 0 while the shard waits for events.
+    busy_since: AtomicU64,
+}
+
+struct SharedState {
+    handles: Vec<ShardHandle>,
+    metrics: Metrics,
+    origin: Instant,
+}
+
+/// A handle to all shards of the node.
+#[derive(Clone)]
+pub(crate) struct ShardSet(Arc<SharedState>);
+
+impl ShardSet {
+    pub fn get_shard_count(&self) -> u16 {
+        self.0.handles.len() as u16
+    }
+
+    pub fn get_shard(&self, shard_index: u16) -> &Mailbox<ShardMessage> {
+        &self.0.handles[usize::from(shard_index)].mailbox
+    }
+
+    pub fn get_volume_shard(&self, volume: VolumeId) -> &Mailbox<ShardMessage> {
+        self.get_shard(volume.get_shard_index(self.get_shard_count()))
+    }
+
+    pub fn broadcast(&self, create_message: impl Fn() -> ShardMessage) {
+        Mailbox::broadcast(self.0.handles.iter().map(|handle| &handle.mailbox), create_message);
+    }
+
+    pub fn get_metrics(&self) -> &Metrics {
+        &self.0.metrics
+    }
+
+    /// Whether no shard is stuck. It wakes no shard, so an idle node stays idle.
+    pub fn is_making_progress(&self) -> bool {
+        let oldest_allowed = self.get_time().saturating_sub(PROGRESS_TIMEOUT).as_micros() as u64;
+        let mut start_times = self.0.handles.iter().map(|handle| handle.busy_since.load(Ordering::Relaxed));
+        start_times.all(|start| start == 0 || start >= oldest_allowed)
+    }
+
+    fn get_time(&self) -> Timestamp {
+        self.0.origin.elapsed()
+    }
+
+    fn set_busy_since(&self, shard_index: u16, start: Timestamp) {
+        self.0.handles[usize::from(shard_index)]
+            .busy_since
+            .store(start.as_micros() as u64, Ordering::Relaxed);
+    }
+}
+
+/// Tells the control thread when a shard's thread ends, also by a panic.
+struct ExitNotifier(UnboundedSender<ShardEvent>);
+
+impl Drop for ExitNotifier {
+    fn drop(&mut self) {
+        let _ = self.0.send(ShardEvent::Exited);
+    }
+}
+
+/// Recovers the stores in parallel, and then starts one thread for each.
+pub(crate) fn start_shards(
+    directory: &DataDirectory,
+    run: RunId,
+    events: UnboundedSender<ShardEvent>,
+) -> Result<(ShardSet, Vec<JoinHandle<Result<()>>>)> {
+    let shard_count = directory.get_shard_count();
+    let (mut polls, mut handles) = (Vec::new(), Vec::new());
+    for _ in 0..shard_count {
+        let poll = mio::Poll::new()?;
+        let mailbox = Mailbox::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?);
+        handles.push(ShardHandle { mailbox, busy_since: AtomicU64::new(0) });
+        polls.push(poll);
+    }
+    let stores = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..shard_count)
+            .map(|index| directory.get_shard_path(index))
+            .map(|path| {
+                scope.spawn(move || open_store(&path).context(format!("cannot open {}", path.display())))
+            })
+            .collect();
+        threads.into_iter().map(|thread| convert_panic(thread.join())).collect::<Result<Vec<_>>>()
+    })?;
+    let shards =
+        ShardSet(Arc::new(SharedState { handles, metrics: Metrics::default(), origin: Instant::now() }));
+    let mut threads = Vec::new();
+    for ((index, poll), store) in (0..shard_count).zip(polls).zip(stores) {
+        let (shards, notifier) = (shards.clone(), ExitNotifier(events.clone()));
+        threads.push(std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
+            let config = EngineConfig::new(run, index, shard_count);
+            Shard::new(config, store, poll, shards, notifier.0.clone()).run()
+        })?);
+    }
+    Ok((shards, threads))
+}
+
+fn open_store(path: &Path) -> Result<DiskStore> {
+    Ok(DiskStore::open(Arc::new(RealFileSystem::new(path)?), StoreConfig::default())?)
+}
+
+/// Closes all connections and stores.
+pub(crate) fn stop_shards(shards: &ShardSet, threads: Vec<JoinHandle<Result<()>>>) -> Result<()> {
+    shards.broadcast(|| ShardMessage::Stop);
+    let results: Vec<_> = threads.into_iter().map(|thread| convert_panic(thread.join())).collect();
+    results.into_iter().collect()
+}
+
+fn convert_panic<T>(result: std::thread::Result<Result<T>>) -> Result<T> {
+    result.unwrap_or_else(|_| Err(anyhow!("a shard thread panicked")))
+}

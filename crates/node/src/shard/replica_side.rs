@@ -1,0 +1,196 @@
+//! Feeds the shard's replication engine and carries out its outputs.
+
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use voldrain_replication::{EngineStatistics, LinkKey, Output, WireMessage};
+use voldrain_types::control::NodeMessage;
+use voldrain_types::{HostError, HostOperation, HostRequest, HostResponse, PathState, Timestamp, VolumeId};
+
+use super::connections::ConnectionRole;
+use super::event_loop::Shard;
+use super::{ConnectRequest, ShardEvent, ShardMessage};
+use crate::socket::Socket;
+
+/// How often a busy shard adds its request counts to the metrics that all shards share.
+const PUBLISH_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) struct RequestOrigin {
+    shard_index: u16,
+    tag: u64,
+}
+
+#[derive(Default)]
+pub(super) struct PublishedCounters {
+    /// The values that the metrics include.
+    engine: EngineStatistics,
+    is_store_failed: bool,
+    connection_count: usize,
+    /// The amounts that the metrics do not include yet.
+    read_count: u64,
+    read_bytes: u64,
+    write_count: u64,
+    written_bytes: u64,
+    published_at: Timestamp,
+}
+
+impl Shard {
+    pub fn submit_request(&mut self, origin_index: u16, mut request: HostRequest) {
+        let counters = &mut self.counters;
+        match &request.operation {
+            HostOperation::Read { length_bytes, .. } => {
+                counters.read_count += 1;
+                counters.read_bytes += u64::from(*length_bytes);
+            }
+            HostOperation::Write { data, .. } => {
+                counters.write_count += 1;
+                counters.written_bytes += data.len() as u64;
+            }
+            HostOperation::Zero { .. } => counters.write_count += 1,
+        }
+        self.load_meter.note_request(self.now);
+        request.tag =
+            self.request_origins.insert(RequestOrigin { shard_index: origin_index, tag: request.tag }) as u64;
+        self.engine.handle_host_request(self.now, request);
+    }
+
+    pub fn handle_connect_result(&mut self, key: LinkKey, attempt_number: u64, socket: Option<Box<Socket>>) {
+        self.drain_engine_outputs();
+        if !self.connections.finish_attempt(key, attempt_number) {
+            return;
+        }
+        let role = ConnectionRole::OutboundLink(key);
+        let Some(socket) = socket else { return self.report_closed(role) };
+        if self.add_connection(*socket, role) {
+            self.engine.handle_link_up(self.now, key);
+        }
+    }
+
+    pub fn drain_engine_outputs(&mut self) {
+        while let Some(output) = self.engine.poll_output() {
+            match output {
+                Output::SendRequest(key, request) => {
+                    self.queue_message(ConnectionRole::OutboundLink(key), request)
+                }
+                Output::SendReply(id, reply) => self.queue_message(ConnectionRole::InboundLink(id), reply),
+                Output::HostResponse(response) => self.return_response(response),
+                Output::PathState { volume, state } => self.broadcast_path_state(volume, state),
+                Output::Connect(key) => {
+                    let attempt_number = self.connections.start_attempt(key);
+                    self.send_event(ShardEvent::Connect(ConnectRequest {
+                        shard_index: self.index,
+                        key,
+                        attempt_number,
+                    }));
+                }
+                Output::Disconnect(key) => self.connections.remove_link(key),
+                Output::TargetStatus(status) => self.reporter.get_pending().report.targets.push(status),
+                Output::ReplicaStatus(status) => self.reporter.get_pending().report.replicas.push(status),
+                Output::SwitchoverFinished { volume, hold_time } => {
+                    self.shards.get_metrics().switchover_hold_seconds.observe(hold_time.as_secs_f64());
+                    tracing::debug!(%volume, hold_microseconds = hold_time.as_micros(), "switchover finished");
+                }
+                Output::VerifyFinished { request_id, result } => {
+                    self.reporter
+                        .get_pending()
+                        .verify_results
+                        .push(NodeMessage::VerifyFinished { request_id, result });
+                }
+            }
+        }
+    }
+
+    fn queue_message(&mut self, role: ConnectionRole, message: impl WireMessage) {
+        let Some(slot) = self.connections.find_slot(role) else { return };
+        let output = &mut self.connections.list_for_send(slot).output;
+        if let Some(payload) = message.encode(output.get_header_buffer()) {
+            output.push_payload(payload);
+        }
+    }
+
+    fn return_response(&mut self, mut response: HostResponse) {
+        let origin = self.request_origins.remove(response.tag as usize);
+        response.tag = origin.tag;
+        match response.result {
+            Ok(_) => {}
+            Err(HostError::Inaccessible) => _ = self.shards.get_metrics().host_retries.inc(),
+            Err(_) => _ = self.shards.get_metrics().host_errors.inc(),
+        }
+        if origin.shard_index == self.index {
+            self.target.handle_host_response(self.now, response);
+        } else {
+            self.send_to_shard(origin.shard_index, ShardMessage::HostResponse(response));
+        }
+    }
+
+    /// Uses the same queues as responses, so a host that gets `Inaccessible` finds the new state.
+    fn broadcast_path_state(&mut self, volume: VolumeId, state: PathState) {
+        self.reporter.handle_path_state(volume, state);
+        for index in 0..self.shards.get_shard_count() {
+            if index == self.index {
+                self.target.handle_path_state(self.now, volume, state);
+            } else {
+                self.send_to_shard(index, ShardMessage::PathState { volume, state });
+            }
+        }
+    }
+
+    fn send_event(&self, event: ShardEvent) {
+        // The receiver is gone only while the node stops.
+        let _ = self.events.send(event);
+    }
+
+    /// Passes this iteration's changes to the control thread and to the metrics.
+    pub fn publish_changes(&mut self) {
+        let is_sample_due = self.load_meter.get_next_deadline().is_some_and(|deadline| deadline <= self.now);
+        if is_sample_due {
+            let changes = self.load_meter.finish_sample(self.now, self.engine.take_request_counts());
+            if !changes.is_empty() {
+                self.reporter.get_pending().volume_loads = changes;
+            }
+        }
+        let (metrics, counters) = (self.shards.get_metrics(), &mut self.counters);
+        let add_increase = |counter: &Counter, published: &mut u64, current: u64| {
+            if current != *published {
+                counter.inc_by(current - std::mem::replace(published, current));
+            }
+        };
+        let (statistics, published) = (self.engine.get_statistics(), &mut counters.engine);
+        add_increase(&metrics.catch_up_bytes, &mut published.catch_up_bytes, statistics.catch_up_bytes);
+        add_increase(
+            &metrics.repaired_blocks,
+            &mut published.repaired_block_count,
+            statistics.repaired_block_count,
+        );
+        add_increase(
+            &metrics.single_copy_writes,
+            &mut published.single_copy_write_count,
+            statistics.single_copy_write_count,
+        );
+        if let Some(reason) = self.engine.get_store().get_failure()
+            && !std::mem::replace(&mut counters.is_store_failed, true)
+        {
+            tracing::error!(
+                shard = self.index,
+                reason,
+                "the store failed: repair the disk and restart the node"
+            );
+            metrics.failed_stores.inc();
+        }
+        let connection_count = self.connections.get_count();
+        if connection_count != counters.connection_count {
+            metrics.connections.inc_by(connection_count as i64 - counters.connection_count as i64);
+            counters.connection_count = connection_count;
+        }
+        if is_sample_due || self.now >= counters.published_at + PUBLISH_INTERVAL {
+            counters.published_at = self.now;
+            metrics.host_reads.inc_by(std::mem::take(&mut counters.read_count));
+            metrics.host_read_bytes.inc_by(std::mem::take(&mut counters.read_bytes));
+            metrics.host_writes.inc_by(std::mem::take(&mut counters.write_count));
+            metrics.host_written_bytes.inc_by(std::mem::take(&mut counters.written_bytes));
+        }
+        if let Some(report) = self.reporter.take_report() {
+            self.send_event(ShardEvent::Report(report));
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Buffered nonblocking sockets, plain or TLS, for an edge-triggered event loop.
+//!
+//! An idle socket holds no receive buffer: all sockets of a shard read into one [`ReceiveBuffer`], and
+//! payloads are slices of it. Output is queued and written with one vectored call.
+
+mod output_queue;
+mod tls;
+
+use std::io::{self, IoSlice, Write};
+use std::os::fd::AsFd;
+
+use bytes::{Buf, BytesMut};
+use mio::net::TcpStream;
+use rustix::net::RecvFlags;
+use tokio_util::either::Either;
+
+pub(crate) use output_queue::OutputQueue;
+
+/// A payload keeps its whole chunk allocated, so this also bounds the cost of one retained payload.
+const RECEIVE_CHUNK_BYTES: usize = 256 << 10;
+const MIN_RECEIVE_BYTES: usize = 32 << 10;
+/// A longer incomplete message is continued in its own buffer instead of being copied again.
+const MAX_COPIED_PREFIX_BYTES: usize = 16 << 10;
+/// Bounds the work for one socket in one loop iteration, in each direction.
+const MAX_BYTES_PER_CALL: usize = 256 << 10;
+const MAX_SLICES_PER_WRITE: usize = 192;
+
+/// The receive memory that the sockets of one thread share.
+#[derive(Default)]
+pub(crate) struct ReceiveBuffer {
+    chunk: BytesMut,
+    ciphertext: BytesMut,
+}
+
+pub(crate) struct Socket {
+    stream: TcpStream,
+    tls: Option<Box<rustls::Connection>>,
+    /// Received bytes that the caller has not consumed.
+    pub input: BytesMut,
+    is_readable: bool,
+    is_writable: bool,
+    /// The peer has closed its side, so a short read does not imply that another event will follow.
+    is_read_closed: bool,
+}
+
+impl Socket {
+    /// Takes over a connection whose handshake is complete.
+    pub fn from_stream(stream: voldrain_transport::Stream) -> io::Result<Self> {
+        let (stream, tls) = match stream {
+            Either::Left(stream) => (stream, None),
+            Either::Right(stream) => match *stream {
+                tokio_rustls::TlsStream::Client(stream) => {
+                    let (stream, connection) = stream.into_inner();
+                    (stream, Some(Box::new(connection.into())))
+                }
+                tokio_rustls::TlsStream::Server(stream) => {
+                    let (stream, connection) = stream.into_inner();
+                    (stream, Some(Box::new(connection.into())))
+                }
+            },
+        };
+        Ok(Self {
+            stream: TcpStream::from_std(stream.into_std()?),
+            tls,
+            input: BytesMut::new(),
+            is_readable: true,
+            is_writable: true,
+            is_read_closed: false,
+        })
+    }
+
+    pub fn register(&mut self, registry: &mio::Registry, token: mio::Token) -> io::Result<()> {
+        registry.register(&mut self.stream, token, mio::Interest::READABLE | mio::Interest::WRITABLE)
+    }
+
+    /// Returns whether the socket has just become writable again.
+    pub fn handle_event(&mut self, event: &mio::event::Event) -> bool {
+        self.is_read_closed |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.is_read_closed;
+        (event.is_writable() || event.is_error()) && !std::mem::replace(&mut self.is_writable, true)
+    }
+
+    /// Whether `receive` may find more bytes without another event.
+    pub fn is_readable(&self) -> bool {
+        self.is_readable
+    }
+
+    /// Whether `send` has bytes to write and may write them without another event.
+    fn can_send(&self, output: &dyn Buf) -> bool {
+        self.is_writable && (output.has_remaining() || self.tls.as_ref().is_some_and(|tls| tls.wants_write()))
+    }
+
+    /// Appends to `input` with one system call. The end of the stream is an error.
+    pub fn receive(&mut self, shared: &mut ReceiveBuffer) -> io::Result<()> {
+        let uses_shared_chunk = self.input.len() <= MAX_COPIED_PREFIX_BYTES;
+        let destination = if uses_shared_chunk {
+            if shared.chunk.capacity() < self.input.len() + MIN_RECEIVE_BYTES {
+                shared.chunk.reserve(RECEIVE_CHUNK_BYTES);
+            }
+            shared.chunk.extend_from_slice(&self.input);
+            &mut shared.chunk
+        } else {
+            if self.input.capacity() == self.input.len() {
+                self.input.reserve(self.input.len().max(RECEIVE_CHUNK_BYTES));
+            }
+            &mut self.input
+        };
+        let result = match &mut self.tls {
+            None => receive_into(&self.stream, destination),
+            Some(tls) => tls::receive(&self.stream, tls, &mut shared.ciphertext, destination),
+        };
+        if uses_shared_chunk {
+            self.input = shared.chunk.split();
+        }
+        self.is_readable = match result {
+            Ok(is_full) => is_full || self.is_read_closed,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => false,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => true,
+            Err(error) => return Err(error),
+        };
+        Ok(())
+    }
+
+    /// Releases the shared chunk. Call it after consuming the complete messages in `input`, with the
+    /// length of the incomplete one if that is known.
+    pub fn compact_input(&mut self, message_bytes: usize) {
+        if self.input.len() <= MAX_COPIED_PREFIX_BYTES {
+            self.input = BytesMut::from(&self.input[..]);
+        } else {
+            self.input.reserve(message_bytes.saturating_sub(self.input.len()));
+        }
+    }
+
+    /// Writes a prefix of `output` with one system call, and returns whether another call can follow at once.
+    pub fn send(&mut self, output: &mut dyn Buf) -> io::Result<bool> {
+        if !self.can_send(output) {
+            return Ok(false);
+        }
+        let mut slices = [IoSlice::new(&[]); MAX_SLICES_PER_WRITE];
+        let slice_count = output.chunks_vectored(&mut slices);
+        let mut total_bytes = 0;
+        let is_beyond_limit = |slice: &IoSlice| {
+            total_bytes += slice.len();
+            total_bytes >= MAX_BYTES_PER_CALL
+        };
+        let last_index = slices[..slice_count].iter().position(is_beyond_limit);
+        let slices = &slices[..last_index.map_or(slice_count, |index| index + 1)];
+        let (consumed_bytes, result) = match &mut self.tls {
+            None => match self.stream.write_vectored(slices) {
+                Ok(count) => (count, Ok(())),
+                Err(error) => (0, Err(error)),
+            },
+            Some(tls) => (tls.writer().write_vectored(slices)?, tls.write_tls(&mut self.stream).map(drop)),
+        };
+        output.advance(consumed_bytes);
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_writable = false,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            result => result?,
+        }
+        Ok(self.can_send(output))
+    }
+}
+
+/// Reads into the spare capacity of `buffer` and returns whether the read filled the space offered.
+#[allow(unsafe_code)]
+fn receive_into(stream: &impl AsFd, buffer: &mut BytesMut) -> io::Result<bool> {
+    let spare = buffer.spare_capacity_mut();
+    let offered_bytes = spare.len().min(MAX_BYTES_PER_CALL);
+    let ((received, _), _) = rustix::net::recv(stream, &mut spare[..offered_bytes], RecvFlags::empty())?;
+    let received_bytes = received.len();
+    if received_bytes == 0 {
+        return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the connection"));
+    }
+    // SAFETY: `recv` initialized the first `received_bytes` bytes of the spare capacity.
+    unsafe { buffer.set_len(buffer.len() + received_bytes) };
+    Ok(received_bytes == offered_bytes)
+}
