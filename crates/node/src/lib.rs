@@ -12,7 +12,6 @@ mod shard;
 mod socket;
 
 use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit};
 use voldrain_transport::{Credentials, Identity, TlsFiles};
 use voldrain_types::RunId;
 
@@ -27,7 +26,6 @@ pub fn run(arguments: NodeArgs) -> Result<()> {
         Credentials::load_for(&TlsFiles::in_directory(directory), &Identity::Node(config.name.clone()))
     });
     let credentials = credentials.transpose().context("cannot load the credentials in tls_dir")?;
-    raise_file_limit()?;
     let directory = DataDirectory::open(&config.data_directory, &config.name, config.shard_count)
         .with_context(|| format!("cannot use data directory {}", config.data_directory.display()))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -46,11 +44,4 @@ pub fn run(arguments: NodeArgs) -> Result<()> {
     runtime.shutdown_background();
     tracing::info!("node stopped");
     result.and(stop_result)
-}
-
-/// A node has a socket for each host queue and each peer shard, and files for each replica.
-fn raise_file_limit() -> Result<()> {
-    let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
-    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-        .context("cannot raise RLIMIT_NOFILE to its hard limit")
 }
