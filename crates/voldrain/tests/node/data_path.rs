@@ -1,0 +1,191 @@
+//! Host I/O through three nodes with different shard counts.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{RngCore, SeedableRng};
+use tempfile::{TempDir, tempdir};
+use uuid::Uuid;
+use voldrain_client::{Host, HostConfig, Volume};
+use voldrain_transport::{CertificateAuthority, Credentials, Identity, TlsFiles};
+use voldrain_types::control::{Assignment, ControllerMessage, HostEntry, Update};
+use voldrain_types::*;
+
+use crate::harness::{CLUSTER, NodeProcess, NodeStream, ScriptedController, run_with_timeout};
+
+const HOST_NQN: &str = "nqn.2027-01.example:host";
+const VOLUME_BYTES: u64 = 16 << 20;
+const VALIDITY: Duration = Duration::from_secs(3600);
+
+/// One volume with a replica on every node. Its id puts it on another shard than its host.
+struct ScriptedCluster {
+    streams: Vec<NodeStream>,
+    record: VolumeRecord,
+    revision: StoreRevision,
+    _nodes: Vec<NodeProcess>,
+}
+
+fn issue_certificate(authority: &CertificateAuthority, identity: &str, directory: &Path) -> TlsFiles {
+    let identity: Identity = identity.parse().unwrap();
+    authority.issue_certificate(&identity, &[], VALIDITY).unwrap().save(directory).unwrap()
+}
+
+impl ScriptedCluster {
+    /// Starts a node for each shard count, with its data in `root`, and serves `epoch` on the first.
+    async fn start(root: &Path, shard_counts: &[u16], has_tls: bool, epoch: Epoch) -> Self {
+        let mut controller = ScriptedController::bind().await;
+        let authority = has_tls.then(|| CertificateAuthority::generate(VALIDITY).unwrap());
+        if let Some(authority) = &authority {
+            let files = issue_certificate(authority, "controller", &root.join("controller-tls"));
+            controller.credentials = Some(Credentials::load(&files).unwrap());
+        }
+        let (mut nodes, mut streams) = (Vec::new(), Vec::new());
+        for (index, shard_count) in shard_counts.iter().enumerate() {
+            let name = format!("node-{index}");
+            let mut command = NodeProcess::build_command(&name, &root.join(&name), &[&controller]);
+            if let Some(authority) = &authority {
+                let directory = root.join(format!("{name}-tls"));
+                issue_certificate(authority, &format!("node/{name}"), &directory);
+                command.arg("--tls-dir").arg(directory);
+            }
+            nodes.push(NodeProcess::spawn(command.args(["--shards", &shard_count.to_string()])));
+            streams.push(controller.accept_stream().await);
+        }
+        let node_ids: Vec<_> = (0..streams.len() as u32).map(NodeId).collect();
+        let build_member = |node: &NodeId| Member {
+            replica: ReplicaId(node.0.into()),
+            node: *node,
+            role: Role::InSync,
+            kind: MemberKind::Full,
+        };
+        let record = VolumeRecord {
+            id: VolumeId(5),
+            name: "volume".into(),
+            uuid: Uuid::from_u128(5),
+            size_bytes: VOLUME_BYTES,
+            logical_block_size: 4096,
+            replica_count: node_ids.len() as u8,
+            min_copies: node_ids.len().min(2) as u8,
+            epoch,
+            target_node: NodeId(0),
+            target_run: streams[0].hello.run,
+            handoff_node: None,
+            membership_version: MembershipVersion(1),
+            members: node_ids.iter().map(build_member).collect(),
+            attachments: vec![Attachment { host: HostId(6), nsid: 1 }],
+            is_initialized: epoch > Epoch(1),
+            requires_full_comparison: false,
+        };
+        let update = Update {
+            revision: StoreRevision(epoch.0 * 100),
+            peers: streams.iter().zip(&node_ids).map(|(stream, id)| stream.build_peer(*id)).collect(),
+            hosts: vec![HostEntry {
+                id: HostId(6),
+                host_nqn: HOST_NQN.into(),
+                subsystem_nqn: "nqn.2027-01.example:subsystem".into(),
+                secret: None,
+                path_nodes: node_ids.clone(),
+            }],
+            assignments: vec![Assignment { record: Arc::new(record.clone()), should_prepare: false }],
+            ..Default::default()
+        };
+        for (stream, node) in streams.iter_mut().zip(node_ids) {
+            stream
+                .send_message(ControllerMessage::Snapshot { cluster: CLUSTER, node, update: update.clone() })
+                .await;
+        }
+        let mut cluster = Self { streams, record, revision: update.revision, _nodes: nodes };
+        cluster.wait_until_serving().await;
+        cluster.record.is_initialized = true;
+        cluster.send_record(None).await;
+        cluster
+    }
+
+    async fn send_record(&mut self, prepared_index: Option<usize>) {
+        self.revision = self.revision.next();
+        for (index, stream) in self.streams.iter_mut().enumerate() {
+            let assignment = Assignment {
+                record: Arc::new(self.record.clone()),
+                should_prepare: prepared_index == Some(index),
+            };
+            let update =
+                Update { revision: self.revision, assignments: vec![assignment], ..Default::default() };
+            stream.send_message(ControllerMessage::Update(update)).await;
+        }
+    }
+
+    async fn wait_until_serving(&mut self) {
+        let is_serving =
+            |status: &TargetStatus| (status.epoch, status.phase) == (self.record.epoch, TargetPhase::Serving);
+        let stream = &mut self.streams[self.record.target_node.0 as usize];
+        stream.wait_for_report(|report| report.targets.iter().any(is_serving)).await;
+    }
+
+    async fn move_target(&mut self, index: usize) {
+        self.send_record(Some(index)).await;
+        self.streams[index].wait_for_report(|report| !report.prepared_volumes.is_empty()).await;
+        let record = &mut self.record;
+        (record.epoch, record.handoff_node) = (record.epoch.next(), Some(record.target_node));
+        (record.target_node, record.target_run) = (NodeId(index as u32), self.streams[index].hello.run);
+        self.send_record(None).await;
+        self.wait_until_serving().await;
+    }
+
+    async fn open_volume(&self) -> (Host, Volume) {
+        let endpoints = self.streams.iter().map(|stream| stream.hello.nvme_endpoint.clone()).collect();
+        let host = Host::start(HostConfig::new(HOST_NQN, endpoints)).unwrap();
+        let volume = run_with_timeout(host.open_volume(1)).await.unwrap();
+        run_with_timeout(host.wait_until_connected()).await.unwrap();
+        (host, volume)
+    }
+}
+
+fn generate_data(seed: u64, length_bytes: usize) -> Bytes {
+    let mut data = vec![0; length_bytes];
+    rand::rngs::StdRng::seed_from_u64(seed).fill_bytes(&mut data);
+    data.into()
+}
+
+/// Writes and reads back 16 ranges of 4 KiB to 1 MiB at once.
+async fn check_round_trips(volume: &Volume, seed: u64) {
+    let round_trips = (0..16).map(|index| async move {
+        let data = generate_data(seed * 16 + index, 4096 << (index % 9));
+        volume.write(index << 20, data.clone()).await.unwrap();
+        assert!(volume.read(index << 20, data.len()).await.unwrap() == data, "range {index} differs");
+    });
+    futures::future::join_all(round_trips).await;
+}
+
+async fn start_cluster(has_tls: bool) -> (ScriptedCluster, TempDir) {
+    let root = tempdir().unwrap();
+    (ScriptedCluster::start(root.path(), &[3, 1, 2], has_tls, Epoch(1)).await, root)
+}
+
+async fn check_io_during_moves(has_tls: bool) {
+    let (mut cluster, _root) = start_cluster(has_tls).await;
+    let (_host, volume) = cluster.open_volume().await;
+    for round in 1..=9 {
+        tokio::join!(check_round_trips(&volume, round), cluster.move_target(round as usize % 3));
+    }
+}
+
+#[tokio::test]
+async fn io_follows_moves_between_nodes_with_different_shard_counts() {
+    check_io_during_moves(false).await;
+}
+
+#[tokio::test]
+async fn io_follows_moves_over_tls_links() {
+    check_io_during_moves(true).await;
+}
+
+#[tokio::test]
+async fn io_continues_without_a_controller() {
+    let (mut cluster, _root) = start_cluster(false).await;
+    let (_host, volume) = cluster.open_volume().await;
+    check_round_trips(&volume, 1).await;
+    cluster.streams.clear();
+    check_round_trips(&volume, 2).await;
+}

@@ -1,0 +1,5 @@
+//! Node processes under a scripted controller.
+
+mod control_stream;
+mod data_path;
+mod harness;
