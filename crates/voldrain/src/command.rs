@@ -44,6 +44,7 @@ pub struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
+    Demo(voldrain_bench::DemoArgs),
     #[command(flatten)]
     Client(ClientCommand),
     /// The storage node daemon
@@ -52,9 +53,13 @@ enum Command {
     /// Create the certificate authority, and issue and rotate certificates
     #[command(subcommand)]
     Certificate(certificate::CertificateCommand),
+    Bench(voldrain_bench::BenchArgs),
+    CheckHistory(voldrain_bench::CheckHistoryArgs),
     /// Print a shell completion script
     #[command(after_help = "Example:\n  source <(voldrain completions bash)")]
-    Completions { shell: clap_complete::Shell },
+    Completions {
+        shell: clap_complete::Shell,
+    },
 }
 
 #[derive(Subcommand)]
@@ -93,6 +98,11 @@ enum ClientCommand {
 
 impl CommandLine {
     pub fn run(self) -> Result<ExitCode> {
+        // A benchmark drains nodes, so only an explicit --config points it at an existing cluster.
+        let invocation = voldrain_bench::Invocation {
+            config: self.config.clone(),
+            is_json: self.output == OutputFormat::Json,
+        };
         let context = Context { config_flag: self.config, output: self.output };
         match self.command {
             Command::Client(command) => {
@@ -102,6 +112,11 @@ impl CommandLine {
             Command::Node(DaemonCommand::Run(arguments)) => {
                 initialize_logging(self.log_format);
                 voldrain_node::run(*arguments)?;
+            }
+            Command::Demo(arguments) => return voldrain_bench::run_demo(arguments, &invocation),
+            Command::Bench(arguments) => return voldrain_bench::run_bench(arguments, &invocation),
+            Command::CheckHistory(arguments) => {
+                return voldrain_bench::run_check_history(arguments, &invocation);
             }
             Command::Certificate(command) => command.run(&context)?,
             Command::Completions { shell } => {

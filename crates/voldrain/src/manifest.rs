@@ -20,8 +20,14 @@ pub fn read_manifest(path: &Path) -> Result<ApplyRequest> {
 }
 
 fn parse_manifest(text: &str) -> Result<ApplyRequest> {
+    // The parser's default budget ends near 20,000 volumes. Alias expansion stays bounded.
+    let options = serde_saphyr::options! {
+        budget: None,
+        alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: 20_000_000 },
+        with_snippet: false,
+    };
     let documents: Vec<ApplyRequest> =
-        serde_saphyr::from_multiple(text).map_err(|error| anyhow!("{}", error.without_snippet()))?;
+        serde_saphyr::from_multiple_with_options(text, options).map_err(|error| anyhow!("{error}"))?;
     ensure!(!documents.is_empty(), "it is empty, expected a `volumes` list");
     Ok(ApplyRequest {
         dry_run: documents.iter().any(|document| document.dry_run),
