@@ -1,0 +1,8 @@
+//! Scenarios for the target state machine.
+
+mod access;
+mod fixture;
+mod io;
+mod notices;
+mod random_input;
+mod write_fencing;

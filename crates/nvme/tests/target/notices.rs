@@ -1,0 +1,124 @@
+//! Notices, log pages and preparation.
+
+use voldrain_nvme::codec::*;
+use voldrain_nvme::target::Output;
+use voldrain_types::control::{HostEntry, Update};
+use voldrain_types::*;
+
+use crate::fixture::*;
+
+const IDENTIFY_NAMESPACE: Operation = Operation::Identify { kind: identify_kind::NAMESPACE, nsid: NSID };
+const LIST_NAMESPACES: Operation = Operation::Identify { kind: identify_kind::ACTIVE_NAMESPACES, nsid: 0 };
+
+#[test]
+fn change_before_the_log_is_read_needs_no_second_notice_and_one_after_it_does() {
+    let (mut fixture, Queues { admin, .. }) = Fixture::new_serving();
+    fixture.set_path_state(PathState::Inaccessible);
+    fixture.send_event_request(admin);
+    assert_eq!(fixture.receive_notice(admin), Notice::AnaChanged);
+    fixture.send_event_request(admin);
+    fixture.set_path_state(PathState::NonOptimized);
+    assert_eq!(fixture.fetch_ana_state(admin), AnaState::NonOptimized);
+    assert_eq!(fixture.receive_pdu(admin), None);
+    fixture.set_path_state(PathState::Inaccessible);
+    assert_eq!(fixture.receive_notice(admin), Notice::AnaChanged);
+}
+
+#[test]
+fn volume_is_prepared_once_the_host_has_identified_it_and_then_read_the_log() {
+    let mut fixture = Fixture::new();
+    let admin = fixture.connect_host().admin;
+    fixture.set_path_state(PathState::NonOptimized);
+    fixture.fetch_ana_state(admin);
+    fixture.fetch_page(admin, IDENTIFY_NAMESPACE);
+    assert!(
+        fixture.target.has_identified_namespace(HOST, NSID) && !fixture.target.is_volume_prepared(VOLUME)
+    );
+    fixture.fetch_ana_state(admin);
+    fixture.fetch_ana_state(admin);
+    assert_eq!(fixture.events[1..], [Output::VolumePrepared(VOLUME)]);
+}
+
+#[test]
+fn host_that_disconnects_no_longer_delays_preparation() {
+    let mut fixture = Fixture::new();
+    let admin = fixture.connect_host().admin;
+    fixture.set_path_state(PathState::NonOptimized);
+    fixture.target.handle_connection_closed(fixture.now, admin);
+    fixture.process();
+    assert_eq!(fixture.events.last(), Some(&Output::VolumePrepared(VOLUME)));
+}
+
+#[test]
+fn growth_raises_a_notice_and_keeps_the_identifiers() {
+    let (mut fixture, Queues { admin, io }) = Fixture::new_serving();
+    fixture.send_event_request(admin);
+    let record = VolumeRecord { size_bytes: 2 * VOLUME_BYTES, ..create_record(VOLUME, HOST, NSID) };
+    fixture.apply_update(assign_record(record.clone()));
+    assert_eq!(fixture.receive_notice(admin), Notice::NamespacesChanged);
+    assert_eq!(decode_namespace_list(&fixture.fetch_log(admin, log_id::CHANGED_NAMESPACES)), [NSID]);
+    let namespace = IdentifyNamespace::decode(&fixture.fetch_page(admin, IDENTIFY_NAMESPACE)).unwrap();
+    assert_eq!((namespace.size_blocks * 4096, namespace.volume_name), (record.size_bytes, record.name));
+    let descriptors = Operation::Identify { kind: identify_kind::NAMESPACE_DESCRIPTORS, nsid: NSID };
+    assert_eq!(decode_namespace_uuid(&fixture.fetch_page(admin, descriptors)), Ok(record.uuid));
+    fixture.send_read(io, VOLUME_BYTES / 4096, 1);
+    assert_eq!(fixture.requests.len(), 1);
+}
+
+#[test]
+fn host_stays_connected_to_learn_that_its_last_namespace_is_gone() {
+    let (mut fixture, Queues { admin, io }) = Fixture::new_serving();
+    fixture.send_event_request(admin);
+    fixture.target.handle_snapshot(fixture.now, &Update::default());
+    fixture.process();
+    assert_eq!(fixture.receive_notice(admin), Notice::NamespacesChanged);
+    assert_eq!(decode_namespace_list(&fixture.fetch_page(admin, LIST_NAMESPACES)), []);
+    fixture.send_write(io, 1);
+    assert_eq!(fixture.receive_completion(io).status, Status::ANA_INACCESSIBLE);
+}
+
+#[test]
+fn delta_replica_is_not_a_path() {
+    let (mut fixture, Queues { admin, .. }) = Fixture::new_serving();
+    let mut record = create_record(VolumeId(11), HOST, NSID + 1);
+    record.members[0].kind = MemberKind::Delta { start: None };
+    fixture.apply_update(assign_record(record));
+    assert_eq!(decode_namespace_list(&fixture.fetch_page(admin, LIST_NAMESPACES)), [NSID]);
+}
+
+#[test]
+fn host_reconnects_for_a_larger_ana_log_when_its_namespaces_exceed_the_first() {
+    let (mut fixture, Queues { admin, .. }) = Fixture::new_serving();
+    for nsid in 100..1124 {
+        assert!(!fixture.is_closed(admin));
+        fixture.apply_update(assign_record(create_record(VolumeId(nsid.into()), HOST, nsid)));
+    }
+    assert!(fixture.is_closed(admin));
+    let admin = fixture.connect_host().admin;
+    let page = fixture.fetch_page(admin, Operation::Identify { kind: identify_kind::CONTROLLER, nsid: 0 });
+    let controller = IdentifyController::decode(&page).unwrap();
+    assert!(controller.max_namespace_count > 1025);
+    assert!(controller.get_ana_log_bytes() <= controller.get_max_transfer_bytes().unwrap());
+}
+
+#[test]
+fn persistent_discovery_connection_learns_of_a_new_node() {
+    let (mut fixture, queues) = Fixture::new_serving();
+    let discovery = fixture.connect_admin(HOST_NQN, DISCOVERY_NQN);
+    assert!(!fixture.is_closed(queues.admin));
+    let first_log = DiscoveryLog::decode(&fixture.fetch_log(discovery, log_id::DISCOVERY)).unwrap();
+    fixture.send_event_request(discovery);
+    fixture.apply_update(Update {
+        peers: vec![create_peer(NodeId(8)), create_peer(NodeId(9))],
+        ..Update::default()
+    });
+    assert_eq!(fixture.receive_pdu(discovery), None);
+    let host = HostEntry { path_nodes: vec![NODE, NodeId(9)], ..create_host(HOST) };
+    fixture.apply_update(Update { hosts: vec![host], ..Update::default() });
+    assert_eq!(fixture.receive_notice(discovery), Notice::DiscoveryChanged);
+    let log = DiscoveryLog::decode(&fixture.fetch_log(discovery, log_id::DISCOVERY)).unwrap();
+    assert_ne!(log.generation, first_log.generation);
+    let addresses: Vec<_> =
+        log.entries.iter().map(|entry| format!("{}:{}", entry.address, entry.service)).collect();
+    assert_eq!(addresses, ["192.0.2.4:4420", "192.0.2.9:4420"]);
+}
