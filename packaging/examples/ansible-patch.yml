@@ -1,0 +1,45 @@
+# Patches and reboots storage nodes in waves, each gated on a drain and on ok-to-stop.
+#
+#   VOLDRAIN_CONFIG=client.toml ansible-playbook -i inventory ansible-patch.yml
+#
+# Inventory names must be the voldrain node names. voldrain runs on the control machine, so the nodes
+# need no admin credentials. A failure ends the play and leaves the wave drained; run it again to go on.
+- name: Patch the storage nodes
+  hosts: voldrain_nodes
+  serial: "{{ wave_size | default(10) }}"
+  any_errors_fatal: true
+  gather_facts: false
+  vars:
+    drain_label: ansible-patch
+  tasks:
+    - name: Drain and retire the wave
+      ansible.builtin.command:
+        argv: "{{ ['voldrain', 'drain', '--label', drain_label, '--retire', '--timeout', '30m', '--'] + ansible_play_batch }}"
+      delegate_to: localhost
+      run_once: true
+
+    - name: Upgrade the packages
+      tags: [upgrade]
+      become: true
+      ansible.builtin.apt:
+        update_cache: true
+        upgrade: safe
+
+    # Another node may have failed since the drain.
+    - name: Check that the wave can stop
+      ansible.builtin.command:
+        argv: "{{ ['voldrain', 'ok-to-stop', '--'] + ansible_play_batch }}"
+      delegate_to: localhost
+      run_once: true
+      changed_when: false
+
+    - name: Reboot
+      tags: [reboot]
+      become: true
+      ansible.builtin.reboot:
+
+    - name: Uncordon the wave and wait for its catch-up
+      ansible.builtin.command:
+        argv: "{{ ['voldrain', 'uncordon', '--label', drain_label, '--wait', '--timeout', '2h', '--'] + ansible_play_batch }}"
+      delegate_to: localhost
+      run_once: true
