@@ -18,6 +18,7 @@ use crate::testbed::DaemonUsage;
 
 /// The promised limit on a pause in planned maintenance.
 const PAUSE_LIMIT_MS: f64 = 5000.0;
+const LONG_PAUSE_COUNT: usize = 20;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Settings {
@@ -123,6 +124,20 @@ pub struct Cell {
     pub latency: Quantiles,
 }
 
+/// One of the longest pauses, with what is needed to look for its cause.
+#[derive(Clone, Debug, Serialize)]
+pub struct LongPause {
+    pub pause_ms: f64,
+    pub volume: String,
+    pub wave: usize,
+    pub phase: &'static str,
+    pub group: Group,
+    pub absent_replica_count: usize,
+    /// Before the wave.
+    pub target_node: String,
+    pub replica_nodes: Vec<String>,
+}
+
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct TimelinePoint {
     pub time_s: f64,
@@ -140,6 +155,7 @@ pub struct Measurement {
     pub iops: f64,
     pub bytes_per_second: f64,
     pub worst_pause_ms: f64,
+    pub longest_pauses: Vec<LongPause>,
     pub cells: Vec<Cell>,
     pub read_latency: Quantiles,
     pub write_latency: Quantiles,
@@ -215,6 +231,31 @@ fn compute_pause_distribution(phases: &[PhaseData]) -> Vec<(f64, f64)> {
         .collect()
 }
 
+fn list_longest_pauses(phases: &[PhaseData]) -> Vec<LongPause> {
+    let mut pauses = Vec::new();
+    for (phase, result) in phases {
+        pauses.extend(
+            result.volumes.iter().enumerate().map(|(index, volume)| (volume.pause_us, index, *phase)),
+        );
+        pauses.sort_unstable_by_key(|(pause_us, ..)| std::cmp::Reverse(*pause_us));
+        pauses.truncate(LONG_PAUSE_COUNT);
+    }
+    let describe_pause = |(pause_us, index, phase): (u32, usize, &Phase)| {
+        let volume = &phase.impact.volumes[index];
+        LongPause {
+            pause_ms: f64::from(pause_us) / 1000.0,
+            volume: volume.name.clone(),
+            wave: phase.wave_index + 1,
+            phase: phase.name.unwrap_or_default(),
+            group: phase.impact.groups[index],
+            absent_replica_count: phase.impact.overlaps[index],
+            target_node: volume.target_node.clone(),
+            replica_nodes: volume.replicas.iter().map(|replica| replica.node.clone()).collect(),
+        }
+    };
+    pauses.into_iter().map(describe_pause).collect()
+}
+
 fn create_point(time_s: f64, bucket: &TimelineBucket) -> TimelinePoint {
     TimelinePoint {
         time_s,
@@ -255,6 +296,7 @@ fn summarize_measurement(phases: &[PhaseData]) -> Measurement {
                 .flat_map(|result| [&result.read_latencies[bystander], &result.write_latencies[bystander]]),
         ),
         scheduling_delay: summarize_latencies(results().map(|result| &result.scheduling_delays)),
+        longest_pauses: list_longest_pauses(phases),
         read_latency,
         write_latency,
         pause_distribution,

@@ -20,6 +20,8 @@ use crate::testbed::{DaemonUsage, Testbed, log_progress};
 /// What a wave does to each volume.
 #[derive(Debug, Default)]
 pub struct WaveImpact {
+    /// As they were before the wave.
+    pub volumes: Vec<Volume>,
     pub groups: Vec<Group>,
     /// The number of its full replicas that go away.
     pub overlaps: Vec<usize>,
@@ -105,15 +107,15 @@ impl<'a> Run<'a> {
         let groups: Vec<_> = volumes.iter().map(|volume| layout::classify_volume(volume, &nodes)).collect();
         let overlaps: Vec<_> = volumes.iter().map(|volume| layout::count_overlap(volume, &nodes)).collect();
         let probes = layout::choose_probes(&groups, &overlaps, self.args.probes, &mut self.random);
-        let volumes = (self.workloads.iter().zip(&groups).zip(&probes))
+        let plans = (self.workloads.iter().zip(&groups).zip(&probes))
             .map(|((&workload, &group), &is_probed)| VolumePhasePlan {
                 workload,
                 group: group as u8,
                 is_probed,
             })
             .collect();
-        self.impact = Rc::new(WaveImpact { groups, overlaps, probes });
-        self.push_phase(None, false, PhasePlan { volumes, ..PhasePlan::default() }).await?;
+        self.impact = Rc::new(WaveImpact { volumes: volumes.to_vec(), groups, overlaps, probes });
+        self.push_phase(None, false, PhasePlan { volumes: plans, ..PhasePlan::default() }).await?;
         sleep(self.args.warm_up).await;
         Ok(())
     }
