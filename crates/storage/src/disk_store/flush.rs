@@ -43,6 +43,16 @@ pub struct Flusher {
     checkpointed_log_bytes: u64,
 }
 
+impl Flusher {
+    /// Makes a checkpoint that has begun wait for `deletion_frame`. It lists the deleted replica, whose
+    /// blocks will be neither flushed nor synced.
+    pub fn delay_checkpoint(&mut self, deletion_frame: u64) {
+        if let Some(flush) = self.flush.as_mut().filter(|flush| flush.checkpoint.is_some()) {
+            flush.last_frame = deletion_frame;
+        }
+    }
+}
+
 impl DiskStore {
     /// Starts a checkpoint of every change so far, whatever the size of the log.
     pub fn request_checkpoint(&mut self) {

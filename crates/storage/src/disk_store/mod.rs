@@ -114,7 +114,9 @@ impl DiskStore {
             LogRecord::Delete { replica } => {
                 if let Some(deleted) = self.replicas.remove(replica) {
                     self.flusher.dirty_bytes -= deleted.get_dirty_bytes();
-                    self.removals.push_back((self.log.get_open_frame(), deleted.file));
+                    let frame = self.log.get_open_frame();
+                    self.flusher.delay_checkpoint(frame);
+                    self.removals.push_back((frame, deleted.file));
                 }
             }
             LogRecord::Apply { replica: id, record } => {

@@ -166,6 +166,11 @@ impl MemoryFileSystem {
         self.0.lock().should_fail_sync = true;
     }
 
+    /// Undoes `fail_next_sync` if no sync has failed yet.
+    pub fn cancel_sync_failure(&self) {
+        self.0.lock().should_fail_sync = false;
+    }
+
     /// Makes every modification after the next `operation_count` fail without effect, which stops the
     /// disk at an exact crash point. `None` removes the limit.
     pub fn set_operation_limit(&self, operation_count: Option<u64>) {

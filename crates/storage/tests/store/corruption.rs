@@ -1,0 +1,177 @@
+//! Damaged files never yield wrong data.
+
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use voldrain_storage::*;
+use voldrain_types::{SequenceNumber, VolumeId};
+
+use crate::support::*;
+
+const REPLICA_FILE: &str = "replica-1-0";
+const SUMMARY_OFFSET: u64 = 4096;
+const LEAF_OFFSET: u64 = 3 * 4096;
+const DATA_OFFSET: u64 = LEAF_OFFSET + (512 << 10);
+
+fn overwrite_file(disk: &MemoryFileSystem, name: &str, offset: u64, data: &[u8]) {
+    let file = disk.open_file(name, OpenOptions::default()).unwrap();
+    file.write_at(data, offset).unwrap();
+    file.sync_data().unwrap();
+}
+
+/// Returns a store whose file has pattern 7 in block 0, with stamp 1.
+fn create_checkpointed_store() -> (MemoryFileSystem, DiskStore) {
+    let (disk, mut store) = create_store(1);
+    commit_write(&mut store, REPLICA, 0, 7);
+    write_checkpoint(&mut store);
+    (disk, store)
+}
+
+/// Returns a disk whose log holds, in one frame each, writes of pattern `block + 1` to `block_count` blocks.
+fn create_logged_disk(seed: u64, block_count: u64) -> MemoryFileSystem {
+    let disk = MemoryFileSystem::new(seed);
+    let config = StoreConfig { min_checkpoint_bytes: u64::MAX, ..StoreConfig::new_small() };
+    let mut store = DiskStore::open(Arc::new(disk.clone()), config).unwrap();
+    store.create_replica(REPLICA, VolumeId(1));
+    for block in 0..block_count {
+        commit_write(&mut store, REPLICA, block, block + 1);
+        store.run_jobs();
+    }
+    store.begin_shutdown();
+    store.run_jobs();
+    disk
+}
+
+#[test]
+fn zeroed_data_or_metadata_is_corrupt_until_it_is_repaired() {
+    for offsets in [&[DATA_OFFSET][..], &[LEAF_OFFSET], &[SUMMARY_OFFSET, LEAF_OFFSET, DATA_OFFSET]] {
+        let (disk, mut store) = create_checkpointed_store();
+        offsets.iter().for_each(|offset| overwrite_file(&disk, REPLICA_FILE, *offset, &[0; 4096]));
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Err(vec![0]));
+        for mode in [ScanMode::Contents, ScanMode::Checksums, select_changes_after(0)] {
+            assert_eq!(
+                scan_prefix(&mut store, REPLICA, 0..1, mode, 4096).extents[0].content,
+                ExtentContent::Corrupt
+            );
+        }
+        let extent =
+            Extent { blocks: 0..1, stamp: SequenceNumber(1), content: ExtentContent::Data(build_data(7, 1)) };
+        store.submit_record(REPLICA, Record::Install { extents: vec![extent], progress: None });
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(7, 1)));
+        write_checkpoint(&mut store);
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(7, 1)));
+    }
+}
+
+#[test]
+fn write_does_not_hide_the_lost_metadata_of_a_neighbour() {
+    let (disk, mut store) = create_checkpointed_store();
+    overwrite_file(&disk, REPLICA_FILE, SUMMARY_OFFSET, &[0; 3 * 4096]);
+    commit_write(&mut store, REPLICA, 1, 8);
+    write_checkpoint(&mut store);
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..2), Err(vec![0]));
+}
+
+#[test]
+fn block_at_the_wrong_index_is_corrupt() {
+    let (disk, mut store) = create_checkpointed_store();
+    commit_write(&mut store, REPLICA, 1, 8);
+    write_checkpoint(&mut store);
+    let mut leaf = [0; 16];
+    disk.open_file(REPLICA_FILE, OpenOptions::default()).unwrap().read_at(&mut leaf, LEAF_OFFSET).unwrap();
+    overwrite_file(&disk, REPLICA_FILE, LEAF_OFFSET + 16, &leaf);
+    overwrite_file(&disk, REPLICA_FILE, DATA_OFFSET + 4096, &build_data(7, 1));
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..2), Err(vec![1]));
+}
+
+#[test]
+fn lost_or_emptied_replica_file_fails_the_replica() {
+    for should_create in [false, true] {
+        let (disk, store) = create_checkpointed_store();
+        drop(store);
+        disk.remove_file(REPLICA_FILE).unwrap();
+        drop(disk.open_file(REPLICA_FILE, OpenOptions { should_create, is_direct: false }));
+        let mut store = open_store(&disk);
+        assert_eq!(list_failed_replicas(&run_until_idle(&mut store)), [REPLICA]);
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Err(vec![0]));
+    }
+}
+
+#[test]
+fn inverted_bits_in_a_replica_file_never_read_as_data() {
+    let mut corrupt_count = 0;
+    for seed in 0..100 {
+        let disk = create_logged_disk(seed, 8);
+        let mut store = open_store(&disk);
+        write_checkpoint(&mut store);
+        (0..4).for_each(|_| assert!(disk.corrupt_random_bit("replica-").is_some()));
+        for block in 0..8 {
+            match read_blocks(&mut store, REPLICA, block..block + 1) {
+                Ok(data) => assert_eq!(data, build_data(block + 1, 1)),
+                Err(_) => corrupt_count += 1,
+            }
+        }
+    }
+    assert!(corrupt_count > 0);
+}
+
+#[test]
+fn lost_checkpoint_or_log_segment_is_refused() {
+    for name in ["checkpoint", "log-0", "log-1"] {
+        let disk = create_logged_disk(1, 20);
+        disk.remove_file(name).unwrap();
+        assert!(matches!(try_open_store(&disk), Err(StoreError::Corrupt { file, .. }) if file == name));
+    }
+}
+
+#[test]
+fn damaged_checkpoint_is_refused() {
+    let (disk, store) = create_checkpointed_store();
+    drop(store);
+    overwrite_file(&disk, "checkpoint", 30, &[0xff; 4]);
+    assert!(matches!(try_open_store(&disk), Err(StoreError::Corrupt { .. })));
+}
+
+#[test]
+fn unknown_format_version_is_refused() {
+    let disk = create_logged_disk(1, 0);
+    overwrite_file(&disk, "checkpoint", 8, &[9]);
+    assert!(matches!(try_open_store(&disk), Err(StoreError::UnsupportedVersion { version: 9, .. })));
+}
+
+#[test]
+fn fuzzed_log_is_refused_or_replayed_completely() {
+    let (mut refused_count, mut replayed_count) = (0, 0);
+    let original = create_logged_disk(1, 20);
+    for seed in 0..2000 {
+        let (disk, mut random) = (original.clone_disk(), SmallRng::seed_from_u64(seed));
+        let choose_location = |random: &mut SmallRng| {
+            let offset = random.random_range(0..16) * 4096
+                + [0, random.random_range(0..64), random.random_range(0..4096)][random.random_range(0..3)];
+            (format!("log-{}", random.random_range(0..3)), offset)
+        };
+        let mut data = vec![0; 1 << random.random_range(0..13)];
+        match random.random_range(0..3) {
+            0 => random.fill(&mut data[..]),
+            1 => {
+                let (name, offset) = choose_location(&mut random);
+                disk.open_file(&name, OpenOptions::default()).unwrap().read_at(&mut data, offset).unwrap();
+            }
+            _ => {}
+        }
+        let (name, offset) = choose_location(&mut random);
+        overwrite_file(&disk, &name, offset, &data);
+        match try_open_store(&disk) {
+            Ok(mut store) => {
+                replayed_count += 1;
+                assert_eq!(store.get_state(REPLICA).unwrap().committed.sequence.0, 20, "seed {seed}");
+                let expected: Vec<u8> = (1..=20).flat_map(|pattern| build_data(pattern, 1)).collect();
+                assert!(read_blocks(&mut store, REPLICA, 0..20).unwrap() == expected, "seed {seed}");
+            }
+            Err(StoreError::Corrupt { .. }) => refused_count += 1,
+            Err(error) => panic!("seed {seed}: {error}"),
+        }
+    }
+    assert!(refused_count > 100 && replayed_count > 100);
+}
