@@ -5,18 +5,19 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use voldrain_api::{Client, ClientConfig};
 use voldrain_transport::{read_config_file, write_file_atomically};
 
 use crate::layout::{Layout, count_ports, write_toml_file};
-use crate::process::{Process, lock_file};
+use crate::process::{Process, lock_directory};
 use crate::{ClusterSpec, Daemon, DaemonKind, Settings, ports, readiness};
 
 const STATE_FILE_NAME: &str = "cluster.json";
-const LOCK_FILE_NAME: &str = "cluster.lock";
+/// The cluster's ports are reserved for as long as this file exists.
+const RESERVATION_FILE_NAME: &str = "ports.reserved";
 const STATE_FORMAT_VERSION: u32 = 1;
 /// Longer than a node's default shutdown timeout.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -55,13 +56,7 @@ impl LocalCluster {
         spec.validate()?;
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let directory = directory.canonicalize()?;
-        let lock_path = directory.join(LOCK_FILE_NAME);
-        ensure!(
-            lock_path.exists() || !directory.join("config.toml").exists(),
-            "{} contains a config.toml but no local cluster: choose another directory",
-            directory.display()
-        );
-        let _lock = lock_file(&lock_path)?;
+        let _lock = lock_directory(&directory)?;
         if Self::exists(&directory) {
             let cluster = Self::open(&directory)?.with_binary(&spec.binary);
             ensure!(
@@ -74,15 +69,16 @@ impl LocalCluster {
             return Ok(cluster);
         }
 
-        let base_port = ports::reserve_ports(&lock_path, spec.base_port, count_ports(spec))?;
-        let cluster = Self { layout: Layout::new(directory, spec.clone(), base_port) };
-        if let Some(path) = cluster.get_subdirectories().find(|path| path.exists()) {
-            anyhow::bail!(
-                "{} exists but belongs to no local cluster: choose another directory",
-                path.display()
-            );
+        let mut cluster = Self { layout: Layout::new(directory, spec.clone(), 0) };
+        if let Some(path) = cluster.get_subdirectories().chain([cluster.get_config_path()]).find(|path| path.exists()) {
+            bail!("{} exists but belongs to no local cluster: choose another directory", path.display());
         }
         let result = async {
+            let directory = cluster.layout.directory.clone();
+            let reservation_path = directory.join(RESERVATION_FILE_NAME);
+            fs::write(&reservation_path, "")?;
+            let base_port = ports::reserve_ports(&reservation_path, spec.base_port, count_ports(spec))?;
+            cluster.layout = Layout::new(directory, spec.clone(), base_port);
             cluster.layout.write_files()?;
             cluster.write_state_file()?;
             cluster.start_all().await
@@ -236,7 +232,7 @@ impl LocalCluster {
         for path in self.get_subdirectories().filter(|path| path.exists()) {
             fs::remove_dir_all(&path).with_context(|| format!("cannot delete {}", path.display()))?;
         }
-        let files = [self.get_config_path(), directory.join(STATE_FILE_NAME), directory.join(LOCK_FILE_NAME)];
+        let files = [self.get_config_path(), directory.join(STATE_FILE_NAME), directory.join(RESERVATION_FILE_NAME)];
         for path in files.iter().filter(|path| path.exists()) {
             fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?;
         }

@@ -46,9 +46,8 @@ fn get_record_path(daemon: &Daemon) -> PathBuf {
 }
 
 /// Takes an exclusive lock on `path`, which is released when the result is dropped.
-pub(crate) fn lock_file(path: &Path) -> Result<File> {
-    let file = File::options().append(true).create(true).open(path);
-    let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+pub(crate) fn lock_directory(path: &Path) -> Result<File> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
     file.lock()?;
     Ok(file)
 }
@@ -61,7 +60,7 @@ pub(crate) struct Process {
 impl Process {
     /// Starts `command` in its own process group, unless the daemon is running. Returns whether it did.
     pub fn spawn_unless_running(daemon: &Daemon, mut command: Command) -> Result<bool> {
-        let _lock = lock_file(&daemon.directory.join("start.lock"))?;
+        let _lock = lock_directory(&daemon.directory)?;
         if Self::find(daemon)?.is_some() {
             return Ok(false);
         }

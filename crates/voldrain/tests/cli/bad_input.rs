@@ -1,0 +1,101 @@
+//! Bad input gets one clear message and changes nothing.
+
+use serde_json::json;
+
+use crate::harness::{Workspace, select_field};
+
+#[tokio::test]
+async fn wrong_usage_exits_with_2_and_names_the_argument() {
+    let workspace = Workspace::new().await;
+    let cases = [
+        ("create volume a --size 12parsecs", "--size"),
+        ("drain node-0", "--label"),
+        ("drain node-0 --label a --timeout soon", "--timeout"),
+        ("get nodes --state asleep", "schedulable"),
+        ("rollout run --label a --wave-size 0 --exec true", "--wave-size"),
+        ("certificate issue --dir pki root/a", "admin/NAME"),
+    ];
+    for (arguments, fragment) in cases {
+        let stderr = workspace.run(arguments).await.expect_exit_code(2).stderr;
+        assert!(stderr.contains(fragment), "{arguments}: {stderr}");
+    }
+}
+
+#[tokio::test]
+async fn missing_configuration_file_is_named() {
+    Workspace::new().await.run("get nodes").await.expect_error("cluster/config.toml");
+}
+
+#[tokio::test]
+async fn unknown_configuration_key_is_named_with_its_line() {
+    let workspace = Workspace::new().await;
+    workspace.write_file("typo.toml", "\nendpoint = 'x'\n");
+    workspace.run("--config typo.toml get nodes").await.expect_error("typo.toml:2: unknown field `endpoint`");
+}
+
+#[tokio::test]
+async fn unreachable_controller_is_an_error_and_no_label_is_set() {
+    let workspace = Workspace::with_cluster("--nodes 1").await;
+    workspace.run_ok("cluster stop --dir cluster controller-0").await;
+    workspace.run("drain node-0 --label patch").await.expect_error("cannot reach");
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    assert_eq!(workspace.get_node("node-0").await["drain_labels"], json!([]));
+}
+
+#[tokio::test]
+async fn one_unknown_node_or_an_empty_label_refuses_the_whole_command() {
+    let workspace = Workspace::with_cluster("--nodes 2").await;
+    for verb in ["cordon", "drain", "uncordon", "rollout run --wave-size 1 --exec true"] {
+        workspace.run(&format!("{verb} node-0 node-9 --label patch")).await.expect_error("node-9");
+        workspace.run(&format!("{verb} node-0 --label ''")).await.expect_error("label");
+    }
+    workspace.run("ok-to-stop node-9").await.expect_error("node-9");
+    assert_eq!(select_field(&workspace.get_json("get nodes").await, "state"), json!(["schedulable", "schedulable"]));
+    assert_eq!(workspace.get_json("rollout status").await, json!([]));
+}
+
+#[tokio::test]
+async fn volume_that_cannot_be_placed_is_not_created() {
+    let workspace = Workspace::with_cluster("--nodes 3 --node-capacity 64MiB").await;
+    let cases = [
+        ("--size 0", "size"),
+        ("--size 1000", "size"),
+        ("--size 128MiB", "capacity"),
+        ("--size 128MiB --replica-nodes node-0", "node-0"),
+        ("--size 1MiB --replicas 4", "4"),
+        ("--size 1MiB --replica-nodes node-0,node-9", "node-9"),
+        ("--size 1MiB --replica-nodes node-0,node-0", "node-0"),
+        ("--size 1MiB --replica-nodes node-0,node-1 --target-node node-2", "node-2"),
+        ("--size 1MiB --min-copies 4", "min_copies"),
+        ("--size 1MiB --host not-an-nqn", "not-an-nqn"),
+    ];
+    for (options, fragment) in cases {
+        workspace.run(&format!("create volume a {options}")).await.expect_error(fragment);
+    }
+    workspace.run("create volume 'a/../b' --size 1MiB").await.expect_error("name");
+    assert_eq!(workspace.get_json("get volumes").await, json!([]));
+}
+
+#[tokio::test]
+async fn one_invalid_entry_refuses_the_whole_manifest() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    let cases = [
+        ("{name: b, size: 1MiB, replica_nodes: [node-9]}", "node-9"),
+        ("{name: b, size: large}", "line 3"),
+        ("{name: b}", "size"),
+        ("{name: a, size: 2MiB}", "more than once"),
+    ];
+    for (entry, fragment) in cases {
+        workspace.write_file("volumes.yaml", format!("volumes:\n- {{name: a, size: 1MiB}}\n- {entry}\n"));
+        workspace.run("apply -f volumes.yaml").await.expect_error(fragment);
+    }
+    assert_eq!(workspace.get_json("get volumes").await, json!([]));
+}
+
+#[tokio::test]
+async fn unknown_volume_is_named() {
+    let workspace = Workspace::with_cluster("--nodes 1").await;
+    for arguments in ["get volumes", "describe volume", "verify", "move --to node-0", "grow --size 1MiB"] {
+        workspace.run(&format!("{arguments} missing-volume")).await.expect_error("missing-volume");
+    }
+}

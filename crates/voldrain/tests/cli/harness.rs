@@ -1,0 +1,173 @@
+//! Runs the `voldrain` executable as a script would.
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use voldrain_bench::{LoadOptions, VerifiedLoad};
+use voldrain_cluster::{ClusterGuard, LocalCluster};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_voldrain");
+pub const HOST_NQN: &str = "nqn.2014-08.org.example:host-1";
+/// Bounds every wait. It asserts no speed.
+pub const TIMEOUT: Duration = Duration::from_secs(180);
+
+/// All clusters sync to one disk, so their number does not grow with the test runner's thread count.
+static CLUSTER_PERMITS: Semaphore = Semaphore::const_new(8);
+
+#[derive(Debug)]
+pub struct Outcome {
+    pub exit_code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Outcome {
+    #[track_caller]
+    pub fn expect_exit_code(self, expected: i32) -> Self {
+        assert_eq!(self.exit_code, Some(expected), "stdout:\n{}\nstderr:\n{}", self.stdout, self.stderr);
+        self
+    }
+
+    /// Expects exit code 1, no result, and one line of error that contains `fragment`.
+    #[track_caller]
+    pub fn expect_error(self, fragment: &str) {
+        let Self { stdout, stderr, .. } = self.expect_exit_code(1);
+        assert!(stdout.is_empty(), "{stdout}");
+        assert!(stderr.starts_with("error: ") && stderr.lines().count() == 1, "{stderr}");
+        assert!(stderr.contains(fragment), "{fragment:?} is not in: {stderr}");
+    }
+
+    #[track_caller]
+    pub fn parse_json(&self) -> Value {
+        serde_json::from_str(&self.stdout).unwrap_or_else(|error| panic!("{error}: {self:?}"))
+    }
+}
+
+pub async fn wait_for_outcome(child: Child) -> Outcome {
+    let output = tokio::time::timeout(TIMEOUT, child.wait_with_output()).await.expect("the command hangs").unwrap();
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    Outcome { exit_code: output.status.code(), stdout, stderr }
+}
+
+pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let start = Instant::now();
+    while !condition().await {
+        assert!(start.elapsed() < TIMEOUT, "timed out waiting until {description}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// Returns one field of each element of a JSON array.
+pub fn select_field(array: &Value, field: &str) -> Value {
+    array.as_array().unwrap().iter().map(|element| element[field].clone()).collect()
+}
+
+/// A temporary working directory, with at most one cluster in its subdirectory `cluster`.
+pub struct Workspace {
+    directory: TempDir,
+    _permit: SemaphorePermit<'static>,
+}
+
+impl Workspace {
+    pub async fn new() -> Self {
+        Self { _permit: CLUSTER_PERMITS.acquire().await.unwrap(), directory: TempDir::new().unwrap() }
+    }
+
+    /// `options` are those of `cluster up`.
+    pub async fn with_cluster(options: &str) -> Self {
+        let workspace = Self::new().await;
+        workspace.run_ok(&format!("cluster up --dir cluster {options}")).await;
+        workspace
+    }
+
+    pub fn get_path(&self, relative_path: &str) -> PathBuf {
+        self.directory.path().join(relative_path)
+    }
+
+    pub fn write_file(&self, relative_path: &str, contents: impl AsRef<[u8]>) {
+        std::fs::write(self.get_path(relative_path), contents).unwrap();
+    }
+
+    /// Returns an empty string if the file does not exist.
+    pub fn read_file(&self, relative_path: &str) -> String {
+        std::fs::read_to_string(self.get_path(relative_path)).unwrap_or_default()
+    }
+
+    pub fn open_cluster(&self) -> LocalCluster {
+        LocalCluster::open(&self.get_path("cluster")).unwrap()
+    }
+
+    /// Starts `voldrain` with `arguments`, which are split as a shell would split them.
+    pub fn spawn(&self, arguments: &str) -> Child {
+        let binary_directory = Path::new(BINARY).parent().unwrap().display();
+        Command::new(BINARY)
+            .args(shlex::split(arguments).unwrap())
+            .current_dir(&self.directory)
+            .env("VOLDRAIN_CONFIG", "cluster/config.toml")
+            .env("PATH", format!("{binary_directory}:{}", std::env::var("PATH").unwrap()))
+            .stdin(Stdio::null())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap()
+    }
+
+    pub async fn run(&self, arguments: &str) -> Outcome {
+        wait_for_outcome(self.spawn(arguments)).await
+    }
+
+    pub async fn run_ok(&self, arguments: &str) -> Outcome {
+        let outcome = self.run(arguments).await;
+        assert_eq!(outcome.exit_code, Some(0), "voldrain {arguments}\n{}{}", outcome.stdout, outcome.stderr);
+        outcome
+    }
+
+    pub async fn get_json(&self, arguments: &str) -> Value {
+        self.run_ok(&format!("{arguments} -o json")).await.parse_json()
+    }
+
+    pub async fn get_node(&self, name: &str) -> Value {
+        self.get_json(&format!("get nodes {name}")).await[0].take()
+    }
+
+    /// Creates `volume-0` and so on, attached to [`HOST_NQN`].
+    pub async fn create_volumes(&self, count: usize) {
+        let volumes: Value =
+            (0..count).map(|index| json!({"name": format!("volume-{index}"), "size": "1MiB", "hosts": [HOST_NQN]})).collect();
+        self.write_file("volumes.json", json!({ "volumes": volumes }).to_string());
+        self.run_ok("apply -f volumes.json").await;
+        self.run_ok("wait").await;
+    }
+
+    pub async fn start_load(&self) -> VerifiedLoad {
+        let volumes = self.open_cluster().create_client().unwrap().list_volumes(&Default::default()).await.unwrap();
+        let mut load = VerifiedLoad::start(&volumes, LoadOptions::default()).await.unwrap();
+        load.wait_for_requests(50, TIMEOUT).await.unwrap();
+        load
+    }
+
+    /// Checks that I/O still completes, that no request failed or returned wrong data, and that all
+    /// replicas end up identical.
+    pub async fn finish_load(&self, mut load: VerifiedLoad) {
+        load.wait_for_requests(50, TIMEOUT).await.unwrap();
+        load.finish().await.unwrap().ensure_success().unwrap();
+        self.run_ok("wait").await;
+        self.run_ok("verify --all").await;
+    }
+}
+
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        let _guard: Option<ClusterGuard> = LocalCluster::open(&self.get_path("cluster")).ok().map(LocalCluster::into_guard);
+        if std::thread::panicking() {
+            self.directory.disable_cleanup(true);
+            eprintln!("the logs and data are kept in {}", self.directory.path().display());
+        }
+    }
+}

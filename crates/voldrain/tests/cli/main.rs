@@ -1,0 +1,11 @@
+//! The command line's behaviour, on local clusters of real processes.
+
+mod bad_input;
+mod cluster;
+mod drain;
+mod harness;
+mod listings;
+mod packaging;
+mod rollout;
+mod tls;
+mod volumes;

@@ -1,0 +1,171 @@
+//! `voldrain rollout`. The operator's command is a script that restarts the node.
+
+use serde_json::{Value, json};
+use tokio::process::Child;
+
+use crate::harness::{Workspace, select_field, wait_for_outcome, wait_until};
+
+/// Files in the workspace steer the script: it waits while `hold` exists, and fails if `fail-NODE` does.
+const RESTART_SCRIPT: &str = r#"
+set -eu
+echo "$1" >>started
+while [ -e hold ]; do sleep 0.02; done
+[ ! -e "fail-$1" ] || exit 7
+voldrain cluster stop --dir cluster "$1"
+[ -e "late-$1" ] || voldrain cluster start --dir cluster "$1"
+"#;
+
+async fn create_cluster(node_count: usize) -> Workspace {
+    let workspace = Workspace::with_cluster(&format!("--nodes {node_count}")).await;
+    workspace.create_volumes(4 * node_count).await;
+    workspace.write_file("restart.sh", RESTART_SCRIPT);
+    workspace
+}
+
+fn spawn_rollout(workspace: &Workspace, options: &str) -> Child {
+    workspace.spawn(&format!("rollout run --label patch --exec 'sh restart.sh {{node}}' -o json {options}"))
+}
+
+/// Starts a rollout and returns while the commands of its first wave are all running.
+async fn spawn_held_rollout(workspace: &Workspace, wave_size: usize) -> Child {
+    workspace.write_file("hold", "");
+    let rollout = spawn_rollout(workspace, &format!("--wave-size {wave_size}"));
+    wait_until("the first wave's commands run", async || list_started_nodes(workspace).len() == wave_size).await;
+    rollout
+}
+
+fn remove_file(workspace: &Workspace, name: &str) {
+    std::fs::remove_file(workspace.get_path(name)).unwrap();
+}
+
+/// One entry for each execution of the command, sorted.
+fn list_started_nodes(workspace: &Workspace) -> Vec<String> {
+    let mut nodes: Vec<String> = workspace.read_file("started").lines().map(str::to_owned).collect();
+    nodes.sort();
+    nodes
+}
+
+async fn get_rollout(workspace: &Workspace) -> Value {
+    workspace.get_json("rollout status --label patch").await
+}
+
+fn count_nodes_in_phase(rollout: &Value, phase: &str) -> usize {
+    rollout["nodes"].as_array().unwrap().iter().filter(|node| node["phase"] == phase).count()
+}
+
+async fn assert_no_labels(workspace: &Workspace) {
+    assert_eq!(workspace.get_json("get nodes --label patch").await, json!([]));
+}
+
+#[tokio::test]
+async fn rollout_under_load_restarts_each_node_once_with_whole_waves_down_together() {
+    let workspace = create_cluster(6).await;
+    let load = workspace.start_load().await;
+    let old_run_ids = select_field(&workspace.get_json("get nodes").await, "run_id");
+    let rollout = spawn_held_rollout(&workspace, 2).await;
+    let wave = list_started_nodes(&workspace).join(" ");
+    assert_eq!(select_field(&workspace.get_json(&format!("get nodes {wave}")).await, "state"), json!(["retired", "retired"]));
+    remove_file(&workspace, "hold");
+
+    assert_eq!(wait_for_outcome(rollout).await.expect_exit_code(0).parse_json()["state"], "completed");
+    assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-2", "node-3", "node-4", "node-5"]);
+    let nodes = workspace.get_json("get nodes").await;
+    for (node, old_run_id) in nodes.as_array().unwrap().iter().zip(old_run_ids.as_array().unwrap()) {
+        assert_ne!(&node["run_id"], old_run_id);
+        assert!(node["state"] == "schedulable" && node["target_count"] != 0, "{node}");
+    }
+    workspace.finish_load(load).await;
+}
+
+#[tokio::test]
+async fn completed_rollout_is_not_repeated() {
+    let workspace = create_cluster(4).await;
+    for _ in 0..2 {
+        wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1 node-1 node-3")).await.expect_exit_code(0);
+    }
+    assert_eq!(list_started_nodes(&workspace), ["node-1", "node-3"]);
+}
+
+#[tokio::test]
+async fn failed_command_stops_the_rollout_and_a_rerun_resumes_it() {
+    let workspace = create_cluster(4).await;
+    workspace.write_file("fail-node-1", "");
+    let outcome = wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_exit_code(1);
+    assert!(outcome.stderr.contains("exit status: 7") && outcome.stderr.contains("failed for node-1"), "{outcome:?}");
+    assert_eq!(outcome.parse_json()["state"], "failed");
+    assert_eq!(workspace.read_file("started").lines().last(), Some("node-1"));
+
+    remove_file(&workspace, "fail-node-1");
+    wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_exit_code(0);
+    assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-1", "node-2", "node-3"]);
+    assert_no_labels(&workspace).await;
+}
+
+#[tokio::test]
+async fn rerun_resumes_after_the_runner_and_the_controller_are_killed() {
+    let workspace = create_cluster(4).await;
+    // The command kills its runner, so that the node is not restarted and no result is recorded.
+    let killed = workspace.run("rollout run --label patch --wave-size 1 --exec 'kill -KILL $PPID'").await;
+    assert_eq!(killed.exit_code, None);
+    workspace.run_ok("cluster kill --dir cluster controller-0").await;
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    assert_eq!(count_nodes_in_phase(&get_rollout(&workspace).await, "executing"), 1);
+
+    wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_exit_code(0);
+    assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-2", "node-3"]);
+}
+
+#[tokio::test]
+async fn paused_rollout_starts_no_wave_until_it_is_resumed() {
+    let workspace = create_cluster(4).await;
+    let rollout = spawn_held_rollout(&workspace, 1).await;
+    workspace.run_ok("rollout pause --label patch").await;
+    remove_file(&workspace, "hold");
+    wait_until("the first node is done", async || count_nodes_in_phase(&get_rollout(&workspace).await, "done") == 1).await;
+    workspace.run_ok("wait").await;
+    assert_eq!(count_nodes_in_phase(&get_rollout(&workspace).await, "pending"), 3);
+
+    workspace.run_ok("rollout resume --label patch").await;
+    wait_for_outcome(rollout).await.expect_exit_code(0);
+    assert_eq!(list_started_nodes(&workspace).len(), 4);
+}
+
+#[tokio::test]
+async fn aborted_rollout_exits_with_3_and_removes_its_labels() {
+    let workspace = create_cluster(4).await;
+    let rollout = spawn_held_rollout(&workspace, 1).await;
+    workspace.run_ok("rollout abort --label patch").await;
+    remove_file(&workspace, "hold");
+    assert_eq!(wait_for_outcome(rollout).await.expect_exit_code(3).parse_json()["state"], "aborted");
+    assert_eq!(list_started_nodes(&workspace).len(), 1);
+    assert_no_labels(&workspace).await;
+    workspace.run_ok("wait").await;
+}
+
+#[tokio::test]
+async fn second_runner_of_a_rollout_is_refused() {
+    let workspace = create_cluster(4).await;
+    let rollout = spawn_held_rollout(&workspace, 1).await;
+    wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_error("another `rollout run`");
+    remove_file(&workspace, "hold");
+    wait_for_outcome(rollout).await.expect_exit_code(0);
+}
+
+#[tokio::test]
+async fn late_node_is_left_behind_and_reported() {
+    let workspace = create_cluster(5).await;
+    let load = workspace.start_load().await;
+    workspace.write_file("late-node-0", "");
+    let outcome = wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1 --late-node-timeout 2s")).await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("left behind node-0"), "{outcome:?}");
+    assert_eq!(count_nodes_in_phase(&outcome.parse_json(), "done"), 4);
+    workspace.run_ok("cluster start --dir cluster node-0").await;
+    workspace.finish_load(load).await;
+}
+
+#[tokio::test]
+async fn command_that_restarts_nothing_never_completes_a_node() {
+    let workspace = create_cluster(4).await;
+    let outcome = workspace.run("rollout run --label patch --wave-size 1 --exec true --timeout 2s -o json").await;
+    assert_eq!(count_nodes_in_phase(&outcome.expect_exit_code(3).parse_json(), "done"), 0);
+}

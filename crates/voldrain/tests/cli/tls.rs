@@ -1,0 +1,101 @@
+//! Roles, identities and certificate rotation.
+
+use std::path::Path;
+
+use serde_json::json;
+use voldrain_api::{ClientConfig, TlsFiles};
+
+use crate::harness::{Workspace, select_field, wait_until};
+
+/// Writes a client configuration that presents the credentials in `tls_directory`.
+fn write_client_config(workspace: &Workspace, name: &str, tls_directory: &str) {
+    let tls = Some(TlsFiles::in_directory(Path::new(tls_directory)));
+    let config = ClientConfig { tls, ..workspace.open_cluster().get_client_config() };
+    workspace.write_file(name, config.to_toml().unwrap());
+}
+
+#[tokio::test]
+async fn read_only_identity_can_ask_but_not_change() {
+    let workspace = Workspace::with_cluster("--nodes 1 --tls").await;
+    write_client_config(&workspace, "reader.toml", "cluster/tls/read-only/local");
+    for arguments in ["get nodes", "get drains node-0", "ok-to-stop node-0", "drain node-0 --label a --dry-run", "wait"] {
+        workspace.run_ok(&format!("--config reader.toml {arguments}")).await;
+    }
+    for arguments in ["drain node-0 --label a", "create volume a --size 1MiB --replicas 1", "delete node node-0"] {
+        workspace.run(&format!("--config reader.toml {arguments}")).await.expect_error("read-only");
+    }
+    assert_eq!(workspace.get_node("node-0").await["state"], "schedulable");
+}
+
+#[tokio::test]
+async fn node_identity_cannot_act_as_an_operator() {
+    let workspace = Workspace::with_cluster("--nodes 1 --tls").await;
+    write_client_config(&workspace, "node.toml", "cluster/tls/node/node-0");
+    for arguments in ["get nodes", "cordon node-0 --label a"] {
+        workspace.run(&format!("--config node.toml {arguments}")).await.expect_error("node/node-0");
+    }
+}
+
+#[tokio::test]
+async fn node_does_not_start_with_the_certificate_of_another_node() {
+    let workspace = Workspace::with_cluster("--nodes 2 --tls").await;
+    workspace.run_ok("cluster stop --dir cluster node-1").await;
+    let other_directory = workspace.get_path("cluster/tls/node/node-0").display().to_string();
+    workspace.open_cluster().update_settings("node-1", toml::toml! { tls_dir = other_directory }).unwrap();
+    workspace.run("cluster start --dir cluster node-1").await.expect_error("expected node/node-1");
+}
+
+#[tokio::test]
+async fn admin_of_another_authority_is_refused() {
+    let workspace = Workspace::with_cluster("--nodes 1 --tls").await;
+    workspace.run_ok("certificate issue --dir other admin/local").await;
+    workspace.write_file("other/admin/local/ca.crt", workspace.read_file("cluster/tls/ca.crt"));
+    write_client_config(&workspace, "other.toml", "other/admin/local");
+    workspace.run("--config other.toml cordon node-0 --label a").await.expect_exit_code(1);
+    assert_eq!(workspace.get_node("node-0").await["state"], "schedulable");
+}
+
+#[tokio::test]
+async fn event_log_names_the_operator() {
+    let workspace = Workspace::with_cluster("--nodes 1 --tls").await;
+    workspace.run_ok("certificate issue --dir cluster/tls admin/night-shift").await;
+    write_client_config(&workspace, "operator.toml", "cluster/tls/admin/night-shift");
+    workspace.run_ok("--config operator.toml drain node-0 --label patch").await;
+    let actors = select_field(&workspace.get_json("get events --kind drain").await, "actor");
+    assert_eq!(actors, json!(["admin/night-shift"]));
+}
+
+#[tokio::test]
+async fn issue_replaces_a_certificate_only_on_request() {
+    let workspace = Workspace::new().await;
+    let issue_key = async |options: &str| {
+        workspace.run_ok(&format!("certificate issue --dir pki node/a {options}")).await;
+        workspace.read_file("pki/node/a/tls.key")
+    };
+    let key = issue_key("").await;
+    assert_eq!(issue_key("").await, key);
+    assert_ne!(issue_key("--renew").await, key);
+}
+
+#[tokio::test]
+async fn authority_is_rotated_under_load_and_a_deleted_identity_loses_access() {
+    let workspace = Workspace::with_cluster("--nodes 4 --tls").await;
+    workspace.create_volumes(8).await;
+    let load = workspace.start_load().await;
+    workspace.run_ok("certificate issue --dir cluster/tls admin/former").await;
+    workspace.run_ok("certificate rotate-ca --dir cluster/tls prepare").await;
+    std::fs::rename(workspace.get_path("cluster/tls/admin/former"), workspace.get_path("former")).unwrap();
+    write_client_config(&workspace, "former.toml", "former");
+    workspace.run_ok("certificate rotate-ca --dir cluster/tls activate").await;
+    workspace.run_ok("--config former.toml status").await;
+    workspace.run_ok("certificate rotate-ca --dir cluster/tls finish").await;
+    wait_until("the old certificate is refused", async || {
+        workspace.run("--config former.toml status").await.exit_code == Some(1)
+    })
+    .await;
+
+    // New links between a restarted node and daemons that only reloaded their files.
+    workspace.run_ok("cluster stop --dir cluster node-0").await;
+    workspace.run_ok("cluster start --dir cluster node-0").await;
+    workspace.finish_load(load).await;
+}

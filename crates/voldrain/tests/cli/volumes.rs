@@ -1,0 +1,100 @@
+//! Volumes, attachments and node removal.
+
+use serde_json::json;
+
+use crate::harness::{HOST_NQN, Workspace, select_field};
+
+#[tokio::test]
+async fn each_volume_command_can_be_repeated() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    let run_twice = async |arguments: &str| {
+        workspace.run_ok(arguments).await;
+        workspace.run_ok(arguments).await;
+        workspace.get_json("get volumes").await[0].clone()
+    };
+    let volume = run_twice("create volume a --size 1MiB --replica-nodes node-0,node-1 --target-node node-1").await;
+    assert_eq!((&volume["size_bytes"], &volume["target_node"]), (&json!(1 << 20), &json!("node-1")));
+    assert_eq!(select_field(&volume["replicas"], "role"), json!(["in-sync", "in-sync"]));
+
+    let attachments = &run_twice(&format!("attach a --host {HOST_NQN}")).await["attachments"];
+    assert_eq!(select_field(attachments, "host_nqn"), json!([HOST_NQN]));
+    assert_eq!(attachments[0]["paths"].as_array().unwrap().len(), 2);
+
+    let volume = run_twice("move a --to node-0").await;
+    assert_eq!((&volume["target_node"], &volume["epoch"]), (&json!("node-0"), &json!(2)));
+    assert_eq!(run_twice("grow a --size 2MiB").await["size_bytes"], 2 << 20);
+    assert_eq!(run_twice(&format!("detach a --host {HOST_NQN} --force")).await["attachments"], json!([]));
+    assert_eq!(run_twice("delete volume a").await, json!(null));
+}
+
+#[tokio::test]
+async fn existing_volume_is_never_shrunk() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    workspace.run_ok("create volume a --size 2MiB").await;
+    workspace.run("create volume a --size 1MiB").await.expect_exit_code(1);
+    workspace.run("grow a --size 1MiB").await.expect_exit_code(1);
+    assert_eq!(workspace.get_json("get volumes a").await[0]["size_bytes"], 2 << 20);
+}
+
+#[tokio::test]
+async fn manifest_saved_on_windows_is_applied_once() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    let manifest = include_str!("../../../../packaging/examples/volumes.yaml");
+    workspace.write_file("volumes.yaml", format!("\u{feff}{}", manifest.replace('\n', "\r\n")));
+    assert_eq!(workspace.get_json("apply -f volumes.yaml --dry-run").await["created_count"], 2);
+    assert_eq!(workspace.get_json("apply -f volumes.yaml").await["created_count"], 2);
+    assert_eq!(workspace.get_json("apply -f volumes.yaml").await["unchanged_count"], 2);
+    assert_eq!(select_field(&workspace.get_json("get volumes").await, "size_bytes"), json!([1 << 30, 64 << 20]));
+}
+
+#[tokio::test]
+async fn verify_exits_with_3_while_a_replica_cannot_be_compared() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    workspace.create_volumes(1).await;
+    workspace.run_ok("cluster stop --dir cluster node-2").await;
+    let outcome = workspace.run("verify volume-0 -o json").await.expect_exit_code(3);
+    assert_eq!(outcome.parse_json()[0]["skipped_nodes"], json!(["node-2"]));
+}
+
+#[tokio::test]
+async fn node_is_removed_only_after_its_evacuation() {
+    let workspace = Workspace::with_cluster("--nodes 4").await;
+    workspace.create_volumes(8).await;
+    let load = workspace.start_load().await;
+    assert_ne!(workspace.run("delete node node-0").await.exit_code, Some(0));
+    assert_eq!(workspace.get_json("evacuate node-0").await[0]["replica_count"], 0);
+    workspace.run_ok("cluster stop --dir cluster node-0").await;
+    crate::harness::wait_until("node-0 is offline", async || workspace.get_node("node-0").await["online"] == false).await;
+    workspace.run_ok("delete node node-0").await;
+    assert_eq!(select_field(&workspace.get_json("get nodes").await, "name"), json!(["node-1", "node-2", "node-3"]));
+    workspace.finish_load(load).await;
+}
+
+#[tokio::test]
+async fn recovery_from_the_last_replica_needs_explicit_consent() {
+    let workspace = Workspace::with_cluster("--nodes 4").await;
+    workspace.run_ok("create volume a --size 1MiB --replica-nodes node-0,node-1").await;
+    workspace.run_ok("cluster kill --dir cluster controller-0 node-0 node-1").await;
+    workspace.run_ok("cluster start --dir cluster controller-0 node-0").await;
+    workspace.run("wait --timeout 1s").await.expect_exit_code(3);
+
+    let refusal = workspace.run("recover volume a --from-node node-0").await;
+    assert!(refusal.exit_code != Some(0) && refusal.stderr.contains("accept"), "{refusal:?}");
+    workspace.run_ok("recover volume a --from-node node-0 --accept-data-loss").await;
+    workspace.run_ok("wait").await;
+}
+
+#[tokio::test]
+async fn host_secret_is_set_and_never_printed_or_logged() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    workspace.create_volumes(1).await;
+    let mut printed_text = workspace.run_ok(&format!("host-secret set --host {HOST_NQN} --file secret --generate -o json")).await.stdout;
+    assert_eq!(workspace.get_json("get hosts").await[0]["has_secret"], true);
+    for listing in ["get hosts", "get events", "get volumes"] {
+        printed_text += &workspace.get_json(listing).await.to_string();
+    }
+    printed_text += &(workspace.read_file("cluster/controller-0/log") + &workspace.read_file("cluster/node-0/log"));
+    let secret = workspace.read_file("secret");
+    assert!(!printed_text.contains(secret.split(':').nth(2).unwrap()));
+    assert_eq!(workspace.get_json(&format!("host-secret delete --host {HOST_NQN}")).await["has_secret"], false);
+}
