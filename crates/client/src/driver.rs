@@ -14,7 +14,7 @@ use voldrain_types::Timestamp;
 
 use crate::machine::{ConnectionId, Event, HostMachine, Operation, VolumeKey};
 use crate::socket::{ReadyList, Socket};
-use crate::{Error, HostStatus, VolumeInfo};
+use crate::{DiscoveredNodes, Error, HostStatus, VolumeInfo};
 
 const MAX_MESSAGES_PER_TURN: usize = 256;
 
@@ -23,6 +23,7 @@ type ResultSender = oneshot::Sender<Result<Bytes, Error>>;
 pub(crate) enum Message {
     Submit { volume: VolumeKey, operation: Operation, reply: ResultSender },
     GetStatus(oneshot::Sender<HostStatus>),
+    RefreshDiscovery,
     Close,
 }
 
@@ -33,6 +34,7 @@ pub(crate) struct Topology {
     /// The volume most recently reported under each NSID.
     pub(crate) keys_by_nsid: FxHashMap<u32, VolumeKey>,
     pub(crate) is_connected: bool,
+    pub(crate) discovered_nodes: Option<DiscoveredNodes>,
 }
 
 pub(crate) struct Driver {
@@ -90,6 +92,7 @@ impl Driver {
                     let tag = self.replies.insert(reply) as u64;
                     self.machine.submit(now, tag, volume, operation);
                 }
+                Poll::Ready(Some(Message::RefreshDiscovery)) => self.machine.refresh_discovery(now),
                 Poll::Ready(Some(Message::GetStatus(reply))) => {
                     let _ = reply.send(self.machine.get_status());
                 }
@@ -124,6 +127,11 @@ impl Driver {
                     topology.volumes.insert(volume, info);
                     topology.keys_by_nsid.insert(info.nsid, volume);
                 }),
+                Event::Discovered(nodes) => {
+                    self.topology.send_if_modified(|topology| {
+                        topology.discovered_nodes.replace(nodes) != topology.discovered_nodes
+                    });
+                }
                 Event::ConnectivityChanged { is_connected } => {
                     self.topology.send_modify(|topology| topology.is_connected = is_connected);
                 }

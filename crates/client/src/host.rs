@@ -26,11 +26,14 @@ impl Host {
     /// Panics outside a tokio runtime.
     pub fn start(config: HostConfig) -> Result<Self, Error> {
         let io_timeout = config.io_timeout;
-        let machine = HostMachine::new(config, rand::random(), Duration::ZERO)?;
+        Ok(Self::spawn_driver(HostMachine::new(config, rand::random(), Duration::ZERO)?, io_timeout))
+    }
+
+    pub(crate) fn spawn_driver(machine: HostMachine, io_timeout: Duration) -> Self {
         let (messages, message_receiver) = mpsc::unbounded_channel();
         let (topology_sender, topology) = watch::channel(Topology::default());
         tokio::spawn(Driver::new(machine, message_receiver, topology_sender));
-        Ok(Self { messages, topology, io_timeout })
+        Self { messages, topology, io_timeout }
     }
 
     /// Waits up to `io_timeout` until a node reports namespace `nsid`.

@@ -31,10 +31,14 @@ pub mod machine;
 mod socket;
 mod status;
 mod volume;
+mod watcher;
 
 pub use config::HostConfig;
 pub use error::Error;
 pub use host::Host;
-pub use status::{HostStatistics, HostStatus, PathAccess, PathStatus, VolumeInfo, VolumeStatus};
+pub use status::{
+    DiscoveredNodes, HostStatistics, HostStatus, PathAccess, PathStatus, VolumeInfo, VolumeStatus,
+};
 pub use voldrain_types::control::{Endpoint, HostSecret};
 pub use volume::Volume;
+pub use watcher::DiscoveryWatcher;

@@ -47,6 +47,15 @@ pub struct VolumeStatus {
     pub paths: Vec<PathStatus>,
 }
 
+/// The nodes that hold paths of a host.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DiscoveredNodes {
+    /// The host's subsystem.
+    pub subsystem_nqn: String,
+    /// The NVMe/TCP endpoint of each node.
+    pub endpoints: Vec<Endpoint>,
+}
+
 /// Counters since the host started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HostStatistics {

@@ -9,7 +9,9 @@ use voldrain_transport::{LogFormat, initialize_logging};
 
 use crate::context::Context;
 use crate::output::{OutputFormat, write_stdout};
-use crate::{certificate, cluster, describe, drain, get, host_secret, node_maintenance, rollout, volume};
+use crate::{
+    certificate, cluster, describe, drain, get, host, host_secret, node_maintenance, rollout, volume,
+};
 
 const OVERVIEW: &str = "\
 Examples:
@@ -50,6 +52,9 @@ enum Command {
     /// The storage node daemon
     #[command(subcommand)]
     Node(DaemonCommand<voldrain_node::NodeArgs>),
+    /// Connect a Linux host to its volumes, and list their devices
+    #[command(subcommand)]
+    Host(host::HostCommand),
     /// Create the certificate authority, and issue and rotate certificates
     #[command(subcommand)]
     Certificate(certificate::CertificateCommand),
@@ -117,6 +122,10 @@ impl CommandLine {
             Command::Bench(arguments) => return voldrain_bench::run_bench(arguments, &invocation),
             Command::CheckHistory(arguments) => {
                 return voldrain_bench::run_check_history(arguments, &invocation);
+            }
+            Command::Host(command) => {
+                initialize_logging(self.log_format);
+                command.run(&context)?;
             }
             Command::Certificate(command) => command.run(&context)?,
             Command::Completions { shell } => {

@@ -10,6 +10,7 @@ mod context;
 mod describe;
 mod drain;
 mod get;
+mod host;
 mod host_secret;
 mod manifest;
 mod node_maintenance;

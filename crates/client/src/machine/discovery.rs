@@ -6,13 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::Rng;
 use rustc_hash::FxHashSet;
 use voldrain_types::Timestamp;
 
-use super::HostMachine;
 use super::association::Failure;
 use super::peer::{Peer, PeerKind};
-use crate::{Endpoint, HostConfig};
+use super::{Event, HostMachine};
+use crate::{DiscoveredNodes, Endpoint, HostConfig};
 
 /// The shortest interval between two replacements of a working discovery connection.
 const MIN_ROTATION_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,6 +26,7 @@ pub(super) struct DiscoveredPort {
 
 pub(super) struct Discovery {
     pub subsystem_nqn: Option<Arc<str>>,
+    pub is_discovery_only: bool,
     /// Walks the candidates. Starts at random, so that hosts spread over the nodes.
     cursor: usize,
     rotation_count: usize,
@@ -35,6 +37,7 @@ impl Discovery {
     pub fn new(config: &HostConfig, cursor: u16) -> Self {
         Self {
             subsystem_nqn: config.subsystem_nqn.as_deref().map(Arc::from),
+            is_discovery_only: false,
             cursor: cursor.into(),
             rotation_count: 0,
             next_rotation_at: Timestamp::ZERO,
@@ -64,17 +67,16 @@ impl HostMachine {
         };
         // After the loss of a working connection, a node that is known to be up is tried first.
         let is_first_attempt = self.peers[peer_index].failure_count == 0;
-        let mut candidates: Vec<&Endpoint> = (self.iter_io_peers())
-            .filter(|(_, peer)| !is_first_attempt || peer.is_ready())
-            .map(|(_, peer)| &peer.endpoint)
-            .filter(is_free)
-            .collect();
-        if !is_first_attempt || candidates.is_empty() {
-            candidates.extend(self.shared.settings.config.discovery_endpoints.iter().filter(is_free));
+        let ready_peers = self.iter_io_peers().filter(|(_, peer)| is_first_attempt && peer.is_ready());
+        let mut candidates: Vec<&Endpoint> =
+            ready_peers.map(|(_, peer)| &peer.endpoint).filter(is_free).collect();
+        if candidates.is_empty() {
+            let known = self.iter_io_peers().map(|(_, peer)| &peer.endpoint);
+            candidates.extend(known.chain(&self.shared.settings.config.discovery_endpoints).filter(is_free));
         }
         let endpoint = candidates[self.discovery.cursor.checked_rem(candidates.len())?].clone();
         // A stride of 1 or 2 keeps two failing connections from sharing the same candidates.
-        self.discovery.cursor += 1 + usize::from(rand::Rng::random_ratio(&mut self.shared.random, 1, 8));
+        self.discovery.cursor += 1 + usize::from(self.shared.random.random_ratio(1, 8));
         Some(endpoint)
     }
 
@@ -99,7 +101,9 @@ impl HostMachine {
             self.iter_io_peers().map(|(_, peer)| peer.endpoint.clone()).collect();
         for endpoint in log.iter().filter(|endpoint| known.insert((*endpoint).clone())) {
             let new_index = self.peers.insert(Peer::new(PeerKind::Io { is_listed: true }, endpoint.clone()));
-            self.start_association(new_index);
+            if !self.discovery.is_discovery_only {
+                self.start_association(new_index);
+            }
         }
         self.peers[peer_index].kind = PeerKind::Discovery { log };
 
@@ -126,6 +130,13 @@ impl HostMachine {
             self.remove_peer_if_unused(peer_index);
         }
         self.update_connectivity();
+        if self.discovery.is_discovery_only
+            && let Some(subsystem_nqn) = &self.discovery.subsystem_nqn
+        {
+            let endpoints = self.iter_io_peers().map(|(_, peer)| peer.endpoint.clone()).collect();
+            let nodes = DiscoveredNodes { subsystem_nqn: subsystem_nqn.to_string(), endpoints };
+            self.shared.events.push_back(Event::Discovered(nodes));
+        }
     }
 
     /// Moves one discovery connection to another node. Called while a volume has no usable path,

@@ -45,7 +45,10 @@ pub(crate) use self::queue::MAX_QUEUE_DEPTH;
 use self::routing::{Request, VolumeState};
 use self::timeouts::Timers;
 use crate::config::Settings;
-use crate::{Endpoint, Error, HostConfig, HostStatistics, HostStatus, PathStatus, VolumeInfo, VolumeStatus};
+use crate::{
+    DiscoveredNodes, Endpoint, Error, HostConfig, HostStatistics, HostStatus, PathStatus, VolumeInfo,
+    VolumeStatus,
+};
 
 /// Identifies one TCP connection. Not reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -82,6 +85,8 @@ pub enum Event {
     VolumeChanged { volume: VolumeKey, info: VolumeInfo },
     /// `is_connected` tells whether every node in the discovery log is now connected.
     ConnectivityChanged { is_connected: bool },
+    /// A discovery log was read. Reported only by a machine from `new_discovery_only`.
+    Discovered(DiscoveredNodes),
 }
 
 /// The state that associations share with the machine.
@@ -142,6 +147,19 @@ impl HostMachine {
         };
         machine.start_discovery();
         Ok(machine)
+    }
+
+    /// Starts a machine that follows the discovery log and makes no I/O association.
+    pub fn new_discovery_only(config: HostConfig, seed: u64, now: Timestamp) -> Result<Self, Error> {
+        let mut machine = Self::new(config, seed, now)?;
+        machine.discovery.is_discovery_only = true;
+        Ok(machine)
+    }
+
+    /// Moves one discovery connection to another node, at most once a second.
+    pub fn refresh_discovery(&mut self, now: Timestamp) {
+        self.shared.now = now;
+        self.rotate_discovery();
     }
 
     /// Starts one command. Exactly one [`Event::Completed`] with `tag` follows.

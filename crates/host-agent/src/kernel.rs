@@ -1,0 +1,85 @@
+//! The two kernel interfaces that are not in sysfs. This is the crate's I/O layer.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+
+use anyhow::Context;
+use voldrain_nvme::codec::{IDENTIFY_BYTES, IdentifyNamespace};
+
+const FABRICS_DEVICE: &str = "/dev/nvme-fabrics";
+/// `_IOWR('N', 0x41, struct nvme_admin_cmd)`
+const NVME_IOCTL_ADMIN_CMD: u32 = 0xC048_4E41;
+const IDENTIFY_OPCODE: u8 = 0x06;
+
+/// The kernel's NVMe host. Both calls block.
+pub trait Kernel: Send + Sync + 'static {
+    /// Creates a controller from a line of connect `options`.
+    fn connect_controller(&self, options: &str) -> io::Result<()>;
+
+    /// Returns the volume name that `controller`, such as `nvme3`, reports for namespace `nsid`.
+    fn read_volume_name(&self, controller: &str, nsid: u32) -> io::Result<String>;
+}
+
+/// The running kernel.
+#[derive(Clone, Copy, Debug)]
+pub struct LinuxKernel;
+
+/// `struct nvme_admin_cmd` of `linux/nvme_ioctl.h`.
+#[repr(C)]
+#[derive(Default)]
+struct AdminCommand {
+    opcode: u8,
+    flags: u8,
+    reserved: u16,
+    nsid: u32,
+    dwords_2_and_3: [u32; 2],
+    metadata_address: u64,
+    data_address: u64,
+    metadata_length: u32,
+    data_length: u32,
+    dwords_10_to_15: [u32; 6],
+    timeout_ms: u32,
+    result: u32,
+}
+
+const _: () = assert!(size_of::<AdminCommand>() == (NVME_IOCTL_ADMIN_CMD >> 16 & 0xFF) as usize);
+
+fn open_fabrics_device() -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).open(FABRICS_DEVICE)
+}
+
+impl LinuxKernel {
+    pub(crate) fn check_fabrics_device() -> anyhow::Result<()> {
+        open_fabrics_device()
+            .map(drop)
+            .with_context(|| format!("cannot open {FABRICS_DEVICE}; run as root after `modprobe nvme-tcp`"))
+    }
+}
+
+impl Kernel for LinuxKernel {
+    fn connect_controller(&self, options: &str) -> io::Result<()> {
+        open_fabrics_device()?.write_all(options.as_bytes())
+    }
+
+    #[allow(unsafe_code, reason = "the kernel offers admin commands only as an ioctl")]
+    fn read_volume_name(&self, controller: &str, nsid: u32) -> io::Result<String> {
+        let device = File::open(format!("/dev/{controller}"))?;
+        let mut data = vec![0_u8; IDENTIFY_BYTES];
+        // The timeout keeps its default, because its expiry resets the whole controller.
+        let mut command = AdminCommand {
+            opcode: IDENTIFY_OPCODE,
+            nsid,
+            data_address: data.as_mut_ptr() as u64,
+            data_length: data.len() as u32,
+            ..AdminCommand::default()
+        };
+        // SAFETY: `command` has the layout and size that the request number states, and `data` is
+        // writable for `data_length` bytes. Both outlive the call, which is synchronous.
+        match unsafe { libc::ioctl(device.as_raw_fd(), NVME_IOCTL_ADMIN_CMD as _, &raw mut command) } {
+            0 => Ok(IdentifyNamespace::decode(&data).map_err(io::Error::other)?.volume_name),
+            ..0 => Err(io::Error::last_os_error()),
+            status => Err(io::Error::other(format!("Identify failed with NVMe status {status:#x}"))),
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Decides which controllers may be removed.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use crate::sysfs::{NamespacePath, NvmeController};
+
+fn is_optimized(controller: &NvmeController, path: &NamespacePath) -> bool {
+    controller.is_live() && path.ana_state == "optimized"
+}
+
+/// Returns a device that still needs `controller`, although the discovery log no longer lists it.
+///
+/// Removing a namespace's last path deletes its device and fails its I/O. So each of its namespaces
+/// must also be on a live controller that is `listed`, and must not be served through this one.
+pub(crate) fn find_dependent_device<'a>(
+    controller: &'a NvmeController,
+    controllers: &[NvmeController],
+    listed: &BTreeSet<SocketAddr>,
+) -> Option<&'a str> {
+    let has_other_path = |path: &NamespacePath| {
+        (controllers.iter())
+            .filter(|other| {
+                other.name != controller.name && other.is_live() && listed.contains(&other.address)
+            })
+            .any(|other| other.paths.iter().any(|other_path| other_path.device == path.device))
+    };
+    let path =
+        controller.paths.iter().find(|path| is_optimized(controller, path) || !has_other_path(path))?;
+    Some(&path.device)
+}
+
+/// Returns whether some namespace has no live optimized path.
+pub(crate) fn has_stalled_namespace(controllers: &[NvmeController]) -> bool {
+    let iter_paths = || {
+        controllers.iter().flat_map(|controller| controller.paths.iter().map(move |path| (controller, path)))
+    };
+    let served: BTreeSet<&str> = iter_paths()
+        .filter(|(controller, path)| is_optimized(controller, path))
+        .map(|(_, path)| path.device.as_str())
+        .collect();
+    iter_paths().any(|(_, path)| !served.contains(path.device.as_str()))
+}

@@ -1,0 +1,165 @@
+//! The kernel's NVMe/TCP controllers and their paths, as sysfs shows them.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::{Context, bail};
+
+/// The unit of a block device's `size` attribute, whatever its block size.
+const SECTOR_BYTES: u64 = 512;
+
+/// One namespace as seen through one controller.
+#[derive(Clone, Debug)]
+pub(crate) struct NamespacePath {
+    /// The multipath block device, such as `nvme0n1`.
+    pub device: String,
+    pub nsid: u32,
+    pub uuid: String,
+    pub size_bytes: u64,
+    pub ana_state: String,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct NvmeController {
+    /// Such as `nvme3`.
+    pub name: String,
+    pub address: SocketAddr,
+    pub host_nqn: String,
+    pub subsystem_nqn: String,
+    pub model: String,
+    pub state: String,
+    pub paths: Vec<NamespacePath>,
+}
+
+impl NvmeController {
+    pub fn is_live(&self) -> bool {
+        self.state == "live"
+    }
+
+    pub fn is_voldrain(&self) -> bool {
+        self.model.starts_with("voldrain")
+    }
+}
+
+/// A sysfs tree.
+#[derive(Clone, Debug)]
+pub struct Sysfs {
+    root: PathBuf,
+}
+
+impl Default for Sysfs {
+    fn default() -> Self {
+        Self::new("/sys")
+    }
+}
+
+fn read_attribute(directory: &Path, name: &str) -> io::Result<String> {
+    Ok(fs::read_to_string(directory.join(name))?.trim().to_owned())
+}
+
+fn parse_attribute<T: std::str::FromStr>(directory: &Path, name: &str) -> io::Result<T> {
+    let text = read_attribute(directory, name)?;
+    text.parse().map_err(|_| io::Error::other(format!("attribute {name} has the invalid value {text:?}")))
+}
+
+/// Turns the error of an object that the kernel removed while it was being read into `None`.
+fn ignore_removed<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENODEV)) => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// Parses `traddr=10.0.0.1,trsvcid=4420,src_addr=10.0.0.9`.
+fn parse_address(text: &str) -> Option<SocketAddr> {
+    let find_value = |key: &str| text.split(',').find_map(|field| field.strip_prefix(key));
+    Some(SocketAddr::new(find_value("traddr=")?.parse().ok()?, find_value("trsvcid=")?.parse().ok()?))
+}
+
+/// Returns the multipath device `nvme0n1` for the path directory `nvme0c3n1`.
+fn parse_device_name(path_name: &str) -> Option<String> {
+    let (subsystem, rest) = path_name.strip_prefix("nvme")?.split_once('c')?;
+    let (_, namespace) = rest.split_once('n')?;
+    Some(format!("nvme{}n{}", subsystem.parse::<u32>().ok()?, namespace.parse::<u32>().ok()?))
+}
+
+fn read_path(directory: &Path, device: String) -> io::Result<NamespacePath> {
+    Ok(NamespacePath {
+        device,
+        nsid: parse_attribute(directory, "nsid")?,
+        // These two attributes are absent for a target without UUIDs or without ANA.
+        uuid: ignore_removed(read_attribute(directory, "uuid"))?.unwrap_or_default(),
+        ana_state: ignore_removed(read_attribute(directory, "ana_state"))?.unwrap_or_default(),
+        size_bytes: parse_attribute::<u64>(directory, "size")?.saturating_mul(SECTOR_BYTES),
+    })
+}
+
+/// Returns `None` for a controller of another transport.
+fn read_controller(directory: &Path, name: String) -> io::Result<Option<NvmeController>> {
+    if read_attribute(directory, "transport")? != "tcp" {
+        return Ok(None);
+    }
+    let Some(address) = parse_address(&read_attribute(directory, "address")?) else { return Ok(None) };
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if let Some(device) = parse_device_name(&entry.file_name().to_string_lossy()) {
+            paths.extend(ignore_removed(read_path(&entry.path(), device))?);
+        }
+    }
+    Ok(Some(NvmeController {
+        name,
+        address,
+        host_nqn: read_attribute(directory, "hostnqn")?,
+        subsystem_nqn: read_attribute(directory, "subsysnqn")?,
+        model: read_attribute(directory, "model")?,
+        state: read_attribute(directory, "state")?,
+        paths,
+    }))
+}
+
+impl Sysfs {
+    /// Uses the tree mounted at `root`.
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into() }
+    }
+
+    /// Fails unless the kernel merges the paths of a namespace into one device.
+    pub fn check_multipath(&self) -> anyhow::Result<()> {
+        let directory = self.root.join("module/nvme_core/parameters");
+        match read_attribute(&directory, "multipath").as_deref() {
+            Ok("Y") => Ok(()),
+            Ok(_) => bail!("native NVMe multipath is off; boot with nvme_core.multipath=Y"),
+            Err(error) => bail!(
+                "cannot read {}/multipath: {error}; run `modprobe nvme-tcp` on a kernel with CONFIG_NVME_MULTIPATH",
+                directory.display()
+            ),
+        }
+    }
+
+    /// Returns the NVMe/TCP controllers, sorted by address.
+    pub(crate) fn read_controllers(&self) -> anyhow::Result<Vec<NvmeController>> {
+        let class_directory = self.root.join("class/nvme");
+        let describe_failure = |path: &Path| format!("cannot read {}", path.display());
+        let entries = ignore_removed(fs::read_dir(&class_directory))
+            .with_context(|| describe_failure(&class_directory))?;
+        let mut controllers = Vec::new();
+        for entry in entries.into_iter().flatten() {
+            let entry = entry.with_context(|| describe_failure(&class_directory))?;
+            let result = read_controller(&entry.path(), entry.file_name().to_string_lossy().into_owned());
+            controllers
+                .extend(ignore_removed(result).with_context(|| describe_failure(&entry.path()))?.flatten());
+        }
+        controllers.sort_by_key(|controller| controller.address);
+        Ok(controllers)
+    }
+
+    /// Blocks until the kernel has acted on the value.
+    pub(crate) fn write_attribute(&self, controller: &str, name: &str, value: &str) -> anyhow::Result<()> {
+        let path = self.root.join("class/nvme").join(controller).join(name);
+        (fs::OpenOptions::new().write(true).truncate(true).open(&path))
+            .and_then(|mut file| io::Write::write_all(&mut file, value.as_bytes()))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}

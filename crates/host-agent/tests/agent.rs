@@ -1,0 +1,262 @@
+//! The agent against a fake sysfs tree and the production discovery controller.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{fs, io};
+
+use clap::Parser;
+use tempfile::TempDir;
+use tokio::task::JoinSet;
+use voldrain_host_agent::{Agent, Kernel, RunArgs, Settings, Sysfs, list_volumes};
+use voldrain_nvme::auth::Secret;
+use voldrain_nvme_fixture::{HOST_NQN, SUBSYSTEM_NQN, SocketCluster};
+
+#[derive(Parser)]
+struct CommandLine {
+    #[command(flatten)]
+    args: RunArgs,
+}
+
+/// Creates controllers in a directory, each named after its port.
+#[derive(Clone)]
+struct FakeKernel {
+    root: Arc<TempDir>,
+    connect_lines: Arc<Mutex<Vec<String>>>,
+}
+
+fn write_attributes(directory: &Path, attributes: &[(&str, &str)]) {
+    fs::create_dir_all(directory).unwrap();
+    attributes
+        .iter()
+        .for_each(|(name, value)| fs::write(directory.join(name), format!("{value}\n")).unwrap());
+}
+
+impl FakeKernel {
+    fn new() -> Self {
+        let kernel = Self { root: Arc::new(TempDir::new().unwrap()), connect_lines: Arc::default() };
+        fs::create_dir_all(kernel.root.path().join("class/nvme")).unwrap();
+        kernel
+    }
+
+    fn get_directory(&self, port: u16) -> PathBuf {
+        self.root.path().join(format!("class/nvme/nvme{port}"))
+    }
+
+    /// Each of `paths` is an NSID and its ANA state.
+    fn add_controller(&self, port: u16, subsystem_nqn: &str, state: &str, paths: &[(u32, &str)]) {
+        let staging = self.root.path().join(format!("staging-{port}"));
+        write_attributes(
+            &staging,
+            &[
+                ("transport", "tcp"),
+                ("address", &format!("traddr=127.0.0.1,trsvcid={port},src_addr=127.0.0.1")),
+                ("hostnqn", HOST_NQN),
+                ("subsysnqn", subsystem_nqn),
+                ("model", if subsystem_nqn == SUBSYSTEM_NQN { "voldrain    " } else { "Linux" }),
+                ("state", state),
+                ("delete_controller", ""),
+                ("dhchap_secret", "none"),
+            ],
+        );
+        for (nsid, ana_state) in paths {
+            write_attributes(
+                &staging.join(format!("nvme0c{port}n{}", nsid + 10)),
+                &[
+                    ("nsid", &nsid.to_string()),
+                    ("uuid", &format!("uuid-{nsid}")),
+                    ("size", "2048"),
+                    ("ana_state", ana_state),
+                ],
+            );
+        }
+        fs::rename(staging, self.get_directory(port)).unwrap();
+    }
+
+    fn read_attribute(&self, port: u16, name: &str) -> String {
+        fs::read_to_string(self.get_directory(port).join(name)).unwrap().trim().into()
+    }
+
+    fn is_deleted(&self, port: u16) -> bool {
+        self.read_attribute(port, "delete_controller") == "1"
+    }
+
+    fn get_sysfs(&self) -> Sysfs {
+        Sysfs::new(self.root.path())
+    }
+
+    fn load_settings(&self, flags: &[&str]) -> anyhow::Result<Settings> {
+        let base = ["run", "--removal-delay", "0s", "--nvme-dir", self.root.path().to_str().unwrap()];
+        Settings::load(CommandLine::try_parse_from(base.iter().chain(flags))?.args)
+    }
+
+    /// The agent stops when the returned set is dropped.
+    fn start_agent(&self, seed_port: u16, flags: &[&str]) -> JoinSet<anyhow::Result<()>> {
+        fs::write(self.root.path().join("hostnqn"), format!("\u{feff}{HOST_NQN}\r\n\r\n")).unwrap();
+        let discovery = format!("--discovery=127.0.0.1:{seed_port}");
+        let settings = self.load_settings(&[&[discovery.as_str()], flags].concat()).unwrap();
+        JoinSet::from_iter([Agent::new(settings, self.get_sysfs(), self.clone()).unwrap().run()])
+    }
+}
+
+impl Kernel for FakeKernel {
+    fn connect_controller(&self, line: &str) -> io::Result<()> {
+        self.connect_lines.lock().unwrap().push(line.into());
+        let options: HashMap<_, _> = line.split(',').filter_map(|option| option.split_once('=')).collect();
+        self.add_controller(options["trsvcid"].parse().unwrap(), options["nqn"], "live", &[]);
+        Ok(())
+    }
+
+    fn read_volume_name(&self, controller: &str, nsid: u32) -> io::Result<String> {
+        assert_eq!(self.read_attribute(controller["nvme".len()..].parse().unwrap(), "state"), "live");
+        Ok(format!("volume-{nsid}"))
+    }
+}
+
+async fn wait_until(is_done: impl Fn() -> bool) {
+    let wait = async {
+        while !is_done() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), wait).await.expect("condition not reached");
+}
+
+/// Returns four nodes and their ports, with volume 1 on the first two.
+async fn start_cluster() -> (SocketCluster, Vec<u16>, FakeKernel) {
+    let cluster = SocketCluster::start(4).await.unwrap();
+    cluster.update_cluster(|cluster| cluster.add_volume(1, &[0, 1], 4096));
+    let ports = cluster.endpoints.iter().map(|endpoint| endpoint.port).collect();
+    (cluster, ports, FakeKernel::new())
+}
+
+#[tokio::test]
+async fn each_discovered_node_is_connected_once_with_the_recommended_options() {
+    let (cluster, ports, kernel) = start_cluster().await;
+    let host_id = "0d9f5a1c-6d5e-4c0b-9d65-1f0a2b3c4d5e";
+    fs::write(kernel.root.path().join("hostid"), host_id).unwrap();
+    let _agent = kernel.start_agent(ports[0], &[]);
+    wait_until(|| ports[..2].iter().all(|port| kernel.get_directory(*port).exists())).await;
+    cluster.update_cluster(|cluster| cluster.set_replicas(1, &[0, 1, 2]));
+    wait_until(|| kernel.get_directory(ports[2]).exists()).await;
+
+    let expected_line = format!(
+        "nqn={SUBSYSTEM_NQN},transport=tcp,traddr=127.0.0.1,trsvcid={},hostnqn={HOST_NQN},hostid={host_id},\
+         ctrl_loss_tmo=-1,reconnect_delay=1,keep_alive_tmo=5,nr_io_queues=2",
+        ports[2]
+    );
+    assert_eq!(kernel.connect_lines.lock().unwrap()[2..], [expected_line]);
+}
+
+#[tokio::test]
+async fn silent_node_is_never_passed_to_the_kernel() {
+    let (cluster, ports, kernel) = start_cluster().await;
+    let silent_listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    cluster.update_cluster(|cluster| {
+        cluster.endpoints[2].port = silent_listener.local_addr().unwrap().port();
+        cluster.set_replicas(1, &[0, 2]);
+    });
+    let _agent = kernel.start_agent(ports[0], &[]);
+    let _stream = silent_listener.accept().await.unwrap();
+    cluster.update_cluster(|cluster| cluster.set_replicas(1, &[0, 2, 3]));
+    wait_until(|| kernel.get_directory(ports[0]).exists() && kernel.get_directory(ports[3]).exists()).await;
+    assert_eq!(kernel.connect_lines.lock().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn unlisted_controller_is_removed_only_if_no_namespace_needs_it() {
+    let (_cluster, ports, kernel) = start_cluster().await;
+    kernel.add_controller(ports[0], SUBSYSTEM_NQN, "live", &[(1, "optimized"), (3, "inaccessible")]);
+    kernel.add_controller(ports[1], SUBSYSTEM_NQN, "connecting", &[(1, "inaccessible"), (4, "inaccessible")]);
+    // Unlisted controllers are considered in port order, so the removable one comes last. The
+    // agent also tries them for discovery, so the test must own their ports.
+    let mut spare_nodes = SocketCluster::start(5).await.unwrap();
+    spare_nodes.endpoints.sort_by_key(|endpoint| endpoint.port);
+    let [last_path, serving, beside_dead, foreign, removable] =
+        std::array::from_fn(|index| spare_nodes.endpoints[index].port);
+    kernel.add_controller(
+        last_path,
+        SUBSYSTEM_NQN,
+        "connecting",
+        &[(1, "inaccessible"), (2, "inaccessible")],
+    );
+    kernel.add_controller(serving, SUBSYSTEM_NQN, "live", &[(3, "optimized")]);
+    kernel.add_controller(beside_dead, SUBSYSTEM_NQN, "live", &[(4, "inaccessible")]);
+    kernel.add_controller(foreign, "nqn.2014-08.org.example:other", "live", &[]);
+    kernel.add_controller(removable, SUBSYSTEM_NQN, "connecting", &[(1, "optimized")]);
+
+    let _agent = kernel.start_agent(ports[0], &[]);
+    wait_until(|| kernel.is_deleted(removable)).await;
+    for port in [ports[0], ports[1], last_path, serving, beside_dead, foreign] {
+        assert!(!kernel.is_deleted(port));
+    }
+}
+
+#[tokio::test]
+async fn restarted_agent_discovers_through_connected_nodes_when_its_endpoint_has_no_path() {
+    let (_cluster, ports, kernel) = start_cluster().await;
+    kernel.add_controller(ports[0], SUBSYSTEM_NQN, "live", &[(1, "optimized")]);
+    let _agent = kernel.start_agent(ports[3], &[]);
+    wait_until(|| kernel.get_directory(ports[1]).exists()).await;
+    assert_eq!(kernel.connect_lines.lock().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn secret_from_the_file_reaches_new_and_existing_controllers() {
+    let (_cluster, ports, kernel) = start_cluster().await;
+    let secret = Secret::from_key([1; 32]).to_text();
+    let secret_path = kernel.root.path().join("secret");
+    fs::write(&secret_path, format!("{secret}\r\n")).unwrap();
+    kernel.add_controller(ports[0], SUBSYSTEM_NQN, "live", &[]);
+    let _agent = kernel.start_agent(ports[0], &["--digests", "--secret-file", secret_path.to_str().unwrap()]);
+    wait_until(|| kernel.get_directory(ports[1]).exists()).await;
+    assert!(
+        kernel.connect_lines.lock().unwrap()[0]
+            .ends_with(&format!(",hdr_digest,data_digest,dhchap_secret={secret}"))
+    );
+    assert_eq!(kernel.read_attribute(ports[0], "dhchap_secret"), secret);
+}
+
+#[test]
+fn invalid_settings_name_the_cause() {
+    let kernel = FakeKernel::new();
+    let secret_path = kernel.root.path().join("secret");
+    fs::write(&secret_path, "hunter2").unwrap();
+    let describe_error = |flags: &[&str]| format!("{:#}", kernel.load_settings(flags).unwrap_err());
+    assert!(describe_error(&["--discovery=a"]).contains("hostnqn"));
+    assert!(describe_error(&["--discovery=a:b", "--host-nqn=n"]).contains("invalid port"));
+    assert!(describe_error(&["--discovery=a,[::1]:5,::1", "--host-nqn=n,hostid=1"]).contains("comma"));
+    let message =
+        describe_error(&["--discovery=a", "--host-nqn=n", "--secret-file", secret_path.to_str().unwrap()]);
+    assert!(message.contains("DHHC-1") && !message.contains("hunter2"), "{message}");
+}
+
+#[test]
+fn kernel_without_native_multipath_is_refused() {
+    let kernel = FakeKernel::new();
+    let parameters = kernel.root.path().join("module/nvme_core/parameters");
+    assert!(kernel.get_sysfs().check_multipath().unwrap_err().to_string().contains("modprobe"));
+    write_attributes(&parameters, &[("multipath", "N")]);
+    assert!(kernel.get_sysfs().check_multipath().unwrap_err().to_string().contains("nvme_core.multipath=Y"));
+    write_attributes(&parameters, &[("multipath", "Y")]);
+    kernel.get_sysfs().check_multipath().unwrap();
+}
+
+#[test]
+fn listing_maps_names_to_multipath_devices_and_skips_other_storage() {
+    let kernel = FakeKernel::new();
+    kernel.add_controller(1, SUBSYSTEM_NQN, "connecting", &[(1, "optimized"), (2, "optimized")]);
+    kernel.add_controller(2, SUBSYSTEM_NQN, "live", &[(1, "optimized")]);
+    kernel.add_controller(3, "nqn.2014-08.org.example:other", "live", &[(3, "optimized")]);
+    write_attributes(&kernel.get_directory(4), &[("transport", "pcie")]);
+
+    let volumes = list_volumes(&kernel.get_sysfs(), &kernel).unwrap();
+    let summaries: Vec<_> = (volumes.iter())
+        .map(|volume| (volume.name.as_deref(), volume.device.as_str(), volume.size_bytes, volume.paths.len()))
+        .collect();
+    assert_eq!(
+        summaries,
+        [(None, "/dev/nvme0n12", 1 << 20, 1), (Some("volume-1"), "/dev/nvme0n11", 1 << 20, 2)]
+    );
+}
