@@ -27,6 +27,9 @@ use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use voldrain_api::{ClientError, ErrorKind};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const EXIT_INCOMPLETE: u8 = 3;
 
 /// An outcome with exit code 3: the operation is not complete, or not safe.
