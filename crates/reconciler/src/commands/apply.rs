@@ -1,0 +1,360 @@
+//! Creates, grows and attaches volumes. A request is validated and placed as a whole, against
+//! temporary reservations, before any record changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytesize::ByteSize;
+use voldrain_api::{ApiError, ApplyRequest, ApplyResult, ErrorKind, VolumeSpec, limits};
+use voldrain_types::{
+    Attachment, BLOCK_SIZE, Epoch, HostId, Member, MemberKind, MembershipVersion, NodeId, Role, VolumeId,
+    VolumeRecord,
+};
+
+use super::{
+    Accepted, PendingReply, Reply, check_limit, reject_argument, validate_host_nqn, validate_name,
+    validate_size,
+};
+use crate::commit::Priority;
+use crate::load::generate_uuid;
+use crate::placement::Placement;
+use crate::volume::Volume;
+use crate::{HostRecord, MAX_VOLUMES_PER_HOST, Reconciler, RecordKey, StoredVolume};
+
+const DEFAULT_REPLICA_COUNT: u8 = 3;
+const DEFAULT_MIN_COPIES: u8 = 2;
+const MAX_HOST_COUNT: usize = 100_000;
+
+enum Step {
+    Create { nodes: Vec<NodeId>, target: NodeId, min_copies: u8 },
+    Update(VolumeId),
+}
+
+/// What the entries of one request have claimed so far.
+#[derive(Default)]
+struct Reservations<'a> {
+    names: BTreeSet<&'a str>,
+    /// Bytes and targets, which are also added to the nodes' counters until the validation ends.
+    nodes: Vec<(NodeId, u64, u64)>,
+    attachment_counts: BTreeMap<&'a str, usize>,
+}
+
+fn reject_capacity<T>(message: String) -> Result<T, ApiError> {
+    Err(ApiError::new(ErrorKind::InsufficientCapacity, message))
+}
+
+impl Reconciler {
+    pub(super) fn apply_volumes(
+        &mut self,
+        actor: &str,
+        request: &ApplyRequest,
+    ) -> Result<Accepted, ApiError> {
+        check_limit("the number of volumes", request.volumes.len(), limits::MAX_VOLUMES_PER_REQUEST)?;
+        let mut reservations = Reservations::default();
+        let steps: Result<Vec<_>, ApiError> = (request.volumes.iter())
+            .map(|spec| {
+                validate_name("volume name", &spec.name)?;
+                let step = self.plan_step(spec, &mut reservations);
+                let step = step
+                    .map_err(|error| ApiError::new(error.kind, format!("volume {}: {error}", spec.name)))?;
+                Ok((spec, step))
+            })
+            .collect();
+        for (id, size_bytes, target_count) in reservations.nodes {
+            let node = self.get_node_mut(id);
+            node.allocated_bytes -= size_bytes;
+            node.target_count -= target_count;
+        }
+        let mut steps = steps?;
+        let new_hosts =
+            reservations.attachment_counts.keys().filter(|nqn| !self.host_names.contains_key(**nqn));
+        self.check_host_count(new_hosts.count())?;
+        // A host's volumes share transactions, so its paths are announced a few times only.
+        steps.sort_by_key(|(spec, _)| spec.hosts.first());
+
+        let mut result = ApplyResult::default();
+        let mut keys = Vec::new();
+        for (spec, step) in steps {
+            let (counter, id) = match step {
+                Step::Create { .. } if request.dry_run => (&mut result.created_count, None),
+                Step::Create { nodes, target, min_copies } => (
+                    &mut result.created_count,
+                    Some(self.create_volume(actor, spec, &nodes, target, min_copies)),
+                ),
+                Step::Update(id) if self.is_satisfied(id, spec) => (&mut result.unchanged_count, Some(id)),
+                Step::Update(id) => (&mut result.updated_count, Some(id)),
+            };
+            *counter += 1;
+            if let Some(id) = id.filter(|_| !request.dry_run) {
+                self.extend_volume(actor, id, spec);
+                keys.push(RecordKey::Volume(id));
+            }
+        }
+        Ok(Accepted { reply: PendingReply::Fixed(Reply::Applied(result)), keys })
+    }
+
+    pub(super) fn check_host_count(&self, new_count: usize) -> Result<(), ApiError> {
+        check_limit("the number of hosts", self.hosts.len() + new_count, MAX_HOST_COUNT)
+    }
+
+    fn is_attached(&self, id: VolumeId, nqn: &str) -> bool {
+        self.host_names.get(nqn).is_some_and(|&host| self.volumes[&id].get_record().is_attached(host))
+    }
+
+    fn is_satisfied(&self, id: VolumeId, spec: &VolumeSpec) -> bool {
+        self.volumes[&id].get_record().size_bytes == spec.size.0
+            && spec.hosts.iter().all(|nqn| self.is_attached(id, nqn))
+    }
+
+    fn plan_step<'a>(
+        &mut self,
+        spec: &'a VolumeSpec,
+        reservations: &mut Reservations<'a>,
+    ) -> Result<Step, ApiError> {
+        if !reservations.names.insert(&spec.name) {
+            return reject_argument("the request lists it twice".into());
+        }
+        validate_size(spec.size.0)?;
+        check_limit("the number of hosts", spec.hosts.len(), limits::MAX_HOSTS_PER_VOLUME)?;
+        check_limit(
+            "the number of replica nodes",
+            spec.replica_nodes.len(),
+            limits::MAX_REPLICA_COUNT.into(),
+        )?;
+        let existing = self.volume_names.get(&spec.name).copied();
+        let mut host_count = existing.map_or(0, |id| self.volumes[&id].get_record().attachments.len());
+        for nqn in BTreeSet::from_iter(&spec.hosts) {
+            validate_host_nqn(nqn)?;
+            if existing.is_none_or(|id| !self.is_attached(id, nqn)) {
+                host_count += 1;
+                let attached_count =
+                    self.host_names.get(nqn).map_or(0, |host| self.hosts[host].namespaces.len());
+                let count = reservations.attachment_counts.entry(nqn).or_insert(attached_count);
+                *count += 1;
+                check_limit("the number of volumes of its host", *count, MAX_VOLUMES_PER_HOST)?;
+            }
+        }
+        check_limit("the number of attached hosts", host_count, limits::MAX_HOSTS_PER_VOLUME)?;
+        match existing {
+            Some(id) => self.plan_update(id, spec, reservations),
+            None => self.plan_creation(spec, reservations),
+        }
+    }
+
+    fn plan_update(
+        &mut self,
+        id: VolumeId,
+        spec: &VolumeSpec,
+        reservations: &mut Reservations,
+    ) -> Result<Step, ApiError> {
+        let record = self.volumes[&id].stored.record.clone();
+        let listed_count = Some(spec.replica_nodes.len() as u8).filter(|&count| count > 0);
+        let fixed_fields = [
+            ("replicas", spec.replicas.or(listed_count).map(u32::from), u32::from(record.replica_count)),
+            ("min_copies", spec.min_copies.map(u32::from), u32::from(record.min_copies)),
+            ("logical_block_size", spec.logical_block_size, record.logical_block_size),
+        ];
+        for (field, requested, actual) in fixed_fields {
+            if let Some(requested) = requested.filter(|&requested| requested != actual) {
+                let message = format!("it exists with {field} {actual}, which cannot change to {requested}");
+                return Err(ApiError::new(ErrorKind::Conflict, message));
+            }
+        }
+        let Some(growth_bytes) = spec.size.0.checked_sub(record.size_bytes) else {
+            let (size, requested) = (ByteSize(record.size_bytes), ByteSize(spec.size.0));
+            let message = format!("it exists with size {size}, and cannot shrink to {requested}");
+            return Err(ApiError::new(ErrorKind::Conflict, message));
+        };
+        for member in record.members.iter().filter(|member| member.is_full()) {
+            self.reserve_capacity(member.node, growth_bytes, reservations)?;
+        }
+        Ok(Step::Update(id))
+    }
+
+    fn plan_creation(
+        &mut self,
+        spec: &VolumeSpec,
+        reservations: &mut Reservations,
+    ) -> Result<Step, ApiError> {
+        let mut nodes =
+            spec.replica_nodes.iter().map(|name| self.find_node(name)).collect::<Result<Vec<_>, _>>()?;
+        let default_count = if nodes.is_empty() { DEFAULT_REPLICA_COUNT } else { nodes.len() as u8 };
+        let replica_count = spec.replicas.unwrap_or(default_count);
+        let min_copies = spec.min_copies.unwrap_or(DEFAULT_MIN_COPIES.min(replica_count));
+        let target = spec.target_node.as_deref().map(|name| self.find_node(name)).transpose()?;
+        check_limit("replicas", replica_count.into(), limits::MAX_REPLICA_COUNT.into())?;
+        if replica_count == 0 {
+            return reject_argument("replicas must be at least 1".into());
+        } else if !(1..=replica_count).contains(&min_copies) {
+            return reject_argument(format!(
+                "min_copies is {min_copies}, and must be from 1 to replicas ({replica_count})"
+            ));
+        } else if spec.logical_block_size.is_some_and(|size| size != 512 && size != BLOCK_SIZE as u32) {
+            return reject_argument(format!("logical_block_size must be 512 or {BLOCK_SIZE}"));
+        } else if BTreeSet::from_iter(&nodes).len() < nodes.len() {
+            return reject_argument("replica_nodes lists a node twice".into());
+        } else if !nodes.is_empty() && nodes.len() != usize::from(replica_count) {
+            return reject_argument(format!(
+                "replicas is {replica_count}, but replica_nodes lists {} nodes",
+                nodes.len()
+            ));
+        } else if !nodes.is_empty() && target.is_some_and(|target| !nodes.contains(&target)) {
+            return reject_argument("target_node is not one of replica_nodes".into());
+        }
+        if nodes.is_empty() {
+            nodes.extend(target);
+        }
+        for &id in &nodes {
+            self.check_schedulable(id)?;
+            self.reserve_capacity(id, spec.size.0, reservations)?;
+        }
+        while nodes.len() < usize::from(replica_count) {
+            let chosen = nodes.as_slice().into();
+            let placement = Placement {
+                size_bytes: spec.size.0,
+                excluded_nodes: nodes.as_slice().into(),
+                peer_nodes: chosen,
+                ..Placement::default()
+            };
+            let Some(id) = self.choose_node(&placement) else {
+                let schedulable_count = self.nodes.values().filter(|node| node.is_schedulable()).count();
+                return reject_capacity(format!(
+                    "{replica_count} replicas need as many schedulable nodes with {} of free capacity, but \
+                     only {} of the {schedulable_count} schedulable nodes have it",
+                    ByteSize(spec.size.0),
+                    nodes.len()
+                ));
+            };
+            self.reserve_capacity(id, spec.size.0, reservations)?;
+            nodes.push(id);
+        }
+        let least_busy = nodes.iter().copied().min_by_key(|id| self.nodes[id].get_projected_target_count());
+        let target = target.or(least_busy).expect("a volume has a replica");
+        self.get_node_mut(target).target_count += 1;
+        reservations.nodes.push((target, 0, 1));
+        Ok(Step::Create { nodes, target, min_copies })
+    }
+
+    pub(super) fn check_schedulable(&self, id: NodeId) -> Result<(), ApiError> {
+        let node = &self.nodes[&id];
+        let (kind, condition) = if node.is_cordoned() {
+            (ErrorKind::Conflict, node.get_state().as_str())
+        } else if node.is_offline() {
+            (ErrorKind::Conflict, "offline")
+        } else if !node.is_healthy() {
+            (ErrorKind::Unavailable, "not responding")
+        } else {
+            return Ok(());
+        };
+        let name = &node.record.name;
+        Err(ApiError::new(kind, format!("node {name} is {condition}, so it takes no new target or replica")))
+    }
+
+    fn reserve_capacity(
+        &mut self,
+        id: NodeId,
+        size_bytes: u64,
+        reservations: &mut Reservations,
+    ) -> Result<(), ApiError> {
+        let node = self.get_node_mut(id);
+        if node.get_free_bytes() < size_bytes {
+            let (name, free, size) =
+                (&node.record.name, ByteSize(node.get_free_bytes()), ByteSize(size_bytes));
+            return reject_capacity(format!("node {name} has {free} of free capacity, and {size} is needed"));
+        }
+        node.allocated_bytes += size_bytes;
+        reservations.nodes.push((id, size_bytes, 0));
+        Ok(())
+    }
+
+    fn create_volume(
+        &mut self,
+        actor: &str,
+        spec: &VolumeSpec,
+        nodes: &[NodeId],
+        target: NodeId,
+        min_copies: u8,
+    ) -> VolumeId {
+        self.cluster.last_volume = self.cluster.last_volume.next();
+        let id = self.cluster.last_volume;
+        let create_member = |&node| Member {
+            replica: self.allocate_replica_id(),
+            node,
+            role: Role::InSync,
+            kind: MemberKind::Full,
+        };
+        let members = nodes.iter().map(create_member).collect();
+        let record = VolumeRecord {
+            id,
+            name: spec.name.clone(),
+            uuid: generate_uuid(&mut self.rng),
+            size_bytes: spec.size.0,
+            logical_block_size: spec.logical_block_size.unwrap_or(BLOCK_SIZE as u32),
+            replica_count: nodes.len() as u8,
+            min_copies,
+            epoch: Epoch(1),
+            target_node: target,
+            target_run: self.nodes[&target].record.run,
+            handoff_node: None,
+            membership_version: MembershipVersion(1),
+            members,
+            attachments: Vec::new(),
+            is_initialized: false,
+            requires_full_comparison: false,
+        };
+        self.insert_volume(Volume::new(StoredVolume {
+            record: Arc::new(record),
+            previous_targets: Vec::new(),
+            stale_since: Vec::new(),
+            unfinished_replicas: Vec::new(),
+        }));
+        self.writes.enqueue(RecordKey::Volume(id), Priority::Command);
+        let message = format!("created with size {} and {} replicas", ByteSize(spec.size.0), nodes.len());
+        self.log_event("create", Some(actor), None, Some(id), message);
+        id
+    }
+
+    /// Brings the size and attachments of a volume up to `spec`.
+    fn extend_volume(&mut self, actor: &str, id: VolumeId, spec: &VolumeSpec) {
+        if self.volumes[&id].get_record().size_bytes < spec.size.0 {
+            self.update_volume(id, Priority::Command, |record| record.size_bytes = spec.size.0);
+            self.log_event(
+                "grow",
+                Some(actor),
+                None,
+                Some(id),
+                format!("grown to {}", ByteSize(spec.size.0)),
+            );
+        }
+        for nqn in &spec.hosts {
+            if self.is_attached(id, nqn) {
+                continue;
+            }
+            let host = self.register_host(nqn);
+            let nsid = self.hosts.get_mut(&host).expect("the host is registered").allocate_nsid();
+            self.writes.enqueue(RecordKey::Host(host), Priority::Command);
+            self.update_volume(id, Priority::Command, |record| {
+                record.attachments.push(Attachment { host, nsid })
+            });
+            self.log_event("attach", Some(actor), None, Some(id), format!("attached to {nqn}"));
+        }
+    }
+
+    /// Returns the host with this NQN, which is created if necessary. The caller queues its record.
+    pub(super) fn register_host(&mut self, nqn: &str) -> HostId {
+        if let Some(&id) = self.host_names.get(nqn) {
+            return id;
+        }
+        self.cluster.last_host = self.cluster.last_host.next();
+        let id = self.cluster.last_host;
+        let subsystem_nqn = format!("nqn.2014-08.org.nvmexpress:uuid:{}", generate_uuid(&mut self.rng));
+        self.insert_host(HostRecord {
+            id,
+            host_nqn: nqn.to_owned(),
+            subsystem_nqn,
+            secret: None,
+            last_nsid: 0,
+        });
+        id
+    }
+}

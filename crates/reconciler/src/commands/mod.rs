@@ -1,0 +1,201 @@
+//! Operator commands. Each is validated before it changes anything, and answered after its commit.
+
+mod apply;
+mod nodes;
+mod validation;
+mod verify;
+mod volumes;
+
+use std::collections::BTreeMap;
+
+use voldrain_api::{self as api, ApiError, ErrorKind};
+use voldrain_types::{HostId, NodeId, Timestamp};
+
+use crate::{CommandId, Output, Reconciler, RecordKey};
+pub(crate) use validation::*;
+
+const MAX_PENDING_COMMANDS: usize = 4096;
+
+#[derive(Clone, Debug)]
+pub enum Command {
+    Apply(api::ApplyRequest),
+    DeleteVolume {
+        volume: String,
+    },
+    Grow {
+        volume: String,
+        request: api::GrowRequest,
+    },
+    Attach {
+        volume: String,
+        request: api::AttachRequest,
+    },
+    Detach {
+        volume: String,
+        request: api::DetachRequest,
+    },
+    Move {
+        volume: String,
+        request: api::MoveRequest,
+    },
+    Recover {
+        volume: String,
+        request: api::RecoverRequest,
+    },
+    Verify {
+        volume: String,
+    },
+    SetHostSecret(api::HostSecretRequest),
+    Cordon(api::LabelRequest),
+    Uncordon(api::LabelRequest),
+    Drain(api::DrainRequest),
+    Evacuate(api::EvacuateRequest),
+    /// With `force`, also forgets the stale replicas of an offline node.
+    RemoveNode {
+        node: String,
+        force: bool,
+    },
+    Rebalance(api::RebalanceRequest),
+    RecoverStore(api::RecoverStoreRequest),
+    StartRollout(api::RolloutRequest),
+    UpdateRollout {
+        label: String,
+        action: api::RolloutAction,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    Applied(api::ApplyResult),
+    Deleted(api::Deletion),
+    Volume(Box<api::Volume>),
+    Verified(api::Verification),
+    Host(api::Host),
+    Nodes(Vec<api::Node>),
+    Drains(Vec<api::Drain>),
+    Plan(api::DrainPlan),
+    Rollout(api::Rollout),
+    Done,
+}
+
+/// A reply, or the view to build once the command is committed.
+pub(crate) enum PendingReply {
+    Fixed(Reply),
+    Volume(String),
+    Host(HostId),
+    Nodes(Vec<NodeId>),
+    Drains(Vec<NodeId>),
+    Rollout(String),
+}
+
+pub(crate) struct Accepted {
+    pub reply: PendingReply,
+    /// The records that the reply vouches for, changed by this command or not.
+    pub keys: Vec<RecordKey>,
+}
+
+#[derive(Default)]
+pub(crate) struct PendingCommands {
+    /// With the index of the first transaction that begins after the command.
+    uncommitted: Vec<(CommandId, u64, Accepted)>,
+    verifications: BTreeMap<u64, verify::PendingVerification>,
+}
+
+impl Reconciler {
+    /// Runs `command` for the identity `actor`. Exactly one `CommandFinished` with `id` follows.
+    pub fn submit_command(&mut self, now: Timestamp, id: CommandId, actor: &str, command: Command) {
+        self.advance_time(now);
+        match self.run_command(id, actor, command) {
+            Ok(Some(accepted)) => {
+                let transaction_index = self.writes.request_confirmation();
+                self.commands.uncommitted.push((id, transaction_index, accepted));
+            }
+            Ok(None) => {}
+            Err(error) => self.finish_command(id, Err(error)),
+        }
+    }
+
+    fn run_command(
+        &mut self,
+        id: CommandId,
+        actor: &str,
+        command: Command,
+    ) -> Result<Option<Accepted>, ApiError> {
+        if self.commands.uncommitted.len() + self.commands.verifications.len() >= MAX_PENDING_COMMANDS {
+            let message = format!("{MAX_PENDING_COMMANDS} commands are pending already; try again later");
+            return Err(ApiError::new(ErrorKind::Unavailable, message));
+        }
+        if let Some(description) = &self.rollback.description
+            && !matches!(command, Command::RecoverStore(_))
+        {
+            return Err(ApiError::new(ErrorKind::Conflict, description.clone()));
+        }
+        let accepted = match command {
+            Command::Apply(request) => self.apply_volumes(actor, &request),
+            Command::DeleteVolume { volume } => Ok(self.delete_volume(actor, &volume)),
+            Command::Grow { volume, request } => self.grow_volume(actor, volume, &request),
+            Command::Attach { volume, request } => self.attach_volume(actor, volume, request),
+            Command::Detach { volume, request } => self.detach_volume(actor, volume, &request),
+            Command::Move { volume, request } => self.move_volume(actor, volume, &request),
+            Command::Recover { volume, request } => self.recover_volume(actor, volume, &request),
+            Command::Verify { volume } => return self.start_verify(id, &volume).map(|()| None),
+            Command::SetHostSecret(request) => self.set_host_secret(actor, request),
+            Command::Cordon(request) => self.cordon_nodes(actor, &request),
+            Command::Uncordon(request) => self.uncordon_nodes(actor, &request),
+            Command::Drain(request) => self.drain_nodes(actor, &request),
+            Command::Evacuate(request) => self.evacuate_nodes(actor, &request),
+            Command::RemoveNode { node, force } => self.remove_node(actor, &node, force),
+            Command::Rebalance(request) => Ok(self.rebalance_targets(actor, &request)),
+            Command::RecoverStore(request) => self
+                .recover_store(actor, &request)
+                .map(|()| Accepted { reply: PendingReply::Fixed(Reply::Done), keys: Vec::new() }),
+            Command::StartRollout(request) => self.start_rollout(actor, request),
+            Command::UpdateRollout { label, action } => self.update_rollout(actor, label, action),
+        };
+        accepted.map(Some)
+    }
+
+    fn finish_command(&mut self, id: CommandId, result: Result<Reply, ApiError>) {
+        self.outputs.push_back(Output::CommandFinished { id, result });
+    }
+
+    /// Removes the keys that are durable now. Call it when no transaction is in flight.
+    pub(crate) fn record_committed_keys(&mut self) {
+        for (_, _, accepted) in &mut self.commands.uncommitted {
+            accepted.keys.retain(|&key| self.writes.is_pending(key));
+        }
+    }
+
+    pub(crate) fn finish_committed_commands(&mut self) {
+        let committed_count = self.writes.committed_count;
+        let finished: Vec<_> = (self.commands.uncommitted)
+            .extract_if(.., |(_, index, accepted)| *index <= committed_count && accepted.keys.is_empty())
+            .collect();
+        for (id, _, accepted) in finished {
+            let result = self.build_reply(accepted.reply);
+            self.finish_command(id, result);
+        }
+    }
+
+    pub(crate) fn fail_pending_commands(&mut self, error: &ApiError) {
+        for (id, ..) in std::mem::take(&mut self.commands.uncommitted) {
+            self.finish_command(id, Err(error.clone()));
+        }
+    }
+
+    fn build_reply(&self, reply: PendingReply) -> Result<Reply, ApiError> {
+        let find_nodes = |ids: Vec<NodeId>| ids.into_iter().filter_map(|id| self.nodes.get(&id));
+        Ok(match reply {
+            PendingReply::Fixed(reply) => reply,
+            PendingReply::Volume(name) => Reply::Volume(Box::new(self.get_volume(&name)?)),
+            PendingReply::Host(id) => Reply::Host(self.build_host_view(&self.hosts[&id])),
+            PendingReply::Nodes(ids) => {
+                Reply::Nodes(find_nodes(ids).map(|node| self.build_node_view(node)).collect())
+            }
+            PendingReply::Drains(ids) => {
+                Reply::Drains(find_nodes(ids).map(|node| self.build_drain_view(node)).collect())
+            }
+            PendingReply::Rollout(label) => Reply::Rollout(self.get_rollout(&label)?),
+        })
+    }
+}

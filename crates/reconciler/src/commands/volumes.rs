@@ -1,0 +1,208 @@
+//! Commands on one existing volume or host.
+
+use voldrain_api::{self as api, ApiError, ErrorKind};
+use voldrain_types::{Member, Role, VolumeId};
+
+use super::{Accepted, PendingReply, Reply, reject_argument, validate_host_nqn};
+use crate::commit::Priority;
+use crate::moves::{MoveReason, MoveStage};
+use crate::{Reconciler, RecordKey};
+
+fn accept_volume(id: VolumeId, name: String) -> Result<Accepted, ApiError> {
+    Ok(Accepted { reply: PendingReply::Volume(name), keys: vec![RecordKey::Volume(id)] })
+}
+
+impl Reconciler {
+    pub(super) fn delete_volume(&mut self, actor: &str, name: &str) -> Accepted {
+        let id = self.volume_names.get(name).copied();
+        if let Some(id) = id {
+            self.log_event("delete", Some(actor), None, Some(id), "deleted".into());
+            self.remove_volume(id);
+        }
+        // A repeated request must not be answered before the deletion of the first is durable.
+        let keys = self
+            .writes
+            .list_pending(|key| matches!(key, RecordKey::Volume(id) if !self.volumes.contains_key(&id)));
+        Accepted { reply: PendingReply::Fixed(Reply::Deleted(api::Deletion { existed: id.is_some() })), keys }
+    }
+
+    fn apply_to_existing(
+        &mut self,
+        actor: &str,
+        name: String,
+        size: Option<api::Size>,
+        hosts: Vec<String>,
+    ) -> Result<Accepted, ApiError> {
+        let id = self.find_volume(&name)?;
+        let size = size.unwrap_or(api::Size(self.volumes[&id].get_record().size_bytes));
+        let spec = api::VolumeSpec { name: name.clone(), size, hosts, ..Default::default() };
+        self.apply_volumes(actor, &api::ApplyRequest { volumes: vec![spec], dry_run: false })?;
+        accept_volume(id, name)
+    }
+
+    pub(super) fn grow_volume(
+        &mut self,
+        actor: &str,
+        name: String,
+        request: &api::GrowRequest,
+    ) -> Result<Accepted, ApiError> {
+        self.apply_to_existing(actor, name, Some(request.size), Vec::new())
+    }
+
+    pub(super) fn attach_volume(
+        &mut self,
+        actor: &str,
+        name: String,
+        request: api::AttachRequest,
+    ) -> Result<Accepted, ApiError> {
+        self.apply_to_existing(actor, name, None, vec![request.host_nqn])
+    }
+
+    pub(super) fn detach_volume(
+        &mut self,
+        actor: &str,
+        name: String,
+        request: &api::DetachRequest,
+    ) -> Result<Accepted, ApiError> {
+        let id = self.find_volume(&name)?;
+        validate_host_nqn(&request.host_nqn)?;
+        let Some(&host) = self.host_names.get(&request.host_nqn) else { return accept_volume(id, name) };
+        if self.volumes[&id].get_record().is_attached(host) {
+            self.update_volume(id, Priority::Command, |record| {
+                record.attachments.retain(|attachment| attachment.host != host)
+            });
+            let kind = if request.force { "forced-detach" } else { "detach" };
+            self.log_event(kind, Some(actor), None, Some(id), format!("detached from {}", request.host_nqn));
+        }
+        // Also after an earlier detach, which a target that is cut off may not have seen.
+        if request.force && self.is_target_running(&self.volumes[&id]) {
+            self.cancel_move(id);
+            self.start_epoch(id, self.volumes[&id].get_record().target_node, None, Priority::Command);
+        }
+        self.mark_dirty(id);
+        accept_volume(id, name)
+    }
+
+    pub(super) fn move_volume(
+        &mut self,
+        actor: &str,
+        name: String,
+        request: &api::MoveRequest,
+    ) -> Result<Accepted, ApiError> {
+        let (id, destination) = (self.find_volume(&name)?, self.find_node(&request.to)?);
+        let volume = &self.volumes[&id];
+        let record = volume.get_record();
+        let planned = volume.planned_move.as_ref();
+        let is_switching = planned.is_some_and(|planned| planned.stage == MoveStage::Switching);
+        if record.target_node == destination
+            || planned.is_some_and(|planned| planned.destination == destination)
+        {
+            if record.target_node == destination && !is_switching {
+                self.cancel_move(id);
+                self.mark_dirty(id);
+            }
+            return accept_volume(id, name);
+        }
+        let Some(member) = record.find_member(destination).filter(|member| member.role == Role::InSync)
+        else {
+            let in_sync = record.members.iter().filter(|member| member.role == Role::InSync);
+            let message = format!(
+                "volume {name} has no in-sync replica on node {}; it can move between {}",
+                request.to,
+                self.join_node_names(in_sync.map(|member| member.node))
+            );
+            return Err(ApiError::new(ErrorKind::Conflict, message));
+        };
+        self.check_schedulable(destination)?;
+        if is_switching || !self.is_movable(volume) || !self.can_host_target(volume, member) {
+            let cause =
+                self.describe_volume(volume).unwrap_or_else(|| "another change is in progress".into());
+            return Err(ApiError::new(
+                ErrorKind::Unavailable,
+                format!("volume {name} cannot move now: {cause}"),
+            ));
+        }
+        self.start_move(id, destination, MoveReason::Operator { actor: actor.into() });
+        accept_volume(id, name)
+    }
+
+    /// Continues from one replica. The others are rebuilt from it under new identifiers.
+    pub(super) fn recover_volume(
+        &mut self,
+        actor: &str,
+        name: String,
+        request: &api::RecoverRequest,
+    ) -> Result<Accepted, ApiError> {
+        let (id, source) = (self.find_volume(&name)?, self.find_node(&request.from_node)?);
+        let volume = &self.volumes[&id];
+        let record = volume.stored.record.clone();
+        let Some(&chosen) = record.find_member(source).filter(|member| member.is_full()) else {
+            return reject_argument(format!(
+                "volume {name} has no full replica on node {}",
+                request.from_node
+            ));
+        };
+        if !request.accept_data_loss {
+            let message =
+                "accept_data_loss must be true: acknowledged writes that this replica lacks are lost";
+            return Err(ApiError::new(ErrorKind::Unsafe, message));
+        }
+        if record.target_node == source && volume.health != api::VolumeHealth::Unavailable {
+            return accept_volume(id, name);
+        }
+        if matches!(volume.health, api::VolumeHealth::Healthy | api::VolumeHealth::Degraded) {
+            return Err(ApiError::new(
+                ErrorKind::Unsafe,
+                format!("volume {name} is serving, so it needs no recovery"),
+            ));
+        }
+        if !self.nodes[&source].is_reachable() || volume.has_storage_failed(&chosen) {
+            let message = format!("the replica on node {} is offline or failed", request.from_node);
+            return Err(ApiError::new(ErrorKind::Conflict, message));
+        }
+        // Reconciliation places the other replicas, on their old nodes if those are the best.
+        let members = vec![Member { role: Role::InSync, ..chosen }];
+        self.cancel_move(id);
+        self.update_volume(id, Priority::Urgent, |record| {
+            record.members = members;
+            record.target_node = source;
+            record.is_initialized = false;
+            record.requires_full_comparison = false;
+        });
+        self.start_epoch(id, source, None, Priority::Urgent);
+        self.log_event(
+            "recover",
+            Some(actor),
+            Some(source),
+            Some(id),
+            "continuing from this replica alone".into(),
+        );
+        accept_volume(id, name)
+    }
+
+    pub(super) fn set_host_secret(
+        &mut self,
+        actor: &str,
+        request: api::HostSecretRequest,
+    ) -> Result<Accepted, ApiError> {
+        validate_host_nqn(&request.host_nqn)?;
+        if let Some(Err(error)) =
+            request.secret.as_ref().map(|secret| voldrain_nvme::auth::Secret::parse(&secret.0))
+        {
+            return reject_argument(format!("the secret is invalid: {error}"));
+        }
+        self.check_host_count(usize::from(!self.host_names.contains_key(&request.host_nqn)))?;
+        let id = self.register_host(&request.host_nqn);
+        let action = if request.secret.is_some() { "set" } else { "removed" };
+        self.hosts.get_mut(&id).expect("the host is registered").record.secret = request.secret;
+        self.writes.enqueue(RecordKey::Host(id), Priority::Command);
+        self.log_event(
+            "host-secret",
+            Some(actor),
+            None,
+            None,
+            format!("{action} the secret of {}", request.host_nqn),
+        );
+        Ok(Accepted { reply: PendingReply::Host(id), keys: vec![RecordKey::Host(id)] })
+    }
+}

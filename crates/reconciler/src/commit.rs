@@ -1,0 +1,256 @@
+//! Batches changed records into transactions, one in flight at a time.
+//!
+//! A transaction writes each record as it is when the transaction starts. Records that others refer
+//! to are written first: nodes by their priority, and hosts together with their volumes.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use voldrain_api::{self as api, limits};
+use voldrain_types::{NodeId, StoreRevision, Timestamp, VolumeId};
+
+use crate::{Reconciler, Record, RecordKey};
+
+/// Below etcd's default limit of 128, which leaves the driver room for its own operations.
+pub const MAX_TRANSACTION_OPERATIONS: usize = 120;
+const MAX_TRANSACTION_EVENTS: usize = 256;
+/// Bounds the age of a planned decision when it is committed.
+const MAX_PLANNED_WRITES: usize = 2 * MAX_TRANSACTION_OPERATIONS;
+
+#[derive(Clone, Debug)]
+pub struct Transaction {
+    /// Equal to the previous revision if the transaction only confirms leadership.
+    pub revision: StoreRevision,
+    /// Always includes the cluster record.
+    pub puts: Vec<Record>,
+    pub deletes: Vec<RecordKey>,
+    /// The driver fills in `sequence` and `time_ms`, and stores them in the same transaction.
+    pub events: Vec<api::Event>,
+}
+
+/// In descending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    Metadata,
+    /// I/O waits for it.
+    Urgent,
+    Command,
+    /// May wait for a batch to fill.
+    Planned,
+}
+
+#[derive(Default)]
+pub(crate) struct WriteQueue {
+    /// An entry is obsolete unless `pending` has its key with this queue's priority.
+    queues: [VecDeque<RecordKey>; 4],
+    pending: FxHashMap<RecordKey, Priority>,
+    counts: [usize; 4],
+    events: VecDeque<api::Event>,
+    in_flight: Option<(Transaction, Timestamp)>,
+    started_count: u64,
+    pub committed_count: u64,
+    is_confirmation_requested: bool,
+    pub next_batch_at: Timestamp,
+}
+
+impl WriteQueue {
+    pub fn enqueue(&mut self, key: RecordKey, priority: Priority) {
+        if self.pending.get(&key).is_none_or(|&queued| queued > priority) {
+            self.enqueue_last(key, priority);
+        }
+    }
+
+    /// Like `enqueue`, but also moves a key that is queued with a higher priority.
+    pub fn enqueue_last(&mut self, key: RecordKey, priority: Priority) {
+        self.remove(key);
+        self.pending.insert(key, priority);
+        self.counts[priority as usize] += 1;
+        self.queues[priority as usize].push_back(key);
+    }
+
+    pub fn raise_priority(&mut self, key: RecordKey, priority: Priority) {
+        if self.is_pending(key) {
+            self.enqueue(key, priority);
+        }
+    }
+
+    pub fn is_pending(&self, key: RecordKey) -> bool {
+        self.pending.contains_key(&key)
+    }
+
+    pub fn list_pending(&self, predicate: impl Fn(RecordKey) -> bool) -> Vec<RecordKey> {
+        self.pending.keys().copied().filter(|&key| predicate(key)).collect()
+    }
+
+    pub fn count_pending(&self, priority: Priority) -> usize {
+        self.counts[priority as usize]
+    }
+
+    pub fn get_planned_capacity(&self) -> usize {
+        MAX_PLANNED_WRITES.saturating_sub(self.count_pending(Priority::Planned))
+    }
+
+    /// Requests a transaction that begins after this call, and returns its index.
+    pub fn request_confirmation(&mut self) -> u64 {
+        self.is_confirmation_requested = true;
+        self.started_count + 1
+    }
+
+    fn remove(&mut self, key: RecordKey) {
+        if let Some(priority) = self.pending.remove(&key) {
+            self.counts[priority as usize] -= 1;
+        }
+    }
+
+    fn peek(&mut self) -> Option<RecordKey> {
+        for (index, queue) in self.queues.iter_mut().enumerate() {
+            while let Some(&key) = queue.front() {
+                if self.pending.get(&key).is_some_and(|&priority| priority as usize == index) {
+                    return Some(key);
+                }
+                queue.pop_front();
+            }
+        }
+        None
+    }
+}
+
+impl Reconciler {
+    /// Returns the next transaction, unless one is in flight or nothing is due.
+    pub fn poll_transaction(&mut self, now: Timestamp) -> Option<Transaction> {
+        if self.writes.in_flight.is_some() {
+            return None;
+        }
+        self.process(now);
+        let is_writable = !self.rollback.is_detected();
+        let is_batch_due = self.now >= self.writes.next_batch_at || !self.config.mechanisms.batching;
+        if is_writable {
+            self.commit_prepared_moves(is_batch_due);
+        }
+        let planned_count = self.writes.count_pending(Priority::Planned);
+        let has_due_writes = self.writes.pending.len() > planned_count
+            || planned_count >= MAX_TRANSACTION_OPERATIONS - 1
+            || (is_batch_due && planned_count + self.writes.events.len() > 0);
+        if !(std::mem::take(&mut self.writes.is_confirmation_requested) || is_writable && has_due_writes) {
+            return None;
+        }
+        let mut transaction = Transaction {
+            revision: self.cluster.revision,
+            puts: Vec::new(),
+            deletes: Vec::new(),
+            events: Vec::new(),
+        };
+        if is_writable && !(self.writes.pending.is_empty() && self.writes.events.is_empty()) {
+            self.cluster.revision = self.cluster.revision.next();
+            transaction.revision = self.cluster.revision;
+            self.fill_transaction(&mut transaction);
+            self.writes.next_batch_at = self.now + self.config.batch_interval;
+        }
+        transaction.puts.push(Record::Cluster(self.cluster.clone()));
+        self.writes.started_count += 1;
+        self.writes.in_flight = Some((transaction.clone(), self.now));
+        Some(transaction)
+    }
+
+    /// Reports that the transaction in flight is durable.
+    pub fn handle_transaction_committed(&mut self, now: Timestamp) {
+        self.advance_time(now);
+        let (transaction, started_at) = self.writes.in_flight.take().expect("a transaction is in flight");
+        self.writes.committed_count += 1;
+        self.change_count += 1;
+        self.pacer.record_store_latency(self.now, self.now - started_at);
+        for record in &transaction.puts {
+            self.publisher.apply_put(record);
+            if let RecordKey::Volume(id) = record.get_key()
+                && let Some(volume) = self.volumes.get_mut(&id)
+                && !std::mem::replace(&mut volume.is_in_store, true)
+            {
+                self.mark_dirty(id);
+            }
+        }
+        for &key in &transaction.deletes {
+            self.publisher.apply_delete(key);
+        }
+        self.record_committed_keys();
+        self.admit_joining_nodes();
+        self.process(now);
+        self.finish_committed_commands();
+    }
+
+    fn fill_transaction(&mut self, transaction: &mut Transaction) {
+        while let Some(key) = self.writes.peek() {
+            let mut keys = self.list_unwritten_hosts(key);
+            keys.push(key);
+            if transaction.puts.len() + transaction.deletes.len() + keys.len() >= MAX_TRANSACTION_OPERATIONS {
+                break;
+            }
+            for key in keys {
+                self.writes.remove(key);
+                match self.take_record(key) {
+                    Some(record) => transaction.puts.push(record),
+                    None => transaction.deletes.push(key),
+                }
+            }
+            if !self.config.mechanisms.batching && matches!(key, RecordKey::Volume(_)) {
+                break;
+            }
+        }
+        let event_count = self.writes.events.len().min(MAX_TRANSACTION_EVENTS);
+        transaction.events.extend(self.writes.events.drain(..event_count));
+    }
+
+    fn list_unwritten_hosts(&self, key: RecordKey) -> Vec<RecordKey> {
+        let RecordKey::Volume(id) = key else { return Vec::new() };
+        let attachments =
+            self.volumes.get(&id).into_iter().flat_map(|volume| &volume.get_record().attachments);
+        attachments
+            .map(|attachment| RecordKey::Host(attachment.host))
+            .filter(|&host| self.writes.is_pending(host))
+            .collect()
+    }
+
+    /// Returns the record to put under `key`, or `None` if it was deleted.
+    fn take_record(&mut self, key: RecordKey) -> Option<Record> {
+        Some(match key {
+            RecordKey::Cluster => Record::Cluster(self.cluster.clone()),
+            RecordKey::Node(id) => Record::Node(Box::new(self.nodes.get(&id)?.record.clone())),
+            RecordKey::Host(id) => Record::Host(self.hosts.get(&id)?.record.clone()),
+            RecordKey::Rollout(id) => Record::Rollout(self.rollouts.get(&id)?.clone()),
+            RecordKey::Volume(id) => {
+                let volume = self.volumes.get_mut(&id)?;
+                volume.is_epoch_unwritten = false;
+                volume.definition_revision.get_or_insert(self.cluster.revision);
+                Record::Volume(volume.stored.clone())
+            }
+        })
+    }
+
+    /// Adds an event to a coming transaction. `actor` is `None` for the controller's own decisions.
+    pub(crate) fn log_event(
+        &mut self,
+        kind: &str,
+        actor: Option<&str>,
+        node: Option<NodeId>,
+        volume: Option<VolumeId>,
+        message: String,
+    ) {
+        let event = api::Event {
+            kind: kind.to_owned(),
+            actor: actor.unwrap_or("controller").to_owned(),
+            node: node.map(|id| self.get_node_name(id).to_owned()),
+            volume: volume.map(|id| self.volumes[&id].get_record().name.clone()),
+            message,
+            ..api::Event::default()
+        };
+        tracing::debug!(kind, node = event.node, volume = event.volume, "{}", event.message);
+        if self.writes.events.len() == limits::MAX_EVENT_COUNT {
+            self.writes.events.pop_front();
+        }
+        self.writes.events.push_back(event);
+    }
+
+    pub(crate) fn log_node_event(&mut self, kind: &str, node: NodeId, message: String) {
+        tracing::info!(kind, node = self.get_node_name(node), "{message}");
+        self.log_event(kind, None, Some(node), None, message);
+    }
+}

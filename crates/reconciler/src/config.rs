@@ -1,0 +1,102 @@
+//! Tunable timeouts and limits, and switches that disable one mechanism to measure it.
+
+use std::time::Duration;
+
+use crate::planner::PlannerKind;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The Unix time, in milliseconds, at which the timestamps passed to the core are zero.
+    pub unix_time_at_origin_ms: u64,
+    /// A node without a heartbeat for this long is offline.
+    pub heartbeat_timeout: Duration,
+    /// Replaces `heartbeat_timeout` while much of the fleet is out of contact and no target
+    /// confirms the failure.
+    pub mass_loss_timeout: Duration,
+    /// The time that nodes have to find a new leader.
+    pub election_grace: Duration,
+    /// The replicas of a node that is offline for this long are rebuilt elsewhere.
+    pub rebuild_timeout: Duration,
+    /// Drain commands less than this far apart are planned as one wave.
+    pub wave_window: Duration,
+    /// The deadline of one attempt to prepare a destination.
+    pub prepare_timeout: Duration,
+    /// The shortest interval between transactions of planned work that are not full.
+    pub batch_interval: Duration,
+    /// Resyncs that start on one node at a time.
+    pub max_resyncs_per_node: usize,
+    pub planner: PlannerKind,
+    pub pacing: PacingConfig,
+    pub mechanisms: Mechanisms,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            unix_time_at_origin_ms: 0,
+            heartbeat_timeout: Duration::from_millis(1500),
+            mass_loss_timeout: Duration::from_secs(30),
+            election_grace: Duration::from_secs(3),
+            rebuild_timeout: Duration::from_secs(30 * 60),
+            wave_window: Duration::from_millis(150),
+            prepare_timeout: Duration::from_secs(2),
+            batch_interval: Duration::from_millis(25),
+            max_resyncs_per_node: 64,
+            planner: PlannerKind::Flow,
+            pacing: PacingConfig::default(),
+            mechanisms: Mechanisms::default(),
+        }
+    }
+}
+
+/// Bounds on switchovers between their commit and their first service.
+#[derive(Clone, Debug)]
+pub struct PacingConfig {
+    pub min_window: usize,
+    pub initial_window: usize,
+    pub max_window: usize,
+    pub max_per_source: usize,
+    pub max_per_destination: usize,
+    pub max_per_host: usize,
+    /// A switchover that holds I/O for longer shrinks the window.
+    pub pause_threshold: Duration,
+    /// A transaction that takes longer shrinks the window.
+    pub store_latency_threshold: Duration,
+}
+
+impl Default for PacingConfig {
+    fn default() -> Self {
+        Self {
+            min_window: 24,
+            initial_window: 64,
+            max_window: 238,
+            max_per_source: 32,
+            max_per_destination: 16,
+            max_per_host: 32,
+            pause_threshold: Duration::from_millis(10),
+            store_latency_threshold: Duration::from_millis(250),
+        }
+    }
+}
+
+/// All on by default. Turn one off only to measure its effect: data stays safe, and pauses or
+/// drains get longer. See journal/drain-pacing.md.
+#[derive(Clone, Copy, Debug)]
+pub struct Mechanisms {
+    /// Off: every prepared move is committed at once.
+    pub pacing: bool,
+    /// Off: one volume a transaction.
+    pub batching: bool,
+    /// Off: a move is committed without preparing its destination.
+    pub prepare: bool,
+    /// Off: a move fences the old target like a failover.
+    pub handoff: bool,
+    /// Off: replicas stay required until their node is found offline, and `retired` means `drained`.
+    pub retirement: bool,
+}
+
+impl Default for Mechanisms {
+    fn default() -> Self {
+        Self { pacing: true, batching: true, prepare: true, handoff: true, retirement: true }
+    }
+}

@@ -1,0 +1,175 @@
+//! Replaces a target that cannot serve: by a failover to an in-sync member, or by a restore.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use voldrain_types::{Member, MemberHealth, NodeId, Role, TargetPhase, VolumeId};
+
+use crate::commit::Priority;
+use crate::volume::Volume;
+use crate::{Reconciler, RecordKey};
+
+/// Bounds the delay between epochs of a volume whose targets keep stopping.
+const MAX_EPOCH_BACKOFF: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TargetFault {
+    Offline,
+    Restarted,
+    Stopped,
+    StorageFailed,
+    /// The target runs, but its node's links fail.
+    Impaired,
+    /// The target runs, but its own replica is not ready.
+    ReplicaNotReady,
+}
+
+impl TargetFault {
+    fn describe(self) -> &'static str {
+        match self {
+            Self::Offline => "its node is offline",
+            Self::Restarted => "its node restarted",
+            Self::Stopped => "it stopped",
+            Self::StorageFailed => "its storage failed",
+            Self::Impaired => "its replication links fail",
+            Self::ReplicaNotReady => "its own replica is behind or failed",
+        }
+    }
+}
+
+impl Reconciler {
+    pub(crate) fn reconcile_target(&mut self, id: VolumeId) {
+        let volume = &self.volumes[&id];
+        let Some(fault) = self.find_target_fault(volume) else { return };
+        self.writes.raise_priority(RecordKey::Volume(id), Priority::Urgent);
+        let Some(target) = self.choose_target(volume, fault) else { return };
+        let retry_time = volume.epoch_backoff.get_retry_time(Some(MAX_EPOCH_BACKOFF));
+        if !matches!(fault, TargetFault::Offline | TargetFault::Restarted) && self.now < retry_time {
+            return self.set_timer(id, retry_time);
+        }
+        let kind = if target.role == Role::InSync { "failover" } else { "restore" };
+        let source = volume.get_record().target_node;
+        let message = format!(
+            "the target moves from {} to {}: {}",
+            self.get_node_name(source),
+            self.get_node_name(target.node),
+            fault.describe()
+        );
+        let now = self.now;
+        self.cancel_move(id);
+        self.get_volume_mut(id).epoch_backoff.record_failure(now);
+        self.start_epoch(id, target.node, None, Priority::Urgent);
+        self.counters.failover_count += 1;
+        self.log_event(kind, None, Some(source), Some(id), message);
+    }
+
+    fn find_target_fault(&self, volume: &Volume) -> Option<TargetFault> {
+        let (record, member) = (volume.get_record(), volume.get_target_member());
+        let node = &self.nodes[&record.target_node];
+        let phase = volume.get_epoch_status().map(|status| status.phase);
+        if node.record.run != record.target_run {
+            Some(TargetFault::Restarted)
+        } else if node.is_offline() {
+            Some(TargetFault::Offline)
+        } else if volume.has_storage_failed(member) {
+            Some(TargetFault::StorageFailed)
+        } else if phase == Some(TargetPhase::Stopped) {
+            Some(TargetFault::Stopped)
+        } else if node.is_impaired() {
+            Some(TargetFault::Impaired)
+        } else if phase == Some(TargetPhase::Restoring)
+            || (phase.is_some() && volume.is_member_faulty(member))
+        {
+            Some(TargetFault::ReplicaNotReady)
+        } else {
+            None
+        }
+    }
+
+    fn choose_target(&self, volume: &Volume, fault: TargetFault) -> Option<Member> {
+        let record = volume.get_record();
+        let is_usable = |member: &&Member| {
+            let node = &self.nodes[&member.node];
+            node.is_reachable() && !node.is_shutdown_permitted && !volume.has_storage_failed(member)
+        };
+        let usable = || record.members.iter().filter(is_usable);
+        let is_improvement = |member: &&Member| match fault {
+            TargetFault::Impaired => {
+                self.nodes[&member.node].is_healthy()
+                    && self.is_replica_trusted(volume, member)
+                    && volume.get_member_health(member) != MemberHealth::Behind
+            }
+            TargetFault::ReplicaNotReady => {
+                member.node != record.target_node && volume.is_member_ready(member)
+            }
+            _ => true,
+        };
+        let in_sync = usable().filter(|member| member.role == Role::InSync).filter(is_improvement);
+        if let Some(best) = in_sync.min_by_key(|member| self.rank_target(volume, member)) {
+            // A restarted replica cannot serve before it is compared with another. Waiting for that
+            // one keeps the first node to return after a power loss from getting every target.
+            let needs_comparison = record.is_initialized
+                && record.iter_required_members().count() > 1
+                && usable().filter(|member| member.role.is_required()).count() == 1
+                && volume
+                    .find_replica_status(best)
+                    .map_or(!self.nodes[&best.node].has_reported, |status| !status.is_verified);
+            return (!needs_comparison).then_some(*best);
+        }
+        let is_in_sync_lost = record
+            .members
+            .iter()
+            .filter(|member| member.role == Role::InSync)
+            .all(|member| self.nodes[&member.node].is_offline() || volume.has_storage_failed(member));
+        let can_restore = !matches!(fault, TargetFault::Impaired | TargetFault::ReplicaNotReady)
+            && is_in_sync_lost
+            && usable().any(|member| member.role == Role::Delta);
+        let bases = usable().filter(|member| can_restore && member.is_full());
+        // The replica that left last has the least to copy.
+        bases
+            .min_by_key(|member| {
+                let is_unfinished = volume.stored.unfinished_replicas.contains(&member.replica);
+                let is_retiring = self.nodes[&member.node].is_retiring();
+                (
+                    is_retiring,
+                    is_unfinished,
+                    member.role == Role::Stale,
+                    Reverse(volume.get_stale_version(member)),
+                )
+            })
+            .copied()
+    }
+
+    fn is_replica_trusted(&self, volume: &Volume, member: &Member) -> bool {
+        !volume.get_record().is_initialized
+            || volume
+                .find_replica_status(member)
+                .is_some_and(|status| status.is_verified && !status.is_incomplete)
+    }
+
+    /// Orders the candidates of a failover. A labelled node is a last resort.
+    fn rank_target(&self, volume: &Volume, member: &Member) -> impl Ord + use<> {
+        let node = &self.nodes[&member.node];
+        let lacks_blocks = volume.get_member_health(member) == MemberHealth::Behind
+            || volume
+                .find_replica_status(member)
+                .is_some_and(|status| status.is_empty || status.is_incomplete);
+        (
+            lacks_blocks && volume.get_record().is_initialized,
+            !node.is_healthy(),
+            !self.is_replica_trusted(volume, member),
+            node.is_retiring(),
+            node.is_draining(),
+            node.is_cordoned(),
+            Reverse(self.count_connected_hosts(volume, member.node)),
+            node.get_projected_target_count(),
+            member.node,
+        )
+    }
+
+    pub(crate) fn count_connected_hosts(&self, volume: &Volume, node: NodeId) -> usize {
+        let connected_hosts = &self.nodes[&node].connected_hosts;
+        let attachments = volume.get_record().attachments.iter();
+        attachments.filter(|attachment| connected_hosts.contains(&attachment.host)).count()
+    }
+}

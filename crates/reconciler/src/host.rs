@@ -1,0 +1,30 @@
+//! A host's record and the namespace identifiers of its subsystem.
+
+use std::collections::BTreeMap;
+
+use voldrain_types::VolumeId;
+
+use crate::HostRecord;
+
+/// One node may hold a replica of every volume of a host.
+pub const MAX_VOLUMES_PER_HOST: usize = voldrain_nvme::target::MAX_NAMESPACE_COUNT;
+
+/// Linux steps through unused identifiers when it scans, so they stay small.
+pub const MAX_NSID: u32 = 1 << 16;
+
+pub(crate) struct Host {
+    pub record: HostRecord,
+    pub namespaces: BTreeMap<u32, VolumeId>,
+}
+
+impl Host {
+    /// Returns the next unused identifier. `MAX_VOLUMES_PER_HOST` guarantees that one exists.
+    pub fn allocate_nsid(&mut self) -> u32 {
+        loop {
+            self.record.last_nsid = self.record.last_nsid % MAX_NSID + 1;
+            if !self.namespaces.contains_key(&self.record.last_nsid) {
+                return self.record.last_nsid;
+            }
+        }
+    }
+}

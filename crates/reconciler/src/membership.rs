@@ -1,0 +1,515 @@
+//! Changes of members and roles: promotion, dropping, retirement, deltas, rebuilds and trimming.
+//!
+//! Every change is based on the target's report for the working epoch and membership version:
+//! - A member becomes required only if it is `Ready`.
+//! - A member stops being required only if `min_copies` of the others are `Ready`, one of them full.
+//! - A member is removed only once the target has seen it stale. A full one is removed only while
+//!   `replica_count` others are in sync, and a delta only while `min_copies` full ones are.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use voldrain_types::{
+    FailureReason, Member, MemberHealth, MemberKind, NodeId, ReplicaId, Role, TargetPhase, Timestamp,
+    VolumeId,
+};
+
+use crate::commit::Priority;
+use crate::node::Node;
+use crate::volume::Volume;
+use crate::{Reconciler, RecordKey};
+
+/// How long a required member on a healthy node may be unreachable before it is dropped. Within
+/// this time the failure detector finds out whether the fault is the target's own.
+const ONLINE_MEMBER_GRACE: Duration = Duration::from_millis(450);
+/// The same for a syncing member, whose link may still be connecting, and which stalls nothing.
+const SYNCING_MEMBER_GRACE: Duration = Duration::from_secs(2);
+/// Bounds the backoff of a member that a stalled volume needs.
+const MAX_STALLED_BACKOFF: Duration = Duration::from_secs(1);
+/// A rebuild continues elsewhere after this many failures, or after its node is offline this long.
+const MAX_REBUILD_FAILURES: u32 = 3;
+const REBUILD_OFFLINE_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_MEMBER_COUNT: usize = 24;
+
+/// The outcome of deciding about one volume.
+#[derive(Default)]
+struct Change {
+    members: Vec<Member>,
+    /// I/O waits for this change.
+    is_urgent: bool,
+    /// Advances the membership version even if no member changes.
+    releases_provisional_member: bool,
+    failed_nodes: SmallVec<[NodeId; 2]>,
+    /// Nodes on which the volume waits for a resync slot.
+    waiting_nodes: SmallVec<[NodeId; 2]>,
+    missing_delta_count: usize,
+    /// Why a new full replica is needed.
+    rebuild_reason: Option<&'static str>,
+    timer: Option<Timestamp>,
+}
+
+struct Decision<'a> {
+    core: &'a Reconciler,
+    volume: &'a Volume,
+    phase: TargetPhase,
+    min_copies: usize,
+    change: Change,
+}
+
+impl<'a> Decision<'a> {
+    fn get_node(&self, member: &Member) -> &'a Node {
+        &self.core.nodes[&member.node]
+    }
+
+    fn is_target(&self, member: &Member) -> bool {
+        member.node == self.volume.get_record().target_node
+    }
+
+    fn is_ready(&self, member: &Member) -> bool {
+        self.volume.is_member_ready(member) && !self.is_down(member)
+    }
+
+    fn is_down(&self, member: &Member) -> bool {
+        self.get_node(member).is_offline() || self.volume.has_storage_failed(member)
+    }
+
+    fn is_retiring(&self, member: &Member) -> bool {
+        self.core.config.mechanisms.retirement
+            && self.get_node(member).is_retiring()
+            && !self.is_target(member)
+    }
+
+    fn count_members(&self, predicate: impl Fn(&Member) -> bool) -> usize {
+        self.change.members.iter().filter(|member| predicate(member)).count()
+    }
+
+    fn count_ready_full(&self) -> usize {
+        self.count_members(|member| member.role == Role::InSync && self.is_ready(member))
+    }
+
+    /// Whether enough ready members remain required without `member`.
+    fn can_drop(&self, member: &Member) -> bool {
+        let remains = |other: &Member| {
+            other.replica != member.replica && other.role.is_required() && self.is_ready(other)
+        };
+        !self.is_target(member)
+            && self.count_members(remains) >= self.min_copies
+            && self.count_members(|other| remains(other) && other.is_full()) > 0
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.count_members(|member| {
+            member.role.is_required() && !self.is_down(member) && !self.volume.is_member_faulty(member)
+        }) < self.min_copies
+    }
+
+    /// Returns whether `time` has come, and otherwise sets the timer for it.
+    fn is_due(&mut self, time: Timestamp) -> bool {
+        if self.core.now < time {
+            self.change.timer = Some(self.change.timer.map_or(time, |timer| timer.min(time)));
+        }
+        self.core.now >= time
+    }
+
+    fn has_failed(&mut self, member: &Member) -> bool {
+        if self.is_down(member) {
+            return true;
+        }
+        let MemberHealth::Failed(reason) = self.volume.get_member_health(member) else { return false };
+        let is_link_fault = matches!(reason, FailureReason::Unreachable | FailureReason::Timeout);
+        let grace = match member.role {
+            Role::Syncing => SYNCING_MEMBER_GRACE,
+            _ if is_link_fault && self.get_node(member).is_healthy() => ONLINE_MEMBER_GRACE,
+            _ => return true,
+        };
+        let since = self.volume.failed_since.iter().find(|(replica, _)| *replica == member.replica);
+        self.is_due(since.map_or(self.core.now, |&(_, time)| time) + grace)
+    }
+
+    fn promote_ready_members(&mut self) {
+        for index in 0..self.change.members.len() {
+            let member = self.change.members[index];
+            if member.role != Role::Syncing || !self.is_ready(&member) {
+                continue;
+            }
+            let is_stalled = self.is_stalled();
+            if self.is_retiring(&member) && !is_stalled {
+                continue;
+            }
+            let reported_start =
+                self.volume.find_member_status(member.replica).and_then(|status| status.delta_start);
+            let promoted = match member.get_delta_start().or(reported_start) {
+                _ if member.is_full() => Member { role: Role::InSync, ..member },
+                Some(start) => {
+                    Member { role: Role::Delta, kind: MemberKind::Delta { start: Some(start) }, ..member }
+                }
+                None => continue,
+            };
+            self.change.members[index] = promoted;
+            self.change.is_urgent |= is_stalled;
+        }
+    }
+
+    fn drop_failed_members(&mut self) {
+        for index in 0..self.change.members.len() {
+            let member = self.change.members[index];
+            if member.role == Role::Stale || self.is_target(&member) {
+                continue;
+            }
+            let can_leave = member.role == Role::Syncing || self.can_drop(&member);
+            let status = self.volume.find_member_status(member.replica);
+            let is_provisional = status.is_some_and(|status| status.is_provisional);
+            if self.has_failed(&member) && can_leave {
+                self.change.members[index].role = Role::Stale;
+                self.change.failed_nodes.push(member.node);
+                self.change.is_urgent |= member.role.is_required() || is_provisional;
+            } else if member.role.is_required()
+                && self.volume.get_member_health(&member) == MemberHealth::Behind
+                && can_leave
+            {
+                self.change.members[index].role = Role::Syncing;
+                self.change.is_urgent = true;
+            } else if is_provisional && self.volume.is_member_faulty(&member) {
+                self.change.releases_provisional_member = true;
+                self.change.is_urgent = true;
+            }
+        }
+    }
+
+    /// Makes `member` stale if that is safe. Returns whether it is stale afterwards.
+    fn try_make_stale(&mut self, replica: ReplicaId) -> bool {
+        let Some(index) = self.change.members.iter().position(|member| member.replica == replica) else {
+            return true;
+        };
+        let member = self.change.members[index];
+        let is_safe =
+            if member.role.is_required() { self.can_drop(&member) } else { !self.is_target(&member) };
+        if is_safe {
+            self.change.members[index].role = Role::Stale;
+        }
+        is_safe
+    }
+
+    /// Takes the next step in removing `member`: making it stale, or deleting it.
+    fn remove_member(&mut self, member: &Member) {
+        if self.volume.is_drop_observed(member) {
+            self.change.members.retain(|other| other.replica != member.replica);
+        } else {
+            self.try_make_stale(member.replica);
+        }
+    }
+
+    fn retire_members(&mut self, may_drop_required: bool) {
+        let mut retiring: SmallVec<[Member; 4]> =
+            self.change.members.iter().filter(|member| self.is_retiring(member)).copied().collect();
+        // If not all can leave, every volume must choose the same node, or none would retire.
+        retiring.sort_by_key(|member| member.node);
+        let is_stalled = self.is_stalled();
+        for member in retiring {
+            if if member.role.is_required() { may_drop_required } else { !is_stalled } {
+                self.try_make_stale(member.replica);
+            }
+        }
+    }
+
+    /// Whether a full member must be replaced by a new one.
+    fn is_lost(&self, member: &Member) -> bool {
+        let node = self.get_node(member);
+        let is_abandoned_rebuild = self.volume.stored.unfinished_replicas.contains(&member.replica)
+            && (self.volume.get_backoff(member.node).get_failure_count(self.core.now)
+                >= MAX_REBUILD_FAILURES
+                || (node.is_offline() && self.core.now >= node.liveness_since + REBUILD_OFFLINE_TIMEOUT));
+        node.is_rebuild_due
+            || node.record.is_evacuating
+            || self.volume.has_storage_failed(member)
+            || (is_abandoned_rebuild && member.role == Role::Stale)
+            || (!self.volume.get_record().is_initialized && node.is_offline() && self.is_stalled())
+    }
+
+    fn is_possible_destination(&self, member: &Member) -> bool {
+        member.is_full() && self.get_node(member).may_become_schedulable() && !self.is_lost(member)
+    }
+
+    fn is_target_draining(&self) -> bool {
+        self.get_node(self.volume.get_target_member()).is_draining()
+    }
+
+    /// Returns the full member to remove from a volume that has more than it needs.
+    fn find_surplus_member(&self) -> Option<Member> {
+        let record = self.volume.get_record();
+        let replica_count = usize::from(record.replica_count);
+        if self.count_members(Member::is_full) <= replica_count {
+            return None;
+        }
+        let has_spare =
+            self.count_members(|member| member.is_full() && !self.is_lost(member)) > replica_count;
+        let has_one_destination = self.is_target_draining()
+            && self.count_members(|member| self.is_possible_destination(member)) == 1;
+        let candidates = self.change.members.iter().filter(|member| {
+            member.is_full()
+                && !self.is_target(member)
+                && (has_spare || self.is_lost(member))
+                && !(has_one_destination && self.is_possible_destination(member))
+        });
+        let surplus = *candidates.max_by_key(|member| {
+            let node = self.get_node(member);
+            let domain = &node.record.failure_domain;
+            let shares_domain = self.count_members(|other| {
+                other.is_full() && self.get_node(other).record.failure_domain == *domain
+            });
+            let is_out_of_sync = member.role != Role::InSync;
+            (
+                self.is_lost(member),
+                is_out_of_sync,
+                shares_domain,
+                node.is_draining(),
+                node.is_cordoned(),
+                node.allocated_bytes,
+            )
+        })?;
+        let remaining_count =
+            self.count_ready_full() - usize::from(surplus.role == Role::InSync && self.is_ready(&surplus));
+        let is_last_path = self.get_node(&surplus).is_reachable()
+            && self.core.find_host_without_path(self.volume, surplus.node, record.target_node).is_some();
+        (remaining_count >= replica_count && !is_last_path).then_some(surplus)
+    }
+
+    fn reconcile_deltas(&mut self) {
+        let deltas: SmallVec<[Member; 2]> =
+            self.change.members.iter().filter(|member| !member.is_full()).copied().collect();
+        let is_staying = |decision: &Self, member: &Member| {
+            let is_faulty = decision.is_down(member)
+                || (member.role.is_required() && decision.volume.is_member_faulty(member));
+            decision.is_target(member) || !(is_faulty || decision.is_retiring(member))
+        };
+        let full_count = self.count_members(|member| {
+            (member.role == Role::InSync || self.is_target(member)) && is_staying(self, member)
+        });
+        let mut needed_count = self.min_copies.saturating_sub(full_count);
+        let are_deltas_obsolete =
+            self.phase == TargetPhase::Serving && self.count_ready_full() >= self.min_copies;
+        let mut by_preference = deltas;
+        by_preference.sort_by_key(|member| !member.role.is_required());
+        for member in by_preference {
+            if member.role != Role::Stale && needed_count > 0 && is_staying(self, &member) {
+                needed_count -= 1;
+            } else if member.role == Role::Stale
+                && (are_deltas_obsolete || member.get_delta_start().is_none())
+            {
+                self.remove_member(&member);
+            } else if is_staying(self, &member) && self.phase == TargetPhase::Serving {
+                self.try_make_stale(member.replica);
+            }
+        }
+        let has_log =
+            matches!(self.phase, TargetPhase::Restoring | TargetPhase::Converging | TargetPhase::Serving);
+        let is_needed_now = self.is_stalled() || !self.core.is_move_in_progress(self.volume);
+        if has_log && is_needed_now && self.volume.get_record().is_initialized {
+            self.change.missing_delta_count = needed_count;
+            self.change.is_urgent |= needed_count > 0 && self.is_stalled();
+        }
+    }
+
+    fn rejoin_stale_members(&mut self, surplus: Option<Member>) {
+        let is_stalled = self.is_stalled();
+        for index in 0..self.change.members.len() {
+            let member = self.change.members[index];
+            let node = self.get_node(&member);
+            // A stalled volume that has no node for a delta takes back a retired replica.
+            let is_last_resort =
+                is_stalled && self.volume.lacks_node_for_delta && !node.record.is_shutdown_requested;
+            let may_rejoin = member.role == Role::Stale
+                && (member.is_full() || (is_last_resort && member.get_delta_start().is_some()))
+                && self.volume.is_drop_observed(&member)
+                && node.is_reachable()
+                && node.has_reported
+                && (is_stalled || node.is_healthy())
+                && (is_last_resort || !self.is_retiring(&member))
+                && !self.volume.has_storage_failed(&member)
+                && surplus.is_none_or(|surplus| surplus.replica != member.replica);
+            let backoff = self.volume.get_backoff(member.node);
+            if !may_rejoin || !self.is_due(backoff.get_retry_time(is_stalled.then_some(MAX_STALLED_BACKOFF)))
+            {
+                continue;
+            }
+            if is_stalled || node.active_resyncs.contains_key(&self.volume.get_record().id) {
+                self.change.members[index].role = Role::Syncing;
+                self.change.is_urgent |= is_stalled;
+            } else {
+                self.change.waiting_nodes.push(member.node);
+            }
+        }
+    }
+
+    fn find_rebuild_reason(&mut self) -> Option<&'static str> {
+        let unfinished = self.volume.get_record().members.iter();
+        for member in
+            unfinished.filter(|member| self.volume.stored.unfinished_replicas.contains(&member.replica))
+        {
+            if self.get_node(member).is_offline() {
+                self.is_due(self.get_node(member).liveness_since + REBUILD_OFFLINE_TIMEOUT);
+            }
+        }
+        let record = self.volume.get_record();
+        if matches!(self.phase, TargetPhase::Activating | TargetPhase::Unverified) && record.is_initialized {
+            None
+        } else if self.count_members(|member| member.is_full() && !self.is_lost(member))
+            < usize::from(record.replica_count)
+        {
+            Some("a replica is lost or evacuated")
+        } else if self.is_target_draining()
+            && self.count_members(|member| self.is_possible_destination(member)) == 0
+        {
+            Some("the target is draining and no replica is on a schedulable node")
+        } else {
+            None
+        }
+    }
+
+    fn decide(mut self) -> Change {
+        self.promote_ready_members();
+        self.drop_failed_members();
+        // Planned drops wait for a move, which may change the replicas that should leave.
+        let is_settled = self.phase == TargetPhase::Serving && !self.core.is_move_in_progress(self.volume);
+        let surplus = self.find_surplus_member().filter(|_| is_settled);
+        if let Some(surplus) = &surplus {
+            self.remove_member(surplus);
+        }
+        self.change.rebuild_reason = self.find_rebuild_reason();
+        let is_building_destination = self.is_target_draining()
+            && !self.volume.lacks_node_for_replica
+            && (self.change.rebuild_reason.is_some()
+                || self.change.members.iter().any(|member| {
+                    self.volume.stored.unfinished_replicas.contains(&member.replica)
+                        && self.is_possible_destination(member)
+                }));
+        self.retire_members(is_settled && !is_building_destination);
+        self.reconcile_deltas();
+        if is_building_destination && !self.is_stalled() {
+            self.change.missing_delta_count = 0;
+        }
+        self.rejoin_stale_members(surplus);
+        self.change
+    }
+}
+
+impl Reconciler {
+    pub(crate) fn reconcile_members(&mut self, id: VolumeId) {
+        let volume = &self.volumes[&id];
+        let record = volume.stored.record.clone();
+        let Some(phase) = volume.get_current_status().map(|status| status.phase) else {
+            // The target can report the failure only for the version that is still to be written.
+            let mut required = record.iter_required_members();
+            if required
+                .any(|member| volume.is_member_faulty(member) || !self.nodes[&member.node].is_reachable())
+            {
+                self.writes.raise_priority(RecordKey::Volume(id), Priority::Urgent);
+            }
+            return;
+        };
+        if phase == TargetPhase::Stopped
+            || !self.is_target_running(volume)
+            || !self.nodes[&record.target_node].is_reachable()
+        {
+            return;
+        }
+        let min_copies = usize::from(record.min_copies);
+        let change = Change { members: record.members.clone(), ..Change::default() };
+        let mut change = Decision { core: self, volume, phase, min_copies, change }.decide();
+        let ready_count = change
+            .members
+            .iter()
+            .filter(|member| member.role.is_required() && volume.is_member_ready(member))
+            .count();
+        let is_serving = phase == TargetPhase::Serving;
+        let initializes = !record.is_initialized && is_serving && ready_count >= min_copies;
+        let ends_comparison = record.requires_full_comparison && is_serving;
+
+        if let Some(time) = change.timer {
+            self.set_timer(id, time);
+        }
+        let in_sync_count = self.volumes[&id].count_members(Role::InSync);
+        for &node in &change.waiting_nodes {
+            self.get_node_mut(node).waiting_resyncs.insert((in_sync_count, id));
+            self.work.nodes_with_waiting_resyncs.insert(node);
+        }
+        let changes_record = change.members != record.members
+            || change.releases_provisional_member
+            || initializes
+            || ends_comparison;
+        let adds_members = change.missing_delta_count > 0 || change.rebuild_reason.is_some();
+        let priority = match () {
+            () if change.is_urgent => Priority::Urgent,
+            () if initializes => Priority::Command,
+            () => Priority::Planned,
+        };
+        if priority == Priority::Planned
+            && (changes_record || adds_members)
+            && !self.can_write_planned_change()
+        {
+            self.work.deferred_volumes.insert(id);
+            return;
+        }
+        self.add_new_members(id, &mut change);
+        if !changes_record && change.members == record.members {
+            return;
+        }
+        for &node in &change.failed_nodes {
+            let now = self.now;
+            self.get_volume_mut(id).record_member_failure(node, now);
+            // The node's own event covers the replicas of an offline node.
+            if self.nodes[&node].is_healthy() {
+                self.log_event("replica-dropped", None, Some(node), Some(id), "the replica failed".into());
+            }
+        }
+        self.update_volume(id, priority, |record| {
+            record.members = change.members;
+            record.membership_version = record.membership_version.next();
+            record.is_initialized |= initializes;
+            record.requires_full_comparison &= !ends_comparison;
+        });
+    }
+
+    fn add_new_members(&mut self, id: VolumeId, change: &mut Change) {
+        let before = (self.volumes[&id].lacks_node_for_replica, self.volumes[&id].lacks_node_for_delta);
+        let lacks_node_for_replica = change
+            .rebuild_reason
+            .is_some_and(|reason| !self.add_member(id, &mut change.members, MemberKind::Full, reason));
+        let reason = "fewer than min_copies replicas would remain";
+        let lacks_node_for_delta = !(0..change.missing_delta_count)
+            .all(|_| self.add_member(id, &mut change.members, MemberKind::Delta { start: None }, reason));
+        let volume = self.get_volume_mut(id);
+        volume.lacks_node_for_replica = lacks_node_for_replica;
+        volume.lacks_node_for_delta = lacks_node_for_delta;
+        if lacks_node_for_replica || lacks_node_for_delta {
+            self.work.unplaced_volumes.insert(id);
+        }
+        if before != (lacks_node_for_replica, lacks_node_for_delta) {
+            self.mark_dirty(id);
+        }
+    }
+
+    /// Adds a syncing member on a new node. Returns false if no node is eligible.
+    fn add_member(
+        &mut self,
+        id: VolumeId,
+        members: &mut Vec<Member>,
+        kind: MemberKind,
+        reason: &str,
+    ) -> bool {
+        let node = (members.len() < MAX_MEMBER_COUNT).then(|| self.place_member(id, members, kind)).flatten();
+        let Some(node) = node else { return false };
+        let replica = self.allocate_replica_id();
+        members.push(Member { replica, node, role: Role::Syncing, kind });
+        let event_kind = if kind == MemberKind::Full {
+            self.counters.rebuild_count += 1;
+            self.get_volume_mut(id).stored.unfinished_replicas.push(replica);
+            "rebuild"
+        } else {
+            self.counters.delta_count += 1;
+            "delta"
+        };
+        self.log_event(event_kind, None, Some(node), Some(id), format!("added a replica: {reason}"));
+        true
+    }
+}

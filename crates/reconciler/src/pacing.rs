@@ -1,0 +1,107 @@
+//! Bounds the switchovers in flight, for each source, destination and host, and for the cluster.
+//!
+//! The cluster's window grows by one with each short pause, and shrinks by a quarter when a pause
+//! or a transaction is slow. A move takes a slot only once it is prepared, so a frozen host holds none.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use voldrain_types::{HostId, NodeId, Timestamp, VolumeId, VolumeRecord};
+
+use crate::{Config, PacingConfig};
+
+/// The pauses of one batch arrive together, and count as one signal.
+const DECREASE_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Resource {
+    Source(NodeId),
+    Destination(NodeId),
+    Host(HostId),
+}
+
+pub(crate) struct Pacer {
+    config: PacingConfig,
+    is_enabled: bool,
+    window: usize,
+    next_change_at: Timestamp,
+    slots: FxHashMap<VolumeId, SmallVec<[Resource; 3]>>,
+    usage: FxHashMap<Resource, usize>,
+}
+
+impl Pacer {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            is_enabled: config.mechanisms.pacing,
+            window: config.pacing.initial_window,
+            config: config.pacing.clone(),
+            next_change_at: Timestamp::ZERO,
+            slots: FxHashMap::default(),
+            usage: FxHashMap::default(),
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.is_enabled && self.slots.len() >= self.window
+    }
+
+    pub fn is_in_flight(&self, volume: VolumeId) -> bool {
+        self.slots.contains_key(&volume)
+    }
+
+    /// Takes a slot for moving `record` to `destination`, if every limit allows it.
+    pub fn try_acquire(&mut self, record: &VolumeRecord, destination: NodeId) -> bool {
+        let resources: SmallVec<[Resource; 3]> =
+            [Resource::Source(record.target_node), Resource::Destination(destination)]
+                .into_iter()
+                .chain(record.attachments.iter().map(|attachment| Resource::Host(attachment.host)))
+                .collect();
+        let is_exhausted = |resource: &Resource| {
+            let limit = match resource {
+                Resource::Source(_) => self.config.max_per_source,
+                Resource::Destination(_) => self.config.max_per_destination,
+                Resource::Host(_) => self.config.max_per_host,
+            };
+            self.usage.get(resource).is_some_and(|&count| count >= limit)
+        };
+        if self.is_full() || (self.is_enabled && resources.iter().any(is_exhausted)) {
+            return false;
+        }
+        for &resource in &resources {
+            *self.usage.entry(resource).or_default() += 1;
+        }
+        self.slots.insert(record.id, resources);
+        true
+    }
+
+    /// Returns whether the volume held a slot.
+    pub fn release(&mut self, volume: VolumeId) -> bool {
+        let Some(resources) = self.slots.remove(&volume) else { return false };
+        for resource in resources {
+            self.usage.entry(resource).and_modify(|count| *count -= 1);
+        }
+        true
+    }
+
+    pub fn record_pause(&mut self, now: Timestamp, pause: Duration) {
+        if pause > self.config.pause_threshold {
+            self.shrink_window(now);
+        } else if now >= self.next_change_at {
+            self.window = (self.window + 1).min(self.config.max_window);
+        }
+    }
+
+    pub fn record_store_latency(&mut self, now: Timestamp, latency: Duration) {
+        if latency > self.config.store_latency_threshold {
+            self.shrink_window(now);
+        }
+    }
+
+    fn shrink_window(&mut self, now: Timestamp) {
+        if now >= self.next_change_at {
+            self.window = (self.window * 3 / 4).max(self.config.min_window);
+            self.next_change_at = now + DECREASE_INTERVAL;
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! The committed state, and the snapshots and updates that carry it to nodes.
+//!
+//! The publisher receives records only after their commit, so no node can see any other version.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use uuid::Uuid;
+use voldrain_types::control::{Assignment, ControllerMessage, HostEntry, Peer, Update};
+use voldrain_types::{HostId, NodeId, StoreRevision, VolumeId, VolumeRecord};
+
+use crate::{HostRecord, NodeRecord, Output, Record, RecordKey, StreamId};
+
+#[derive(Default)]
+struct Selection {
+    volumes: BTreeSet<VolumeId>,
+    hosts: BTreeSet<HostId>,
+}
+
+#[derive(Default)]
+struct PublishedHost {
+    record: Option<HostRecord>,
+    /// The number of attached volumes with a full replica on each node.
+    path_counts: BTreeMap<NodeId, u32>,
+}
+
+#[derive(Default)]
+pub(crate) struct Publisher {
+    cluster: Uuid,
+    revision: StoreRevision,
+    peers: BTreeMap<NodeId, Peer>,
+    hosts: FxHashMap<HostId, PublishedHost>,
+    volumes: FxHashMap<VolumeId, Arc<VolumeRecord>>,
+    /// What each node's snapshot contains.
+    contents: FxHashMap<NodeId, Selection>,
+    /// The destination that prepares each volume. Needs no commit, because it grants nothing.
+    preparations: FxHashMap<VolumeId, NodeId>,
+    subscribers: BTreeMap<NodeId, StreamId>,
+    changed_peers: BTreeSet<NodeId>,
+    changed_hosts: BTreeSet<HostId>,
+    changes: BTreeMap<NodeId, Selection>,
+}
+
+fn list_paths(record: &VolumeRecord) -> impl Iterator<Item = (HostId, NodeId)> {
+    record.attachments.iter().flat_map(|attachment| {
+        record.members.iter().filter(|member| member.is_full()).map(|member| (attachment.host, member.node))
+    })
+}
+
+impl Publisher {
+    pub fn new(cluster: Uuid) -> Self {
+        Self { cluster, ..Self::default() }
+    }
+
+    pub fn list_volumes(&self, node: NodeId) -> Vec<VolumeId> {
+        self.contents.get(&node).into_iter().flat_map(|contents| contents.volumes.iter().copied()).collect()
+    }
+
+    pub fn list_path_nodes(&self, host: HostId) -> Vec<NodeId> {
+        self.hosts.get(&host).into_iter().flat_map(|host| host.path_counts.keys().copied()).collect()
+    }
+
+    pub fn apply_put(&mut self, record: &Record) {
+        match record {
+            Record::Cluster(cluster) => self.revision = cluster.revision,
+            Record::Node(node) => self.replace_peer(node),
+            Record::Host(host) => {
+                let previous = self.hosts.entry(host.id).or_default().record.replace(host.clone());
+                if previous.is_none_or(|previous| previous.secret != host.secret) {
+                    self.changed_hosts.insert(host.id);
+                }
+            }
+            Record::Volume(stored) => self.replace_volume(stored.record.id, Some(&stored.record)),
+            Record::Rollout(_) => {}
+        }
+    }
+
+    pub fn apply_delete(&mut self, key: RecordKey) {
+        match key {
+            RecordKey::Node(id) => {
+                self.peers.remove(&id);
+                self.contents.remove(&id);
+                self.changed_peers.insert(id);
+            }
+            RecordKey::Volume(id) => self.replace_volume(id, None),
+            RecordKey::Cluster | RecordKey::Host(_) | RecordKey::Rollout(_) => {}
+        }
+    }
+
+    fn replace_peer(&mut self, node: &NodeRecord) {
+        // A new leader presumes nodes online, so that an election makes no target drop a member.
+        let is_online = self.peers.get(&node.id).is_none_or(|peer| peer.is_online);
+        let peer = Peer {
+            id: node.id,
+            name: node.name.clone(),
+            run: node.run,
+            is_online,
+            shard_count: node.shard_count,
+            replication_endpoint: node.replication_endpoint.clone(),
+            nvme_endpoint: node.nvme_endpoint.clone(),
+        };
+        if self.peers.get(&node.id) != Some(&peer) {
+            self.peers.insert(node.id, peer);
+            self.changed_peers.insert(node.id);
+        }
+    }
+
+    pub fn set_online(&mut self, node: NodeId, is_online: bool) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.is_online != is_online) {
+            peer.is_online = is_online;
+            self.changed_peers.insert(node);
+        }
+    }
+
+    pub fn set_preparation(&mut self, volume: VolumeId, destination: Option<NodeId>) {
+        let previous = match destination {
+            Some(node) => self.preparations.insert(volume, node),
+            None => self.preparations.remove(&volume),
+        };
+        if previous != destination {
+            for node in previous.into_iter().chain(destination) {
+                self.mark_volume_changed(node, volume);
+            }
+        }
+    }
+
+    fn mark_volume_changed(&mut self, node: NodeId, volume: VolumeId) {
+        if self.subscribers.contains_key(&node) {
+            self.changes.entry(node).or_default().volumes.insert(volume);
+        }
+    }
+
+    fn replace_volume(&mut self, id: VolumeId, record: Option<&Arc<VolumeRecord>>) {
+        let previous = match record {
+            Some(record) => self.volumes.insert(id, record.clone()),
+            None => self.volumes.remove(&id),
+        };
+        if let Some(record) = record {
+            if self.preparations.get(&id) == Some(&record.target_node) {
+                self.preparations.remove(&id);
+            }
+            for member in &record.members {
+                self.contents.entry(member.node).or_default().volumes.insert(id);
+                self.mark_volume_changed(member.node, id);
+            }
+            // Adding before removing keeps the count of an unchanged path above zero.
+            for (host, node) in list_paths(record) {
+                let count = self.hosts.entry(host).or_default().path_counts.entry(node).or_default();
+                *count += 1;
+                if *count == 1 {
+                    self.contents.entry(node).or_default().hosts.insert(host);
+                    self.changed_hosts.insert(host);
+                }
+            }
+        }
+        let Some(previous) = previous else { return };
+        for member in &previous.members {
+            if record.is_none_or(|record| record.find_member(member.node).is_none()) {
+                self.contents.entry(member.node).or_default().volumes.remove(&id);
+                self.mark_volume_changed(member.node, id);
+            }
+        }
+        for (host, node) in list_paths(&previous) {
+            let path_counts = &mut self.hosts.entry(host).or_default().path_counts;
+            let count = path_counts.get_mut(&node).expect("the previous record added this path");
+            *count -= 1;
+            if *count == 0 {
+                path_counts.remove(&node);
+                self.contents.entry(node).or_default().hosts.remove(&host);
+                self.changed_hosts.insert(host);
+                self.changes.entry(node).or_default().hosts.insert(host);
+            }
+        }
+    }
+
+    /// Sends `node` its snapshot, and updates from then on. Flush first to avoid repeating changes.
+    pub fn subscribe(&mut self, node: NodeId, stream: StreamId) -> Output {
+        self.subscribers.insert(node, stream);
+        self.contents.entry(node).or_default();
+        let update = self.build_update(node, &self.contents[&node], self.peers.keys());
+        Output::Send { stream, message: ControllerMessage::Snapshot { cluster: self.cluster, node, update } }
+    }
+
+    pub fn unsubscribe(&mut self, node: NodeId) {
+        self.subscribers.remove(&node);
+    }
+
+    /// Sends one update to each node that is affected by the changes since the last call.
+    pub fn flush(&mut self, outputs: &mut VecDeque<Output>) {
+        for host in std::mem::take(&mut self.changed_hosts) {
+            for node in
+                self.hosts[&host].path_counts.keys().filter(|node| self.subscribers.contains_key(node))
+            {
+                self.changes.entry(*node).or_default().hosts.insert(host);
+            }
+        }
+        let changed_peers = std::mem::take(&mut self.changed_peers);
+        if !changed_peers.is_empty() {
+            for &node in self.subscribers.keys() {
+                self.changes.entry(node).or_default();
+            }
+        }
+        for (node, selection) in std::mem::take(&mut self.changes) {
+            if let Some(&stream) = self.subscribers.get(&node) {
+                let update = self.build_update(node, &selection, changed_peers.iter());
+                outputs.push_back(Output::Send { stream, message: ControllerMessage::Update(update) });
+            }
+        }
+    }
+
+    fn build_update<'a>(
+        &self,
+        node: NodeId,
+        selection: &Selection,
+        peers: impl Iterator<Item = &'a NodeId>,
+    ) -> Update {
+        let mut update = Update { revision: self.revision, ..Update::default() };
+        for id in peers {
+            match self.peers.get(id) {
+                Some(peer) => update.peers.push(peer.clone()),
+                None => update.removed_peers.push(*id),
+            }
+        }
+        for id in &selection.hosts {
+            let host = &self.hosts[id];
+            match host.record.as_ref().filter(|_| host.path_counts.contains_key(&node)) {
+                Some(record) => update.hosts.push(HostEntry {
+                    id: *id,
+                    host_nqn: record.host_nqn.clone(),
+                    subsystem_nqn: record.subsystem_nqn.clone(),
+                    secret: record.secret.clone(),
+                    path_nodes: host.path_counts.keys().copied().collect(),
+                }),
+                None => update.removed_hosts.push(*id),
+            }
+        }
+        for id in &selection.volumes {
+            match self.volumes.get(id).filter(|record| record.find_member(node).is_some()) {
+                Some(record) => update.assignments.push(Assignment {
+                    record: record.clone(),
+                    should_prepare: self.preparations.get(id) == Some(&node),
+                }),
+                None => update.removed_volumes.push(*id),
+            }
+        }
+        update
+    }
+}

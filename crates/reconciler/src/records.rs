@@ -1,0 +1,166 @@
+//! The records of the control store and their encoding: a format version byte, then postcard.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+use voldrain_api::{RolloutNodePhase, RolloutState};
+use voldrain_types::control::{Endpoint, HostSecret};
+use voldrain_types::{
+    Epoch, HostId, MembershipVersion, NodeId, ReplicaId, RunId, StoreRevision, VolumeId, VolumeRecord,
+};
+
+const FORMAT_VERSION: u8 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    #[error("store record has format version {0}, but this controller reads only version {FORMAT_VERSION}")]
+    UnknownVersion(u8),
+    #[error("store record is corrupt: {0}")]
+    Corrupt(#[from] postcard::Error),
+    #[error("store is inconsistent: {0}")]
+    Inconsistent(String),
+}
+
+/// Part of every transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterRecord {
+    pub id: Uuid,
+    pub revision: StoreRevision,
+    pub last_node: NodeId,
+    pub last_host: HostId,
+    pub last_volume: VolumeId,
+    pub last_replica: ReplicaId,
+    pub last_rollout: u64,
+    pub recovery: Option<StoreRecovery>,
+}
+
+/// The latest recovery from a store rollback: volumes up to `last_volume` continue from `epoch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreRecovery {
+    pub last_volume: VolumeId,
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub id: NodeId,
+    pub name: String,
+    pub run: RunId,
+    pub failure_domain: String,
+    pub capacity_bytes: u64,
+    pub shard_count: u16,
+    pub replication_endpoint: Endpoint,
+    pub nvme_endpoint: Endpoint,
+    pub software_version: String,
+    pub cordon_labels: BTreeSet<String>,
+    pub drain_labels: BTreeSet<String>,
+    /// A drain asked to retire `run`. Cleared by a restart, or with the last drain label.
+    pub is_retire_requested: bool,
+    /// `run` received SIGTERM.
+    pub is_shutdown_requested: bool,
+    pub is_evacuating: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostRecord {
+    pub id: HostId,
+    pub host_nqn: String,
+    pub subsystem_nqn: String,
+    pub secret: Option<HostSecret>,
+    /// Namespace identifiers are assigned round-robin after this one, to delay their reuse.
+    pub last_nsid: u32,
+}
+
+/// A volume's record, and the history that only the controller needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredVolume {
+    pub record: Arc<VolumeRecord>,
+    /// Former targets, which are not drained until the current epoch is observed serving.
+    pub previous_targets: Vec<NodeId>,
+    /// The membership version in which each stale member became stale.
+    pub stale_since: Vec<(ReplicaId, MembershipVersion)>,
+    /// Full replicas that have never been in sync.
+    pub unfinished_replicas: Vec<ReplicaId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RolloutEntry {
+    pub node: NodeId,
+    pub wave: u32,
+    pub phase: RolloutNodePhase,
+    /// The run that was retired. Another run means that the node has restarted.
+    pub retired_run: RunId,
+    pub message: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RolloutRecord {
+    pub id: u64,
+    pub label: String,
+    pub state: RolloutState,
+    pub wave_size: u32,
+    pub wave: u32,
+    pub entries: Vec<RolloutEntry>,
+    pub late_node_timeout: Option<Duration>,
+    pub message: Option<String>,
+    pub started_at_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    Cluster(ClusterRecord),
+    Node(Box<NodeRecord>),
+    Host(HostRecord),
+    Volume(StoredVolume),
+    Rollout(RolloutRecord),
+}
+
+/// Its `Display` form is the key in the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum RecordKey {
+    Cluster,
+    Node(NodeId),
+    Host(HostId),
+    Volume(VolumeId),
+    Rollout(u64),
+}
+
+impl fmt::Display for RecordKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Cluster => formatter.write_str("cluster"),
+            Self::Node(id) => write!(formatter, "node/{id:010}"),
+            Self::Host(id) => write!(formatter, "host/{id:010}"),
+            Self::Volume(id) => write!(formatter, "volume/{id:020}"),
+            Self::Rollout(id) => write!(formatter, "rollout/{id:010}"),
+        }
+    }
+}
+
+impl Record {
+    pub fn get_key(&self) -> RecordKey {
+        match self {
+            Self::Cluster(_) => RecordKey::Cluster,
+            Self::Node(node) => RecordKey::Node(node.id),
+            Self::Host(host) => RecordKey::Host(host.id),
+            Self::Volume(volume) => RecordKey::Volume(volume.record.id),
+            Self::Rollout(rollout) => RecordKey::Rollout(rollout.id),
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![FORMAT_VERSION]).expect("records contain only serializable types")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, LoadError> {
+        match bytes.split_first() {
+            Some((&FORMAT_VERSION, payload)) => Ok(postcard::from_bytes(payload)?),
+            Some((&version, _)) => Err(LoadError::UnknownVersion(version)),
+            None => Err(postcard::Error::DeserializeUnexpectedEnd.into()),
+        }
+    }
+}

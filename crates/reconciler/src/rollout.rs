@@ -1,0 +1,458 @@
+//! The durable state machine of a rollout: retire a wave, offer its nodes to the client, wait for
+//! their restart and catch-up, uncordon them, go on, and rebalance at the end.
+//!
+//! At most one rollout is unfinished. Its next wave starts only when the previous one is complete.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use voldrain_api::{
+    self as api, ApiError, ErrorKind, NodeState, RolloutAction, RolloutNodePhase as Phase, RolloutState,
+};
+use voldrain_types::{NodeId, RunId, Timestamp};
+
+use crate::commands::{Accepted, PendingReply, quote_text, reject_argument};
+use crate::commit::Priority;
+use crate::moves::MoveReason;
+use crate::{Reconciler, RecordKey, RolloutEntry, RolloutRecord};
+
+const MAX_ROLLOUT_COUNT: usize = 16;
+const MAX_MESSAGE_BYTES: usize = 512;
+/// How long a node that has caught up waits for its hosts to reconnect, so that it is a destination
+/// in the next wave.
+const HOST_RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const ACTOR: &str = "rollout";
+
+/// The part of a rollout's progress that a new leader starts again.
+#[derive(Default)]
+pub(crate) struct RolloutProgress {
+    pub is_dirty: bool,
+    /// When each node entered a phase that has a timeout.
+    phase_times: BTreeMap<(NodeId, Phase), Timestamp>,
+    is_rebalance_started: bool,
+}
+
+fn is_finished(rollout: &RolloutRecord) -> bool {
+    matches!(rollout.state, RolloutState::Completed | RolloutState::Aborted)
+}
+
+fn is_in_progress(entry: &RolloutEntry) -> bool {
+    !matches!(entry.phase, Phase::Pending | Phase::Done | Phase::Skipped)
+}
+
+fn reject_action<T>(kind: ErrorKind, message: String) -> Result<T, ApiError> {
+    Err(ApiError::new(kind, message))
+}
+
+impl Reconciler {
+    fn find_active_rollout(&self) -> Option<&RolloutRecord> {
+        self.rollouts.values().next_back().filter(|rollout| !is_finished(rollout))
+    }
+
+    fn find_rollout(&self, label: &str) -> Result<&RolloutRecord, ApiError> {
+        let rollout = self.rollouts.values().rev().find(|rollout| rollout.label == label);
+        rollout.ok_or_else(|| {
+            ApiError::new(ErrorKind::NotFound, format!("rollout {} not found", quote_text(label)))
+        })
+    }
+
+    /// Returns the latest rollout with this label.
+    pub fn get_rollout(&self, label: &str) -> Result<api::Rollout, ApiError> {
+        Ok(self.build_rollout_view(self.find_rollout(label)?))
+    }
+
+    pub fn list_rollouts(&self) -> Vec<api::Rollout> {
+        self.rollouts.values().map(|rollout| self.build_rollout_view(rollout)).collect()
+    }
+
+    fn build_rollout_view(&self, rollout: &RolloutRecord) -> api::Rollout {
+        let nodes = rollout.entries.iter().map(|entry| api::RolloutNode {
+            name: self.get_node_name(entry.node).to_owned(),
+            phase: entry.phase,
+            wave: Some(entry.wave),
+            message: entry.message.clone(),
+        });
+        let in_progress =
+            || rollout.entries.iter().filter(|entry| !is_finished(rollout) && is_in_progress(entry));
+        let draining = in_progress().filter(|entry| entry.phase == Phase::Draining);
+        let waiting: Vec<_> = in_progress()
+            .map(|entry| format!("{} ({})", self.get_node_name(entry.node), entry.phase))
+            .collect();
+        api::Rollout {
+            label: rollout.label.clone(),
+            state: rollout.state,
+            wave_size: rollout.wave_size,
+            wave: rollout.wave,
+            nodes: nodes.collect(),
+            blockers: draining
+                .filter_map(|entry| self.nodes.get(&entry.node))
+                .flat_map(|node| self.iter_blockers(node))
+                .collect(),
+            message: rollout
+                .message
+                .clone()
+                .or_else(|| (!waiting.is_empty()).then(|| format!("waiting for {}", waiting.join(", ")))),
+            started_at_ms: rollout.started_at_ms,
+        }
+    }
+
+    /// Tells the planner which nodes the active rollout has yet to drain.
+    pub(crate) fn index_rollout_waves(&mut self) {
+        let entries = self.find_active_rollout().into_iter().flat_map(|rollout| &rollout.entries);
+        let waves: BTreeMap<_, _> = entries
+            .filter(|entry| entry.phase == Phase::Pending)
+            .map(|entry| (entry.node, entry.wave))
+            .collect();
+        for (id, node) in &mut self.nodes {
+            node.upcoming_wave = waves.get(id).copied();
+        }
+    }
+
+    fn save_rollout(&mut self, rollout: RolloutRecord) {
+        if self.rollouts.get(&rollout.id) != Some(&rollout) {
+            // Queued after the labels that it refers to, so it is never committed before them.
+            self.writes.enqueue_last(RecordKey::Rollout(rollout.id), Priority::Command);
+            self.rollouts.insert(rollout.id, rollout);
+            self.index_rollout_waves();
+            self.rollout_progress.is_dirty = true;
+            self.change_count += 1;
+        }
+    }
+
+    fn accept_rollout(&mut self, rollout: RolloutRecord) -> Result<Accepted, ApiError> {
+        let accepted = Accepted {
+            reply: PendingReply::Rollout(rollout.label.clone()),
+            keys: vec![RecordKey::Rollout(rollout.id)],
+        };
+        self.save_rollout(rollout);
+        Ok(accepted)
+    }
+
+    pub(crate) fn start_rollout(
+        &mut self,
+        actor: &str,
+        request: api::RolloutRequest,
+    ) -> Result<Accepted, ApiError> {
+        let all_nodes: Vec<String> = self.node_names.keys().cloned().collect();
+        let nodes = self.find_nodes_to_label(
+            if request.nodes.is_empty() { &all_nodes } else { &request.nodes },
+            &request.label,
+        )?;
+        if request.wave_size == 0 {
+            return reject_argument("wave_size must be at least 1".into());
+        }
+        let late_node_timeout = request.late_node_timeout_ms.map(Duration::from_millis);
+        if let Some(mut rollout) = self.find_active_rollout().cloned() {
+            if rollout.label != request.label {
+                return reject_action(
+                    ErrorKind::Conflict,
+                    format!("rollout {} is unfinished; resume or abort it first", rollout.label),
+                );
+            }
+            rollout.late_node_timeout = late_node_timeout;
+            // The client that ran these commands is gone. A node that went down needs none again.
+            for entry in rollout.entries.iter_mut().filter(|entry| entry.phase == Phase::Executing) {
+                let is_untouched = self.nodes.get(&entry.node).is_some_and(|node| {
+                    node.is_reachable()
+                        && node.record.run == entry.retired_run
+                        && !node.record.is_shutdown_requested
+                });
+                entry.phase = if is_untouched { Phase::Draining } else { Phase::Restarting };
+            }
+            self.resume_rollout(actor, &mut rollout);
+            return self.accept_rollout(rollout);
+        }
+        while self.rollouts.len() >= MAX_ROLLOUT_COUNT
+            && let Some((id, _)) = self.rollouts.pop_first()
+        {
+            self.writes.enqueue(RecordKey::Rollout(id), Priority::Command);
+        }
+        let waves = self.choose_waves(nodes, request.wave_size as usize);
+        let entries = waves.iter().zip(1..).flat_map(|(nodes, wave)| {
+            nodes.iter().map(move |&node| RolloutEntry {
+                node,
+                wave,
+                phase: Phase::Pending,
+                retired_run: RunId(0),
+                message: None,
+            })
+        });
+        self.cluster.last_rollout += 1;
+        self.rollout_progress = RolloutProgress::default();
+        self.log_event(
+            "rollout",
+            Some(actor),
+            None,
+            None,
+            format!("rollout {} started with {} waves", request.label, waves.len()),
+        );
+        self.accept_rollout(RolloutRecord {
+            id: self.cluster.last_rollout,
+            label: request.label,
+            state: RolloutState::Running,
+            wave_size: request.wave_size,
+            wave: 0,
+            entries: entries.collect(),
+            late_node_timeout,
+            message: None,
+            started_at_ms: self.config.unix_time_at_origin_ms + self.now.as_millis() as u64,
+        })
+    }
+
+    fn resume_rollout(&mut self, actor: &str, rollout: &mut RolloutRecord) {
+        for entry in
+            rollout.entries.iter_mut().filter(|entry| matches!(entry.phase, Phase::Failed | Phase::Draining))
+        {
+            entry.phase = Phase::Draining;
+            entry.message = None;
+            if self.nodes.contains_key(&entry.node) {
+                self.add_drain_label(ACTOR, entry.node, &rollout.label, true);
+            }
+        }
+        if matches!(rollout.state, RolloutState::Paused | RolloutState::Failed) {
+            self.set_rollout_state(Some(actor), rollout, RolloutState::Running, None);
+        }
+    }
+
+    fn set_rollout_state(
+        &mut self,
+        actor: Option<&str>,
+        rollout: &mut RolloutRecord,
+        state: RolloutState,
+        message: Option<String>,
+    ) {
+        let cause = message.as_ref().map(|message| format!(": {message}")).unwrap_or_default();
+        self.log_event("rollout", actor, None, None, format!("rollout {} is {state}{cause}", rollout.label));
+        rollout.state = state;
+        rollout.message = message;
+    }
+
+    pub(crate) fn update_rollout(
+        &mut self,
+        actor: &str,
+        label: String,
+        action: RolloutAction,
+    ) -> Result<Accepted, ApiError> {
+        let mut rollout = self.find_rollout(&label)?.clone();
+        match action {
+            RolloutAction::Abort if is_finished(&rollout) => {}
+            _ if is_finished(&rollout) => {
+                return reject_action(ErrorKind::Conflict, format!("rollout {label} is {}", rollout.state));
+            }
+            RolloutAction::Pause if rollout.state != RolloutState::Running => {}
+            RolloutAction::Pause => {
+                self.set_rollout_state(Some(actor), &mut rollout, RolloutState::Paused, None)
+            }
+            RolloutAction::Resume => self.resume_rollout(actor, &mut rollout),
+            RolloutAction::Abort => {
+                for entry in &rollout.entries {
+                    if self.nodes.contains_key(&entry.node) {
+                        self.remove_label(actor, entry.node, &label);
+                    }
+                }
+                self.set_rollout_state(Some(actor), &mut rollout, RolloutState::Aborted, None);
+            }
+            RolloutAction::CommandStarted { ref node }
+            | RolloutAction::CommandSucceeded { ref node }
+            | RolloutAction::CommandFailed { ref node, .. }
+            | RolloutAction::Skip { ref node } => {
+                let id = self.find_node(node)?;
+                let Some(index) = rollout.entries.iter().position(|entry| entry.node == id) else {
+                    return reject_action(
+                        ErrorKind::NotFound,
+                        format!("node {node} is not part of rollout {label}"),
+                    );
+                };
+                self.apply_node_action(actor, &mut rollout, index, &action)?;
+            }
+        }
+        self.accept_rollout(rollout)
+    }
+
+    fn apply_node_action(
+        &mut self,
+        actor: &str,
+        rollout: &mut RolloutRecord,
+        index: usize,
+        action: &RolloutAction,
+    ) -> Result<(), ApiError> {
+        let entry = &mut rollout.entries[index];
+        let node = &self.nodes[&entry.node];
+        let name = node.record.name.clone();
+        match (action, entry.phase) {
+            (RolloutAction::CommandStarted { .. }, Phase::Ready)
+                if rollout.state == RolloutState::Running =>
+            {
+                if node.get_state() != NodeState::Retired {
+                    return reject_action(ErrorKind::Unsafe, format!("node {name} is no longer retired"));
+                }
+                entry.phase = Phase::Executing;
+                entry.retired_run = node.record.run;
+            }
+            (RolloutAction::CommandSucceeded { .. }, Phase::Executing) => entry.phase = Phase::Restarting,
+            (RolloutAction::CommandFailed { message, .. }, Phase::Executing) => {
+                let message = &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)];
+                entry.phase = Phase::Failed;
+                entry.message = Some(message.to_owned());
+                let message = format!("the command failed on {name}: {message}");
+                self.set_rollout_state(Some(actor), rollout, RolloutState::Failed, Some(message));
+            }
+            (RolloutAction::CommandStarted { .. }, Phase::Executing)
+            | (RolloutAction::CommandSucceeded { .. }, Phase::Restarting | Phase::CatchingUp | Phase::Done)
+            | (RolloutAction::CommandFailed { .. }, Phase::Failed)
+            | (RolloutAction::Skip { .. }, Phase::Skipped | Phase::Done) => {}
+            (RolloutAction::Skip { .. }, _) => self.skip_node(actor, &rollout.label, entry)?,
+            (_, phase) => {
+                return reject_action(
+                    ErrorKind::Conflict,
+                    format!("node {name} is {phase}, and the rollout is {}", rollout.state),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves a node behind, unless it is down and a volume needs it.
+    fn skip_node(&mut self, actor: &str, label: &str, entry: &mut RolloutEntry) -> Result<(), ApiError> {
+        let node = &self.nodes[&entry.node];
+        let name = &node.record.name;
+        if !node.is_reachable() {
+            let volumes = node.volumes.iter().map(|id| &self.volumes[id]);
+            let mut unavailable = volumes.filter(|volume| volume.health == api::VolumeHealth::Unavailable);
+            if let Some(volume) = unavailable.next() {
+                let message = format!(
+                    "node {name} cannot be left behind: volume {} is unavailable",
+                    volume.get_record().name
+                );
+                return reject_action(ErrorKind::Unsafe, message);
+            }
+        }
+        entry.phase = Phase::Skipped;
+        self.remove_label(actor, entry.node, label);
+        self.log_event(
+            "rollout",
+            Some(actor),
+            Some(entry.node),
+            None,
+            format!("rollout {label} left the node behind"),
+        );
+        Ok(())
+    }
+
+    pub(crate) fn advance_rollout(&mut self) {
+        if !std::mem::take(&mut self.rollout_progress.is_dirty) {
+            return;
+        }
+        let Some(mut rollout) = self.find_active_rollout().cloned() else { return };
+        for index in 0..rollout.entries.len() {
+            if !self.nodes.contains_key(&rollout.entries[index].node) {
+                let phase = &mut rollout.entries[index].phase;
+                *phase = if *phase == Phase::Done { Phase::Done } else { Phase::Skipped };
+            } else if is_in_progress(&rollout.entries[index]) {
+                self.advance_entry(&mut rollout, index);
+            }
+        }
+        if rollout.state == RolloutState::Running {
+            self.advance_wave(&mut rollout);
+        }
+        if rollout.state == RolloutState::Rebalancing {
+            self.advance_final_rebalance(&mut rollout);
+        }
+        self.save_rollout(rollout);
+    }
+
+    fn has_phase_lasted(&mut self, entry: &RolloutEntry, duration: Duration) -> bool {
+        let since = *self.rollout_progress.phase_times.entry((entry.node, entry.phase)).or_insert(self.now);
+        self.now - since >= duration
+    }
+
+    fn advance_entry(&mut self, rollout: &mut RolloutRecord, index: usize) {
+        let entry = &mut rollout.entries[index];
+        let node = &self.nodes[&entry.node];
+        match entry.phase {
+            Phase::Draining | Phase::Ready if !node.record.drain_labels.contains(&rollout.label) => {
+                entry.phase = Phase::Draining;
+                if rollout.state == RolloutState::Running {
+                    let message =
+                        format!("its label was removed from {}; resume or abort it", node.record.name);
+                    self.set_rollout_state(None, rollout, RolloutState::Paused, Some(message));
+                }
+            }
+            // A node that restarts before its command has run must retire again.
+            Phase::Draining | Phase::Ready if node.get_state() != NodeState::Retired => {
+                entry.phase = Phase::Draining;
+                self.add_drain_label(ACTOR, entry.node, &rollout.label, true);
+            }
+            Phase::Restarting | Phase::CatchingUp
+                if node.is_reachable() && node.record.run != entry.retired_run =>
+            {
+                entry.phase = Phase::CatchingUp;
+                if !self.is_node_in_sync(node) {
+                    return;
+                }
+                let has_all_paths = node.volumes.iter().map(|id| &self.volumes[id]).all(|volume| {
+                    let record = volume.get_record();
+                    record.find_member(entry.node).is_some_and(|member| !member.is_full())
+                        || self.find_host_without_path(volume, record.target_node, entry.node).is_none()
+                });
+                if has_all_paths || self.has_phase_lasted(entry, HOST_RECONNECT_TIMEOUT) {
+                    entry.phase = Phase::Done;
+                    entry.message = None;
+                    self.remove_label(ACTOR, entry.node, &rollout.label);
+                }
+            }
+            Phase::Restarting | Phase::CatchingUp => {
+                entry.phase = Phase::Restarting;
+                if rollout.late_node_timeout.is_some_and(|timeout| self.has_phase_lasted(entry, timeout)) {
+                    let result = self.skip_node(ACTOR, &rollout.label, entry);
+                    entry.message = Some(
+                        result.map_or_else(|error| error.message, |()| "it did not restart in time".into()),
+                    );
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn advance_wave(&mut self, rollout: &mut RolloutRecord) {
+        if rollout.entries.iter().any(is_in_progress) {
+            let mut draining: Vec<_> =
+                rollout.entries.iter_mut().filter(|entry| entry.phase == Phase::Draining).collect();
+            if draining.iter().all(|entry| self.nodes[&entry.node].get_state() == NodeState::Retired) {
+                draining.iter_mut().for_each(|entry| entry.phase = Phase::Ready);
+            }
+            return;
+        }
+        let pending = rollout.entries.iter().filter(|entry| entry.phase == Phase::Pending);
+        let Some(wave) = pending.map(|entry| entry.wave).min() else {
+            return self.set_rollout_state(None, rollout, RolloutState::Rebalancing, None);
+        };
+        rollout.wave = wave;
+        for entry in
+            rollout.entries.iter_mut().filter(|entry| (entry.wave, entry.phase) == (wave, Phase::Pending))
+        {
+            entry.phase = Phase::Draining;
+            self.add_drain_label(ACTOR, entry.node, &rollout.label, true);
+        }
+    }
+
+    fn advance_final_rebalance(&mut self, rollout: &mut RolloutRecord) {
+        if !self.rollout_progress.is_rebalance_started {
+            // A new leader first hears from the nodes.
+            if self
+                .nodes
+                .values()
+                .any(|node| !(node.is_offline() || node.is_reachable() && node.has_reported))
+            {
+                return;
+            }
+            self.rollout_progress.is_rebalance_started = true;
+            for (id, destination) in self.plan_rebalance() {
+                self.start_move(id, destination, MoveReason::Rebalance);
+            }
+        }
+        if self.count_pending_moves() == 0 {
+            self.set_rollout_state(None, rollout, RolloutState::Completed, None);
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! The streams from nodes: admission, and the reports that become observed state.
+
+use voldrain_api::limits;
+use voldrain_types::control::{ControllerMessage, Hello, NodeMessage, NodeStatistics, Report};
+use voldrain_types::{NodeId, ReplicaStatus, TargetPhase, TargetStatus, Timestamp};
+
+use crate::commands::validate_name;
+use crate::node::{Connection, Liveness};
+use crate::{NodeRecord, Output, Pause, Reconciler, RecordKey, StreamId};
+
+/// Bounds the pauses that are kept for a driver that does not take them.
+const MAX_BUFFERED_PAUSES: usize = limits::MAX_EVENT_COUNT;
+
+impl Reconciler {
+    /// Handles a message on `stream`. `Hello` opens the stream.
+    pub fn handle_node_message(&mut self, now: Timestamp, stream: StreamId, message: NodeMessage) {
+        self.advance_time(now);
+        let Some(&node) = self.streams.get(&stream) else {
+            if let NodeMessage::Hello(hello) = message
+                && let Err(reason) = self.handle_hello(stream, hello)
+            {
+                self.refuse_stream(stream, reason);
+            }
+            return;
+        };
+        let is_established = self.nodes[&node].connection == Connection::Established(stream);
+        match message {
+            NodeMessage::Hello(_) => self.refuse_stream(stream, "the stream has already sent Hello".into()),
+            NodeMessage::Heartbeat(statistics) if is_established => self.handle_heartbeat(node, statistics),
+            NodeMessage::Report(report) if is_established => self.handle_report(node, report),
+            NodeMessage::Heartbeat(_) | NodeMessage::Report(_) => {}
+            NodeMessage::ShutdownRequested => {
+                // A repeated request follows a lost stream, which may have lost the permission too.
+                self.get_node_mut(node).is_shutdown_permitted = false;
+                self.work.changed_nodes.insert(node);
+                if self.update_node(node, |record| record.is_shutdown_requested = true) {
+                    self.log_node_event("shutdown-requested", node, "draining and retiring this run".into());
+                }
+            }
+            NodeMessage::VerifyFinished { request_id, result } => {
+                self.finish_verify(node, request_id, result)
+            }
+        }
+    }
+
+    pub fn handle_stream_closed(&mut self, now: Timestamp, stream: StreamId) {
+        self.advance_time(now);
+        self.forget_stream(stream);
+    }
+
+    fn forget_stream(&mut self, stream: StreamId) {
+        let Some(id) = self.streams.remove(&stream) else { return };
+        self.get_node_mut(id).connection = Connection::Closed;
+        self.joining_nodes.remove(&id);
+        self.publisher.unsubscribe(id);
+        self.fail_verifications(id);
+        self.handle_disconnection(id);
+    }
+
+    pub(crate) fn refuse_stream(&mut self, stream: StreamId, reason: String) {
+        tracing::warn!("refused a node's stream: {reason}");
+        self.outputs.push_back(Output::Send { stream, message: ControllerMessage::Refused { reason } });
+        self.close_stream(stream);
+    }
+
+    fn close_stream(&mut self, stream: StreamId) {
+        self.outputs.push_back(Output::CloseStream(stream));
+        self.forget_stream(stream);
+    }
+
+    pub(crate) fn send_message(&mut self, node: NodeId, message: ControllerMessage) {
+        if let Connection::Established(stream) = self.nodes[&node].connection {
+            self.outputs.push_back(Output::Send { stream, message });
+        }
+    }
+
+    fn handle_hello(&mut self, stream: StreamId, hello: Hello) -> Result<(), String> {
+        validate_name("node name", &hello.name).map_err(|error| error.message)?;
+        if hello.failure_domain.len() > limits::MAX_NAME_BYTES {
+            return Err(format!("failure_domain is longer than {} bytes", limits::MAX_NAME_BYTES));
+        }
+        let known_id = self.node_names.get(&hello.name).copied();
+        self.check_node_history(known_id, &hello)?;
+        let id = known_id.unwrap_or_else(|| {
+            self.cluster.last_node = self.cluster.last_node.next();
+            let id = self.cluster.last_node;
+            self.insert_node(NodeRecord { id, name: hello.name.clone(), ..NodeRecord::default() });
+            id
+        });
+        let node = &self.nodes[&id];
+        let is_new_run = known_id.is_none() || node.record.run != hello.run;
+        if is_new_run && node.liveness == Liveness::Online {
+            return Err(format!("another process is connected with the node name {}", hello.name));
+        }
+        if let Some(previous_stream) = node.connection.get_stream() {
+            self.close_stream(previous_stream);
+        }
+        if is_new_run {
+            self.forget_run(id);
+            let message = format!("run {:016x} of version {} connected", hello.run.0, hello.software_version);
+            self.log_node_event("node-started", id, message);
+        }
+        self.update_node(id, |record| {
+            record.is_retire_requested &= !is_new_run;
+            record.is_shutdown_requested &= !is_new_run;
+            record.run = hello.run;
+            record.failure_domain = hello.failure_domain;
+            record.capacity_bytes = hello.capacity_bytes;
+            record.shard_count = hello.shard_count;
+            record.replication_endpoint = hello.replication_endpoint;
+            record.nvme_endpoint = hello.nvme_endpoint;
+            record.software_version = hello.software_version;
+        });
+        let transaction_index = self.writes.request_confirmation();
+        self.get_node_mut(id).connection = Connection::Joining { stream, transaction_index };
+        self.streams.insert(stream, id);
+        self.joining_nodes.insert(id);
+        Ok(())
+    }
+
+    /// Discards what was observed about a node's previous process.
+    fn forget_run(&mut self, id: NodeId) {
+        let node = self.nodes.get_mut(&id).expect("the node is registered");
+        node.statistics = NodeStatistics::default();
+        node.connected_hosts.clear();
+        node.disconnected_hosts.clear();
+        node.impaired_until = None;
+        node.is_shutdown_permitted = false;
+        for volume_id in &node.volumes {
+            let volume = self.volumes.get_mut(volume_id).expect("indexed volumes exist");
+            let replica = volume.get_record().find_member(id).map(|member| member.replica);
+            volume.replicas.retain(|status| Some(status.replica) != replica);
+        }
+    }
+
+    /// Sends snapshots to the nodes for which a transaction has confirmed leadership (I9).
+    pub(crate) fn admit_joining_nodes(&mut self) {
+        if self.is_store_recovery_pending() {
+            return;
+        }
+        let mut admitted = Vec::new();
+        for &id in &self.joining_nodes {
+            if let Connection::Joining { stream, transaction_index } = self.nodes[&id].connection
+                && transaction_index <= self.writes.committed_count
+                && !self.writes.is_pending(RecordKey::Node(id))
+            {
+                admitted.push((id, stream));
+            }
+        }
+        for &(id, stream) in &admitted {
+            self.joining_nodes.remove(&id);
+            let node = self.get_node_mut(id);
+            node.connection = Connection::Established(stream);
+            node.has_snapshot = true;
+            node.has_reported = false;
+            node.applied_revision = Default::default();
+            self.handle_admission(id);
+        }
+        self.publisher.flush(&mut self.outputs);
+        for (id, stream) in admitted {
+            self.outputs.push_back(self.publisher.subscribe(id, stream));
+        }
+    }
+
+    fn handle_heartbeat(&mut self, id: NodeId, mut statistics: NodeStatistics) {
+        for (volume_id, load_iops) in std::mem::take(&mut statistics.volume_loads) {
+            if let Some(volume) = self.volumes.get_mut(&volume_id)
+                && volume.get_record().target_node == id
+            {
+                let previous = std::mem::replace(&mut volume.load_iops, load_iops.into());
+                let node = self.get_node_mut(id);
+                node.load_iops = node.load_iops - previous + u64::from(load_iops);
+            }
+        }
+        let now = self.now;
+        let node = self.get_node_mut(id);
+        node.statistics = statistics;
+        node.last_heartbeat_at = now;
+        self.set_liveness(id, Liveness::Online);
+    }
+
+    fn handle_report(&mut self, id: NodeId, report: Report) {
+        self.change_count += 1;
+        let now = self.now;
+        let node = self.get_node_mut(id);
+        node.applied_revision = node.applied_revision.max(report.applied_revision);
+        let is_first_report = !std::mem::replace(&mut node.has_reported, true);
+        if is_first_report {
+            node.connected_hosts.clear();
+        }
+        for &(host, is_connected) in &report.host_connections {
+            if is_connected {
+                node.connected_hosts.insert(host);
+                node.disconnected_hosts.remove(&host);
+            } else if node.connected_hosts.remove(&host) {
+                node.disconnected_hosts.insert(host, now);
+            }
+        }
+        if is_first_report {
+            self.mark_node_dirty(id);
+        } else {
+            self.work.changed_hosts.extend(report.host_connections.iter().map(|&(host, _)| host));
+        }
+        for status in report.replicas {
+            self.handle_replica_status(id, status);
+        }
+        for status in report.targets {
+            self.handle_target_status(id, status);
+        }
+        for volume in report.prepared_volumes {
+            self.handle_prepared(id, volume);
+        }
+    }
+
+    fn handle_replica_status(&mut self, node: NodeId, status: ReplicaStatus) {
+        let Some(volume) = self.volumes.get_mut(&status.volume) else { return };
+        let record = volume.get_record();
+        if status.fenced_epoch > record.epoch {
+            return self.handle_epoch_ahead(node, status.volume, status.fenced_epoch);
+        }
+        if record.find_member(node).is_some_and(|member| member.replica == status.replica) {
+            volume.replicas.retain(|other| other.replica != status.replica);
+            volume.replicas.push(status);
+            self.mark_dirty(status.volume);
+        }
+    }
+
+    fn handle_target_status(&mut self, node: NodeId, status: TargetStatus) {
+        let id = status.volume;
+        let Some(volume) = self.volumes.get_mut(&id) else { return };
+        let record = volume.get_record();
+        if status.epoch > record.epoch {
+            return self.handle_epoch_ahead(node, id, status.epoch);
+        }
+        if (status.epoch, node, self.nodes[&node].record.run)
+            != (record.epoch, record.target_node, record.target_run)
+        {
+            return;
+        }
+        if status.phase == TargetPhase::Serving && !volume.has_served() {
+            // A volume without a move or a failover is one that an earlier leader activated.
+            let is_switchover = volume.planned_move.is_some();
+            let is_failover = volume.epoch_backoff.get_failure_count(self.now) > 0;
+            volume.served_epoch = status.epoch;
+            if let Some(duration) = status.activation_time {
+                if is_switchover {
+                    self.pacer.record_pause(self.now, duration);
+                }
+                if (is_switchover || is_failover) && self.pauses.len() < MAX_BUFFERED_PAUSES {
+                    self.pauses.push(Pause { is_switchover, duration });
+                }
+            }
+        }
+        volume.status = Some(status);
+        self.mark_dirty(id);
+    }
+}
