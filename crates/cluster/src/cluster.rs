@@ -70,7 +70,9 @@ impl LocalCluster {
         }
 
         let mut cluster = Self { layout: Layout::new(directory, spec.clone(), 0) };
-        if let Some(path) = cluster.get_subdirectories().chain([cluster.get_config_path()]).find(|path| path.exists()) {
+        if let Some(path) =
+            cluster.get_subdirectories().chain([cluster.get_config_path()]).find(|path| path.exists())
+        {
             bail!("{} exists but belongs to no local cluster: choose another directory", path.display());
         }
         let result = async {
@@ -232,7 +234,8 @@ impl LocalCluster {
         for path in self.get_subdirectories().filter(|path| path.exists()) {
             fs::remove_dir_all(&path).with_context(|| format!("cannot delete {}", path.display()))?;
         }
-        let files = [self.get_config_path(), directory.join(STATE_FILE_NAME), directory.join(RESERVATION_FILE_NAME)];
+        let files =
+            [self.get_config_path(), directory.join(STATE_FILE_NAME), directory.join(RESERVATION_FILE_NAME)];
         for path in files.iter().filter(|path| path.exists()) {
             fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?;
         }

@@ -50,7 +50,10 @@ async fn one_unknown_node_or_an_empty_label_refuses_the_whole_command() {
         workspace.run(&format!("{verb} node-0 --label ''")).await.expect_error("label");
     }
     workspace.run("ok-to-stop node-9").await.expect_error("node-9");
-    assert_eq!(select_field(&workspace.get_json("get nodes").await, "state"), json!(["schedulable", "schedulable"]));
+    assert_eq!(
+        select_field(&workspace.get_json("get nodes").await, "state"),
+        json!(["schedulable", "schedulable"])
+    );
     assert_eq!(workspace.get_json("rollout status").await, json!([]));
 }
 

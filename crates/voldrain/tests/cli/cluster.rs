@@ -58,7 +58,10 @@ async fn stop_ends_a_frozen_node() {
 async fn unknown_daemon_name_stops_nothing() {
     let workspace = Workspace::with_cluster("--nodes 1").await;
     workspace.run("cluster kill --dir cluster node-0 node-9").await.expect_error("node-9");
-    assert_eq!(select_field(&workspace.get_json("cluster status --dir cluster").await, "running"), json!([true, true]));
+    assert_eq!(
+        select_field(&workspace.get_json("cluster status --dir cluster").await, "running"),
+        json!([true, true])
+    );
 }
 
 #[tokio::test]

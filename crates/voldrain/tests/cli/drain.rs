@@ -9,7 +9,9 @@ use crate::harness::{Workspace, select_field, wait_for_outcome, wait_until};
 async fn create_blocked_cluster() -> Workspace {
     let workspace = Workspace::with_cluster("--nodes 2").await;
     let host_nqn = crate::harness::HOST_NQN;
-    workspace.run_ok(&format!("create volume pinned --size 1MiB --replica-nodes node-0 --host {host_nqn}")).await;
+    workspace
+        .run_ok(&format!("create volume pinned --size 1MiB --replica-nodes node-0 --host {host_nqn}"))
+        .await;
     workspace.run_ok("cordon node-1 --label full").await;
     workspace
 }
@@ -18,14 +20,24 @@ async fn create_blocked_cluster() -> Workspace {
 async fn node_is_released_by_its_last_label() {
     let workspace = Workspace::with_cluster("--nodes 4").await;
     workspace.create_volumes(8).await;
-    for command in ["cordon node-0 --label x", "drain node-0 --label y", "drain node-0 --label y", "drain node-0 --label z"] {
+    for command in [
+        "cordon node-0 --label x",
+        "drain node-0 --label y",
+        "drain node-0 --label y",
+        "drain node-0 --label z",
+    ] {
         workspace.run_ok(command).await;
     }
     let node = workspace.get_node("node-0").await;
     assert_eq!((&node["cordon_labels"], &node["drain_labels"]), (&json!(["x"]), &json!(["y", "z"])));
     assert_eq!(node["target_count"], 0);
-    for (label, expected_state) in [("y", "drained"), ("y", "drained"), ("z", "cordoned"), ("x", "schedulable")] {
-        assert_eq!(workspace.get_json(&format!("uncordon node-0 --label {label}")).await[0]["state"], expected_state);
+    for (label, expected_state) in
+        [("y", "drained"), ("y", "drained"), ("z", "cordoned"), ("x", "schedulable")]
+    {
+        assert_eq!(
+            workspace.get_json(&format!("uncordon node-0 --label {label}")).await[0]["state"],
+            expected_state
+        );
     }
 }
 
@@ -52,7 +64,10 @@ async fn dry_run_lists_each_move_and_changes_nothing() {
     let workspace = Workspace::with_cluster("--nodes 3").await;
     workspace.run_ok("create volume a --size 1MiB --replica-nodes node-0,node-1 --target-node node-0").await;
     let plan = workspace.get_json("drain node-0 --label patch --retire --dry-run").await;
-    assert_eq!(plan["moves"], json!([{"volume": "a", "from": "node-0", "to": "node-1", "needs_copy": false}]));
+    assert_eq!(
+        plan["moves"],
+        json!([{"volume": "a", "from": "node-0", "to": "node-1", "needs_copy": false}])
+    );
     assert_eq!(plan["delta_volumes"], json!(["a"]));
     let node = workspace.get_node("node-0").await;
     assert_eq!((&node["state"], &node["target_count"]), (&json!("schedulable"), &json!(1)));
@@ -62,7 +77,8 @@ async fn dry_run_lists_each_move_and_changes_nothing() {
 async fn blocked_drain_exits_with_3_names_the_volume_and_keeps_serving() {
     let workspace = create_blocked_cluster().await;
     let load = workspace.start_load().await;
-    let plan = workspace.run("drain node-0 --label patch --dry-run -o json").await.expect_exit_code(3).parse_json();
+    let plan =
+        workspace.run("drain node-0 --label patch --dry-run -o json").await.expect_exit_code(3).parse_json();
     assert_eq!(select_field(&plan["blockers"], "volume"), json!(["pinned"]));
 
     let outcome = workspace.run("drain node-0 --label patch --timeout 1s -o json").await.expect_exit_code(3);
@@ -88,7 +104,8 @@ async fn blocked_drain_finishes_by_itself_once_a_destination_exists() {
 async fn waiting_drain_exits_with_3_when_its_label_is_removed() {
     let workspace = create_blocked_cluster().await;
     let drain = workspace.spawn("drain node-0 --label patch");
-    wait_until("node-0 is draining", async || workspace.get_node("node-0").await["state"] == "draining").await;
+    wait_until("node-0 is draining", async || workspace.get_node("node-0").await["state"] == "draining")
+        .await;
     workspace.run_ok("uncordon node-0 --label patch").await;
     assert!(wait_for_outcome(drain).await.expect_exit_code(3).stderr.contains("cancelled"));
 }
@@ -97,7 +114,8 @@ async fn waiting_drain_exits_with_3_when_its_label_is_removed() {
 async fn waiting_drain_outlasts_a_controller_restart() {
     let workspace = create_blocked_cluster().await;
     let drain = workspace.spawn("drain node-0 --label patch");
-    wait_until("node-0 is draining", async || workspace.get_node("node-0").await["state"] == "draining").await;
+    wait_until("node-0 is draining", async || workspace.get_node("node-0").await["state"] == "draining")
+        .await;
     workspace.run_ok("cluster kill --dir cluster controller-0").await;
     // This fails only after the client's own retries, so the waiting command has seen errors too.
     workspace.run("status").await.expect_error("cannot reach");
@@ -113,7 +131,8 @@ async fn ok_to_stop_names_the_volumes_at_risk() {
     workspace.run_ok("create volume spread --size 1MiB --replica-nodes node-0,node-3,node-4").await;
     workspace.run_ok("wait").await;
     workspace.run_ok("ok-to-stop node-0").await;
-    let answer = workspace.run("ok-to-stop node-0 node-1 node-2 -o json").await.expect_exit_code(3).parse_json();
+    let answer =
+        workspace.run("ok-to-stop node-0 node-1 node-2 -o json").await.expect_exit_code(3).parse_json();
     assert_eq!(select_field(&answer["at_risk"], "volume"), json!(["exposed"]));
 }
 
@@ -140,7 +159,8 @@ async fn kill_leader_throughout_drains(cluster_options: &str) {
     for round in 0..NODE_COUNT {
         let node = format!("node-{round}");
         let statuses = client.get_statuses().await.into_iter();
-        let leader: ControllerStatus = statuses.filter_map(|(_, status)| status.ok()).find(|status| status.is_leader).unwrap();
+        let leader: ControllerStatus =
+            statuses.filter_map(|(_, status)| status.ok()).find(|status| status.is_leader).unwrap();
         let request = DrainRequest { nodes: vec![node.clone()], label: "patch".to_owned(), retire: true };
         let initial_count = client.drain(&request).await.unwrap()[0].remaining_count;
         let threshold = initial_count * (NODE_COUNT - 1 - round) / (NODE_COUNT - 1);
@@ -153,7 +173,8 @@ async fn kill_leader_throughout_drains(cluster_options: &str) {
         cluster.start(&[&leader.name]).await.unwrap();
 
         assert_eq!(workspace.get_node(&node).await["drain_labels"], json!(["patch"]));
-        wait_until("the node is retired", async || workspace.get_node(&node).await["state"] == "retired").await;
+        wait_until("the node is retired", async || workspace.get_node(&node).await["state"] == "retired")
+            .await;
         workspace.run_ok(&format!("uncordon {node} --label patch --wait")).await;
         workspace.run_ok("rebalance").await;
     }

@@ -49,7 +49,8 @@ impl Outcome {
 }
 
 pub async fn wait_for_outcome(child: Child) -> Outcome {
-    let output = tokio::time::timeout(TIMEOUT, child.wait_with_output()).await.expect("the command hangs").unwrap();
+    let output =
+        tokio::time::timeout(TIMEOUT, child.wait_with_output()).await.expect("the command hangs").unwrap();
     let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
     Outcome { exit_code: output.status.code(), stdout, stderr }
 }
@@ -138,15 +139,17 @@ impl Workspace {
 
     /// Creates `volume-0` and so on, attached to [`HOST_NQN`].
     pub async fn create_volumes(&self, count: usize) {
-        let volumes: Value =
-            (0..count).map(|index| json!({"name": format!("volume-{index}"), "size": "1MiB", "hosts": [HOST_NQN]})).collect();
+        let volumes: Value = (0..count)
+            .map(|index| json!({"name": format!("volume-{index}"), "size": "1MiB", "hosts": [HOST_NQN]}))
+            .collect();
         self.write_file("volumes.json", json!({ "volumes": volumes }).to_string());
         self.run_ok("apply -f volumes.json").await;
         self.run_ok("wait").await;
     }
 
     pub async fn start_load(&self) -> VerifiedLoad {
-        let volumes = self.open_cluster().create_client().unwrap().list_volumes(&Default::default()).await.unwrap();
+        let volumes =
+            self.open_cluster().create_client().unwrap().list_volumes(&Default::default()).await.unwrap();
         let mut load = VerifiedLoad::start(&volumes, LoadOptions::default()).await.unwrap();
         load.wait_for_requests(50, TIMEOUT).await.unwrap();
         load
@@ -164,7 +167,8 @@ impl Workspace {
 
 impl Drop for Workspace {
     fn drop(&mut self) {
-        let _guard: Option<ClusterGuard> = LocalCluster::open(&self.get_path("cluster")).ok().map(LocalCluster::into_guard);
+        let _guard: Option<ClusterGuard> =
+            LocalCluster::open(&self.get_path("cluster")).ok().map(LocalCluster::into_guard);
         if std::thread::panicking() {
             self.directory.disable_cleanup(true);
             eprintln!("the logs and data are kept in {}", self.directory.path().display());

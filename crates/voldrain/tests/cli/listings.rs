@@ -9,7 +9,9 @@ use crate::harness::{TIMEOUT, Workspace, select_field};
 async fn filters_select_rows() {
     let workspace = Workspace::with_cluster("--nodes 3").await;
     workspace.run_ok("create volume db --size 1MiB --replica-nodes node-0,node-1 --target-node node-0").await;
-    workspace.run_ok("create volume queue --size 1MiB --replica-nodes node-1,node-2 --target-node node-1").await;
+    workspace
+        .run_ok("create volume queue --size 1MiB --replica-nodes node-1,node-2 --target-node node-1")
+        .await;
     workspace.run_ok("cordon node-2 --label disk").await;
     let cases = [
         ("volumes --node node-1", json!(["db", "queue"])),
@@ -21,7 +23,11 @@ async fn filters_select_rows() {
         ("nodes node-1 node-0", json!(["node-1", "node-0"])),
     ];
     for (arguments, expected) in cases {
-        assert_eq!(select_field(&workspace.get_json(&format!("get {arguments}")).await, "name"), expected, "{arguments}");
+        assert_eq!(
+            select_field(&workspace.get_json(&format!("get {arguments}")).await, "name"),
+            expected,
+            "{arguments}"
+        );
     }
     assert_eq!(select_field(&workspace.get_json("get events db --last 1").await, "volume"), json!(["db"]));
 }

@@ -30,7 +30,8 @@ fn spawn_rollout(workspace: &Workspace, options: &str) -> Child {
 async fn spawn_held_rollout(workspace: &Workspace, wave_size: usize) -> Child {
     workspace.write_file("hold", "");
     let rollout = spawn_rollout(workspace, &format!("--wave-size {wave_size}"));
-    wait_until("the first wave's commands run", async || list_started_nodes(workspace).len() == wave_size).await;
+    wait_until("the first wave's commands run", async || list_started_nodes(workspace).len() == wave_size)
+        .await;
     rollout
 }
 
@@ -64,7 +65,10 @@ async fn rollout_under_load_restarts_each_node_once_with_whole_waves_down_togeth
     let old_run_ids = select_field(&workspace.get_json("get nodes").await, "run_id");
     let rollout = spawn_held_rollout(&workspace, 2).await;
     let wave = list_started_nodes(&workspace).join(" ");
-    assert_eq!(select_field(&workspace.get_json(&format!("get nodes {wave}")).await, "state"), json!(["retired", "retired"]));
+    assert_eq!(
+        select_field(&workspace.get_json(&format!("get nodes {wave}")).await, "state"),
+        json!(["retired", "retired"])
+    );
     remove_file(&workspace, "hold");
 
     assert_eq!(wait_for_outcome(rollout).await.expect_exit_code(0).parse_json()["state"], "completed");
@@ -91,7 +95,10 @@ async fn failed_command_stops_the_rollout_and_a_rerun_resumes_it() {
     let workspace = create_cluster(4).await;
     workspace.write_file("fail-node-1", "");
     let outcome = wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_exit_code(1);
-    assert!(outcome.stderr.contains("exit status: 7") && outcome.stderr.contains("failed for node-1"), "{outcome:?}");
+    assert!(
+        outcome.stderr.contains("exit status: 7") && outcome.stderr.contains("failed for node-1"),
+        "{outcome:?}"
+    );
     assert_eq!(outcome.parse_json()["state"], "failed");
     assert_eq!(workspace.read_file("started").lines().last(), Some("node-1"));
 
@@ -121,7 +128,10 @@ async fn paused_rollout_starts_no_wave_until_it_is_resumed() {
     let rollout = spawn_held_rollout(&workspace, 1).await;
     workspace.run_ok("rollout pause --label patch").await;
     remove_file(&workspace, "hold");
-    wait_until("the first node is done", async || count_nodes_in_phase(&get_rollout(&workspace).await, "done") == 1).await;
+    wait_until("the first node is done", async || {
+        count_nodes_in_phase(&get_rollout(&workspace).await, "done") == 1
+    })
+    .await;
     workspace.run_ok("wait").await;
     assert_eq!(count_nodes_in_phase(&get_rollout(&workspace).await, "pending"), 3);
 
@@ -156,7 +166,9 @@ async fn late_node_is_left_behind_and_reported() {
     let workspace = create_cluster(5).await;
     let load = workspace.start_load().await;
     workspace.write_file("late-node-0", "");
-    let outcome = wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1 --late-node-timeout 2s")).await.expect_exit_code(3);
+    let outcome = wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1 --late-node-timeout 2s"))
+        .await
+        .expect_exit_code(3);
     assert!(outcome.stderr.contains("left behind node-0"), "{outcome:?}");
     assert_eq!(count_nodes_in_phase(&outcome.parse_json(), "done"), 4);
     workspace.run_ok("cluster start --dir cluster node-0").await;
@@ -166,6 +178,7 @@ async fn late_node_is_left_behind_and_reported() {
 #[tokio::test]
 async fn command_that_restarts_nothing_never_completes_a_node() {
     let workspace = create_cluster(4).await;
-    let outcome = workspace.run("rollout run --label patch --wave-size 1 --exec true --timeout 2s -o json").await;
+    let outcome =
+        workspace.run("rollout run --label patch --wave-size 1 --exec true --timeout 2s -o json").await;
     assert_eq!(count_nodes_in_phase(&outcome.expect_exit_code(3).parse_json(), "done"), 0);
 }

@@ -18,10 +18,14 @@ fn write_client_config(workspace: &Workspace, name: &str, tls_directory: &str) {
 async fn read_only_identity_can_ask_but_not_change() {
     let workspace = Workspace::with_cluster("--nodes 1 --tls").await;
     write_client_config(&workspace, "reader.toml", "cluster/tls/read-only/local");
-    for arguments in ["get nodes", "get drains node-0", "ok-to-stop node-0", "drain node-0 --label a --dry-run", "wait"] {
+    for arguments in
+        ["get nodes", "get drains node-0", "ok-to-stop node-0", "drain node-0 --label a --dry-run", "wait"]
+    {
         workspace.run_ok(&format!("--config reader.toml {arguments}")).await;
     }
-    for arguments in ["drain node-0 --label a", "create volume a --size 1MiB --replicas 1", "delete node node-0"] {
+    for arguments in
+        ["drain node-0 --label a", "create volume a --size 1MiB --replicas 1", "delete node node-0"]
+    {
         workspace.run(&format!("--config reader.toml {arguments}")).await.expect_error("read-only");
     }
     assert_eq!(workspace.get_node("node-0").await["state"], "schedulable");

@@ -12,7 +12,8 @@ async fn each_volume_command_can_be_repeated() {
         workspace.run_ok(arguments).await;
         workspace.get_json("get volumes").await[0].clone()
     };
-    let volume = run_twice("create volume a --size 1MiB --replica-nodes node-0,node-1 --target-node node-1").await;
+    let volume =
+        run_twice("create volume a --size 1MiB --replica-nodes node-0,node-1 --target-node node-1").await;
     assert_eq!((&volume["size_bytes"], &volume["target_node"]), (&json!(1 << 20), &json!("node-1")));
     assert_eq!(select_field(&volume["replicas"], "role"), json!(["in-sync", "in-sync"]));
 
@@ -44,7 +45,10 @@ async fn manifest_saved_on_windows_is_applied_once() {
     assert_eq!(workspace.get_json("apply -f volumes.yaml --dry-run").await["created_count"], 2);
     assert_eq!(workspace.get_json("apply -f volumes.yaml").await["created_count"], 2);
     assert_eq!(workspace.get_json("apply -f volumes.yaml").await["unchanged_count"], 2);
-    assert_eq!(select_field(&workspace.get_json("get volumes").await, "size_bytes"), json!([1 << 30, 64 << 20]));
+    assert_eq!(
+        select_field(&workspace.get_json("get volumes").await, "size_bytes"),
+        json!([1 << 30, 64 << 20])
+    );
 }
 
 #[tokio::test]
@@ -64,9 +68,15 @@ async fn node_is_removed_only_after_its_evacuation() {
     assert_ne!(workspace.run("delete node node-0").await.exit_code, Some(0));
     assert_eq!(workspace.get_json("evacuate node-0").await[0]["replica_count"], 0);
     workspace.run_ok("cluster stop --dir cluster node-0").await;
-    crate::harness::wait_until("node-0 is offline", async || workspace.get_node("node-0").await["online"] == false).await;
+    crate::harness::wait_until("node-0 is offline", async || {
+        workspace.get_node("node-0").await["online"] == false
+    })
+    .await;
     workspace.run_ok("delete node node-0").await;
-    assert_eq!(select_field(&workspace.get_json("get nodes").await, "name"), json!(["node-1", "node-2", "node-3"]));
+    assert_eq!(
+        select_field(&workspace.get_json("get nodes").await, "name"),
+        json!(["node-1", "node-2", "node-3"])
+    );
     workspace.finish_load(load).await;
 }
 
@@ -88,13 +98,20 @@ async fn recovery_from_the_last_replica_needs_explicit_consent() {
 async fn host_secret_is_set_and_never_printed_or_logged() {
     let workspace = Workspace::with_cluster("--nodes 3").await;
     workspace.create_volumes(1).await;
-    let mut printed_text = workspace.run_ok(&format!("host-secret set --host {HOST_NQN} --file secret --generate -o json")).await.stdout;
+    let mut printed_text = workspace
+        .run_ok(&format!("host-secret set --host {HOST_NQN} --file secret --generate -o json"))
+        .await
+        .stdout;
     assert_eq!(workspace.get_json("get hosts").await[0]["has_secret"], true);
     for listing in ["get hosts", "get events", "get volumes"] {
         printed_text += &workspace.get_json(listing).await.to_string();
     }
-    printed_text += &(workspace.read_file("cluster/controller-0/log") + &workspace.read_file("cluster/node-0/log"));
+    printed_text +=
+        &(workspace.read_file("cluster/controller-0/log") + &workspace.read_file("cluster/node-0/log"));
     let secret = workspace.read_file("secret");
     assert!(!printed_text.contains(secret.split(':').nth(2).unwrap()));
-    assert_eq!(workspace.get_json(&format!("host-secret delete --host {HOST_NQN}")).await["has_secret"], false);
+    assert_eq!(
+        workspace.get_json(&format!("host-secret delete --host {HOST_NQN}")).await["has_secret"],
+        false
+    );
 }
