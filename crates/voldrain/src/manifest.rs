@@ -20,7 +20,7 @@ pub fn read_manifest(path: &Path) -> Result<ApplyRequest> {
 }
 
 fn parse_manifest(text: &str) -> Result<ApplyRequest> {
-    // The parser's default budget ends near 20,000 volumes. Alias expansion stays bounded.
+    // The parser's default budget is too small for the manifest of a large fleet. Alias expansion stays bounded.
     let options = serde_saphyr::options! {
         budget: None,
         alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: 20_000_000 },

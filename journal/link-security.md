@@ -1,0 +1,45 @@
+# Identities, rotation and version negotiation
+
+**Problem.** Every link needs mutual TLS in which a node cannot act as another node or as an operator, and
+certificates must be replaceable without stopping I/O.
+
+## Where the identity lives
+
+| Option | Verdict |
+|---|---|
+| DNS name, checked by the stock verifier | Ties a certificate to an address. Operators' certificates have no DNS name, and node names need not be valid DNS labels |
+| Common name | Deprecated for naming, and external CAs rewrite it |
+| URI subject alternative name | Chosen. It needs a custom server verifier of about 20 lines, which still calls the stock chain verification. DNS names stay available for browsers |
+
+Operator certificates lack `serverAuth`, so they cannot serve even if an identity check were missed.
+
+## Reloading
+
+| Option | Verdict |
+|---|---|
+| Rebuild the rustls configurations on a change | Every owner (shards, control stream, HTTP server, HTTP client) needs its own swap logic, and reqwest takes its configuration once |
+| Check the files during a handshake | Puts file I/O on a data-path thread |
+| inotify | Misses the symlink swaps of mounted secrets unless directories are tracked too |
+| One thread compares the files' bytes every second; resolvers and verifiers read an `ArcSwap` | Chosen |
+
+Session resumption is off. A resumed session skips certificate verification, so it would admit a peer whose
+CA had been removed. Links are long-lived, so full handshakes are rare.
+
+## Revocation
+
+A revocation list has to be distributed to every machine just like a CA bundle, and adds an expiry of its
+own. The three-step CA rotation is needed anyway and also revokes, so it is the only mechanism. The cost is
+three distribution rounds instead of one, and established connections survive until a restart.
+
+## Versions
+
+Each side sends a fixed 16-byte preamble with a version range, without waiting, so negotiation adds no round
+trip of its own. ALPN was rejected because loopback links have no TLS.
+
+## Wrong guesses
+
+- The first certificate tool signed one certificate at a time and left the bundle to the operator. Rotation
+  then took manual concatenation for every identity. The directory now derives each bundle from its state.
+- Identity names first allowed a leading dot. Once names became directories, `node/..` was a path.
+- rustls deprecates its ring provider for lacking post-quantum key exchange. It stays because it builds with
+  a C compiler alone and is small, which matters for `cargo install`. aws-lc-rs was not measured.
