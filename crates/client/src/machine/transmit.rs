@@ -11,7 +11,7 @@ use voldrain_nvme::codec::{ConnectionParameters, DataRange, Pdu, TransmitQueue};
 
 use super::{ConnectionId, Event, Shared};
 
-/// The largest payload of a PDU that this host sends.
+/// The largest payload of a PDU that this host sends without a data digest.
 pub(super) const MAX_DATA_PDU_BYTES: usize = 64 << 10;
 
 /// The unsent part of the data that one R2T asked for.
@@ -42,7 +42,10 @@ impl Transmitter {
 
     pub fn configure(&mut self, parameters: ConnectionParameters) {
         self.output.configure(parameters);
-        self.max_data_pdu_bytes = MAX_DATA_PDU_BYTES.min(parameters.limit as usize);
+        // The Linux target checks a data digest against all the data of the command, so it accepts
+        // only one PDU for each R2T.
+        let preferred_bytes = if parameters.digests.data { usize::MAX } else { MAX_DATA_PDU_BYTES };
+        self.max_data_pdu_bytes = preferred_bytes.min(parameters.limit as usize);
     }
 
     pub fn push_pdu(&mut self, shared: &mut Shared, pdu: Pdu) {
