@@ -1,0 +1,96 @@
+#!/usr/bin/env bash
+# Builds QEMU and a Debian 12 guest from Debian packages, without installing anything and without root.
+# Usage: build-image.sh OUTPUT_DIRECTORY. Does nothing if this version of the script has built it before.
+# Needs Debian 12 on x86-64 with current package lists (apt-get update).
+set -euo pipefail
+PATH=$PATH:/usr/sbin:/sbin
+script_hash=$(sha256sum <"$0")
+mkdir -p "$1"
+cd "$1"
+exec 9>lock
+flock 9
+if [ "$(cat script-hash 2>/dev/null)" = "$script_hash" ]; then
+    exit 0
+fi
+
+# Unpacks packages and all their dependencies into a directory, whatever is installed on this machine.
+unpack_with_dependencies() {
+    local directory=$1
+    shift
+    # shellcheck disable=SC2046
+    unpack_packages "$directory" $(apt-get --simulate --no-install-recommends -o Dir::State::status=/dev/null \
+        -o Dir::Cache::pkgcache= install "$@" | awk '$1 == "Inst" { print $2 }')
+}
+
+unpack_packages() {
+    local directory=$1
+    shift
+    (cd packages && apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$@")
+    mkdir -p "$directory"
+    # Run outside packages/, since apt omits the files that are already in the working directory.
+    apt-get --print-uris download "$@" | awk '{ print "packages/" $2 }' |
+        xargs -P "$(nproc)" -I '{}' dpkg-deb --extract '{}' "$directory"
+}
+
+# Builds the kernel and an initramfs that loads every module and starts /guest-init from the root disk.
+build_kernel() {
+    local version=$1 metapackage=$2 release module
+    unpack_packages build/"$version" "$(apt-cache depends "$metapackage" | awk '$1 == "Depends:" { print $2 }')"
+    local modules
+    modules=$(find build/"$version" -type d -path '*/lib/modules/*' -prune)
+    release=$(basename "$modules")
+    local initramfs=build/initramfs-$version
+    mkdir -p "$initramfs"/{dev,root,lib/modules/"$release"}
+    cp build/busybox/bin/busybox "$initramfs"
+    (cd "$modules" && find kernel/{crypto,lib,block,net/9p,net/core,net/tls,net/handshake} \
+        kernel/fs/{9p,ext4,jbd2,netfs,fscache,configfs,mbcache.ko*} kernel/drivers/{nvme,virtio} \
+        kernel/drivers/block/{brd,virtio_blk}.ko* kernel/drivers/net/{virtio_net,net_failover}.ko* \
+        -type f 2>/dev/null || true) | xargs -I '{}' cp "$modules/{}" "$initramfs/lib/modules/$release"
+    find "$initramfs" -name '*.ko.xz' -exec build/busybox/bin/busybox unxz '{}' +
+    cp "$modules/modules.builtin" "$initramfs/lib/modules/$release"
+    build/busybox/bin/busybox depmod -b "$PWD/$initramfs" "$release"
+    {
+        echo '#!/busybox sh'
+        for module in crc32c_generic sha256_generic sha512_generic virtio_pci virtio_blk virtio_net \
+            9pnet_virtio 9p ext4 brd nvme-tcp nvmet-tcp; do
+            echo "/busybox modprobe $module"
+        done
+        echo '/busybox mount -t devtmpfs devtmpfs /dev'
+        echo '/busybox mount -t ext4 /dev/vda /root'
+        echo 'exec /busybox switch_root /root /bin/bash /guest-init'
+    } >"$initramfs/init"
+    chmod +x "$initramfs/init"
+    (cd "$initramfs" && find . | ./busybox cpio -o -H newc) >"initramfs-$version"
+    cp build/"$version"/boot/vmlinuz-* "vmlinuz-$version"
+}
+
+build_root_disk() {
+    local root=build/root
+    unpack_with_dependencies $root bash coreutils diffutils grep mawk sed e2fsprogs fio nvme-cli postgresql-15 util-linux mount
+    cp build/busybox/bin/busybox $root/bin/busybox
+    rm -rf $root/usr/share/{doc,man,locale,i18n} $root/usr/lib/postgresql/*/lib/bitcode
+    ln -sf mawk $root/usr/bin/awk
+    mkdir -p $root/{dev,proc,sys,tmp,run,mnt,share,etc/nvme}
+    printf '%s\n' 'root:x:0:0::/:/bin/bash' 'postgres:x:100:100::/tmp:/bin/bash' >$root/etc/passwd
+    printf '%s\n' 'root:x:0:' 'postgres:x:100:' >$root/etc/group
+    cat >$root/guest-init <<'INIT'
+export PATH=/usr/sbin:/usr/bin:/sbin:/bin:/usr/lib/postgresql/15/bin
+busybox mount -t proc proc /proc
+busybox mount -t sysfs sysfs /sys
+busybox mount -t devtmpfs devtmpfs /dev
+busybox mount -t 9p -o trans=virtio,version=9p2000.L,msize=262144 share /share
+exec bash /share/init.sh
+INIT
+    rm -f root.img
+    mke2fs -q -t ext4 -O ^has_journal -d $root root.img 1G
+}
+
+rm -rf script-hash build packages qemu
+mkdir packages
+unpack_packages build/busybox busybox-static
+unpack_with_dependencies qemu qemu-system-x86
+build_kernel 6.1 linux-image-amd64
+build_kernel 6.12 linux-image-6.12-amd64
+build_root_disk
+rm -rf build packages
+echo "$script_hash" >script-hash

@@ -1,0 +1,146 @@
+//! A local cluster, driven through the command line, with a guest as its host.
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use voldrain_api::Volume;
+use voldrain_cluster::{ClusterGuard, ClusterSpec, LocalCluster};
+
+use crate::guest::{BINARY, Guest, HOST_NQN, Kernel};
+
+const CONDITION_TIMEOUT: Duration = Duration::from_secs(180);
+/// The options that docs/hosts.md recommends for nvme-cli.
+pub const CONNECT_OPTIONS: &str =
+    "--transport=tcp --traddr=127.0.0.1 --ctrl-loss-tmo=-1 --reconnect-delay=1 --nr-io-queues=2";
+
+pub struct Fixture {
+    pub guest: Guest,
+    pub cluster: ClusterGuard,
+    directory: TempDir,
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + CONDITION_TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Returns the manifest entry of a volume with three replicas that is attached to the guest.
+pub fn describe_volume(name: &str, size: &str) -> Value {
+    json!({ "name": name, "size": size, "hosts": [HOST_NQN] })
+}
+
+/// Returns the port of a node that is a path of `volume`.
+pub fn get_port(volume: &Volume, node: &str) -> u16 {
+    volume.attachments[0].paths.iter().find(|path| path.node == node).expect("a path to the node").port
+}
+
+/// Returns a node that holds a replica of `volume` and is not its target.
+pub fn get_standby_node(volume: &Volume) -> &str {
+    volume.replicas.iter().map(|replica| &replica.node).find(|node| **node != volume.target_node).unwrap()
+}
+
+impl Fixture {
+    pub fn start(kernel: Kernel, node_count: usize, volumes: &[Value]) -> Self {
+        let guest = Guest::boot(kernel, None);
+        let directory = TempDir::new().unwrap();
+        let (path, spec) = (directory.path().join("cluster"), ClusterSpec::new(BINARY, node_count));
+        let cluster = tokio::runtime::Runtime::new().unwrap().block_on(LocalCluster::up(&path, &spec));
+        let fixture = Self { guest, cluster: cluster.unwrap().into_guard(), directory };
+        fixture.apply_volumes(volumes);
+        fixture
+    }
+
+    /// Runs a shell command outside the guest, where `voldrain` addresses the cluster in `$DIR`.
+    #[track_caller]
+    pub fn run(&self, command: &str) -> String {
+        let binary_directory = std::path::Path::new(BINARY).parent().unwrap();
+        let output = Command::new("timeout")
+            .args(["600", "sh", "-ec", command])
+            .env("PATH", format!("{}:{}", binary_directory.display(), std::env::var("PATH").unwrap()))
+            .env("VOLDRAIN_CONFIG", self.cluster.get_config_path())
+            .env("DIR", self.cluster.get_directory())
+            .output()
+            .unwrap();
+        assert!(
+            output.status.success(),
+            "{command}: {}\n{}",
+            output.status,
+            String::from_utf8_lossy(&output.stderr)
+        );
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    pub fn apply_volumes(&self, volumes: &[Value]) {
+        let path = self.directory.path().join("manifest.json");
+        std::fs::write(&path, json!({ "volumes": volumes }).to_string()).unwrap();
+        self.run(&format!("voldrain apply -f '{}'", path.display()));
+    }
+
+    pub fn list_volumes(&self) -> Vec<Volume> {
+        serde_json::from_str(&self.run("voldrain get volumes -o json")).unwrap()
+    }
+
+    pub fn get_volume(&self, name: &str) -> Volume {
+        self.list_volumes().into_iter().find(|volume| volume.name == name).expect("the volume")
+    }
+
+    pub fn get_discovery_port(&self) -> u16 {
+        self.list_volumes()[0].attachments[0].paths[0].port
+    }
+
+    /// Starts `voldrain host run` in the guest and waits for every path.
+    pub fn start_agent(&mut self, flags: &str) {
+        let port = self.get_discovery_port();
+        self.guest
+            .run(&format!("voldrain host run --discovery 127.0.0.1:{port} {flags} >/tmp/agent.log 2>&1 &"));
+        self.wait_for_paths();
+    }
+
+    /// Connects with nvme-cli alone and waits for every path.
+    pub fn connect_all(&mut self, flags: &str) {
+        let port = self.get_discovery_port();
+        self.guest.run(&format!("nvme connect-all {CONNECT_OPTIONS} --trsvcid={port} {flags}"));
+        self.wait_for_paths();
+    }
+
+    pub fn wait_for_paths(&mut self) {
+        let attachments = self.list_volumes().into_iter().flat_map(|volume| volume.attachments);
+        let path_count: usize = attachments.map(|attachment| attachment.paths.len()).sum();
+        self.guest.run(&format!("wait_until has_path_count {path_count}"));
+    }
+
+    /// Waits for the volume's block device in the guest and returns its path.
+    pub fn find_device(&mut self, name: &str) -> String {
+        let uuid = self.get_volume(name).uuid;
+        self.guest.run(&format!(
+            "wait_until has_device {uuid}; wait_until test -b $(find_device {uuid}); find_device {uuid}"
+        ))
+    }
+
+    pub fn wait_until_healthy(&self) {
+        let is_healthy = |volume: &Volume| volume.health == voldrain_api::VolumeHealth::Healthy;
+        wait_until("every volume is healthy", || self.list_volumes().iter().all(is_healthy));
+    }
+
+    /// Waits until all replicas are in sync, compares them, and checks the guest's kernel log.
+    pub fn assert_consistent(&mut self) {
+        self.wait_until_healthy();
+        self.run("voldrain verify --all");
+        self.guest.assert_no_kernel_errors();
+    }
+}
+
+impl Drop for Fixture {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.directory.disable_cleanup(true);
+            eprintln!("the cluster's files are kept in {}", self.directory.path().display());
+        }
+    }
+}

@@ -1,0 +1,166 @@
+# Available to every script in the guest. The test that runs a script enforces its timeout.
+
+wait_until() {
+    until "$@"; do sleep 0.1; done
+}
+
+# Prints the block device of the namespace with UUID $1.
+find_device() {
+    local file
+    file=$(grep -ls "$1" /sys/block/nvme*n*/uuid) || return
+    echo "/dev/$(echo "$file" | cut -d/ -f4)"
+}
+
+get_path_count() {
+    local files=(/sys/class/nvme/nvme*/nvme*c*n*/ana_state)
+    if [ -e "${files[0]}" ]; then echo ${#files[@]}; else echo 0; fi
+}
+
+has_path_count() {
+    [ "$(get_path_count)" = "$1" ]
+}
+
+has_device() {
+    find_device "$1" >/dev/null
+}
+
+has_size() {
+    [ "$(blockdev --getsize64 "$1")" = "$2" ]
+}
+
+# Repeats a command in the background with the iteration number as last argument, until stop_loops.
+start_loop() {
+    local name=$1
+    shift
+    (
+        set +e
+        iteration=0 status=0
+        while [ $status = 0 ] && [ ! -e /tmp/stop ]; do
+            (set -e; "$@" $((iteration + 1)))
+            status=$?
+            iteration=$((iteration + 1))
+            echo $iteration >"/tmp/$name.count"
+        done
+        echo $status >"/tmp/$name.status"
+    ) >"/tmp/$name.log" 2>&1 &
+    echo "$name" >>/tmp/loops
+}
+
+has_finished_iteration() {
+    [ -e "/tmp/$1.count" ] || [ -e "/tmp/$1.status" ]
+}
+
+wait_for_loops() {
+    local name
+    for name in $(</tmp/loops); do wait_until has_finished_iteration "$name"; done
+}
+
+stop_loops() {
+    local name
+    touch /tmp/stop
+    for name in $(</tmp/loops); do
+        wait_until test -s "/tmp/$name.status"
+        echo "$name: $(<"/tmp/$name.count") iterations"
+        [ "$(<"/tmp/$name.status")" = 0 ] || { tail -n 40 "/tmp/$name.log"; return 1; }
+    done
+    rm /tmp/stop /tmp/loops /tmp/*.count /tmp/*.status
+}
+
+# Overwrites device $1 in random order and verifies it. The pattern holds the offset and pass $2, so a
+# lost write does not pass as the previous one.
+verify_device() {
+    fio --name=verify --filename="$1" --direct=1 --ioengine=libaio --iodepth=8 --rw=randwrite --eta=never \
+        --bssplit=4k/70:16k/15:64k/10:256k/4:1m/1 --blockalign=4k --randseed="$2" --verify=pattern \
+        --verify_pattern="$(printf 0x%08x "$2")%o" --verify_backlog=256 --verify_fatal=1 --verify_state_save=0
+}
+
+# Logs the completion time and latency of random writes until stop_latency_probe. Takes fio options.
+start_latency_probe() {
+    fio --name=probe --direct=1 --ioengine=libaio --rw=randwrite --bs=4k --norandommap --time_based --runtime=1h \
+        --eta=never --write_lat_log=/tmp/probe --log_unix_epoch=1 --log_entries=1000000 --disable_slat=1 \
+        --disable_clat=1 "$@" >/tmp/probe.out 2>&1 &
+    echo $! >/tmp/probe.pid
+    wait_until has_writes_in_flight
+}
+
+has_writes_in_flight() {
+    awk '$2 > 0 { found = 1 } END { exit !found }' /sys/block/nvme*/inflight
+}
+
+stop_latency_probe() {
+    kill -INT "$(</tmp/probe.pid)"
+    wait_until grep -q 'Run status' /tmp/probe.out
+    grep -q 'err= 0' /tmp/probe.out || { cat /tmp/probe.out; return 1; }
+    cp /tmp/probe_lat.1.log /share/latency.log
+}
+
+run_as_postgres() {
+    (cd /tmp && PGHOST=/tmp PGDATABASE=postgres setpriv --reuid=postgres --regid=postgres --clear-groups "$@")
+}
+
+start_postgres() {
+    run_as_postgres pg_ctl start -s -D /mnt/data -t 600 -l /tmp/postgres.log \
+        -o "-k /tmp -c listen_addresses= -c jit=off -c shared_buffers=8MB"
+}
+
+create_database() {
+    mkfs.ext4 -q "$1"
+    mount "$1" /mnt
+    install -d -o postgres -m 700 /mnt/data
+    run_as_postgres initdb -D /mnt/data --data-checksums --no-locale --auth=trust >/dev/null
+    start_postgres
+    run_as_postgres pgbench --initialize --quiet --init-steps=dtGp
+}
+
+run_transactions() {
+    run_as_postgres pgbench --no-vacuum --client=4 --time=3 --random-seed="$1" >/tmp/pgbench.out
+    awk '/actually processed/ { print $NF }' /tmp/pgbench.out >>/tmp/committed
+}
+
+# Crashes the server and drops the page cache, so that the checks read what the volume holds.
+check_database() {
+    local expected_count actual
+    run_as_postgres pg_ctl stop -s -D /mnt/data -m immediate
+    umount /mnt
+    blockdev --flushbufs "$1"
+    e2fsck -fn "$1"
+    mount "$1" /mnt
+    start_postgres
+    expected_count=$(awk '{ sum += $1 } END { print sum }' /tmp/committed)
+    actual=$(run_as_postgres psql -At -c "select count(*),
+        sum(delta) = (select sum(abalance) from pgbench_accounts)
+        and sum(delta) = (select sum(bbalance) from pgbench_branches) from pgbench_history")
+    echo "committed transactions: $expected_count, found and balanced: $actual"
+    [ "$expected_count" -gt 0 ]
+    [ "$actual" = "$expected_count|t" ]
+    run_as_postgres pg_ctl stop -s -D /mnt/data -t 600
+    run_as_postgres pg_checksums --check -D /mnt/data
+    umount /mnt
+}
+
+# Writes 4 KiB of character $2 to the start of device $1.
+write_block() {
+    head -c 4096 /dev/zero | tr '\0' "$2" | dd of="$1" bs=4096 iflag=fullblock oflag=direct status=none
+}
+
+read_block() {
+    dd if="$1" bs=4096 count=1 iflag=direct status=none | tr -s '[:alpha:]'
+}
+
+# Exports a RAM disk through the kernel's target on port $1, to host $2.
+start_kernel_target() {
+    cd /sys/kernel/config/nvmet
+    mkdir "hosts/$2" subsystems/nqn.2014-08.org.example:nvmet ports/1
+    ln -s "$PWD/hosts/$2" subsystems/nqn.*/allowed_hosts/
+    (
+        cd subsystems/nqn.*/namespaces
+        mkdir 1
+        echo -n /dev/ram0 >1/device_path
+        echo 1 >1/enable
+    )
+    echo tcp >ports/1/addr_trtype
+    echo ipv4 >ports/1/addr_adrfam
+    echo 127.0.0.15 >ports/1/addr_traddr
+    echo "$1" >ports/1/addr_trsvcid
+    ln -s "$PWD"/subsystems/nqn.* ports/1/subsystems/
+}

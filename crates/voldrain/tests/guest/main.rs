@@ -1,0 +1,28 @@
+//! Unmodified Debian kernels as hosts. See "Testing with Linux guests" in docs/hosts.md.
+
+mod features;
+mod fixture;
+mod ghost_writes;
+mod guest;
+mod kernel_target;
+mod maintenance;
+mod pauses;
+
+/// Defines the tests `linux_6_1::SCENARIO` and `linux_6_12::SCENARIO` for functions of a `Kernel`.
+macro_rules! test_on_both_kernels {
+    ($($scenario:ident),* $(,)?) => {
+        crate::test_on_both_kernels!(@ linux_6_1 Linux6_1 $($scenario)*);
+        crate::test_on_both_kernels!(@ linux_6_12 Linux6_12 $($scenario)*);
+    };
+    (@ $module:ident $kernel:ident $($scenario:ident)*) => {
+        mod $module {$(
+            #[test]
+            #[ignore = "boots a QEMU guest"]
+            fn $scenario() {
+                super::$scenario(crate::guest::Kernel::$kernel);
+            }
+        )*}
+    };
+}
+
+use test_on_both_kernels;

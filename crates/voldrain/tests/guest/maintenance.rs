@@ -1,0 +1,82 @@
+//! Applications keep running while nodes restart, fail and lose their replicas.
+
+use serde_json::json;
+
+use crate::fixture::{Fixture, describe_volume};
+use crate::guest::Kernel;
+
+crate::test_on_both_kernels!(
+    fio_and_postgres_survive_a_rollout_and_a_killed_target,
+    device_survives_the_replacement_of_all_its_nodes,
+    io_waits_through_a_restart_of_the_only_node,
+);
+
+fn fio_and_postgres_survive_a_rollout_and_a_killed_target(kernel: Kernel) {
+    let volumes = [describe_volume("raw", "16MiB"), describe_volume("database", "512MiB")];
+    let mut fixture = Fixture::start(kernel, 4, &volumes);
+    fixture.start_agent("");
+    let (raw, database) = (fixture.find_device("raw"), fixture.find_device("database"));
+    fixture.guest.run(&format!(
+        "create_database {database}
+         start_loop fio verify_device {raw}
+         start_loop pgbench run_transactions
+         wait_for_loops"
+    ));
+
+    fixture.run(
+        "voldrain rollout run --label patch --wave-size 1 \
+         --exec 'voldrain cluster stop --dir $DIR {node} && voldrain cluster start --dir $DIR {node}'",
+    );
+    for name in ["database", "raw"] {
+        let target_node = fixture.get_volume(name).target_node;
+        fixture.run(&format!("voldrain cluster kill --dir $DIR {target_node}"));
+        // The second wait covers an iteration that began after the kill.
+        fixture.guest.run("for _ in 1 2; do rm -f /tmp/*.count; wait_for_loops; done");
+        fixture.run(&format!("voldrain cluster start --dir $DIR {target_node}"));
+        fixture.wait_until_healthy();
+    }
+
+    println!("{}", fixture.guest.run(&format!("stop_loops; check_database {database}")));
+    fixture.assert_consistent();
+}
+
+/// A single replica is trapped on each drained node, so the host must learn of a node that it has
+/// never seen before the old path goes.
+fn device_survives_the_replacement_of_all_its_nodes(kernel: Kernel) {
+    let mut volume = describe_volume("trapped", "16MiB");
+    volume["replica_nodes"] = json!(["node-0"]);
+    let mut fixture = Fixture::start(kernel, 3, &[volume]);
+    fixture.start_agent("--removal-delay 1s");
+    let device = fixture.find_device("trapped");
+    fixture.guest.run(&format!("start_loop fio verify_device {device}; wait_for_loops"));
+    for _ in 0..2 {
+        let node = fixture.get_volume("trapped").target_node;
+        fixture.run(&format!(
+            "voldrain drain {node} --label replace --retire; voldrain cluster stop --dir $DIR {node}"
+        ));
+    }
+    fixture.guest.run("has_one_controller() { [ $(ls /sys/class/nvme | wc -l) = 1 ]; }; wait_until has_one_controller; stop_loops");
+    assert_eq!(fixture.find_device("trapped"), device);
+    fixture.assert_consistent();
+}
+
+fn io_waits_through_a_restart_of_the_only_node(kernel: Kernel) {
+    let mut volume = describe_volume("single", "16MiB");
+    volume["replicas"] = json!(1);
+    let mut fixture = Fixture::start(kernel, 1, &[volume]);
+    fixture.connect_all("");
+    let device = fixture.find_device("single");
+    fixture.guest.run(&format!("start_loop fio verify_device {device}; wait_for_loops"));
+    // Without the controller the restarted node cannot learn its epochs, and must refuse the host
+    // in a way that makes it try again.
+    fixture.run("voldrain cluster kill --dir $DIR controller-0 node-0");
+    fixture.cluster.spawn(&["node-0"]).unwrap();
+    fixture.guest.run(
+        "has_retried() { [ $(dmesg | grep -c 'Failed reconnect') -ge 3 ]; }
+         wait_until has_retried",
+    );
+    fixture.run("voldrain cluster start --dir $DIR controller-0");
+    fixture.guest.run("stop_loops");
+    assert_eq!(fixture.find_device("single"), device);
+    fixture.assert_consistent();
+}

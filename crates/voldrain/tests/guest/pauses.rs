@@ -1,0 +1,148 @@
+//! Measures what a kernel host sees of switchovers, beside a control. The figures are printed, and
+//! only the absence of errors is asserted.
+
+use std::ops::Range;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use crate::fixture::{Fixture, describe_volume, get_standby_node};
+use crate::guest::Kernel;
+
+crate::test_on_both_kernels!(
+    switchover_gap_is_measured,
+    drain_of_a_host_with_150_volumes_is_measured,
+    target_failure_is_measured,
+);
+
+/// Surrounds each action, so that a window holds its whole effect despite the error of the clock offset.
+const WINDOW_MARGIN: Duration = Duration::from_millis(300);
+
+fn get_time_ms() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as i64
+}
+
+/// Labelled spans of the guest's clock, in milliseconds, during one run of fio.
+struct Probe {
+    clock_offset_ms: i64,
+    windows: Vec<(&'static str, Range<i64>)>,
+}
+
+impl Probe {
+    fn start(fixture: &mut Fixture, fio_options: &str) -> Self {
+        let guest_time_ms =
+            fixture.guest.run(&format!("start_latency_probe {fio_options}; sleep 1; date +%s%3N"));
+        Self { clock_offset_ms: guest_time_ms.parse::<i64>().unwrap() - get_time_ms(), windows: Vec::new() }
+    }
+
+    fn record_window(&mut self, label: &'static str, action: impl FnOnce()) -> Duration {
+        let start_ms = get_time_ms();
+        std::thread::sleep(WINDOW_MARGIN);
+        action();
+        std::thread::sleep(WINDOW_MARGIN);
+        let end_ms = get_time_ms();
+        self.windows.push((label, start_ms + self.clock_offset_ms..end_ms + self.clock_offset_ms));
+        Duration::from_millis((end_ms - start_ms) as u64)
+    }
+
+    /// Records a window with `action`, and then one of the same length without it.
+    fn record_with_control(&mut self, label: &'static str, action: impl FnOnce()) {
+        let duration = self.record_window(label, action);
+        self.record_window("control", || std::thread::sleep(duration.saturating_sub(2 * WINDOW_MARGIN)));
+    }
+
+    /// Prints, for each label, the longest completion gap and the longest latency of its windows.
+    fn finish(self, fixture: &mut Fixture, title: &str) {
+        fixture.guest.run("sleep 1; stop_latency_probe");
+        let log = std::fs::read_to_string(fixture.guest.get_share_path("latency.log")).unwrap();
+        let parse_line = |line: &str| {
+            let mut fields = line.split(", ").map(|field| field.parse::<i64>().unwrap());
+            (fields.next().unwrap(), fields.next().unwrap() / 1_000_000)
+        };
+        let completions: Vec<(i64, i64)> = log.lines().map(parse_line).collect();
+        let mut rows = std::collections::BTreeMap::<_, [Vec<i64>; 3]>::new();
+        for (label, window) in &self.windows {
+            let pairs =
+                completions.windows(2).filter(|pair| pair[1].0 >= window.start && pair[0].0 < window.end);
+            let [gaps, latencies, rates] = rows.entry(label).or_default();
+            gaps.push(pairs.clone().map(|pair| pair[1].0 - pair[0].0).max().expect("I/O around the window"));
+            latencies.extend(pairs.clone().map(|pair| pair[1].1).max());
+            rates.push(pairs.count() as i64 * 1000 / (window.end - window.start));
+        }
+        for (label, mut columns) in rows {
+            columns.iter_mut().for_each(|column| column.sort_unstable());
+            let window_count = columns[0].len();
+            let [gap, latency, rate] =
+                columns.map(|column| (column[window_count / 2], column[window_count - 1]));
+            println!(
+                "{title}, {label}: (median, worst) of {window_count} windows: longest gap {gap:?} ms, \
+                 longest latency {latency:?} ms; {} IOPS",
+                rate.0
+            );
+        }
+    }
+}
+
+fn switchover_gap_is_measured(kernel: Kernel) {
+    let mut fixture = Fixture::start(kernel, 3, &[describe_volume("volume", "16MiB")]);
+    fixture.connect_all("");
+    let device = fixture.find_device("volume");
+    for depth in [1, 16] {
+        let mut probe = Probe::start(&mut fixture, &format!("--filename={device} --iodepth={depth}"));
+        for _ in 0..12 {
+            let command =
+                format!("voldrain move volume --to {}", get_standby_node(&fixture.get_volume("volume")));
+            probe.record_with_control("switchover", || drop(fixture.run(&command)));
+        }
+        probe.finish(&mut fixture, &format!("{kernel:?}, queue depth {depth}"));
+    }
+    fixture.assert_consistent();
+}
+
+fn drain_of_a_host_with_150_volumes_is_measured(kernel: Kernel) {
+    let volumes: Vec<_> = (0..150).map(|index| describe_volume(&format!("volume-{index}"), "1MiB")).collect();
+    let mut fixture = Fixture::start(kernel, 5, &volumes);
+    fixture.start_agent("");
+    fixture
+        .guest
+        .run("has_all_devices() { [ $(ls /dev/nvme*n* | wc -l) = 150 ]; }; wait_until has_all_devices");
+    let files = "--filename=$(echo /dev/nvme*n* | tr ' ' :) --file_service_type=roundrobin";
+    let mut probe = Probe::start(&mut fixture, &format!("{files} --iodepth=16"));
+    for node_index in 0..5 {
+        probe.record_with_control("drain", || {
+            drop(fixture.run(&format!("voldrain drain node-{node_index} --label patch")))
+        });
+        fixture.run(&format!("voldrain uncordon node-{node_index} --label patch"));
+    }
+    probe.finish(&mut fixture, &format!("{kernel:?}, 150 volumes"));
+    fixture.guest.run(&format!(
+        "fio --name=verify {files} --direct=1 --ioengine=libaio --iodepth=16 --rw=write --bs=256k \
+             --verify=crc32c --verify_fatal=1 --verify_state_save=0"
+    ));
+    fixture.assert_consistent();
+}
+
+fn target_failure_is_measured(kernel: Kernel) {
+    let mut fixture = Fixture::start(kernel, 3, &[describe_volume("volume", "16MiB")]);
+    fixture.connect_all("");
+    let device = fixture.find_device("volume");
+    let mut probe = Probe::start(&mut fixture, &format!("--filename={device} --iodepth=1"));
+    // Each wait covers a write that was issued after the fault.
+    let wait_for_write = "count_writes() { awk '{ sum += $5 } END { print sum }' /sys/block/nvme*c*n*/stat; }
+        count=$(count_writes); has_progress() { [ $(count_writes) -gt $((count + 100)) ]; }; wait_until has_progress";
+    for label in ["killed target", "silent target"].repeat(3) {
+        let node = fixture.get_volume("volume").target_node;
+        probe.record_window(label, || {
+            match label {
+                "killed target" => drop(fixture.run(&format!("voldrain cluster kill --dir $DIR {node}"))),
+                _ => fixture.cluster.freeze(&[&node]).unwrap(),
+            }
+            fixture.guest.run(wait_for_write);
+        });
+        fixture.run(&format!(
+            "voldrain cluster kill --dir $DIR {node}; voldrain cluster start --dir $DIR {node}"
+        ));
+        fixture.wait_until_healthy();
+        fixture.guest.run("is_live() { ! grep -qv live /sys/class/nvme/*/state; }; wait_until is_live");
+    }
+    probe.finish(&mut fixture, &format!("{kernel:?}"));
+    fixture.assert_consistent();
+}
