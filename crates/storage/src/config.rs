@@ -15,7 +15,8 @@ pub struct StoreConfig {
     /// The log size that starts a checkpoint once `checkpoint_interval` has passed since the last.
     pub min_checkpoint_bytes: u64,
     pub checkpoint_interval: Duration,
-    /// The log size at which `Durable` events wait for a checkpoint. Half of it starts one at once.
+    /// The largest log. Half of it starts a checkpoint at once, and `Durable` events wait as needed for
+    /// the checkpoint to finish within the other half.
     pub max_log_bytes: u64,
     /// The amount of committed data in memory that starts a flush to the replica files.
     pub flush_bytes: u64,

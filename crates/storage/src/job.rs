@@ -1,11 +1,12 @@
 //! Blocking disk work. The jobs of a store may run in any order and concurrently.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use voldrain_types::ReplicaId;
 
-use crate::checkpoint::CheckpointWrite;
+use crate::checkpoint::CheckpointWriter;
 use crate::disk::Disk;
 use crate::log::{FrameWrite, Segment};
 use crate::replica::{ChangeMap, DirtyRanges, FileIndex, ReplicaFile, Snapshot, write_changes};
@@ -15,11 +16,13 @@ pub(crate) struct ReplicaFlush {
     pub replica: ReplicaId,
     pub file: Arc<ReplicaFile>,
     pub changes: Arc<ChangeMap>,
+    /// The part of `changes` to write. It splits no change.
+    pub blocks: Range<u64>,
+    pub size_bytes: u64,
 }
 
 pub(crate) struct FlushOutcome {
-    pub replica: ReplicaId,
-    pub file_number: u64,
+    pub flush: ReplicaFlush,
     pub dirty_ranges: DirtyRanges,
     pub result: io::Result<Arc<FileIndex>>,
 }
@@ -28,7 +31,7 @@ pub(crate) enum Task {
     WriteFrame(FrameWrite),
     CreateSegment { index: usize },
     Flush(Vec<ReplicaFlush>),
-    Checkpoint(CheckpointWrite),
+    CheckpointStep(CheckpointWriter),
     RemoveFiles(Vec<Arc<ReplicaFile>>),
     Read { tag: u64, snapshot: Snapshot },
     Scan { tag: u64, snapshot: Snapshot, mode: ScanMode, max_bytes: usize },
@@ -38,7 +41,7 @@ pub(crate) enum Outcome {
     FrameWritten(io::Result<FrameWrite>),
     SegmentCreated(io::Result<Segment>),
     Flushed(Vec<FlushOutcome>),
-    Checkpointed(io::Result<()>),
+    CheckpointStepped(io::Result<CheckpointWriter>),
     FilesRemoved,
     /// The event is `None` if the replica was deleted meanwhile.
     Read(Option<StoreEvent>),
@@ -73,7 +76,9 @@ impl Job {
             Task::Flush(flushes) => {
                 Outcome::Flushed(flushes.into_iter().map(|flush| flush_replica(disk, flush)).collect())
             }
-            Task::Checkpoint(write) => Outcome::Checkpointed(write.write_checkpoint(disk)),
+            Task::CheckpointStep(mut writer) => {
+                Outcome::CheckpointStepped(writer.run_step(disk).map(|()| writer))
+            }
             Task::RemoveFiles(files) => {
                 files.iter().for_each(|file| file.remove_file(disk));
                 Outcome::FilesRemoved
@@ -93,6 +98,7 @@ impl Job {
 
 fn flush_replica(disk: &Disk, flush: ReplicaFlush) -> FlushOutcome {
     let mut dirty_ranges = DirtyRanges::new();
-    let result = write_changes(disk, &flush.file, &flush.changes, &mut dirty_ranges);
-    FlushOutcome { replica: flush.replica, file_number: flush.file.number, dirty_ranges, result }
+    let result =
+        write_changes(disk, &flush.file, flush.changes.find_changes(flush.blocks.clone()), &mut dirty_ranges);
+    FlushOutcome { flush, dirty_ranges, result }
 }

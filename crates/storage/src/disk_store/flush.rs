@@ -4,13 +4,15 @@
 //! to the page cache. A checkpoint records the states when a flush begins and syncs the files when it
 //! ends. Later flushes run beside that sync.
 
-use std::io;
-
 use voldrain_types::{ReplicaId, Timestamp};
 
 use super::DiskStore;
-use crate::checkpoint::{Checkpoint, CheckpointWrite, ReplicaImage};
-use crate::job::{FlushOutcome, ReplicaFlush, Task};
+use crate::ALL_BLOCKS;
+use crate::checkpoint::{Checkpoint, CheckpointWriter, ReplicaImage};
+use crate::job::{FlushOutcome, Task};
+
+/// Bounds the time for which a throttled writer waits for a flush job.
+const FLUSH_JOB_BYTES: u64 = 4 << 20;
 
 struct Flush {
     /// The frame that must be durable first.
@@ -20,10 +22,12 @@ struct Flush {
     checkpoint: Option<Checkpoint>,
 }
 
-#[derive(Clone, Copy)]
-struct CheckpointProgress {
+struct RunningCheckpoint {
     last_frame: u64,
     total_log_bytes: u64,
+    progress: f64,
+    /// `Some` between steps.
+    writer: Option<CheckpointWriter>,
 }
 
 #[derive(Default)]
@@ -36,7 +40,7 @@ pub struct Flusher {
     pub is_removing_segments: bool,
     flush: Option<Flush>,
     is_job_running: bool,
-    checkpoint: Option<CheckpointProgress>,
+    checkpoint: Option<RunningCheckpoint>,
     is_checkpoint_requested: bool,
     checkpoint_time: Timestamp,
     /// The part of `LogWriter::get_total_bytes` that the last checkpoint covers.
@@ -63,6 +67,16 @@ impl DiskStore {
         self.log.get_total_bytes() - self.flusher.checkpointed_log_bytes
     }
 
+    /// Returns the log size above which `Durable` events wait. It rises with the progress of a
+    /// checkpoint, so that writers who outrun it wait for single steps and never for all of it.
+    pub(super) fn get_log_limit(&self) -> u64 {
+        let max_bytes = self.disk.config.max_log_bytes;
+        let Some(checkpoint) = &self.flusher.checkpoint else { return max_bytes };
+        let start_bytes =
+            (checkpoint.total_log_bytes - self.flusher.checkpointed_log_bytes).max(max_bytes / 2);
+        max_bytes - (max_bytes.saturating_sub(start_bytes) as f64 * 0.75 * (1.0 - checkpoint.progress)) as u64
+    }
+
     fn is_checkpoint_due(&self) -> bool {
         let (config, log_bytes) = (&self.disk.config, self.get_log_bytes());
         // The salt spreads the checkpoints of stores that share a disk and start together.
@@ -76,6 +90,10 @@ impl DiskStore {
 
     /// Returns the next flush or checkpoint task.
     pub(super) fn poll_flush_task(&mut self) -> Option<Task> {
+        if let Some(writer) = self.flusher.checkpoint.as_mut().and_then(|checkpoint| checkpoint.writer.take())
+        {
+            return Some(Task::CheckpointStep(writer));
+        }
         while !self.flusher.is_job_running {
             if self.flusher.flush.is_none() {
                 self.begin_flush();
@@ -85,15 +103,17 @@ impl DiskStore {
                 self.log.request_sync(flush.last_frame);
                 return None;
             }
-            let (mut flushes, mut size_bytes) = (Vec::new(), 0);
-            while size_bytes < self.disk.config.flush_bytes
+            let (mut flushes, mut remaining_bytes) =
+                (Vec::new(), FLUSH_JOB_BYTES.min(self.disk.config.flush_bytes).max(1));
+            while remaining_bytes > 0
                 && let Some(id) = flush.remaining_replicas.pop()
             {
-                if let Some(replica) = self.replicas.get(&id).filter(|replica| !replica.is_failed)
-                    && let Some(changes) = replica.frozen_changes.clone()
+                if let Some(part) =
+                    self.replicas.get(&id).and_then(|replica| replica.start_flush(id, remaining_bytes))
                 {
-                    size_bytes += changes.get_size_bytes();
-                    flushes.push(ReplicaFlush { replica: id, file: replica.file.clone(), changes });
+                    remaining_bytes = remaining_bytes.saturating_sub(part.size_bytes);
+                    flush.remaining_replicas.extend((part.blocks.end < ALL_BLOCKS.end).then_some(id));
+                    flushes.push(part);
                 }
             }
             if !flushes.is_empty() {
@@ -101,7 +121,7 @@ impl DiskStore {
                 return Some(Task::Flush(flushes));
             }
             if let Some(checkpoint) = self.flusher.flush.take()?.checkpoint {
-                return Some(Task::Checkpoint(self.build_checkpoint_write(checkpoint)));
+                return Some(Task::CheckpointStep(self.build_checkpoint_writer(checkpoint)));
             }
         }
         None
@@ -132,7 +152,9 @@ impl DiskStore {
         let log_start = self.log.seal_frame();
         self.flusher.is_checkpoint_requested = false;
         self.flusher.checkpoint_time = self.now;
-        self.flusher.checkpoint = Some(CheckpointProgress {
+        self.flusher.checkpoint = Some(RunningCheckpoint {
+            progress: 0.0,
+            writer: None,
             last_frame: log_start.last_frame,
             total_log_bytes: self.log.get_total_bytes(),
         });
@@ -154,7 +176,7 @@ impl DiskStore {
         }
     }
 
-    fn build_checkpoint_write(&mut self, mut checkpoint: Checkpoint) -> CheckpointWrite {
+    fn build_checkpoint_writer(&mut self, mut checkpoint: Checkpoint) -> CheckpointWriter {
         let mut unsynced_files = Vec::new();
         for image in &mut checkpoint.replicas {
             if let Some(replica) = self
@@ -176,12 +198,13 @@ impl DiskStore {
         };
         self.flusher.is_removing_segments = !surplus_segments.is_empty();
         checkpoint.segment_count = self.log.get_segment_count();
-        CheckpointWrite { checkpoint, unsynced_files, surplus_segments }
+        CheckpointWriter::new(checkpoint, unsynced_files, surplus_segments)
     }
 
     pub(super) fn finish_flush_job(&mut self, outcomes: Vec<FlushOutcome>) {
         self.flusher.is_job_running = false;
-        for FlushOutcome { replica: id, file_number, dirty_ranges, result } in outcomes {
+        for FlushOutcome { flush, dirty_ranges, result } in outcomes {
+            let (id, file_number) = (flush.replica, flush.file.number);
             let Some(replica) =
                 self.replicas.get_mut(&id).filter(|replica| replica.file.number == file_number)
             else {
@@ -190,9 +213,7 @@ impl DiskStore {
             match result {
                 Ok(index) => {
                     self.flusher.dirty_bytes -= replica.get_dirty_bytes();
-                    replica.index = index;
-                    replica.frozen_changes = None;
-                    replica.unsynced_ranges.get_or_insert_default().extend(dirty_ranges);
+                    replica.finish_flush(&flush, index, dirty_ranges);
                     self.flusher.dirty_bytes += replica.get_dirty_bytes();
                 }
                 Err(error) => self.fail_replica(id, &error.to_string()),
@@ -200,14 +221,17 @@ impl DiskStore {
         }
     }
 
-    pub(super) fn finish_checkpoint(&mut self, result: io::Result<()>) {
-        let progress = self.flusher.checkpoint.take().expect("a checkpoint job was running");
-        self.flusher.is_removing_segments = false;
-        if let Err(error) = result {
-            return self.fail_store(&error);
+    pub(super) fn finish_checkpoint_step(&mut self, writer: CheckpointWriter) {
+        let checkpoint = self.flusher.checkpoint.as_mut().expect("a checkpoint step was running");
+        if !writer.is_finished() {
+            checkpoint.progress = writer.get_progress();
+            checkpoint.writer = Some(writer);
+            return;
         }
         self.statistics.checkpoint_count += 1;
-        self.flusher.checkpointed_log_bytes = progress.total_log_bytes;
-        self.log.release_frames(progress.last_frame);
+        self.log.release_frames(checkpoint.last_frame);
+        self.flusher.checkpointed_log_bytes = checkpoint.total_log_bytes;
+        self.flusher.is_removing_segments = false;
+        self.flusher.checkpoint = None;
     }
 }

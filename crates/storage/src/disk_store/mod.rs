@@ -249,7 +249,7 @@ impl ReplicaStore for DiskStore {
         self.failure.is_none()
             && (self.log.get_queued_bytes() > config.max_frame_bytes
                 || self.flusher.dirty_bytes > config.max_dirty_bytes / 4
-                || self.get_log_bytes() > config.max_log_bytes / 4 * 3)
+                || self.get_log_bytes() > self.get_log_limit() - config.max_log_bytes / 16)
     }
 
     fn poll_event(&mut self) -> Option<StoreEvent> {

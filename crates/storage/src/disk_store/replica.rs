@@ -6,6 +6,7 @@ use std::sync::Arc;
 use voldrain_types::{BLOCK_SIZE, ReplicaId};
 
 use crate::disk::Disk;
+use crate::job::ReplicaFlush;
 use crate::replica::{Change, ChangeMap, DirtyRanges, FileIndex, ReplicaFile, Snapshot};
 use crate::{ALL_BLOCKS, ExtentContent, Operation, Record, ReplicaState};
 
@@ -19,6 +20,9 @@ pub struct Replica {
     pub index: Arc<FileIndex>,
     /// The changes that the current flush writes, or that could not be written.
     pub frozen_changes: Option<Arc<ChangeMap>>,
+    /// `frozen_changes` is written up to this block.
+    pub flushed_block: u64,
+    pub flushed_bytes: u64,
     pub changes: ChangeMap,
     /// `Some` if the file was modified since the last checkpoint.
     pub unsynced_ranges: Option<DirtyRanges>,
@@ -38,15 +42,21 @@ impl Replica {
             file: ReplicaFile::new(disk, id, file_number, index.clone()),
             index,
             frozen_changes: None,
+            flushed_block: 0,
+            flushed_bytes: 0,
             changes: ChangeMap::default(),
             unsynced_ranges: None,
             is_failed: false,
         }
     }
 
-    /// Returns the memory that flushing will release.
+    /// Returns the size of the changes that remain to be flushed.
     pub fn get_dirty_bytes(&self) -> u64 {
-        if self.is_failed { 0 } else { self.list_change_maps().map(ChangeMap::get_size_bytes).sum() }
+        if self.is_failed {
+            0
+        } else {
+            self.list_change_maps().map(ChangeMap::get_size_bytes).sum::<u64>() - self.flushed_bytes
+        }
     }
 
     fn list_change_maps(&self) -> impl Iterator<Item = &ChangeMap> {
@@ -88,6 +98,31 @@ impl Replica {
         match &mut self.frozen_changes {
             Some(unwritten) => Arc::make_mut(unwritten).insert_range(&changes, ALL_BLOCKS),
             None => self.frozen_changes = Some(Arc::new(changes)),
+        }
+    }
+
+    /// Returns the next part of `frozen_changes`, which ends once it has `max_bytes`.
+    pub fn start_flush(&self, id: ReplicaId, max_bytes: u64) -> Option<ReplicaFlush> {
+        let changes = self.frozen_changes.clone().filter(|_| !self.is_failed)?;
+        let (mut blocks, mut size_bytes) = (self.flushed_block..ALL_BLOCKS.end, 0);
+        for change in changes.find_changes(blocks.clone()) {
+            if size_bytes >= max_bytes {
+                blocks.end = change.blocks.start;
+                break;
+            }
+            size_bytes += change.get_size_bytes();
+        }
+        Some(ReplicaFlush { replica: id, file: self.file.clone(), changes, blocks, size_bytes })
+    }
+
+    pub fn finish_flush(&mut self, flush: &ReplicaFlush, index: Arc<FileIndex>, dirty_ranges: DirtyRanges) {
+        self.index = index;
+        self.unsynced_ranges.get_or_insert_default().extend(dirty_ranges);
+        self.flushed_block = flush.blocks.end;
+        // The parts of a split change have more overhead than was counted for it.
+        self.flushed_bytes = (self.flushed_bytes + flush.size_bytes).min(flush.changes.get_size_bytes());
+        if flush.blocks.end == ALL_BLOCKS.end {
+            (self.frozen_changes, self.flushed_block, self.flushed_bytes) = (None, 0, 0);
         }
     }
 

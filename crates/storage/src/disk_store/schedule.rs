@@ -91,11 +91,11 @@ impl DiskStore {
                 self.is_creating_segment = false;
                 self.log.add_segment(segment);
             }
-            Outcome::FrameWritten(Err(error)) | Outcome::SegmentCreated(Err(error)) => {
-                self.fail_store(&error)
-            }
+            Outcome::FrameWritten(Err(error))
+            | Outcome::SegmentCreated(Err(error))
+            | Outcome::CheckpointStepped(Err(error)) => self.fail_store(&error),
             Outcome::Flushed(outcomes) => self.finish_flush_job(outcomes),
-            Outcome::Checkpointed(result) => self.finish_checkpoint(result),
+            Outcome::CheckpointStepped(Ok(writer)) => self.finish_checkpoint_step(writer),
             Outcome::FilesRemoved => self.is_removing_files = false,
             Outcome::Read(event) => {
                 self.read_job_count -= 1;
@@ -118,6 +118,6 @@ impl DiskStore {
         let config = &self.disk.config;
         !self.is_shutting_down
             && (self.flusher.dirty_bytes > config.max_dirty_bytes
-                || self.get_log_bytes() > config.max_log_bytes)
+                || self.get_log_bytes() > self.get_log_limit())
     }
 }

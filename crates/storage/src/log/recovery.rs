@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use super::frame::{FrameHeader, decode_records};
 use super::segment::CHUNK_BYTES;
@@ -16,6 +17,33 @@ pub struct FrameLocation {
     pub(super) header: FrameHeader,
     pub(super) segment_index: usize,
     pub(super) offset: u64,
+}
+
+/// Reads frames through a window, because a direct read of each small frame would wait for the device.
+#[derive(Default)]
+struct FrameReader {
+    storage: Vec<u8>,
+    segment_index: usize,
+    window: Range<u64>,
+}
+
+impl FrameReader {
+    fn read_frame(&mut self, segments: &[Segment], location: &FrameLocation) -> io::Result<&[u8]> {
+        let (start, length) = (location.offset, location.header.get_frame_length());
+        let segment = &segments[location.segment_index];
+        if self.segment_index != location.segment_index
+            || start < self.window.start
+            || start + length as u64 > self.window.end
+        {
+            let window_length =
+                length.max(CHUNK_BYTES.min(segment.length - start) as usize / PAGE_SIZE * PAGE_SIZE);
+            let result = segment.file.read_at(get_aligned_slice(&mut self.storage, window_length), start);
+            result.map_err(add_context("read", &get_segment_name(location.segment_index)))?;
+            (self.segment_index, self.window) = (location.segment_index, start..start + window_length as u64);
+        }
+        let offset = (start - self.window.start) as usize;
+        Ok(&get_aligned_slice(&mut self.storage, offset + length)[offset..])
+    }
 }
 
 pub struct RecoveredLog {
@@ -37,13 +65,13 @@ impl RecoveredLog {
             last_run: start.run,
             durable_number: start.last_frame,
         };
-        let mut storage = Vec::new();
-        let candidates = log.find_headers(disk, &mut storage)?;
+        let mut reader = FrameReader::default();
+        let candidates = log.find_headers(disk, &mut reader.storage)?;
         let mut run = start.run;
         let mut number = start.last_frame + 1;
         while let Some((&(_, frame_run), location)) =
             candidates.range((number, run)..=(number, u64::MAX)).next_back()
-            && location.header.extract_payload(log.read_frame(location, &mut storage)?).is_some()
+            && location.header.extract_payload(reader.read_frame(&log.segments, location)?).is_some()
         {
             log.frames.push(*location);
             (number, run) = (number + 1, frame_run);
@@ -96,24 +124,17 @@ impl RecoveredLog {
         Ok(candidates)
     }
 
-    fn read_frame<'a>(&self, location: &FrameLocation, storage: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        let frame = get_aligned_slice(storage, location.header.get_frame_length());
-        let result = self.segments[location.segment_index].file.read_at(frame, location.offset);
-        result.map_err(add_context("read", &get_segment_name(location.segment_index)))?;
-        Ok(frame)
-    }
-
     /// Writes and syncs the frames that are not known to be durable. A sync alone is not enough:
     /// after a failed sync their pages are clean although the device lacks them.
     pub fn rewrite_tail(&self) -> io::Result<()> {
-        let mut storage = Vec::new();
+        let mut reader = FrameReader::default();
         let tail = &self.frames[(self.durable_number - self.start.last_frame) as usize..];
         for locations in tail.chunk_by(|first, second| first.segment_index == second.segment_index) {
             let file = &self.segments[locations[0].segment_index].file;
             locations
                 .iter()
                 .try_for_each(|location| {
-                    file.write_at(self.read_frame(location, &mut storage)?, location.offset)
+                    file.write_at(reader.read_frame(&self.segments, location)?, location.offset)
                 })
                 .and_then(|()| file.sync_data())
                 .map_err(add_context("write", &get_segment_name(locations[0].segment_index)))?;
@@ -126,9 +147,9 @@ impl RecoveredLog {
         &self,
         mut apply_record: impl FnMut(LogRecord) -> Result<(), String>,
     ) -> Result<(), StoreError> {
-        let mut storage = Vec::new();
+        let mut reader = FrameReader::default();
         for location in &self.frames {
-            let payload = location.header.extract_payload(self.read_frame(location, &mut storage)?);
+            let payload = location.header.extract_payload(reader.read_frame(&self.segments, location)?);
             payload
                 .ok_or_else(|| "its checksum changed between two reads".to_owned())
                 .and_then(|payload| decode_records(payload).map_err(|error| error.to_string()))

@@ -21,6 +21,10 @@ pub struct Change {
 }
 
 impl Change {
+    pub fn get_size_bytes(&self) -> u64 {
+        CHANGE_OVERHEAD_BYTES + self.data.as_ref().map_or(0, |data| data.len() as u64)
+    }
+
     /// Returns the part of the change within `blocks`, which must intersect it.
     pub fn slice_blocks(&self, blocks: Range<u64>) -> Self {
         let blocks = blocks.start.max(self.blocks.start)..blocks.end.min(self.blocks.end);
@@ -59,7 +63,7 @@ impl ChangeMap {
         if change.blocks.is_empty() {
             return;
         }
-        self.size_bytes += CHANGE_OVERHEAD_BYTES + change.data.as_ref().map_or(0, |data| data.len() as u64);
+        self.size_bytes += change.get_size_bytes();
         if !change.is_conditional {
             return self.overwrite_blocks(change);
         }

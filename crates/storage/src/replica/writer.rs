@@ -13,20 +13,20 @@ use zerocopy::{FromZeros, IntoBytes};
 use super::cursor::{Access, BlockState, Cursor, FileReader};
 use super::index::GroupState;
 use super::layout::*;
-use super::{Change, ChangeMap, FileIndex, ReplicaFile};
+use super::{Change, FileIndex, ReplicaFile};
+use crate::File;
 use crate::disk::{Disk, compute_checksum};
 use crate::error::add_context;
-use crate::{ALL_BLOCKS, File};
 
 /// The byte ranges of a file that were written since its last sync, in any order.
 pub type DirtyRanges = Vec<Range<u64>>;
 
-/// Applies `changes` and returns the new index. After an error the old index remains valid for every
-/// block outside `changes`.
-pub fn write_changes(
+/// Applies `changes`, which are ascending and disjoint, and returns the new index.
+/// After an error the old index remains valid for every block outside `changes`.
+pub fn write_changes<'a>(
     disk: &Disk,
     file: &Arc<ReplicaFile>,
-    changes: &ChangeMap,
+    changes: impl Iterator<Item = &'a Change>,
     dirty_ranges: &mut DirtyRanges,
 ) -> io::Result<Arc<FileIndex>> {
     let mut latest_index = file.latest_index.lock();
@@ -53,7 +53,7 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    fn write_all_changes(&mut self, changes: &ChangeMap) -> io::Result<()> {
+    fn write_all_changes<'a>(&mut self, changes: impl Iterator<Item = &'a Change>) -> io::Result<()> {
         let mut parts = Vec::new();
         for change in self.resolve_conditions(changes) {
             let first_group = change.blocks.start.div_ceil(GROUP_BLOCKS);
@@ -80,12 +80,12 @@ impl Writer<'_> {
     }
 
     /// Returns `changes` without the blocks that a conditional change must skip.
-    fn resolve_conditions(&self, changes: &ChangeMap) -> Vec<Change> {
+    fn resolve_conditions<'a>(&self, changes: impl Iterator<Item = &'a Change>) -> Vec<Change> {
         let reader =
             FileReader { descriptor: Some(self.descriptor), key: self.key, access: Access::Exclusive };
         let mut cursor = Cursor::new(reader, &self.index, u64::MAX);
         let mut accepted = Vec::new();
-        for change in changes.find_changes(ALL_BLOCKS) {
+        for change in changes {
             let (mut run_start, mut block) = (change.blocks.start, change.blocks.start);
             while change.is_conditional && block < change.blocks.end {
                 let (state, end) = cursor.find_state(block, Some(change.stamp));

@@ -169,7 +169,7 @@ impl Simulation {
 
     fn submit_change(&mut self, replica: ReplicaId) {
         let mut model = self.history.last().unwrap().clone();
-        if !model.contains_key(&replica) {
+        if self.store.get_state(replica).is_none() {
             let volume = VolumeId(self.generate_number());
             self.store.create_replica(replica, volume);
             let blocks = list_tracked_blocks().map(|block| (block, (0, 0))).collect();
