@@ -113,7 +113,7 @@ fn persistent_discovery_controller_is_told_of_a_new_node(kernel: Kernel) {
 /// Debian builds DH-HMAC-CHAP only into 6.12.
 #[test]
 #[ignore = "boots a QEMU guest"]
-fn only_the_host_with_the_secret_connects() {
+fn linux_6_12_connects_only_with_the_secret() {
     let mut fixture = Fixture::start(Kernel::Linux6_12, 3, &[describe_volume("private", "16MiB")]);
     let secret_file = fixture.guest.get_share_path("secret");
     let set_secret = format!("voldrain host-secret set --host {HOST_NQN} --file '{}'", secret_file.display());

@@ -1,0 +1,24 @@
+# The NVMe target: sizes, identifiers and authentication
+
+**Controller identifiers.** Linux refuses two controllers of one subsystem with the same identifier, reconnecting ones included. Ranges for each node were the first plan: 16 each would allow 4,094 node identifiers, which are never reused. But a host has one association with a node, and Linux keeps its controller across reconnects, so one identifier is enough: `node % 65,519 + 1`. The cost is that a host cannot use two network paths to one node.
+
+**ANA log size.** Linux reads the whole log, `16 + 36 * MNAN` bytes, on every notice. A fixed MNAN of 16,384 would make that 576 KiB, and 1,024 would be a hard limit. Each association gets four times its namespace count, at least 1,024 (36 KiB). One that outgrows it is ended, and the host reads the new size when it reconnects.
+
+**Unknown namespaces** are answered with ANA inaccessible, never Invalid Namespace. After a restart a node cannot know which namespaces it once listed, and Linux keeps a stale path's last ANA state until its scan ends.
+
+**A removed host stays connected.** Closing its association would leave the kernel reconnecting for ever with the stale namespace, so the device of a detached volume would never go away.
+
+**A closed I/O queue leaves the admin queue for 5 s.** Linux closes I/O queues first and then writes the shutdown request. No I/O queue can join that association again.
+
+**Timers.** A timer for each command or each Keep Alive would cost on every I/O. One pass over the connections every 500 ms finds all timeouts; only a held command brings that pass forward, to its exact deadline.
+
+**Memory.** In-capsule data cannot be deferred, so the capsule is 32 KiB: 4 queues of 1,024 bound it to 128 MiB for each host. Reads and R2Ts wait while an association has 32 MiB in flight or unsent.
+
+**DH-HMAC-CHAP** uses the NULL group only. A Diffie-Hellman exchange protects a guessable secret from a listener and yields a session key; these secrets are 256 random bits and nothing uses the key. It would also put modular exponentiation on a thread that serves I/O, for every queue of every reconnecting host.
+
+Discovery is not authenticated, as on the kernel's target. The log gives addresses and a subsystem name to whoever knows a host's NQN.
+
+**What the kernel's target showed about the client library.**
+
+- With data digests, every write above 64 KiB failed: nvmet computes the digest over the command's whole data, so it cannot take a transfer that is split into several PDUs. The library now sends one PDU for each R2T when data digests are on.
+- nvmet in 6.12 refuses a host that offers only the NULL group: its negotiation looks for a group that *differs* from its own (`tmp_dhgid != ctrl->dh_gid`). Offering a group that we do not implement would get past it and break against targets that choose the strongest, so the library cannot authenticate to that nvmet. The response computation is shared with our target, which the kernel's host does check.
