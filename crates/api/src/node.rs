@@ -1,7 +1,7 @@
 //! Nodes and their labels.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 define_string_enum! {
     /// Derived from a node's labels, targets and replicas.
@@ -66,4 +66,14 @@ pub struct EvacuateRequest {
     /// Ends the evacuation instead. Replicas that have moved stay where they are.
     #[serde(default)]
     pub cancel: bool,
+}
+
+/// The parameters of `DELETE /v1/nodes/{name}`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct RemoveNodeQuery {
+    /// Removes an offline node that still has replicas. They are rebuilt elsewhere.
+    #[serde(default)]
+    pub force: bool,
 }

@@ -2,26 +2,37 @@
 
 use std::time::Duration;
 
+use serde::Deserialize;
+
 use crate::planner::PlannerKind;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Config {
     /// The Unix time, in milliseconds, at which the timestamps passed to the core are zero.
+    #[serde(skip)]
     pub unix_time_at_origin_ms: u64,
     /// A node without a heartbeat for this long is offline.
+    #[serde(with = "humantime_serde")]
     pub heartbeat_timeout: Duration,
     /// Replaces `heartbeat_timeout` while much of the fleet is out of contact and no target
     /// confirms the failure.
+    #[serde(with = "humantime_serde")]
     pub mass_loss_timeout: Duration,
     /// The time that nodes have to find a new leader.
+    #[serde(with = "humantime_serde")]
     pub election_grace: Duration,
     /// The replicas of a node that is offline for this long are rebuilt elsewhere.
+    #[serde(skip)]
     pub rebuild_timeout: Duration,
     /// Drain commands less than this far apart are planned as one wave.
+    #[serde(with = "humantime_serde")]
     pub wave_window: Duration,
     /// The deadline of one attempt to prepare a destination.
+    #[serde(with = "humantime_serde")]
     pub prepare_timeout: Duration,
     /// The shortest interval between transactions of planned work that are not full.
+    #[serde(with = "humantime_serde")]
     pub batch_interval: Duration,
     /// Resyncs that start on one node at a time.
     pub max_resyncs_per_node: usize,
@@ -50,7 +61,8 @@ impl Default for Config {
 }
 
 /// Bounds on switchovers between their commit and their first service.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct PacingConfig {
     pub min_window: usize,
     pub initial_window: usize,
@@ -59,8 +71,10 @@ pub struct PacingConfig {
     pub max_per_destination: usize,
     pub max_per_host: usize,
     /// A switchover that holds I/O for longer shrinks the window.
+    #[serde(with = "humantime_serde")]
     pub pause_threshold: Duration,
     /// A transaction that takes longer shrinks the window.
+    #[serde(with = "humantime_serde")]
     pub store_latency_threshold: Duration,
 }
 
@@ -81,7 +95,8 @@ impl Default for PacingConfig {
 
 /// All on by default. Turn one off only to measure its effect: data stays safe, and pauses or
 /// drains get longer. See journal/drain-pacing.md.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Mechanisms {
     /// Off: every prepared move is committed at once.
     pub pacing: bool,

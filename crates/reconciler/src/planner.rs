@@ -12,7 +12,8 @@ use smallvec::SmallVec;
 /// A volume is hot if its load exceeds the mean of the planned volumes by this factor.
 const HOT_LOAD_FACTOR: u64 = 3;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum PlannerKind {
     /// One pass. It saves about a millisecond a wave, but its busiest node can exceed the optimum
     /// when volumes have few candidates, so it serves for comparison. See journal/wave-planning.md.

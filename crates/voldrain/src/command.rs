@@ -49,6 +49,9 @@ enum Command {
     Demo(voldrain_bench::DemoArgs),
     #[command(flatten)]
     Client(ClientCommand),
+    /// The controller daemon
+    #[command(subcommand)]
+    Controller(DaemonCommand<voldrain_controller::RunArgs>),
     /// The storage node daemon
     #[command(subcommand)]
     Node(DaemonCommand<voldrain_node::NodeArgs>),
@@ -113,6 +116,10 @@ impl CommandLine {
             Command::Client(command) => {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
                 runtime.block_on(command.run(&context))?;
+            }
+            Command::Controller(DaemonCommand::Run(arguments)) => {
+                initialize_logging(self.log_format);
+                voldrain_controller::run(*arguments)?;
             }
             Command::Node(DaemonCommand::Run(arguments)) => {
                 initialize_logging(self.log_format);

@@ -270,6 +270,7 @@ fn format_endpoint(endpoint: &Url) -> String {
 }
 
 /// reqwest needs a TLS configuration even for `http` endpoints. This one trusts nobody.
+#[allow(deprecated, reason = "ring is the provider that voldrain-transport uses")]
 fn build_unused_tls_config() -> rustls::ClientConfig {
     rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
         .with_safe_default_protocol_versions()

@@ -1,0 +1,238 @@
+//! The process: its runtimes and listeners, and the alternation between standby and leader.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::{Handle, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{oneshot, watch};
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{sleep, timeout};
+use voldrain_transport::{Credentials, Identity, TlsFiles};
+
+use crate::leader::{Leader, LeaderHandle};
+use crate::listener::accept_connections;
+use crate::store::{
+    Backend, Election, EmbeddedBackend, EtcdBackend, Leadership, Records, Standby, StoreError,
+};
+use crate::{Config, RunArgs, StoreConfig, http, node_stream};
+
+const WORKER_THREAD_COUNT: usize = 2;
+/// All nodes connect at once after an election.
+const LISTEN_BACKLOG: u32 = 4096;
+const OBSERVATIONS_PER_TIMEOUT: u32 = 10;
+const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) enum Role {
+    Leader(LeaderHandle),
+    Standby {
+        leader_name: String,
+    },
+    /// Starting, or cut off from the store.
+    Unready {
+        reason: String,
+    },
+}
+
+/// Runs a controller until SIGTERM or SIGINT.
+pub fn run(arguments: RunArgs) -> Result<()> {
+    let config = arguments.load_config()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let (mut terminate, mut interrupt) = {
+        let _context = runtime.enter();
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
+    };
+    let mut controller = Controller::start(config)?;
+    runtime.block_on(async {
+        tokio::select! {
+            result = &mut controller.supervisor => return result?,
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping");
+        controller.stop_sender.send_replace(true);
+        (&mut controller.supervisor).await?
+    })
+}
+
+/// A running controller. Dropping it stops it abruptly, as a crash does. Not for use inside a runtime.
+pub struct Controller {
+    pub api_address: SocketAddr,
+    pub node_address: SocketAddr,
+    stop_sender: watch::Sender<bool>,
+    supervisor: JoinHandle<Result<()>>,
+    _http_runtime: Runtime,
+    control_runtime: Runtime,
+}
+
+impl Controller {
+    /// Returns once it listens. It becomes the leader or a standby in the background.
+    pub fn start(config: Config) -> Result<Self> {
+        let credentials = (config.tls_directory.as_deref())
+            .map(|directory| Credentials::load_for(&TlsFiles::in_directory(directory), &Identity::Controller))
+            .transpose()?;
+        let (control_runtime, http_runtime) = (build_runtime("control")?, build_runtime("http")?);
+        let api_listener = bind_listener(&http_runtime, config.api_listen)?;
+        let node_listener = bind_listener(&control_runtime, config.node_listen)?;
+        let (api_address, node_address) = (api_listener.local_addr()?, node_listener.local_addr()?);
+        let backend: Arc<dyn Backend> = match &config.store {
+            StoreConfig::Embedded { data_directory } => Arc::new(EmbeddedBackend::open(data_directory)?),
+            StoreConfig::Etcd(etcd) => Arc::new(EtcdBackend::new(etcd.clone())?),
+        };
+        tracing::info!(name = config.name, %api_address, %node_address, tls = credentials.is_some(), "listening");
+
+        let (role_sender, role) = watch::channel(Role::Unready { reason: "starting".to_owned() });
+        http_runtime.spawn(http::serve(api_listener, credentials.clone(), config.name.clone(), role.clone()));
+        control_runtime.spawn(accept_connections(
+            node_listener,
+            node_stream::MAX_STREAM_COUNT,
+            move |socket| {
+                let (role, credentials) = (role.borrow().clone(), credentials.clone());
+                // A standby closes the connection, and the node tries the next controller.
+                async move {
+                    if let Role::Leader(leader) = role {
+                        node_stream::serve_node(socket, credentials, leader).await;
+                    }
+                }
+            },
+        ));
+        let (stop_sender, stop) = watch::channel(false);
+        let supervisor = Supervisor { config: Arc::new(config), backend, role: role_sender, stop };
+        let supervisor = control_runtime.spawn(supervisor.run());
+        Ok(Self {
+            api_address,
+            node_address,
+            stop_sender,
+            supervisor,
+            _http_runtime: http_runtime,
+            control_runtime,
+        })
+    }
+
+    /// Resigns and stops, as on SIGTERM. Returns the error that had already stopped it, if any.
+    pub fn stop(mut self) -> Result<()> {
+        self.stop_sender.send_replace(true);
+        self.control_runtime.block_on(&mut self.supervisor)?
+    }
+
+    /// Whether a fatal error has stopped it.
+    pub fn has_failed(&self) -> bool {
+        self.supervisor.is_finished()
+    }
+}
+
+fn build_runtime(thread_name: &str) -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(WORKER_THREAD_COUNT)
+        .thread_name(thread_name)
+        .enable_all()
+        .build()
+}
+
+fn bind_listener(runtime: &Runtime, address: SocketAddr) -> Result<TcpListener> {
+    let _context = runtime.enter();
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket
+        .bind(address)
+        .and_then(|()| socket.listen(LISTEN_BACKLOG))
+        .with_context(|| format!("cannot listen on {address}"))
+}
+
+struct Supervisor {
+    config: Arc<Config>,
+    backend: Arc<dyn Backend>,
+    role: watch::Sender<Role>,
+    stop: watch::Receiver<bool>,
+}
+
+impl Supervisor {
+    async fn run(self) -> Result<()> {
+        let mut standby =
+            Standby::new(self.backend.clone(), self.config.name.clone(), self.config.leader_timeout);
+        loop {
+            let (leadership, records) = tokio::select! {
+                result = self.win_election(&mut standby) => result?,
+                () = self.wait_for_stop() => return Ok(()),
+            };
+            let leadership = Arc::new(leadership);
+            let result = tokio::select! {
+                result = self.lead(leadership.clone(), records) => result,
+                error = leadership.maintain() => Err(error),
+                () = self.compact_periodically() => unreachable!("compaction never ends"),
+                () = self.wait_for_stop() => Ok(()),
+            };
+            match result {
+                Err(error @ (StoreError::Deposed | StoreError::Unavailable(_))) => {
+                    self.set_role(Role::Unready { reason: format!("lost the leadership: {error}") });
+                }
+                result => {
+                    self.role.send_replace(Role::Unready { reason: "stopping".to_owned() });
+                    // If this fails, a standby takes over after the leader timeout.
+                    _ = timeout(RESIGN_TIMEOUT, leadership.resign()).await;
+                    return Ok(result?);
+                }
+            }
+        }
+    }
+
+    async fn wait_for_stop(&self) {
+        _ = self.stop.clone().wait_for(|should_stop| *should_stop).await;
+    }
+
+    async fn win_election(&self, standby: &mut Standby) -> Result<(Leadership, Records), StoreError> {
+        loop {
+            match standby.campaign().await {
+                Ok(Election::Won(leadership, records)) => return Ok((leadership, records)),
+                Ok(Election::Following { leader_name }) => self.set_role(Role::Standby { leader_name }),
+                Err(error @ StoreError::Fatal(_)) => return Err(error),
+                Err(error) => self.set_role(Role::Unready { reason: error.to_string() }),
+            }
+            sleep(self.config.leader_timeout / OBSERVATIONS_PER_TIMEOUT).await;
+        }
+    }
+
+    /// Runs the event loop on a thread of its own. Dropping the future stops it.
+    async fn lead(&self, leadership: Arc<Leadership>, records: Records) -> Result<(), StoreError> {
+        let (_stop_guard, stop) = oneshot::channel();
+        let (handle_sender, handle) = oneshot::channel();
+        let (config, record_count) = (self.config.clone(), records.len());
+        let event_loop = spawn_blocking(move || {
+            let (leader, handle) = Leader::load(&config, leadership, records)
+                .map_err(|error| StoreError::Fatal(format!("{error:#}")))?;
+            _ = handle_sender.send(handle);
+            Handle::current().block_on(leader.run(stop))
+        });
+        if let Ok(handle) = handle.await {
+            tracing::info!(record_count, "became the leader");
+            self.set_role(Role::Leader(handle));
+        }
+        event_loop.await.map_err(|error| StoreError::Fatal(format!("the event loop failed: {error}")))?
+    }
+
+    async fn compact_periodically(&self) {
+        while !self.config.compaction_interval.is_zero() {
+            if let Err(error) = self.backend.compact().await {
+                tracing::warn!(%error, "cannot compact the store's history");
+            }
+            sleep(self.config.compaction_interval).await;
+        }
+        std::future::pending().await
+    }
+
+    /// Logs only changes, because a standby sets its role at every observation.
+    fn set_role(&self, role: Role) {
+        match (&self.role.send_replace(role.clone()), &role) {
+            (Role::Standby { leader_name: old }, Role::Standby { leader_name: new })
+            | (Role::Unready { reason: old }, Role::Unready { reason: new })
+                if old == new => {}
+            (_, Role::Standby { leader_name }) => tracing::info!(leader = leader_name, "standing by"),
+            (_, Role::Unready { reason }) => tracing::warn!(reason, "not ready"),
+            (_, Role::Leader(_)) => {}
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Extractors and the error response. Every refusal is an `ApiError` in JSON.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+use voldrain_api::{ApiError, ErrorKind, limits};
+use voldrain_reconciler::{Command, Reply};
+
+use super::ServerState;
+use super::access::Caller;
+use crate::daemon::Role;
+use crate::leader::{ClusterState, LeaderHandle};
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub type HttpResult<T> = Result<Json<T>, HttpError>;
+
+pub struct HttpError(pub ApiError);
+
+impl From<ApiError> for HttpError {
+    fn from(error: ApiError) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        let status = match self.0.kind {
+            ErrorKind::InvalidArgument => StatusCode::BAD_REQUEST,
+            ErrorKind::LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
+            ErrorKind::NotFound => StatusCode::NOT_FOUND,
+            ErrorKind::Conflict | ErrorKind::InsufficientCapacity | ErrorKind::Unsafe => StatusCode::CONFLICT,
+            ErrorKind::PermissionDenied => StatusCode::FORBIDDEN,
+            ErrorKind::NotLeader | ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorKind::Timeout => StatusCode::GATEWAY_TIMEOUT,
+            ErrorKind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        (status, Json(self.0)).into_response()
+    }
+}
+
+fn build_invalid_error(message: String) -> HttpError {
+    HttpError(ApiError::new(ErrorKind::InvalidArgument, message))
+}
+
+/// Refuses `actual` above `limit`. `subject` completes the sentence "... is 5".
+pub fn check_limit(subject: &str, actual: usize, limit: usize) -> Result<(), ApiError> {
+    if actual > limit {
+        return Err(ApiError::new(
+            ErrorKind::LimitExceeded,
+            format!("{subject} is {actual}, the limit is {limit}"),
+        ));
+    }
+    Ok(())
+}
+
+/// The JSON body.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+    type Rejection = HttpError;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, HttpError> {
+        let length =
+            request.headers().get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
+        check_limit("the body's size in bytes", length.unwrap_or(0), limits::MAX_BODY_BYTES)?;
+        match timeout(BODY_TIMEOUT, Json::from_request(request, state)).await {
+            Ok(Ok(Json(value))) => Ok(Self(value)),
+            Ok(Err(rejection)) if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE => {
+                let message = format!("the body exceeds the limit of {} bytes", limits::MAX_BODY_BYTES);
+                Err(ApiError::new(ErrorKind::LimitExceeded, message).into())
+            }
+            Ok(Err(rejection)) => Err(build_invalid_error(rejection.body_text())),
+            Err(_) => Err(build_invalid_error(format!("the body was incomplete after {BODY_TIMEOUT:?}"))),
+        }
+    }
+}
+
+/// The query string.
+pub struct Parameters<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Parameters<T> {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
+        let query = Query::try_from_uri(&parts.uri)
+            .map_err(|rejection| build_invalid_error(rejection.body_text()))?;
+        Ok(Self(query.0))
+    }
+}
+
+/// The route's only path parameter.
+pub struct Name(pub String);
+
+impl<S: Send + Sync> FromRequestParts<S> for Name {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, HttpError> {
+        let Path(name) = Path::<String>::from_request_parts(parts, state)
+            .await
+            .map_err(|rejection| build_invalid_error(rejection.body_text()))?;
+        check_limit("the name's size in bytes", name.len(), limits::MAX_NAME_BYTES)?;
+        Ok(Self(name))
+    }
+}
+
+impl ServerState {
+    pub fn get_leader(&self) -> Result<LeaderHandle, ApiError> {
+        match &*self.role.borrow() {
+            Role::Leader(leader) => Ok(leader.clone()),
+            Role::Standby { leader_name } => {
+                Err(ApiError::new(ErrorKind::NotLeader, format!("standby, the leader is {leader_name:?}")))
+            }
+            Role::Unready { reason } => Err(ApiError::new(ErrorKind::Unavailable, reason)),
+        }
+    }
+}
+
+/// A request's access to the leader. Refuses the request on a standby.
+pub struct Session {
+    pub leader: LeaderHandle,
+    actor: String,
+}
+
+impl FromRequestParts<ServerState> for Session {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &ServerState) -> Result<Self, HttpError> {
+        let caller = parts.extensions.get::<Caller>().expect("the connection sets the caller");
+        Ok(Self { leader: state.get_leader()?, actor: caller.to_string() })
+    }
+}
+
+impl Session {
+    pub async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&ClusterState) -> Result<T, ApiError> + Send + 'static,
+    ) -> HttpResult<T> {
+        Ok(Json(self.leader.read(read).await?))
+    }
+
+    pub async fn execute(&self, command: Command) -> Result<Reply, ApiError> {
+        // The duration of a comparison follows the volume's size.
+        let has_timeout = !matches!(command, Command::Verify { .. });
+        let execution = self.leader.execute(self.actor.clone(), command);
+        if !has_timeout {
+            return execution.await;
+        }
+        timeout(COMMAND_TIMEOUT, execution).await.map_err(|_| {
+            let message =
+                format!("not committed within {COMMAND_TIMEOUT:?}: the request may still take effect");
+            ApiError::new(ErrorKind::Timeout, message)
+        })?
+    }
+}
+
+/// Executes a command and responds with the content of the `Reply` variant that it yields.
+macro_rules! respond_to_command {
+    ($session:expr, $command:expr, $variant:ident) => {
+        match $session.execute($command).await? {
+            voldrain_reconciler::Reply::$variant(value) => Ok(axum::Json(value)),
+            _ => Err($crate::http::extract::HttpError(voldrain_api::ApiError::new(
+                voldrain_api::ErrorKind::Internal,
+                concat!("expected the reply ", stringify!($variant)),
+            ))),
+        }
+    };
+}
+pub(super) use respond_to_command;

@@ -1,0 +1,182 @@
+//! Prometheus metrics, computed at each scrape.
+//!
+//! No label holds a volume, a host or an operator's text. Only draining nodes have series of their
+//! own, so the series count follows the wave and not the fleet.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use voldrain_api::{ClusterSummary, Distribution, Drain, NodeQuery, NodeState, RolloutState};
+
+use super::ServerState;
+use crate::leader::{ClusterState, SOFTWARE_VERSION};
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub fn build_router() -> OpenApiRouter<ServerState> {
+    OpenApiRouter::new().routes(routes!(get_metrics))
+}
+
+/// Get the metrics in the OpenMetrics text format. A standby has only those of its role
+#[utoipa::path(get, path = "/metrics", tag = "health", responses((status = OK, body = String)))]
+async fn get_metrics(State(state): State<ServerState>) -> impl IntoResponse {
+    let cluster = match state.get_leader() {
+        Ok(leader) => leader.read(|state| Ok(ClusterMetrics::collect(state))).await.ok(),
+        Err(_) => None,
+    };
+    let is_ready =
+        state.check_leadership().err().is_none_or(|error| error.kind == voldrain_api::ErrorKind::NotLeader);
+    let mut registry = Registry::with_prefix("voldrain");
+    registry.register_collector(Box::new(Metrics { is_ready, cluster }));
+    let mut body = String::new();
+    text::encode(&mut body, &registry).expect("writing to a string succeeds");
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], body)
+}
+
+#[derive(Debug)]
+struct Metrics {
+    is_ready: bool,
+    cluster: Option<ClusterMetrics>,
+}
+
+#[derive(Debug)]
+struct ClusterMetrics {
+    summary: ClusterSummary,
+    node_states: Vec<NodeState>,
+    rollout_states: Vec<RolloutState>,
+    drains: Vec<Drain>,
+    pass_times: Distribution,
+}
+
+impl ClusterMetrics {
+    fn collect(state: &ClusterState) -> Self {
+        Self {
+            summary: state.build_summary(),
+            node_states: state.reconciler.iter_nodes(&NodeQuery::default()).map(|node| node.state).collect(),
+            rollout_states: state.reconciler.list_rollouts().iter().map(|rollout| rollout.state).collect(),
+            drains: state.reconciler.list_drains(),
+            pass_times: state.pass_times.build_distribution(),
+        }
+    }
+
+    #[rustfmt::skip]
+    fn encode(&self, writer: &mut MetricWriter) -> fmt::Result {
+        let ClusterSummary { volumes, counters, .. } = &self.summary;
+        let summary = &self.summary;
+        for (name, help, value) in [
+            ("nodes_offline", "Nodes that are offline.", summary.node_count - summary.online_node_count),
+            ("hosts", "Known hosts.", summary.host_count),
+            ("volumes_with_delta", "Volumes that have a delta replica.", volumes.with_delta),
+            ("replicas_out_of_sync", "Replicas that are stale or syncing.", summary.out_of_sync_replica_count),
+            ("moves_pending", "Planned moves that are queued or in flight.", summary.pending_move_count),
+            ("store_rolled_back", "1 while the store is older than what nodes have seen.", summary.store_rollback.is_some().into()),
+            ("cluster_warnings", "Conditions that need an operator's attention.", summary.warnings.len() as u64),
+            // A sum over processes falls when one of them restarts, so it is not a counter.
+            ("cluster_single_copy_writes", "Single-copy writes to replicated volumes, over running nodes.", counters.single_copy_write_count),
+            ("cluster_catch_up_bytes", "Resync and rebuild bytes received, over running nodes.", counters.catch_up_bytes),
+        ] {
+            writer.write_gauge(name, help, value)?;
+        }
+        for (name, help, value) in [
+            ("switchovers", "Planned moves of a target.", counters.switchover_count),
+            ("failovers", "Unplanned changes of epoch.", counters.failover_count),
+            ("rebuilds", "Full replicas added to existing volumes.", counters.rebuild_count),
+            ("delta_replicas_added", "Delta replicas added.", counters.delta_count),
+        ] {
+            writer.write_counter(name, help, value)?;
+        }
+        for (name, help, distribution) in [
+            ("switchover_pause_seconds", "How long switchovers held I/O.", &summary.switchover_pauses),
+            ("failover_activation_seconds", "From a failover's new epoch until service.", &summary.failover_pauses),
+            ("store_commit_seconds", "The latency of store transactions.", &summary.store_latency),
+            ("controller_event_loop_pass_seconds", "The duration of a pass of the event loop.", &self.pass_times),
+        ] {
+            writer.write_histogram(name, help, distribution)?;
+        }
+        writer.write_gauges("volumes", "Volumes by health.", "health", [
+            ("creating", volumes.creating),
+            ("healthy", volumes.healthy),
+            ("degraded", volumes.degraded),
+            ("unavailable", volumes.unavailable),
+        ])?;
+        writer.write_gauges("nodes", "Nodes by state.", "state",
+            NodeState::ALL.iter().map(|state| (state.as_str(), count_equal(&self.node_states, state))))?;
+        writer.write_gauges("rollouts", "Rollouts by state.", "state",
+            RolloutState::ALL.iter().map(|state| (state.as_str(), count_equal(&self.rollout_states, state))))?;
+        writer.write_gauges("drain_remaining", "Targets and replicas that a drain has yet to move or retire.", "node",
+            self.drains.iter().map(|drain| (drain.node.as_str(), drain.remaining_count)))?;
+        writer.write_gauges("drain_blockers", "Blockers of drains by reason.", "reason", self.count_blockers())
+    }
+
+    fn count_blockers(&self) -> BTreeMap<&str, u64> {
+        let mut counts = BTreeMap::new();
+        for blocker in self.drains.iter().flat_map(|drain| &drain.blockers) {
+            *counts.entry(blocker.reason.as_str()).or_default() += 1;
+        }
+        counts
+    }
+}
+
+fn count_equal<T: PartialEq>(values: &[T], expected: &T) -> u64 {
+    values.iter().filter(|value| *value == expected).count() as u64
+}
+
+impl Collector for Metrics {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut writer = MetricWriter(encoder);
+        writer.write_gauges("controller_build", "Always 1.", "version", [(SOFTWARE_VERSION, 1)])?;
+        writer.write_gauge("controller_is_leader", "1 on the leader.", self.cluster.is_some().into())?;
+        writer.write_gauge("controller_is_ready", "1 while it reaches the store.", self.is_ready.into())?;
+        self.cluster.as_ref().map_or(Ok(()), |cluster| cluster.encode(&mut writer))
+    }
+}
+
+struct MetricWriter<'a>(DescriptorEncoder<'a>);
+
+impl MetricWriter<'_> {
+    fn write_gauge(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    /// The encoder does not escape label values, so they must be validated names or codes.
+    fn write_gauges<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        series: impl IntoIterator<Item = (&'a str, u64)>,
+    ) -> fmt::Result {
+        let mut encoder = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        series
+            .into_iter()
+            .try_for_each(|(key, value)| encoder.encode_family(&[(label, key)])?.encode_gauge(&value))
+    }
+
+    fn write_counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        self.0
+            .encode_descriptor(name, help, None, MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&value, None)
+    }
+
+    fn write_histogram(&mut self, name: &str, help: &str, distribution: &Distribution) -> fmt::Result {
+        let convert_to_seconds = |value_us: u64| value_us as f64 / 1e6;
+        let buckets: Vec<_> = (distribution.buckets.iter())
+            .map(|bucket| (bucket.upper_bound_us.map_or(f64::MAX, convert_to_seconds), bucket.count))
+            .collect();
+        self.0.encode_descriptor(name, help, None, MetricType::Histogram)?.encode_histogram::<NoLabelSet>(
+            convert_to_seconds(distribution.sum_us),
+            distribution.count,
+            &buckets,
+            None,
+        )
+    }
+}

@@ -1,0 +1,144 @@
+//! The HTTP server: its connections and its routes.
+
+mod access;
+mod cluster;
+mod extract;
+mod metrics;
+mod nodes;
+mod paging;
+mod volumes;
+mod web;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::DefaultBodyLimit;
+use axum::http::{Method, Uri};
+use axum::routing::get;
+use axum::{Json, Router, middleware};
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use utoipa::OpenApi;
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use voldrain_api::{ApiError, ErrorKind, NodeState, VolumeHealth, limits};
+use voldrain_transport::{ClientAuthentication, Credentials, HANDSHAKE_TIMEOUT, get_peer_identity};
+
+use self::access::Caller;
+use self::extract::HttpError;
+use crate::daemon::Role;
+use crate::listener::accept_connections;
+
+const MAX_CONNECTION_COUNT: usize = 1024;
+/// Also the idle timeout between requests.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_HEADER_BYTES: usize = 64 << 10;
+
+#[derive(Clone)]
+struct ServerState {
+    name: Arc<str>,
+    role: watch::Receiver<Role>,
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "voldrain", description = "The HTTP API of the voldrain controller."),
+    components(schemas(ApiError, NodeState, VolumeHealth))
+)]
+struct ApiDocument;
+
+fn build_api() -> (Router<ServerState>, utoipa::openapi::OpenApi) {
+    let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+        .merge(cluster::build_router())
+        .merge(nodes::build_router())
+        .merge(volumes::build_router())
+        .merge(metrics::build_router())
+        .split_for_parts();
+    let error_response = ResponseBuilder::new()
+        .description("The request was refused or failed")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("ApiError"))))
+        .build();
+    for item in document.paths.paths.values_mut() {
+        for operation in
+            [&mut item.get, &mut item.post, &mut item.put, &mut item.delete].into_iter().flatten()
+        {
+            operation.responses.responses.insert("default".to_owned(), error_response.clone().into());
+        }
+    }
+    (router, document)
+}
+
+/// Returns the document that `GET /v1/openapi.json` serves.
+pub fn build_openapi_document() -> utoipa::openapi::OpenApi {
+    build_api().1
+}
+
+pub async fn serve(
+    listener: TcpListener,
+    credentials: Option<Credentials>,
+    name: String,
+    role: watch::Receiver<Role>,
+) {
+    let refuse_route = async |method: Method, uri: Uri| {
+        HttpError(ApiError::new(ErrorKind::NotFound, format!("the API has no call {method} {}", uri.path())))
+    };
+    let router = build_api()
+        .0
+        .route("/v1/openapi.json", get(async || Json(build_openapi_document())))
+        .merge(web::build_router())
+        .fallback(refuse_route)
+        .method_not_allowed_fallback(refuse_route)
+        .layer(DefaultBodyLimit::max(limits::MAX_BODY_BYTES))
+        .layer(middleware::from_fn(access::guard_request))
+        .with_state(ServerState { name: name.into(), role });
+    // The health endpoints need no certificate, so `access` authorizes each request.
+    let acceptor = credentials.map(|credentials| {
+        TlsAcceptor::from(Arc::new(credentials.build_server_config(ClientAuthentication::Optional)))
+    });
+    accept_connections(listener, MAX_CONNECTION_COUNT, |socket| {
+        let connection = serve_connection(socket, acceptor.clone(), router.clone());
+        async {
+            if let Err(error) = connection.await {
+                tracing::debug!(%error, "an HTTP connection failed");
+            }
+        }
+    })
+    .await;
+}
+
+async fn serve_connection(
+    socket: TcpStream,
+    acceptor: Option<TlsAcceptor>,
+    router: Router,
+) -> anyhow::Result<()> {
+    let Some(acceptor) = acceptor else { return serve_requests(socket, Caller::Loopback, router).await };
+    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
+    let caller = get_peer_identity(stream.get_ref().1).map_or(Caller::Anonymous, Caller::Certified);
+    serve_requests(stream, caller, router).await
+}
+
+async fn serve_requests(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    caller: Caller,
+    router: Router,
+) -> anyhow::Result<()> {
+    let router = TowerToHyperService::new(router);
+    let mut builder = http1::Builder::new();
+    builder
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_HEADER_BYTES)
+        .keep_alive(caller != Caller::Anonymous);
+    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(caller.clone());
+        router.call(request)
+    });
+    Ok(builder.serve_connection(TokioIo::new(stream), service).await?)
+}

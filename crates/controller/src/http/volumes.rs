@@ -1,0 +1,135 @@
+//! Routes for volumes and hosts. The doc comments become the OpenAPI summaries.
+
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use voldrain_api::*;
+use voldrain_reconciler::Command;
+
+use super::ServerState;
+use super::extract::{Body, HttpResult, Name, Parameters, Session, respond_to_command};
+use super::paging::build_page;
+
+pub fn build_router() -> OpenApiRouter<ServerState> {
+    OpenApiRouter::new()
+        .routes(routes!(list_volumes, create_volume))
+        .routes(routes!(get_volume, delete_volume))
+        .routes(routes!(apply_volumes))
+        .routes(routes!(grow_volume))
+        .routes(routes!(attach_volume))
+        .routes(routes!(detach_volume))
+        .routes(routes!(move_volume))
+        .routes(routes!(verify_volume))
+        .routes(routes!(recover_volume))
+        .routes(routes!(list_hosts))
+        .routes(routes!(set_host_secret))
+}
+
+/// List volumes
+#[utoipa::path(get, path = "/v1/volumes", tag = "volumes", params(VolumeQuery),
+    responses((status = OK, body = Page<Volume>)))]
+async fn list_volumes(
+    session: Session,
+    Parameters(query): Parameters<VolumeQuery>,
+) -> HttpResult<Page<Volume>> {
+    let get_cursor = |volume: &Volume| volume.name.clone();
+    build_page(&session, query.limit, get_cursor, move |state, previous, count| {
+        let after = previous.map(|volume| volume.name).or(query.after.clone());
+        Ok(state.reconciler.iter_volumes(&VolumeQuery { after, ..query.clone() })?.take(count).collect())
+    })
+    .await
+}
+
+/// Create a volume, or bring an existing one to this specification
+#[utoipa::path(post, path = "/v1/volumes", tag = "volumes", request_body = VolumeSpec,
+    responses((status = OK, body = Volume)))]
+async fn create_volume(session: Session, Body(spec): Body<VolumeSpec>) -> HttpResult<Volume> {
+    let name = spec.name.clone();
+    session.execute(Command::Apply(ApplyRequest { volumes: vec![spec], dry_run: false })).await?;
+    get_volume(session, Name(name)).await
+}
+
+/// Create, grow and attach many volumes
+#[utoipa::path(post, path = "/v1/apply", tag = "volumes", request_body = ApplyRequest,
+    responses((status = OK, body = ApplyResult)))]
+async fn apply_volumes(session: Session, Body(request): Body<ApplyRequest>) -> HttpResult<ApplyResult> {
+    respond_to_command!(session, Command::Apply(request), Applied)
+}
+
+/// Get a volume
+#[utoipa::path(get, path = "/v1/volumes/{name}", tag = "volumes", params(("name" = String, Path)),
+    responses((status = OK, body = Volume)))]
+async fn get_volume(session: Session, Name(name): Name) -> HttpResult<Volume> {
+    session.read(move |state| state.reconciler.get_volume(&name)).await
+}
+
+/// Delete a volume and its data
+#[utoipa::path(delete, path = "/v1/volumes/{name}", tag = "volumes", params(("name" = String, Path)),
+    responses((status = OK, body = Deletion)))]
+async fn delete_volume(session: Session, Name(volume): Name) -> HttpResult<Deletion> {
+    respond_to_command!(session, Command::DeleteVolume { volume }, Deleted)
+}
+
+/// Defines a route that applies a command to one volume and responds with the volume.
+macro_rules! define_volume_route {
+    ($summary:literal, $function:ident, $path:literal, $request:ident, $command:ident) => {
+        #[utoipa::path(post, path = $path, summary = $summary, tag = "volumes", params(("name" = String, Path)),
+                    request_body = $request, responses((status = OK, body = Volume)))]
+        async fn $function(
+            session: Session,
+            Name(volume): Name,
+            Body(request): Body<$request>,
+        ) -> HttpResult<Box<Volume>> {
+            respond_to_command!(session, Command::$command { volume, request }, Volume)
+        }
+    };
+}
+
+define_volume_route!("Grow a volume", grow_volume, "/v1/volumes/{name}/grow", GrowRequest, Grow);
+define_volume_route!(
+    "Grant a host access",
+    attach_volume,
+    "/v1/volumes/{name}/attach",
+    AttachRequest,
+    Attach
+);
+define_volume_route!(
+    "Revoke a host's access",
+    detach_volume,
+    "/v1/volumes/{name}/detach",
+    DetachRequest,
+    Detach
+);
+define_volume_route!("Move the target", move_volume, "/v1/volumes/{name}/move", MoveRequest, Move);
+define_volume_route!(
+    "Continue from one replica, accepting data loss",
+    recover_volume,
+    "/v1/volumes/{name}/recover",
+    RecoverRequest,
+    Recover
+);
+
+/// Compare the in-sync replicas online
+#[utoipa::path(post, path = "/v1/volumes/{name}/verify", tag = "volumes", params(("name" = String, Path)),
+    responses((status = OK, body = Verification)))]
+async fn verify_volume(session: Session, Name(volume): Name) -> HttpResult<Verification> {
+    respond_to_command!(session, Command::Verify { volume }, Verified)
+}
+
+/// List hosts
+#[utoipa::path(get, path = "/v1/hosts", tag = "hosts", params(HostQuery),
+    responses((status = OK, body = Page<Host>)))]
+async fn list_hosts(session: Session, Parameters(query): Parameters<HostQuery>) -> HttpResult<Page<Host>> {
+    let get_cursor = |host: &Host| host.host_nqn.clone();
+    build_page(&session, query.limit, get_cursor, move |state, previous, count| {
+        let after = previous.map(|host| host.host_nqn).or(query.after.clone());
+        Ok(state.reconciler.iter_hosts(&HostQuery { after, ..query.clone() }).take(count).collect())
+    })
+    .await
+}
+
+/// Set or remove a host's DH-HMAC-CHAP secret
+#[utoipa::path(put, path = "/v1/host-secret", tag = "hosts", request_body = HostSecretRequest,
+    responses((status = OK, body = Host)))]
+async fn set_host_secret(session: Session, Body(request): Body<HostSecretRequest>) -> HttpResult<Host> {
+    respond_to_command!(session, Command::SetHostSecret(request), Host)
+}

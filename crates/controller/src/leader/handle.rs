@@ -1,0 +1,95 @@
+//! How other tasks reach the thread that owns the reconciler.
+
+use std::sync::Arc;
+
+use tokio::sync::{mpsc, oneshot, watch};
+use voldrain_api::{ApiError, ErrorKind};
+use voldrain_reconciler::{Command, Reply, StreamId};
+use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
+
+use super::ClusterState;
+use crate::store::Leadership;
+
+/// Dropping it closes the stream.
+pub struct NodeSender {
+    pub queue: mpsc::Sender<ControllerMessage>,
+    pub _close_guard: oneshot::Sender<()>,
+}
+
+pub enum NodeEvent {
+    Opened(NodeSender, Hello),
+    Message(NodeMessage),
+    Closed,
+}
+
+pub(super) type ReplySender = oneshot::Sender<Result<Reply, ApiError>>;
+
+pub(super) enum Request {
+    Read(Box<dyn FnOnce(&ClusterState) + Send>),
+    Command { actor: String, command: Command, reply_sender: ReplySender },
+}
+
+/// Valid for one tenure. Afterwards every call fails with `NotLeader`.
+#[derive(Clone)]
+pub struct LeaderHandle {
+    pub(super) node_events: mpsc::Sender<(StreamId, NodeEvent)>,
+    pub(super) requests: mpsc::Sender<Request>,
+    pub(super) changes: watch::Receiver<u64>,
+    pub(super) leadership: Arc<Leadership>,
+}
+
+impl LeaderHandle {
+    /// Waits for room in the queue. When the tenure has ended, the stream is closed anyway.
+    pub async fn send_node_event(&self, stream: StreamId, event: NodeEvent) {
+        _ = self.node_events.send((stream, event)).await;
+    }
+
+    pub fn is_lease_valid(&self) -> bool {
+        self.leadership.is_lease_valid()
+    }
+
+    /// Runs `read` on the reconciler's thread, where it delays failovers, so it must be short.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&ClusterState) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (sender, receiver) = oneshot::channel();
+        self.call(Request::Read(Box::new(|state| _ = sender.send(read(state)))), receiver).await
+    }
+
+    /// Returns when the command is committed.
+    pub async fn execute(&self, actor: String, command: Command) -> Result<Reply, ApiError> {
+        let (reply_sender, receiver) = oneshot::channel();
+        self.call(Request::Command { actor, command, reply_sender }, receiver).await
+    }
+
+    /// Completes when the state may have changed since the previous call, or the tenure has ended.
+    pub async fn wait_for_change(&mut self) {
+        _ = self.changes.changed().await;
+    }
+
+    /// Checks the lease after the answer, because a command that changes nothing is also only a read.
+    async fn call<T>(
+        &self,
+        request: Request,
+        receiver: oneshot::Receiver<Result<T, ApiError>>,
+    ) -> Result<T, ApiError> {
+        let build_deposed_error =
+            || ApiError::new(ErrorKind::NotLeader, "this controller is no longer the leader");
+        self.requests.try_send(request).map_err(|error| match error {
+            mpsc::error::TrySendError::Full(_) => build_overload_error(),
+            mpsc::error::TrySendError::Closed(_) => build_deposed_error(),
+        })?;
+        let result = receiver.await.map_err(|_| build_deposed_error())?;
+        if !self.is_lease_valid() {
+            return Err(ApiError::new(ErrorKind::Unavailable, EXPIRED_LEASE_MESSAGE));
+        }
+        result
+    }
+}
+
+pub const EXPIRED_LEASE_MESSAGE: &str = "the leader cannot renew its leadership in the store";
+
+pub(super) fn build_overload_error() -> ApiError {
+    ApiError::new(ErrorKind::Unavailable, "the controller has too many requests in progress")
+}

@@ -1,0 +1,277 @@
+//! One tenure as the leader: the event loop that owns the reconciler.
+//!
+//! The loop never waits for a socket or the store. Each pass takes all node messages first and then
+//! API requests for a bounded time, so a failover waits for at most one request.
+
+mod distribution;
+mod event_log;
+mod handle;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+use voldrain_api::ClusterSummary;
+use voldrain_reconciler::{CommandId, Output, Reconciler, Record, StreamId, Transaction};
+use voldrain_types::Timestamp;
+use voldrain_types::control::NodeMessage;
+
+use self::distribution::DurationRecorder;
+use self::event_log::EventLog;
+pub use self::handle::{EXPIRED_LEASE_MESSAGE, LeaderHandle, NodeEvent, NodeSender};
+use self::handle::{ReplySender, Request, build_overload_error};
+use crate::Config;
+use crate::store::{Leadership, Records, StoreError, Write};
+
+pub const SOFTWARE_VERSION: &str = env!("CARGO_PKG_VERSION");
+
+const NODE_EVENT_QUEUE_LENGTH: usize = 4096;
+const REQUEST_QUEUE_LENGTH: usize = 1024;
+const MAX_PENDING_COMMAND_COUNT: usize = 1024;
+const REQUEST_TIME_PER_PASS: Duration = Duration::from_millis(1);
+
+/// What API requests read.
+pub struct ClusterState {
+    pub reconciler: Reconciler,
+    pub events: EventLog,
+    /// The longest time that node messages may have waited for each pass of the event loop.
+    pub pass_times: DurationRecorder,
+    leader_name: String,
+    switchover_pauses: DurationRecorder,
+    failover_pauses: DurationRecorder,
+    store_latencies: DurationRecorder,
+}
+
+impl ClusterState {
+    pub fn build_summary(&self) -> ClusterSummary {
+        let mut summary = ClusterSummary {
+            leader: self.leader_name.clone(),
+            software_version: SOFTWARE_VERSION.to_owned(),
+            switchover_pauses: self.switchover_pauses.build_distribution(),
+            failover_pauses: self.failover_pauses.build_distribution(),
+            store_latency: self.store_latencies.build_distribution(),
+            ..self.reconciler.get_summary()
+        };
+        summary.counters.store_transaction_count = summary.store_latency.count;
+        summary
+    }
+}
+
+pub struct Leader {
+    state: ClusterState,
+    leadership: Arc<Leadership>,
+    start_time: Instant,
+    node_events: mpsc::Receiver<(StreamId, NodeEvent)>,
+    requests: mpsc::Receiver<Request>,
+    changes: watch::Sender<u64>,
+    streams: HashMap<StreamId, NodeSender>,
+    pending_commands: HashMap<CommandId, ReplySender>,
+    next_command_id: u64,
+    /// At most one. Each yields its latency.
+    commits: JoinSet<Result<Duration, StoreError>>,
+}
+
+impl Leader {
+    pub fn load(
+        config: &Config,
+        leadership: Arc<Leadership>,
+        mut records: Records,
+    ) -> anyhow::Result<(Self, LeaderHandle)> {
+        let events = EventLog::extract(&mut records)?;
+        let records = records
+            .into_iter()
+            .map(|(key, value)| {
+                Record::decode(&value).with_context(|| format!("cannot load the record {key:?}"))
+            })
+            .collect::<anyhow::Result<_>>()?;
+        let policy = voldrain_reconciler::Config {
+            unix_time_at_origin_ms: get_unix_time_ms(),
+            ..config.policy.clone()
+        };
+        let reconciler = Reconciler::new(policy, rand::random(), records, Timestamp::ZERO)?;
+        let (node_event_sender, node_events) = mpsc::channel(NODE_EVENT_QUEUE_LENGTH);
+        let (request_sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);
+        let changes = watch::Sender::new(0);
+        let handle = LeaderHandle {
+            node_events: node_event_sender,
+            requests: request_sender,
+            changes: changes.subscribe(),
+            leadership: leadership.clone(),
+        };
+        let state = ClusterState {
+            reconciler,
+            events,
+            pass_times: DurationRecorder::default(),
+            leader_name: config.name.clone(),
+            switchover_pauses: DurationRecorder::default(),
+            failover_pauses: DurationRecorder::default(),
+            store_latencies: DurationRecorder::default(),
+        };
+        let leader = Self {
+            state,
+            leadership,
+            start_time: Instant::now(),
+            node_events,
+            requests,
+            changes,
+            streams: HashMap::new(),
+            pending_commands: HashMap::new(),
+            next_command_id: 0,
+            commits: JoinSet::new(),
+        };
+        Ok((leader, handle))
+    }
+
+    /// Runs until a commit fails or the sender of `stop` is dropped.
+    pub async fn run(mut self, mut stop: oneshot::Receiver<()>) -> Result<(), StoreError> {
+        loop {
+            let deadline = self.start_time + self.state.reconciler.get_next_deadline();
+            let (mut node_event, mut request, mut commit) = (None, None, None);
+            tokio::select! {
+                biased;
+                _ = &mut stop => return Ok(()),
+                Some(result) = self.commits.join_next() => commit = Some(result),
+                Some(event) = self.node_events.recv() => node_event = Some(event),
+                Some(received) = self.requests.recv() => request = Some(received),
+                () = sleep_until(deadline) => {}
+            }
+            let pass_start_time = Instant::now();
+            if let Some(result) = commit {
+                self.finish_commit(result.map_err(|error| StoreError::Fatal(error.to_string()))??);
+            }
+            for _ in 0..NODE_EVENT_QUEUE_LENGTH {
+                let Some((stream, event)) = node_event.take().or_else(|| self.node_events.try_recv().ok())
+                else {
+                    break;
+                };
+                self.handle_node_event(stream, event);
+            }
+            self.advance_reconciler();
+            self.handle_requests(request);
+            self.state.pass_times.record(pass_start_time.elapsed());
+        }
+    }
+
+    fn get_timestamp(&self) -> Timestamp {
+        self.start_time.elapsed()
+    }
+
+    fn handle_node_event(&mut self, stream: StreamId, event: NodeEvent) {
+        let now = self.get_timestamp();
+        match event {
+            NodeEvent::Opened(sender, hello) => {
+                self.streams.insert(stream, sender);
+                self.state.reconciler.handle_node_message(now, stream, NodeMessage::Hello(hello));
+            }
+            NodeEvent::Message(message) if self.streams.contains_key(&stream) => {
+                self.state.reconciler.handle_node_message(now, stream, message);
+            }
+            NodeEvent::Message(_) => {}
+            NodeEvent::Closed => self.close_stream(stream),
+        }
+    }
+
+    fn close_stream(&mut self, stream: StreamId) {
+        if self.streams.remove(&stream).is_some() {
+            self.state.reconciler.handle_stream_closed(self.get_timestamp(), stream);
+        }
+    }
+
+    fn handle_requests(&mut self, mut first_request: Option<Request>) {
+        let start_time = Instant::now();
+        let mut has_command = false;
+        while let Some(request) = first_request.take().or_else(|| self.requests.try_recv().ok()) {
+            match request {
+                Request::Read(read) => read(&self.state),
+                Request::Command { reply_sender, .. }
+                    if self.pending_commands.len() >= MAX_PENDING_COMMAND_COUNT =>
+                {
+                    _ = reply_sender.send(Err(build_overload_error()));
+                }
+                Request::Command { actor, command, reply_sender } => {
+                    let id = CommandId(self.next_command_id);
+                    self.next_command_id += 1;
+                    self.pending_commands.insert(id, reply_sender);
+                    self.state.reconciler.submit_command(self.get_timestamp(), id, &actor, command);
+                    has_command = true;
+                }
+            }
+            if start_time.elapsed() >= REQUEST_TIME_PER_PASS {
+                break;
+            }
+        }
+        if has_command {
+            self.advance_reconciler();
+        }
+    }
+
+    fn advance_reconciler(&mut self) {
+        let now = self.get_timestamp();
+        self.state.reconciler.process(now);
+        if let Some(transaction) = self.state.reconciler.poll_transaction(now) {
+            self.start_commit(transaction);
+        }
+        while let Some(output) = self.state.reconciler.poll_output() {
+            self.handle_output(output);
+        }
+        for pause in self.state.reconciler.take_pauses() {
+            let recorder = if pause.is_switchover {
+                &mut self.state.switchover_pauses
+            } else {
+                &mut self.state.failover_pauses
+            };
+            recorder.record(pause.duration);
+        }
+        let change_count = self.state.reconciler.get_change_count() + self.state.events.get_last_sequence();
+        self.changes.send_if_modified(|count| std::mem::replace(count, change_count) != change_count);
+    }
+
+    fn handle_output(&mut self, output: Output) {
+        match output {
+            Output::Send { stream, message } => {
+                let Some(sender) = self.streams.get(&stream) else { return };
+                if let Err(error) = sender.queue.try_send(message) {
+                    if matches!(error, mpsc::error::TrySendError::Full(_)) {
+                        tracing::warn!(stream = stream.0, "closing the stream of a node that does not read");
+                    }
+                    self.close_stream(stream);
+                }
+            }
+            Output::CloseStream(stream) => _ = self.streams.remove(&stream),
+            Output::CommandFinished { id, result } => {
+                if let Some(reply_sender) = self.pending_commands.remove(&id) {
+                    _ = reply_sender.send(result);
+                }
+            }
+        }
+    }
+
+    fn start_commit(&mut self, transaction: Transaction) {
+        let mut writes = self.state.events.stage(transaction.events, get_unix_time_ms());
+        let leadership = self.leadership.clone();
+        self.commits.spawn(async move {
+            let start_time = Instant::now();
+            writes.extend(transaction.deletes.iter().map(|key| Write { key: key.to_string(), value: None }));
+            writes.extend(transaction.puts.iter().map(|record| Write {
+                key: record.get_key().to_string(),
+                value: Some(record.encode().into()),
+            }));
+            leadership.commit(writes).await?;
+            Ok(start_time.elapsed())
+        });
+    }
+
+    fn finish_commit(&mut self, latency: Duration) {
+        self.state.store_latencies.record(latency);
+        self.state.events.commit();
+        self.state.reconciler.handle_transaction_committed(self.get_timestamp());
+    }
+}
+
+fn get_unix_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
+}

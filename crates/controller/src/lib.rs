@@ -1,0 +1,16 @@
+//! The controller daemon: the sockets, store and clock around `voldrain_reconciler`.
+//!
+//! One thread owns the reconciler and never waits for I/O. Node streams and the store run on one
+//! tokio runtime and the HTTP API on another, so no API client can delay a failover.
+
+mod config;
+mod daemon;
+mod http;
+mod leader;
+mod listener;
+mod node_stream;
+pub mod store;
+
+pub use config::{Config, RunArgs, Settings, StoreConfig, StoreKind};
+pub use daemon::{Controller, run};
+pub use http::build_openapi_document;

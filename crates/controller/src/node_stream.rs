@@ -1,0 +1,109 @@
+//! The stream to one node. It is bounded in both directions: a node that sends too fast waits, and
+//! one that stops reading is disconnected and gets a snapshot when it returns.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::{Sink, SinkExt, Stream, StreamExt, TryStreamExt};
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+use voldrain_reconciler::StreamId;
+use voldrain_transport::{
+    Credentials, HANDSHAKE_TIMEOUT, Identity, Preamble, accept, exchange_preamble, frame_messages,
+};
+use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
+
+use crate::leader::{LeaderHandle, NodeEvent, NodeSender};
+
+pub const MAX_STREAM_COUNT: usize = 8192;
+const SEND_QUEUE_LENGTH: usize = 1024;
+/// Frees the connection of a node that vanished. Failure detection is the reconciler's.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long the last messages of a closed stream, such as a refusal, may take to send.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+static NEXT_STREAM_ID: AtomicU64 = AtomicU64::new(1);
+
+pub async fn serve_node(socket: TcpStream, credentials: Option<Credentials>, leader: LeaderHandle) {
+    let peer = socket.peer_addr().map(|address| address.to_string()).unwrap_or_default();
+    if let Err(error) = run_stream(socket, credentials, leader).await {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        if matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof) {
+            tracing::debug!(peer, %error, "a node stream ended");
+        } else {
+            tracing::warn!(peer, %error, "closed a node stream");
+        }
+    }
+}
+
+async fn run_stream(
+    socket: TcpStream,
+    credentials: Option<Credentials>,
+    leader: LeaderHandle,
+) -> io::Result<()> {
+    let (mut stream, identity) = accept(socket, credentials.as_ref()).await?;
+    if let Some(identity) = identity.as_ref().filter(|identity| !matches!(identity, Identity::Node(_))) {
+        return Err(io::Error::other(format!("the certificate identifies {identity}, expected a node")));
+    }
+    exchange_preamble(&mut stream, Preamble::CONTROL).await?;
+    let mut messages = frame_messages::<NodeMessage, ControllerMessage>(stream);
+    let hello = match timeout(HANDSHAKE_TIMEOUT, messages.try_next()).await?? {
+        Some(NodeMessage::Hello(hello)) => hello,
+        Some(_) => return Err(io::Error::other("the first message is not Hello")),
+        None => return Ok(()),
+    };
+    if let Err(reason) = check_identity(identity, &hello) {
+        timeout(CLOSE_TIMEOUT, messages.send(ControllerMessage::Refused { reason: reason.clone() }))
+            .await??;
+        return Err(io::Error::other(reason));
+    }
+
+    let stream = StreamId(NEXT_STREAM_ID.fetch_add(1, Ordering::Relaxed));
+    let (queue, queued_messages) = mpsc::channel(SEND_QUEUE_LENGTH);
+    let (close_guard, closed) = oneshot::channel();
+    leader
+        .send_node_event(stream, NodeEvent::Opened(NodeSender { queue, _close_guard: close_guard }, hello))
+        .await;
+    let (sink, source) = messages.split();
+    let result = tokio::select! {
+        result = receive_messages(source, stream, &leader) => result,
+        result = send_messages(sink, queued_messages) => result,
+        () = async { _ = closed.await; tokio::time::sleep(CLOSE_TIMEOUT).await } => Ok(()),
+    };
+    leader.send_node_event(stream, NodeEvent::Closed).await;
+    result
+}
+
+fn check_identity(identity: Option<Identity>, hello: &Hello) -> Result<(), String> {
+    match identity {
+        Some(identity) if identity != Identity::Node(hello.name.clone()) => {
+            Err(format!("the certificate identifies {identity}, but the node's name is {:?}", hello.name))
+        }
+        _ => Ok(()),
+    }
+}
+
+async fn receive_messages(
+    mut source: impl Stream<Item = io::Result<NodeMessage>> + Unpin,
+    stream: StreamId,
+    leader: &LeaderHandle,
+) -> io::Result<()> {
+    while let Some(message) = timeout(IDLE_TIMEOUT, source.try_next()).await?? {
+        // A second Hello would bypass the identity check.
+        if matches!(message, NodeMessage::Hello(_)) {
+            return Err(io::Error::other("the node sent a second Hello"));
+        }
+        leader.send_node_event(stream, NodeEvent::Message(message)).await;
+    }
+    Ok(())
+}
+
+async fn send_messages(
+    mut sink: impl Sink<ControllerMessage, Error = io::Error> + Unpin,
+    mut queue: mpsc::Receiver<ControllerMessage>,
+) -> io::Result<()> {
+    sink.send_all(&mut futures::stream::poll_fn(|context| queue.poll_recv(context)).map(Ok)).await?;
+    sink.close().await
+}

@@ -1,0 +1,56 @@
+//! The interface that both databases implement.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The most keys in one read and the most writes in one transaction: etcd's default limit.
+pub const MAX_OPERATION_COUNT: usize = 128;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    /// A write may or may not have been applied. The call may be repeated.
+    #[error("the store is unavailable: {0}")]
+    Unavailable(String),
+    #[error("another controller has taken over, or the store was replaced")]
+    Deposed,
+    /// Repeating the call cannot help.
+    #[error("{0}")]
+    Fatal(String),
+}
+
+/// Holds if `key` has exactly this value, or is absent for `None`.
+#[derive(Clone, Debug)]
+pub struct Condition {
+    pub key: String,
+    pub value: Option<Bytes>,
+}
+
+/// Sets `key`, or deletes it for `None`. Values are never empty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    pub key: String,
+    pub value: Option<Bytes>,
+}
+
+/// A linearizable and durable key-value database.
+#[async_trait]
+pub trait Backend: Send + Sync {
+    /// Whether other processes can use the database while this one has it open.
+    fn is_shared(&self) -> bool;
+
+    /// Reads the keys atomically.
+    async fn read(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError>;
+
+    /// Reads all keys from one snapshot, in order.
+    async fn scan(&self) -> Result<Vec<(String, Bytes)>, StoreError>;
+
+    /// Applies all `writes`, which name distinct keys, if all `conditions` hold.
+    ///
+    /// The backend may submit the transaction more than once, so `writes` must falsify one of
+    /// `conditions`, and `false` can mean that another submission was applied.
+    async fn transact(&self, conditions: &[Condition], writes: &[Write]) -> Result<bool, StoreError>;
+
+    /// Discards the history from before the previous call.
+    async fn compact(&self) -> Result<(), StoreError>;
+}

@@ -1,0 +1,120 @@
+//! The embedded backend: one redb file, which redb locks against other processes.
+
+use std::fs::{DirBuilder, File, OpenOptions};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+
+use super::backend::{Backend, Condition, StoreError, Write};
+
+const FILE_NAME: &str = "store.redb";
+const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("voldrain");
+/// The records are read once and then live in the reconciler, so a large cache would only duplicate them.
+const CACHE_BYTES: usize = 16 << 20;
+
+pub struct EmbeddedBackend {
+    database: Arc<Database>,
+    path: PathBuf,
+}
+
+impl EmbeddedBackend {
+    /// Opens or creates the database in `data_directory`. It holds host secrets, so only its owner can read it.
+    pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
+        let path = data_directory.join(FILE_NAME);
+        let open_database = || -> Result<Database, redb::Error> {
+            DirBuilder::new().recursive(true).mode(0o700).create(data_directory)?;
+            OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
+            let database = Database::builder().set_cache_size(CACHE_BYTES).create(&path)?;
+            let transaction = database.begin_write()?;
+            transaction.open_table(TABLE)?;
+            transaction.commit()?;
+            File::open(data_directory)?.sync_all()?;
+            Ok(database)
+        };
+        match open_database() {
+            Ok(database) => Ok(Self { database: Arc::new(database), path }),
+            Err(redb::Error::DatabaseAlreadyOpen) => {
+                Err(StoreError::Fatal(format!("another controller is using {}", path.display())))
+            }
+            Err(error) => Err(StoreError::Fatal(format!("cannot open {}: {error}", path.display()))),
+        }
+    }
+
+    /// Every error is fatal, because the outcome of a failed sync is known only after a restart.
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Database) -> Result<T, redb::Error> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let database = self.database.clone();
+        let build_error = |error: String| StoreError::Fatal(format!("{}: {error}", self.path.display()));
+        tokio::task::spawn_blocking(move || operation(&database))
+            .await
+            .map_err(|error| build_error(error.to_string()))?
+            .map_err(|error| build_error(error.to_string()))
+    }
+}
+
+#[async_trait]
+impl Backend for EmbeddedBackend {
+    fn is_shared(&self) -> bool {
+        false
+    }
+
+    async fn read(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let keys = keys.to_vec();
+        self.run_blocking(move |database| {
+            let table = database.begin_read()?.open_table(TABLE)?;
+            keys.iter()
+                .map(|key| Ok(table.get(key.as_str())?.map(|value| Bytes::copy_from_slice(value.value()))))
+                .collect()
+        })
+        .await
+    }
+
+    async fn scan(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
+        self.run_blocking(|database| {
+            let table = database.begin_read()?.open_table(TABLE)?;
+            table
+                .iter()?
+                .map(|entry| {
+                    let (key, value) = entry?;
+                    Ok((key.value().to_owned(), Bytes::copy_from_slice(value.value())))
+                })
+                .collect()
+        })
+        .await
+    }
+
+    async fn transact(&self, conditions: &[Condition], writes: &[Write]) -> Result<bool, StoreError> {
+        let (conditions, writes) = (conditions.to_vec(), writes.to_vec());
+        self.run_blocking(move |database| {
+            let transaction = database.begin_write()?;
+            let mut table = transaction.open_table(TABLE)?;
+            for condition in &conditions {
+                let actual = table.get(condition.key.as_str())?;
+                if actual.as_ref().map(|value| value.value()) != condition.value.as_deref() {
+                    return Ok(false);
+                }
+            }
+            for write in &writes {
+                match &write.value {
+                    Some(value) => table.insert(write.key.as_str(), value.as_ref())?,
+                    None => table.remove(write.key.as_str())?,
+                };
+            }
+            drop(table);
+            transaction.commit()?;
+            Ok(true)
+        })
+        .await
+    }
+
+    /// redb reuses freed pages and keeps no history.
+    async fn compact(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+}

@@ -1,0 +1,224 @@
+//! The etcd backend.
+//!
+//! A call goes to the member that answered last. If that one fails or is slow, the call also goes to
+//! the next, and the first answer counts. A frozen member therefore costs `HEDGE_DELAY` once, and a
+//! store that is merely slow is never cut short.
+
+mod member;
+mod messages;
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use prost::Message;
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+
+use self::member::Member;
+use self::messages::*;
+use super::backend::{Backend, Condition, StoreError, Write};
+
+const HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// A page of a scan takes long even on a healthy member.
+const SCAN_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// A proposal sent during an etcd election is dropped silently, so even a lone member gets several.
+const MIN_ATTEMPT_COUNT: usize = 6;
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// etcd 3.4 walks the index of the whole remaining range for every page, so pages are large.
+const SCAN_PAGE_SIZE: i64 = 50_000;
+
+#[derive(Clone, Debug, Default)]
+pub struct EtcdConfig {
+    pub endpoints: Vec<String>,
+    /// The directory that holds the cluster's keys, such as `/voldrain`.
+    pub prefix: String,
+    pub ca_file: Option<PathBuf>,
+    /// The certificate file and the key file.
+    pub client_certificate: Option<(PathBuf, PathBuf)>,
+    /// The user name and the password file.
+    pub user: Option<(String, PathBuf)>,
+}
+
+pub struct EtcdBackend {
+    config: EtcdConfig,
+    /// Ends with a slash.
+    key_prefix: String,
+    members: Vec<Member>,
+    preferred_index: AtomicUsize,
+    latest_revision: AtomicI64,
+    next_compaction_revision: AtomicI64,
+}
+
+impl EtcdBackend {
+    /// Checks the configuration without connecting.
+    pub fn new(config: EtcdConfig) -> Result<Self, StoreError> {
+        if config.endpoints.is_empty() {
+            return Err(StoreError::Fatal("the etcd store needs etcd_endpoints".to_owned()));
+        }
+        let members = config.endpoints.iter().map(|url| Member::new(url, &config));
+        Ok(Self {
+            members: members.collect::<Result<_, _>>().map_err(StoreError::Fatal)?,
+            key_prefix: format!("{}/", config.prefix.trim_end_matches('/')),
+            config,
+            preferred_index: AtomicUsize::default(),
+            latest_revision: AtomicI64::default(),
+            next_compaction_revision: AtomicI64::default(),
+        })
+    }
+
+    fn add_prefix(&self, key: &str) -> String {
+        [&self.key_prefix, key].concat()
+    }
+
+    async fn call<Q, R>(
+        &self,
+        method: &'static str,
+        request: Q,
+        hedge_delay: Duration,
+    ) -> Result<R, StoreError>
+    where
+        Q: Message + Clone + 'static,
+        R: Message + Default + 'static,
+    {
+        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let attempt_count = MIN_ATTEMPT_COUNT.max(self.members.len());
+        let mut attempts = (0..attempt_count).map(|offset| {
+            let index = (first_index + offset) % self.members.len();
+            let request = request.clone();
+            async move { (index, self.members[index].call(&self.config, method, request).await) }
+        });
+        let mut errors = vec!["no answer".to_owned(); self.members.len()];
+        let run_attempts = async {
+            let mut running = FuturesUnordered::new();
+            loop {
+                running.extend(attempts.next());
+                tokio::select! {
+                    outcome = running.next() => match outcome? {
+                        (index, Ok(response)) => return Some((index, response)),
+                        (index, Err(status)) => errors[index] = describe_status(&status),
+                    },
+                    () = sleep(hedge_delay) => {}
+                }
+            }
+        };
+        if let Ok(Some((index, response))) = timeout(CALL_TIMEOUT, run_attempts).await {
+            self.preferred_index.store(index, Ordering::Relaxed);
+            return Ok(response);
+        }
+        let descriptions: Vec<_> = self
+            .members
+            .iter()
+            .zip(errors)
+            .map(|(member, error)| format!("{}: {error}", member.url))
+            .collect();
+        Err(StoreError::Unavailable(descriptions.join("; ")))
+    }
+
+    async fn run_transaction(
+        &self,
+        compares: Vec<Compare>,
+        operations: impl Iterator<Item = Operation>,
+    ) -> Result<TransactionResponse, StoreError> {
+        let operations =
+            operations.map(|operation| OperationRequest { operation: Some(operation) }).collect();
+        let response: TransactionResponse =
+            self.call(TRANSACTION_METHOD, TransactionRequest { compares, operations }, HEDGE_DELAY).await?;
+        if let Some(header) = &response.header {
+            self.latest_revision.store(header.revision, Ordering::Relaxed);
+        }
+        Ok(response)
+    }
+}
+
+#[async_trait]
+impl Backend for EtcdBackend {
+    fn is_shared(&self) -> bool {
+        true
+    }
+
+    async fn read(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let operations = keys.iter().map(|key| {
+            Operation::Range(RangeRequest { key: self.add_prefix(key), ..RangeRequest::default() })
+        });
+        let response = self.run_transaction(Vec::new(), operations).await?;
+        Ok(response
+            .responses
+            .into_iter()
+            .map(|response| Some(response.range?.entries.pop()?.value))
+            .collect())
+    }
+
+    async fn scan(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
+        let mut request = RangeRequest {
+            key: self.key_prefix.clone(),
+            // '0' is the successor of '/'.
+            range_end: format!("{}0", self.key_prefix.trim_end_matches('/')),
+            limit: SCAN_PAGE_SIZE,
+            revision: 0,
+        };
+        let mut entries = Vec::new();
+        loop {
+            let page: RangeResponse = self.call(RANGE_METHOD, request.clone(), SCAN_HEDGE_DELAY).await?;
+            if request.revision == 0 {
+                request.revision = page.header.map_or(0, |header| header.revision);
+            }
+            if let Some(last) = page.entries.last() {
+                request.key = format!("{}\0", last.key);
+            }
+            let prefix_length = self.key_prefix.len();
+            entries.extend(
+                page.entries.into_iter().map(|mut entry| (entry.key.split_off(prefix_length), entry.value)),
+            );
+            if !page.has_more {
+                return Ok(entries);
+            }
+        }
+    }
+
+    async fn transact(&self, conditions: &[Condition], writes: &[Write]) -> Result<bool, StoreError> {
+        let compares = conditions.iter().map(|condition| {
+            let key = self.add_prefix(&condition.key);
+            match &condition.value {
+                Some(value) => {
+                    Compare { target: COMPARE_TARGET_VALUE, key, version: None, value: Some(value.clone()) }
+                }
+                None => Compare { target: COMPARE_TARGET_VERSION, key, version: Some(0), value: None },
+            }
+        });
+        let operations = writes.iter().map(|write| {
+            let key = self.add_prefix(&write.key);
+            match &write.value {
+                Some(value) => Operation::Put(PutRequest { key, value: value.clone() }),
+                None => Operation::Delete(DeleteRequest { key }),
+            }
+        });
+        Ok(self.run_transaction(compares.collect(), operations).await?.succeeded)
+    }
+
+    async fn compact(&self) -> Result<(), StoreError> {
+        let latest_revision = self.latest_revision.load(Ordering::Relaxed);
+        let revision = self.next_compaction_revision.swap(latest_revision, Ordering::Relaxed);
+        if revision == 0 {
+            return Ok(());
+        }
+        let member = &self.members[self.preferred_index.load(Ordering::Relaxed)];
+        let call = member.call(&self.config, COMPACT_METHOD, CompactionRequest { revision });
+        match timeout(CALL_TIMEOUT, call).await {
+            Ok(Ok(())) => Ok(()),
+            // Another client has already compacted further.
+            Ok(Err(status)) if status.code() == tonic::Code::OutOfRange => Ok(()),
+            Ok(Err(status)) => Err(StoreError::Unavailable(describe_status(&status))),
+            Err(_) => Err(StoreError::Unavailable(format!("{}: no answer", member.url))),
+        }
+    }
+}
+
+fn describe_status(status: &Status) -> String {
+    let root_cause = std::iter::successors(std::error::Error::source(status), |error| error.source()).last();
+    root_cause.map_or_else(|| status.message().to_owned(), ToString::to_string)
+}

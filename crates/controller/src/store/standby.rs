@@ -1,0 +1,178 @@
+//! A controller that is not the leader: it mirrors the records and watches the leader's heartbeat.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+
+use super::backend::{Backend, Condition, StoreError, Write};
+use super::layout::*;
+use super::leadership::Leadership;
+
+/// The records by key, as of one transaction.
+pub type Records = BTreeMap<String, Bytes>;
+
+const LOG_ENTRIES_PER_READ: u64 = 32;
+
+pub enum Election {
+    Won(Leadership, Records),
+    /// Another controller leads, or its heartbeat has not expired yet.
+    Following {
+        leader_name: String,
+    },
+}
+
+/// The election keys at one instant.
+#[derive(Clone, PartialEq)]
+struct Observation {
+    format: Option<Bytes>,
+    leader: Option<Bytes>,
+    heartbeat: Option<Bytes>,
+    head: Head,
+}
+
+pub struct Standby {
+    backend: Arc<dyn Backend>,
+    name: String,
+    leader_timeout: Duration,
+    /// The term of this process's latest attempt to lead.
+    own_term: Option<u64>,
+    is_first_observation: bool,
+    /// The latest observation, and since when all observations have succeeded and equalled it.
+    unchanged_since: Option<(Observation, Instant)>,
+    mirror: Option<(Head, Records)>,
+}
+
+impl Standby {
+    pub fn new(backend: Arc<dyn Backend>, name: String, leader_timeout: Duration) -> Self {
+        Self {
+            backend,
+            name,
+            leader_timeout,
+            own_term: None,
+            is_first_observation: true,
+            unchanged_since: None,
+            mirror: None,
+        }
+    }
+
+    /// Brings the mirror up to date, and takes over if the leader is gone. Call it periodically.
+    pub async fn campaign(&mut self) -> Result<Election, StoreError> {
+        // While the store is unavailable the leader cannot renew either, so that time does not count.
+        let previous = self.unchanged_since.take();
+        let start_time = Instant::now();
+        let observation = self.observe().await?;
+        let unchanged_since = match previous {
+            Some((previous, time))
+                if previous == observation && start_time.elapsed() < self.leader_timeout / 2 =>
+            {
+                time
+            }
+            _ => Instant::now(),
+        };
+        let leader = observation.leader.as_deref().and_then(decode_term_value);
+        let may_take_over = match leader {
+            None => true,
+            Some((term, name)) => {
+                !self.backend.is_shared()
+                    || Some(term) == self.own_term
+                    // The leader was this controller's previous process.
+                    || (self.is_first_observation && name == self.name)
+                    || start_time.saturating_duration_since(unchanged_since) >= self.leader_timeout
+            }
+        };
+        let leader_name = leader.map_or("", |(_, name)| name).to_owned();
+        self.update_mirror(observation.head).await?;
+        if may_take_over && let Some((leadership, records)) = self.take_over(&observation).await? {
+            self.is_first_observation = false;
+            return Ok(Election::Won(leadership, records));
+        }
+        self.is_first_observation = false;
+        self.unchanged_since = Some((observation, unchanged_since));
+        Ok(Election::Following { leader_name })
+    }
+
+    async fn observe(&self) -> Result<Observation, StoreError> {
+        let keys = [FORMAT_KEY, LEADER_KEY, HEARTBEAT_KEY, HEAD_KEY].map(str::to_owned);
+        let [format, leader, heartbeat, head] =
+            <[_; 4]>::try_from(self.backend.read(&keys).await?).map_err(|values| {
+                StoreError::Unavailable(format!("read 4 keys and got {} values", values.len()))
+            })?;
+        check_format(format.as_deref())?;
+        Ok(Observation { format, leader, heartbeat, head: Head::decode(head.as_deref())? })
+    }
+
+    /// Succeeds only if the store is still as observed and the mirror is exactly current.
+    async fn take_over(
+        &mut self,
+        observation: &Observation,
+    ) -> Result<Option<(Leadership, Records)>, StoreError> {
+        let head = observation.head;
+        if self.mirror.as_ref().is_none_or(|(mirror_head, _)| *mirror_head != head) {
+            return Ok(None);
+        }
+        let term = *self.own_term.insert(rand::random());
+        let leader_value = encode_term_value(term, &self.name);
+        let conditions = [
+            (FORMAT_KEY, observation.format.clone()),
+            (LEADER_KEY, observation.leader.clone()),
+            (HEARTBEAT_KEY, observation.heartbeat.clone()),
+            (HEAD_KEY, head.encode()),
+        ]
+        .map(|(key, value)| Condition { key: key.to_owned(), value });
+        let writes = [
+            (FORMAT_KEY, Bytes::from_static(FORMAT_VERSION.as_bytes())),
+            (LEADER_KEY, leader_value.clone()),
+            (HEARTBEAT_KEY, encode_term_value(term, 0)),
+        ]
+        .map(|(key, value)| Write { key: key.to_owned(), value: Some(value) });
+        let start_time = Instant::now();
+        if !self.backend.transact(&conditions, &writes).await?
+            && self.observe().await?.leader.as_ref() != Some(&leader_value)
+        {
+            return Ok(None);
+        }
+        let leadership =
+            Leadership::new(self.backend.clone(), term, leader_value, head, start_time, self.leader_timeout);
+        Ok(self.mirror.take().map(|(_, records)| (leadership, records)))
+    }
+
+    async fn update_mirror(&mut self, store_head: Head) -> Result<(), StoreError> {
+        if self.replay_log(store_head).await? {
+            return Ok(());
+        }
+        self.mirror = None;
+        let entries = self.backend.scan().await?;
+        let head = entries.iter().find(|(key, _)| key == HEAD_KEY).map(|(_, value)| value.as_ref());
+        let head = Head::decode(head)?;
+        // Copying releases the large response buffers, which one surviving value would pin.
+        let records = entries.into_iter().filter_map(|(key, value)| {
+            Some((key.strip_prefix(RECORD_PREFIX)?.to_owned(), Bytes::copy_from_slice(&value)))
+        });
+        self.mirror = Some((head, records.collect()));
+        Ok(())
+    }
+
+    /// Returns false if the log does not lead from the mirror to `store_head`.
+    async fn replay_log(&mut self, store_head: Head) -> Result<bool, StoreError> {
+        let Some((head, records)) = &mut self.mirror else { return Ok(false) };
+        while head.sequence < store_head.sequence {
+            let last_sequence = store_head.sequence.min(head.sequence + LOG_ENTRIES_PER_READ);
+            let keys: Vec<_> = (head.sequence + 1..=last_sequence).map(get_log_key).collect();
+            for value in self.backend.read(&keys).await? {
+                let entry = value.and_then(|value| postcard::from_bytes::<LogEntry>(&value).ok());
+                let Some(entry) = entry.filter(|entry| entry.previous == *head) else { return Ok(false) };
+                for write in entry.writes {
+                    match write.value {
+                        Some(value) => records.insert(write.key, value),
+                        None => records.remove(&write.key),
+                    };
+                }
+                *head = entry.head;
+            }
+        }
+        Ok(*head == store_head)
+    }
+}

@@ -1,0 +1,127 @@
+//! Restarts of a controller, and elections among several.
+
+use std::time::Duration;
+
+use tempfile::TempDir;
+use voldrain_api::*;
+use voldrain_controller::{Settings, StoreKind};
+
+use crate::api::{build_drain_request, build_drained_condition, build_label_request};
+use crate::support::emulated_node::EmulatedNode;
+use crate::support::etcd::EtcdCluster;
+use crate::support::*;
+
+struct ReplicatedCluster {
+    nodes: Vec<EmulatedNode>,
+    controllers: Vec<TestController>,
+    client: Client,
+    etcd: EtcdCluster,
+}
+
+impl ReplicatedCluster {
+    async fn start(leader_timeout: Duration) -> Self {
+        let etcd = EtcdCluster::start(3);
+        let unused_directory = TempDir::new().unwrap();
+        let start_controller = |index| {
+            TestController::start(Settings {
+                name: Some(format!("controller-{index}")),
+                store: Some(StoreKind::Etcd),
+                etcd_endpoints: Some(etcd.endpoints.clone()),
+                leader_timeout: Some(leader_timeout),
+                ..build_settings(unused_directory.path())
+            })
+            .unwrap()
+        };
+        let controllers: Vec<_> = (0..2).map(start_controller).collect();
+        let (api_addresses, node_addresses): (Vec<_>, Vec<_>) =
+            controllers.iter().map(|controller| (controller.api_address, controller.node_address)).unzip();
+        let client = build_client(&api_addresses, None);
+        let nodes = start_nodes(&client, &node_addresses, 5).await;
+        Self { nodes, controllers, client, etcd }
+    }
+
+    async fn remove_leader(&mut self) -> TestController {
+        let leader_name = self.client.get_cluster().await.unwrap().leader;
+        self.controllers.remove(leader_name.trim_start_matches("controller-").parse().unwrap())
+    }
+}
+
+#[tokio::test]
+async fn drain_finishes_after_a_restart_without_another_command() {
+    let cluster = TestCluster::start(5).await;
+    create_volumes(&cluster.client, 20).await;
+    cluster.nodes.iter().for_each(|node| node.set_stalled(true));
+    let drains = cluster.client.drain(&build_drain_request("node-0")).await.unwrap();
+    assert_eq!(drains[0].state, NodeState::Draining);
+    let events = cluster.client.list_events(&EventQuery::default()).await.unwrap();
+
+    let cluster = cluster.restart_controller(|_| {});
+    cluster.nodes.iter().for_each(|node| node.set_stalled(false));
+    assert_condition(&cluster.client, build_drained_condition("node-0")).await;
+    assert!(cluster.client.list_events(&EventQuery::default()).await.unwrap().starts_with(&events));
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn standby_finishes_the_drain_of_a_killed_leader() {
+    let mut cluster = ReplicatedCluster::start(Duration::from_secs(2)).await;
+    create_volumes(&cluster.client, 20).await;
+    cluster.nodes.iter().for_each(|node| node.set_stalled(true));
+    cluster.client.drain(&build_drain_request("node-0")).await.unwrap();
+    drop(cluster.remove_leader().await);
+    cluster.nodes.iter().for_each(|node| node.set_stalled(false));
+    assert_condition(&cluster.client, build_drained_condition("node-0")).await;
+    assert_eq!(cluster.client.get_node("node-0").await.unwrap().drain_labels, ["patch"]);
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn stopped_leader_hands_over_before_its_timeout() {
+    let mut cluster = ReplicatedCluster::start(TEST_TIMEOUT * 2).await;
+    cluster.remove_leader().await.stop().unwrap();
+    wait_for_online_nodes(&cluster.client, 5).await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn drain_completes_with_an_etcd_member_lost() {
+    let mut cluster = ReplicatedCluster::start(Duration::from_secs(2)).await;
+    create_volumes(&cluster.client, 20).await;
+    cluster.etcd.members.remove(0);
+    cluster.client.drain(&build_drain_request("node-0")).await.unwrap();
+    assert_condition(&cluster.client, build_drained_condition("node-0")).await;
+}
+
+#[tokio::test]
+async fn store_restored_from_a_backup_is_detected_and_reuses_no_epoch() {
+    let backup = tempfile::NamedTempFile::new().unwrap();
+    let cluster = TestCluster::start(3).await;
+    let name = create_volumes(&cluster.client, 1).await.remove(0);
+    let cluster = cluster.restart_controller(|directory| {
+        std::fs::copy(directory.join("store.redb"), backup.path()).unwrap();
+    });
+    wait_for_online_nodes(&cluster.client, 3).await;
+    let target_node = cluster.client.get_volume(&name).await.unwrap().target_node;
+    cluster.client.drain(&build_drain_request(&target_node)).await.unwrap();
+    assert_condition(&cluster.client, build_drained_condition(&target_node)).await;
+    let used_epoch = cluster.client.get_volume(&name).await.unwrap().epoch;
+
+    let cluster = cluster.restart_controller(|directory| {
+        std::fs::copy(backup.path(), directory.join("store.redb")).unwrap();
+    });
+    let client = &cluster.client;
+    wait_for("the rollback to be detected", async || client.get_cluster().await.ok()?.store_rollback).await;
+    assert!(client.cordon(&build_label_request("node-0", "refused")).await.is_err());
+    client.recover_store(&RecoverStoreRequest { accept_rollback: true }).await.unwrap();
+    assert_condition(client, Condition::VolumesReady { volumes: vec![name.clone()] }).await;
+    assert!(client.get_volume(&name).await.unwrap().epoch > used_epoch);
+}
+
+#[tokio::test]
+async fn client_names_each_unreachable_endpoint() {
+    let cluster = TestCluster::start(0).await;
+    let address = cluster.controller.api_address;
+    drop(cluster.controller);
+    let message = cluster.client.get_cluster().await.unwrap_err().to_string();
+    assert!(message.contains(&format!("http://{address}: Connection refused")), "{message}");
+}

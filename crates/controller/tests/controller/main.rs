@@ -1,0 +1,9 @@
+//! The controller on real sockets and stores.
+
+mod api;
+mod config;
+mod failover;
+mod security;
+mod store_conformance;
+mod store_etcd;
+mod support;

@@ -1,0 +1,173 @@
+//! A node without a data path. It speaks the control protocol and reports that everything it is
+//! assigned succeeds at once.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::{SinkExt, TryStreamExt};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use voldrain_transport::{
+    Credentials, Identity, MessageStream, Preamble, connect, exchange_preamble, frame_messages,
+};
+use voldrain_types::control::*;
+use voldrain_types::*;
+
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(2);
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub type ControlStream = MessageStream<ControllerMessage, NodeMessage>;
+
+pub fn build_hello(name: &str) -> Hello {
+    let endpoint = Endpoint { address: "127.0.0.1".to_owned(), port: 4420 };
+    Hello {
+        name: name.to_owned(),
+        run: RunId(rand::random()),
+        cluster: None,
+        seen_revision: StoreRevision::default(),
+        failure_domain: name.to_owned(),
+        capacity_bytes: 1 << 50,
+        shard_count: 1,
+        replication_endpoint: endpoint.clone(),
+        nvme_endpoint: endpoint,
+        software_version: "test".to_owned(),
+    }
+}
+
+pub async fn open_stream(
+    address: SocketAddr,
+    credentials: Option<&Credentials>,
+    hello: Hello,
+) -> io::Result<ControlStream> {
+    let mut stream = connect(address, credentials, Identity::Controller).await?;
+    exchange_preamble(&mut stream, Preamble::CONTROL).await?;
+    let mut messages = frame_messages(stream);
+    messages.send(NodeMessage::Hello(hello)).await?;
+    Ok(messages)
+}
+
+/// Dropping it kills the node.
+pub struct EmulatedNode {
+    task: JoinHandle<()>,
+    is_stalled: watch::Sender<bool>,
+}
+
+impl EmulatedNode {
+    pub fn start(name: &str, controllers: &[SocketAddr], credentials: Option<Credentials>) -> Self {
+        let is_stalled = watch::Sender::new(false);
+        let mut state = NodeState {
+            hello: build_hello(name),
+            id: NodeId::default(),
+            epochs: HashMap::new(),
+            is_stalled: is_stalled.subscribe(),
+        };
+        let controllers = controllers.to_vec();
+        let task = tokio::spawn(async move {
+            for address in controllers.iter().cycle() {
+                _ = state.run_stream(*address, credentials.as_ref()).await;
+                tokio::time::sleep(RECONNECT_INTERVAL).await;
+            }
+        });
+        Self { task, is_stalled }
+    }
+
+    /// A stalled node sends heartbeats but reads nothing, so moves to it do not complete.
+    pub fn set_stalled(&self, is_stalled: bool) {
+        self.is_stalled.send_replace(is_stalled);
+    }
+}
+
+impl Drop for EmulatedNode {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+struct NodeState {
+    hello: Hello,
+    id: NodeId,
+    epochs: HashMap<VolumeId, Epoch>,
+    is_stalled: watch::Receiver<bool>,
+}
+
+impl NodeState {
+    async fn run_stream(&mut self, address: SocketAddr, credentials: Option<&Credentials>) -> io::Result<()> {
+        let opening = open_stream(address, credentials, self.hello.clone());
+        let mut stream = tokio::time::timeout(CONTROLLER_TIMEOUT, opening).await??;
+        let mut heartbeats = tokio::time::interval(HEARTBEAT_INTERVAL);
+        let mut deadline = tokio::time::Instant::now() + SNAPSHOT_TIMEOUT;
+        loop {
+            let is_stalled = *self.is_stalled.borrow_and_update();
+            let message = tokio::select! {
+                biased;
+                _ = self.is_stalled.changed() => continue,
+                _ = heartbeats.tick() => {
+                    stream.send(NodeMessage::Heartbeat(NodeStatistics::default())).await?;
+                    continue;
+                }
+                message = stream.try_next(), if !is_stalled => message?.ok_or(io::ErrorKind::UnexpectedEof)?,
+                () = tokio::time::sleep_until(deadline), if !is_stalled => return Err(io::ErrorKind::TimedOut.into()),
+            };
+            deadline = tokio::time::Instant::now() + CONTROLLER_TIMEOUT;
+            let update = match message {
+                ControllerMessage::Snapshot { cluster, node, update } => {
+                    (self.hello.cluster, self.id) = (Some(cluster), node);
+                    update
+                }
+                ControllerMessage::Update(update) => update,
+                _ => continue,
+            };
+            stream.send(NodeMessage::Report(self.apply_update(update))).await?;
+        }
+    }
+
+    fn apply_update(&mut self, update: Update) -> Report {
+        self.hello.seen_revision = update.revision;
+        let mut report = Report {
+            host_connections: update.hosts.iter().map(|host| (host.id, true)).collect(),
+            applied_revision: update.revision,
+            ..Report::default()
+        };
+        for Assignment { record, should_prepare } in update.assignments {
+            let is_new_epoch = self.epochs.insert(record.id, record.epoch) != Some(record.epoch);
+            let member = record.find_member(self.id).expect("a node is assigned only its own volumes");
+            report.replicas.push(ReplicaStatus {
+                volume: record.id,
+                replica: member.replica,
+                fenced_epoch: record.epoch,
+                is_verified: true,
+                is_empty: false,
+                is_incomplete: false,
+                has_no_source: false,
+                is_failed: false,
+            });
+            report.prepared_volumes.extend(should_prepare.then_some(record.id));
+            if record.target_node == self.id && record.target_run == self.hello.run {
+                report.targets.push(build_target_status(&record, is_new_epoch));
+            }
+        }
+        report
+    }
+}
+
+fn build_target_status(record: &VolumeRecord, is_new_epoch: bool) -> TargetStatus {
+    let members =
+        record.members.iter().filter(|member| member.role != Role::Stale).map(|member| MemberStatus {
+            replica: member.replica,
+            health: MemberHealth::Ready,
+            is_provisional: !member.role.is_required(),
+            delta_start: (!member.is_full()).then(|| member.get_delta_start().unwrap_or_default()),
+        });
+    TargetStatus {
+        volume: record.id,
+        epoch: record.epoch,
+        membership_version: record.membership_version,
+        phase: TargetPhase::Serving,
+        is_initialized: record.is_initialized,
+        members: members.collect(),
+        activation_time: is_new_epoch.then_some(Duration::from_millis(1)),
+    }
+}
