@@ -10,7 +10,7 @@ mod context;
 mod copy_scheduler;
 mod engine;
 mod links;
-mod message;
+pub mod message;
 mod output;
 mod replica;
 mod target;

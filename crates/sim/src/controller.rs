@@ -1,0 +1,189 @@
+//! A simulated controller: the production reconciler on a simulated store with a leadership lease.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::Rng;
+use voldrain_reconciler::{Config, Output, Reconciler, Record, RecordKey, StreamId, Transaction};
+use voldrain_types::Timestamp;
+
+use crate::network::{Machine, Message, Packet, Socket};
+use crate::process::{Environment, Process};
+
+const LEASE_DURATION: Duration = Duration::from_secs(2);
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Store {
+    pub records: BTreeMap<RecordKey, Vec<u8>>,
+    term: u64,
+    lease_expiry: Timestamp,
+}
+
+enum PendingTransaction {
+    Sent(Transaction),
+    Applied { is_committed: bool },
+}
+
+pub struct ControllerProcess {
+    index: usize,
+    /// Exists while this process believes that it leads.
+    pub core: Option<Reconciler>,
+    term: u64,
+    renewal_at: Timestamp,
+    /// Until then the store does not answer, so a deposed leader does not find out.
+    pub store_outage_end: Timestamp,
+    transaction: Option<(Timestamp, PendingTransaction)>,
+    sockets: BTreeSet<Socket>,
+}
+
+impl ControllerProcess {
+    pub fn start(environment: &mut Environment, index: usize) -> Self {
+        environment.network.listening_machines.insert(Machine::Controller(index));
+        Self {
+            index,
+            core: None,
+            term: 0,
+            renewal_at: environment.now,
+            store_outage_end: Timestamp::ZERO,
+            transaction: None,
+            sockets: BTreeSet::new(),
+        }
+    }
+
+    /// Ends the process. A transaction that it has sent may still commit.
+    pub fn crash(mut self, environment: &mut Environment) {
+        if let Some((_, PendingTransaction::Sent(transaction))) = self.transaction.take()
+            && environment.random.random_bool(0.5)
+        {
+            self.apply_transaction(environment, transaction);
+        }
+        environment.network.close_all(Machine::Controller(self.index), true);
+    }
+
+    pub fn is_leader(&self, store: &Store) -> bool {
+        self.core.is_some() && self.term == store.term
+    }
+
+    fn resign(&mut self, environment: &mut Environment) {
+        self.core = None;
+        self.transaction = None;
+        for socket in std::mem::take(&mut self.sockets) {
+            environment.network.close(socket);
+        }
+    }
+
+    fn renew_lease(&mut self, environment: &mut Environment) {
+        let (now, store) = (environment.now, &mut environment.store);
+        if self.is_leader(store) {
+            store.lease_expiry = now + LEASE_DURATION;
+        } else if self.core.is_some() {
+            self.resign(environment);
+        } else if now >= store.lease_expiry {
+            store.term += 1;
+            store.lease_expiry = now + LEASE_DURATION;
+            self.term = store.term;
+            let records =
+                store.records.values().map(|bytes| Record::decode(bytes).expect("a stored record decodes"));
+            let config =
+                Config { rebuild_timeout: environment.settings.rebuild_timeout, ..Config::default() };
+            match Reconciler::new(config, environment.random.random(), records.collect(), now) {
+                Ok(core) => self.core = Some(core),
+                Err(error) => {
+                    environment.monitor.require(false, || format!("the store does not load: {error}"))
+                }
+            }
+        }
+    }
+
+    fn apply_transaction(&self, environment: &mut Environment, transaction: Transaction) -> bool {
+        if self.term != environment.store.term {
+            return false;
+        }
+        for record in transaction.puts {
+            environment.store.records.insert(record.get_key(), record.encode());
+            if let Record::Volume(volume) = record {
+                environment.monitor.observe_record(volume.record);
+            }
+        }
+        for key in transaction.deletes {
+            environment.store.records.remove(&key);
+            if let RecordKey::Volume(id) = key {
+                environment.monitor.records.remove(&id);
+            }
+        }
+        true
+    }
+
+    fn use_store(&mut self, environment: &mut Environment) {
+        let now = environment.now;
+        match self.transaction.take_if(|(due_at, _)| *due_at <= now) {
+            Some((_, PendingTransaction::Sent(transaction))) => {
+                let is_committed = self.apply_transaction(environment, transaction);
+                let delay = environment.choose_delay(environment.settings.max_store_delay);
+                self.transaction = Some((now + delay, PendingTransaction::Applied { is_committed }));
+            }
+            Some((_, PendingTransaction::Applied { is_committed: false })) => self.resign(environment),
+            Some((_, PendingTransaction::Applied { is_committed: true })) => {
+                self.core.iter_mut().for_each(|core| core.handle_transaction_committed(now));
+            }
+            None => {}
+        }
+        if now >= self.renewal_at {
+            self.renewal_at = now + RENEWAL_INTERVAL;
+            self.renew_lease(environment);
+        }
+    }
+}
+
+impl Process for ControllerProcess {
+    fn handle_packet(&mut self, environment: &mut Environment, socket: Socket, packet: Packet) {
+        let Some(core) = &mut self.core else { return environment.network.close(socket) };
+        match packet {
+            Packet::Accept(_) => _ = self.sockets.insert(socket),
+            Packet::Data(Message::FromNode(message)) if self.sockets.contains(&socket) => {
+                core.handle_node_message(environment.now, StreamId(socket.0), message);
+            }
+            Packet::Closed if self.sockets.remove(&socket) => {
+                core.handle_stream_closed(environment.now, StreamId(socket.0))
+            }
+            _ => {}
+        }
+    }
+
+    fn run(&mut self, environment: &mut Environment) -> Option<Timestamp> {
+        let now = environment.now;
+        if now >= self.store_outage_end {
+            self.use_store(environment);
+        }
+        if let Some(core) = &mut self.core {
+            core.process(now);
+            if let Some(transaction) = core.poll_transaction(now) {
+                let delay = environment.choose_delay(environment.settings.max_store_delay);
+                self.transaction = Some((now + delay, PendingTransaction::Sent(transaction)));
+            }
+            core.take_pauses();
+            while let Some(output) = core.poll_output() {
+                match output {
+                    Output::Send { stream, message } => {
+                        environment.network.send(Socket(stream.0), Message::FromController(message))
+                    }
+                    Output::CloseStream(stream) => {
+                        self.sockets.remove(&Socket(stream.0));
+                        environment.network.close(Socket(stream.0));
+                    }
+                    Output::CommandFinished { id, result } => {
+                        _ = environment.command_results.insert(id, result)
+                    }
+                }
+            }
+        }
+        let store_deadline =
+            self.transaction.as_ref().map_or(self.renewal_at, |(due_at, _)| self.renewal_at.min(*due_at));
+        self.core
+            .iter()
+            .map(Reconciler::get_next_deadline)
+            .chain([store_deadline.max(self.store_outage_end)])
+            .min()
+    }
+}

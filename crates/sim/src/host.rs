@@ -1,0 +1,202 @@
+//! A simulated host: the production client state machine under a random, recorded workload.
+
+use std::collections::BTreeMap;
+use std::io::IoSlice;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use voldrain_client::machine::{ConnectionId, Event, HostMachine, Operation as HostOperation, VolumeKey};
+use voldrain_client::{Error, HostConfig, VolumeInfo};
+use voldrain_history::{Operation, Request, WriteOutcome, fill_blocks, observe_blocks};
+use voldrain_types::Timestamp;
+
+use crate::network::{Machine, Message, Packet, Port, Socket};
+use crate::process::{Environment, Process, get_node_endpoint, resolve_endpoint};
+
+const MAX_REQUESTS_IN_FLIGHT: usize = 24;
+
+pub fn get_host_nqn(index: usize) -> String {
+    format!("nqn.2014-08.org.example:host-{index}")
+}
+
+pub struct HostProcess {
+    index: usize,
+    machine: HostMachine,
+    sockets: BTreeMap<ConnectionId, Socket>,
+    connections: BTreeMap<Socket, ConnectionId>,
+    pub volumes: BTreeMap<VolumeKey, VolumeInfo>,
+    /// Each request in flight, with its block size and its start time.
+    requests: BTreeMap<u64, (Request, usize, Timestamp)>,
+    pub is_loading: bool,
+    next_request_at: Timestamp,
+}
+
+impl HostProcess {
+    pub fn start(environment: &mut Environment, index: usize) -> Self {
+        let endpoints = (0..environment.settings.node_count).map(get_node_endpoint).collect();
+        let config = HostConfig::new(get_host_nqn(index), endpoints);
+        Self {
+            index,
+            machine: HostMachine::new(config, environment.random.random(), environment.now)
+                .expect("the configuration is valid"),
+            sockets: BTreeMap::new(),
+            connections: BTreeMap::new(),
+            volumes: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            is_loading: false,
+            next_request_at: environment.now,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    /// Reads every block of every volume.
+    pub fn read_back(&mut self, environment: &mut Environment) {
+        for (key, info) in self.volumes.clone() {
+            let block_count = (info.size_bytes / u64::from(info.block_size)) as u32;
+            self.submit(environment, key, Operation::ReadBack, 0, block_count);
+        }
+    }
+
+    fn submit_random_request(&mut self, environment: &mut Environment) {
+        let random = &mut environment.random;
+        let Some((key, info)) = self.volumes.iter().choose(random) else { return };
+        let volume_block_count = info.size_bytes / u64::from(info.block_size);
+        // A few blocks are hot, so that reads, retries and overwrites meet.
+        let first_block = (volume_block_count as f64 * random.random::<f64>().powi(4)) as u64;
+        let max_block_count = if random.random_bool(0.9) { 2 } else { 12 };
+        let block_count =
+            random.random_range(1..=max_block_count).min(volume_block_count - first_block) as u32;
+        let operation = match random.random_range(0..20) {
+            0 => Operation::Zero,
+            1..10 => Operation::Write,
+            _ => Operation::Read,
+        };
+        self.submit(environment, *key, operation, first_block, block_count);
+    }
+
+    pub fn submit(
+        &mut self,
+        environment: &mut Environment,
+        key: VolumeKey,
+        operation: Operation,
+        first_block: u64,
+        block_count: u32,
+    ) {
+        let info = self.volumes[&key];
+        let block_size = info.block_size as usize;
+        environment.monitor.coverage.request_count += 1;
+        let id = environment.monitor.coverage.request_count;
+        let volume = info.uuid.as_u64_pair().0 ^ info.uuid.as_u64_pair().1;
+        let request = Request { volume, id, operation, first_block, block_count };
+        tracing::trace!(?request);
+        environment.monitor.checker.begin(request);
+        self.requests.insert(id, (request, block_size, environment.now));
+        let offset_bytes = first_block * block_size as u64;
+        let length_bytes = u64::from(block_count) * block_size as u64;
+        let operation = match operation {
+            Operation::Read | Operation::ReadBack => HostOperation::Read { offset_bytes, length_bytes },
+            Operation::Zero => HostOperation::WriteZeroes { offset_bytes, length_bytes },
+            Operation::Write => {
+                let mut data = BytesMut::zeroed(length_bytes as usize);
+                fill_blocks(&mut data, block_size, volume, first_block, id);
+                HostOperation::Write { offset_bytes, data: data.freeze() }
+            }
+        };
+        self.machine.submit(environment.now, id, key, operation);
+    }
+
+    fn complete_request(&mut self, environment: &mut Environment, id: u64, result: Result<Bytes, Error>) {
+        let (request, block_size, started_at) =
+            self.requests.remove(&id).expect("each request completes once");
+        tracing::trace!(id, error = ?result.as_ref().err(), "completed");
+        let monitor = &mut environment.monitor;
+        monitor.max_latency = monitor.max_latency.max(environment.now - started_at);
+        monitor.failed_request_count += u64::from(result.is_err());
+        let is_retryable = matches!(result, Ok(_) | Err(Error::Timeout(_)));
+        monitor.require(is_retryable, || format!("P4: {request:?} ended with {:?}", result.as_ref().err()));
+        match (request.operation.is_read(), result) {
+            (true, Ok(data)) => {
+                let observations = observe_blocks(&data, block_size, request.volume, request.first_block);
+                monitor.checker.complete_read(request.volume, id, &observations);
+            }
+            (true, Err(_)) => monitor.checker.fail_read(request.volume, id),
+            (false, Ok(_)) => monitor.checker.complete_write(request.volume, id, WriteOutcome::Acknowledged),
+            (false, Err(_)) => monitor.checker.complete_write(request.volume, id, WriteOutcome::Failed),
+        }
+    }
+
+    fn transmit(&mut self, environment: &mut Environment, connection: ConnectionId) {
+        let Some(socket) = self.sockets.get(&connection) else { return };
+        while self.machine.has_transmit(connection) {
+            let mut slices = [IoSlice::new(&[]); 16];
+            let count = self.machine.fill_transmit(connection, &mut slices);
+            let mut bytes = BytesMut::new();
+            slices[..count].iter().for_each(|slice| bytes.extend_from_slice(slice));
+            self.machine.advance_transmit(connection, bytes.len());
+            environment.network.send(*socket, Message::Nvme(bytes.freeze()));
+        }
+    }
+}
+
+impl Process for HostProcess {
+    fn handle_packet(&mut self, environment: &mut Environment, socket: Socket, packet: Packet) {
+        let Some(connection) = self.connections.get(&socket).copied() else { return };
+        match packet {
+            Packet::Connected => self.machine.handle_connected(environment.now, connection),
+            Packet::Data(Message::Nvme(bytes)) => {
+                self.machine.handle_data(environment.now, connection, &bytes)
+            }
+            _ => self.machine.handle_closed(environment.now, connection, "closed by the peer"),
+        }
+    }
+
+    fn run(&mut self, environment: &mut Environment) -> Option<Timestamp> {
+        let now = environment.now;
+        if self.is_loading && now >= self.next_request_at {
+            // Bursts keep several writes in flight, and the time between them lets volumes go idle.
+            self.next_request_at = now
+                + environment
+                    .choose_delay(environment.settings.max_request_interval)
+                    .max(Duration::from_micros(50));
+            if self.requests.len() < MAX_REQUESTS_IN_FLIGHT {
+                self.submit_random_request(environment);
+            }
+        }
+        if self.machine.get_next_deadline().is_some_and(|deadline| deadline <= now) {
+            self.machine.handle_timeout(now);
+        }
+        while let Some(event) = self.machine.poll_event() {
+            match event {
+                Event::Connect { connection, endpoint } => {
+                    let socket = environment.network.connect(
+                        Machine::Host(self.index),
+                        resolve_endpoint(&endpoint),
+                        Port::Nvme,
+                    );
+                    self.sockets.insert(connection, socket);
+                    self.connections.insert(socket, connection);
+                }
+                Event::Close { connection } => {
+                    if let Some(socket) = self.sockets.remove(&connection) {
+                        self.connections.remove(&socket);
+                        environment.network.close(socket);
+                    }
+                }
+                Event::Transmit { connection } => self.transmit(environment, connection),
+                Event::Completed { tag, result } => self.complete_request(environment, tag, result),
+                Event::VolumeChanged { volume, info } => _ = self.volumes.insert(volume, info),
+                _ => {}
+            }
+        }
+        self.machine
+            .get_next_deadline()
+            .into_iter()
+            .chain(self.is_loading.then_some(self.next_request_at))
+            .min()
+    }
+}

@@ -1,0 +1,23 @@
+//! A deterministic simulation of a whole cluster.
+//!
+//! It runs the production replication engine, disk store with its recovery, NVMe target, client and
+//! reconciler on simulated clocks, disks and TCP. A seed fixes everything, so it replays a failure.
+
+mod controller;
+mod faults;
+mod host;
+mod monitor;
+mod network;
+mod node;
+mod operator;
+mod process;
+mod scenario;
+mod settings;
+mod world;
+
+pub use monitor::Coverage;
+pub use network::Machine;
+pub use operator::VolumeShape;
+pub use scenario::{run_patch_cycle, run_random_faults};
+pub use settings::Settings;
+pub use world::{Failure, World};

@@ -1,0 +1,145 @@
+//! Checks the promises and invariants as the simulation runs, with a view that no process has.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use voldrain_history::Checker;
+use voldrain_storage::ReplicaState;
+use voldrain_types::{
+    Epoch, MembershipVersion, Position, ReplicaId, RunId, SequenceNumber, VolumeId, VolumeRecord,
+};
+
+/// What a run exercised, so that a test can require its faults to have had an effect.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Coverage {
+    pub fault_count: u64,
+    pub request_count: u64,
+    pub switchover_count: u64,
+    pub failover_count: u64,
+    pub delta_count: u64,
+    pub restore_count: u64,
+    pub catch_up_bytes: u64,
+    pub repaired_block_count: u64,
+}
+
+impl std::ops::AddAssign for Coverage {
+    fn add_assign(&mut self, other: Self) {
+        self.fault_count += other.fault_count;
+        self.request_count += other.request_count;
+        self.switchover_count += other.switchover_count;
+        self.failover_count += other.failover_count;
+        self.delta_count += other.delta_count;
+        self.restore_count += other.restore_count;
+        self.catch_up_bytes += other.catch_up_bytes;
+        self.repaired_block_count += other.repaired_block_count;
+    }
+}
+
+#[derive(Default)]
+pub struct Monitor {
+    /// The hosts' history (P1, P2, I5, I6, I8).
+    pub checker: Checker,
+    pub coverage: Coverage,
+    /// The latest committed record of each volume.
+    pub records: BTreeMap<VolumeId, Arc<VolumeRecord>>,
+    pub max_latency: Duration,
+    pub failed_request_count: u64,
+    violation: Option<String>,
+    epoch_runs: BTreeMap<(VolumeId, Epoch), RunId>,
+    /// The newest epoch that each replica has answered in, whatever became of its disk.
+    answered_epochs: BTreeMap<ReplicaId, Epoch>,
+    /// The furthest that each replica's log has reached, whatever became of its disk.
+    last_sequences: BTreeMap<ReplicaId, SequenceNumber>,
+    committed_epochs: BTreeMap<(VolumeId, SequenceNumber), Epoch>,
+}
+
+impl Monitor {
+    pub fn require(&mut self, is_true: bool, describe: impl FnOnce() -> String) {
+        if !is_true && self.violation.is_none() {
+            self.violation = Some(describe());
+        }
+    }
+
+    pub fn get_violation(&self) -> Option<String> {
+        let history_violation = self.checker.get_summary().violations.first();
+        self.violation
+            .clone()
+            .or_else(|| history_violation.map(|violation| format!("history: {violation:?}")))
+    }
+
+    pub fn observe_record(&mut self, record: Arc<VolumeRecord>) {
+        let Some(previous) =
+            self.records.insert(record.id, record.clone()).filter(|previous| *previous != record)
+        else {
+            return;
+        };
+        tracing::debug!(volume = %record.id, epoch = %record.epoch, target = %record.target_node, version = %record.membership_version,
+            members = ?record.members.iter().map(|member| (member.node.0, member.role, member.kind)).collect::<Vec<_>>(), "record");
+        let get_version = |record: &VolumeRecord| -> (Epoch, MembershipVersion) {
+            (record.epoch, record.membership_version)
+        };
+        self.require(get_version(&previous) <= get_version(&record), || {
+            format!("I1: {previous:?} became {record:?}")
+        });
+        let required_count = record.iter_required_members().count();
+        let has_full_member = record.iter_required_members().any(|member| member.is_full());
+        self.require(required_count >= usize::from(record.min_copies) && has_full_member, || {
+            format!("I3: too few required members in {record:?}")
+        });
+        let is_new_epoch = record.epoch > previous.epoch;
+        self.coverage.switchover_count += u64::from(is_new_epoch && record.handoff_node.is_some());
+        self.coverage.failover_count += u64::from(is_new_epoch && record.handoff_node.is_none());
+        self.coverage.delta_count +=
+            record.iter_delta_starts().count().saturating_sub(previous.iter_delta_starts().count()) as u64;
+    }
+
+    pub fn observe_serving(&mut self, volume: VolumeId, epoch: Epoch, run: RunId) {
+        let first_run = *self.epoch_runs.entry((volume, epoch)).or_insert(run);
+        self.require(first_run == run, || format!("I1: two runs served epoch {epoch} of volume {volume}"));
+        let is_committed = self.records.get(&volume).is_some_and(|record| record.epoch >= epoch);
+        self.require(is_committed, || {
+            format!("I1: epoch {epoch} of volume {volume} was used before its commit")
+        });
+    }
+
+    pub fn observe_answer(&mut self, replica: ReplicaId, epoch: Epoch) {
+        let answered = self.answered_epochs.entry(replica).or_default();
+        *answered = epoch.max(*answered);
+    }
+
+    pub fn observe_accepted_entry(&mut self, replica: ReplicaId, epoch: Epoch) {
+        let answered = self.answered_epochs.get(&replica).copied().unwrap_or_default();
+        self.require(epoch >= answered, || {
+            format!("P3: replica {replica} accepted epoch {epoch} after epoch {answered}")
+        });
+    }
+
+    pub fn observe_replica(&mut self, replica: ReplicaId, state: &ReplicaState) {
+        let last = self.last_sequences.entry(replica).or_default();
+        *last = state.get_last_position().sequence.max(*last);
+        let Position { epoch, sequence } = state.committed;
+        let first_epoch = *self.committed_epochs.entry((state.volume, sequence)).or_insert(epoch);
+        self.require(first_epoch == epoch, || {
+            format!(
+                "I7: entry {sequence} of volume {} was committed from epochs {first_epoch} and {epoch}",
+                state.volume
+            )
+        });
+    }
+
+    /// Checks that every member that the store requires has logged the entry `committed`.
+    pub fn observe_acknowledgement(&mut self, volume: VolumeId, committed: Position) {
+        let Some(record) =
+            self.records.get(&volume).filter(|record| record.epoch == committed.epoch).cloned()
+        else {
+            return;
+        };
+        for member in record.iter_required_members() {
+            let last = self.last_sequences.get(&member.replica).copied().unwrap_or_default();
+            self.require(last >= committed.sequence, || {
+                format!("P1: volume {volume} acknowledged {committed:?} while {member:?} was at {last}")
+            });
+        }
+    }
+}

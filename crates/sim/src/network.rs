@@ -1,0 +1,266 @@
+//! Simulated TCP: ordered connections with random delay, directed partitions and resets.
+//!
+//! A packet that cannot pass is held and arrives late, as TCP's retransmission would deliver it.
+//! Message loss is a reset that discards whatever is in flight.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use voldrain_replication::{Reply, Request};
+use voldrain_types::Timestamp;
+use voldrain_types::control::{ControllerMessage, NodeMessage};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Machine {
+    Controller(usize),
+    Node(usize),
+    Host(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Port {
+    Control,
+    Replication,
+    Nvme,
+}
+
+/// One end of a connection. The two ends differ in the lowest bit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Socket(pub u64);
+
+impl Socket {
+    fn get_peer(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+}
+
+#[derive(Debug)]
+pub enum Message {
+    Request(Request),
+    Reply(Reply),
+    FromNode(NodeMessage),
+    FromController(ControllerMessage),
+    Nvme(Bytes),
+}
+
+#[derive(Debug)]
+pub enum Packet {
+    Accept(Port),
+    Connected,
+    Data(Message),
+    Closed,
+}
+
+struct End {
+    machine: Machine,
+    port: Port,
+    is_open: bool,
+    /// The packets travelling to this end, with their arrival times.
+    packets: VecDeque<(Timestamp, Packet)>,
+    /// This end is paused by a fault until then.
+    held_until: Timestamp,
+}
+
+pub struct Network {
+    pub now: Timestamp,
+    pub max_delay: Duration,
+    /// Pairs of source and destination between which nothing passes.
+    pub blocked_pairs: BTreeSet<(Machine, Machine)>,
+    /// Machines whose replication and NVMe connections pass nothing.
+    pub blocked_data_ports: BTreeSet<Machine>,
+    /// Machines without power. They do not even refuse connections.
+    pub silent_machines: BTreeSet<Machine>,
+    pub listening_machines: BTreeSet<Machine>,
+    ends: BTreeMap<Socket, End>,
+    arrivals: BTreeSet<(Timestamp, Socket)>,
+    next_socket: u64,
+    random: SmallRng,
+}
+
+impl Network {
+    pub fn new(seed: u64, max_delay: Duration) -> Self {
+        Self {
+            now: Timestamp::ZERO,
+            max_delay,
+            blocked_pairs: BTreeSet::new(),
+            blocked_data_ports: BTreeSet::new(),
+            silent_machines: BTreeSet::new(),
+            listening_machines: BTreeSet::new(),
+            ends: BTreeMap::new(),
+            arrivals: BTreeSet::new(),
+            next_socket: 0,
+            random: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn connect(&mut self, source: Machine, destination: Machine, port: Port) -> Socket {
+        let socket = Socket(self.next_socket);
+        self.next_socket += 2;
+        for (socket, machine, is_open) in [(socket, source, true), (socket.get_peer(), destination, false)] {
+            self.ends.insert(
+                socket,
+                End { machine, port, is_open, packets: VecDeque::new(), held_until: self.now },
+            );
+        }
+        self.push_packet(socket.get_peer(), Packet::Accept(port));
+        socket
+    }
+
+    pub fn send(&mut self, socket: Socket, message: Message) {
+        if self.ends.get(&socket).is_some_and(|end| end.is_open) {
+            self.push_packet(socket.get_peer(), Packet::Data(message));
+        }
+    }
+
+    /// Closes `socket`. What it has sent still arrives, however late.
+    pub fn close(&mut self, socket: Socket) {
+        if let Some(end) = self.ends.get_mut(&socket).filter(|end| end.is_open) {
+            end.is_open = false;
+            self.push_packet(socket.get_peer(), Packet::Closed);
+        }
+    }
+
+    /// Ends the sockets of a process that has exited. Without power, its peers are not told.
+    pub fn close_all(&mut self, machine: Machine, has_power: bool) {
+        self.listening_machines.remove(&machine);
+        let open_ends = self.ends.iter().filter(|(_, end)| end.machine == machine && end.is_open);
+        for socket in open_ends.map(|(socket, _)| *socket).collect::<Vec<_>>() {
+            if has_power {
+                self.close(socket);
+            } else if let Some(end) = self.ends.get_mut(&socket) {
+                end.is_open = false;
+            }
+        }
+    }
+
+    /// Resets one random connection, losing a suffix of what is in flight in each direction.
+    pub fn reset_random_connection(&mut self) {
+        let Some(socket) = self.choose_open_socket(|_| true) else { return };
+        for socket in [socket, socket.get_peer()] {
+            let Some(end) = self.ends.get_mut(&socket) else { continue };
+            end.packets.truncate(self.random.random_range(0..=end.packets.len()));
+            self.push_packet(socket, Packet::Closed);
+        }
+    }
+
+    /// Holds the bytes to one random socket on `port` for `duration`, and then releases them.
+    pub fn hold_random_connection(&mut self, port: Port, duration: Duration) {
+        if let Some(end) =
+            self.choose_open_socket(|end| end.port == port).and_then(|socket| self.ends.get_mut(&socket))
+        {
+            end.held_until = self.now + duration;
+        }
+    }
+
+    fn choose_open_socket(&mut self, is_eligible: impl Fn(&End) -> bool) -> Option<Socket> {
+        let open_ends = self.ends.iter().filter(|(_, end)| end.is_open && is_eligible(end));
+        open_ends.map(|(socket, _)| *socket).choose(&mut self.random)
+    }
+
+    /// Removes every partition, and retransmits what they held.
+    pub fn heal(&mut self) {
+        self.blocked_pairs.clear();
+        self.blocked_data_ports.clear();
+        self.retransmit();
+    }
+
+    /// Retries every held packet. Called whenever something may have become reachable.
+    pub fn retransmit(&mut self) {
+        for (socket, _) in self.ends.iter().filter(|(_, end)| !end.packets.is_empty()) {
+            let delay = Duration::from_micros(self.random.random_range(0..200_000));
+            self.arrivals.insert((self.now + delay, *socket));
+        }
+    }
+
+    pub fn get_open_socket_count(&self) -> usize {
+        self.ends.values().filter(|end| end.is_open).count()
+    }
+
+    fn push_packet(&mut self, socket: Socket, packet: Packet) {
+        let Some(end) = self.ends.get_mut(&socket) else { return };
+        let fraction: f64 = self.random.random();
+        let delay = Duration::from_micros(20) + self.max_delay.mul_f64(fraction.powi(4));
+        let arrival = end.packets.back().map_or(Timestamp::ZERO, |(time, _)| *time).max(self.now + delay);
+        end.packets.push_back((arrival, packet));
+        if end.packets.len() == 1 {
+            self.arrivals.insert((arrival, socket));
+        }
+    }
+
+    pub fn get_next_arrival(&self) -> Option<Timestamp> {
+        self.arrivals.first().map(|(time, _)| *time)
+    }
+
+    /// Takes the earliest arrival. Returns the packet, unless it was held or refused.
+    pub fn deliver_next(&mut self) -> Option<(Machine, Socket, Packet)> {
+        let (_, socket) = self.arrivals.pop_first()?;
+        let source = self.ends.get(&socket.get_peer())?.machine;
+        let end = self.ends.get_mut(&socket)?;
+        let (machine, (arrival, packet)) = (end.machine, end.packets.front()?);
+        let due_at = end.held_until.max(*arrival);
+        let is_data_blocked = end.port != Port::Control
+            && (self.blocked_data_ports.contains(&source) || self.blocked_data_ports.contains(&machine));
+        let is_blocked = is_data_blocked
+            || self.silent_machines.contains(&machine)
+            || self.blocked_pairs.contains(&(source, machine));
+        if self.now < due_at {
+            self.arrivals.insert((due_at, socket));
+            return None;
+        } else if is_blocked {
+            return match packet {
+                Packet::Accept(_) => self.expire_connect(socket.get_peer(), due_at),
+                Packet::Connected => self.expire_connect(socket, due_at),
+                _ => None,
+            };
+        }
+        let (_, packet) = end.packets.pop_front()?;
+        if let Some((arrival, _)) = end.packets.front() {
+            self.arrivals.insert((self.now.max(*arrival), socket));
+        }
+        let is_accepted = matches!(packet, Packet::Accept(_)) && self.listening_machines.contains(&machine);
+        let is_delivered = is_accepted || end.is_open;
+        let is_closing = matches!(packet, Packet::Closed);
+        end.is_open = is_delivered && !is_closing;
+        if is_accepted {
+            self.push_packet(socket.get_peer(), Packet::Connected);
+        } else if !is_delivered && !is_closing {
+            self.push_packet(socket.get_peer(), Packet::Closed);
+        }
+        self.remove_if_finished(socket);
+        is_delivered.then_some((machine, socket, packet))
+    }
+
+    /// Fails a connection attempt of `client` that has been blocked since `blocked_at`, once it is due.
+    fn expire_connect(&mut self, client: Socket, blocked_at: Timestamp) -> Option<(Machine, Socket, Packet)> {
+        if self.now < blocked_at + CONNECT_TIMEOUT {
+            self.arrivals
+                .extend([client, client.get_peer()].map(|socket| (blocked_at + CONNECT_TIMEOUT, socket)));
+            return None;
+        }
+        let server = self.ends.get_mut(&client.get_peer())?;
+        if !server.is_open {
+            server.packets.clear();
+        }
+        let end = self.ends.get_mut(&client)?;
+        end.packets.clear();
+        let delivery = end.is_open.then_some((end.machine, client, Packet::Closed));
+        self.close(client);
+        delivery
+    }
+
+    fn remove_if_finished(&mut self, socket: Socket) {
+        let sockets = [socket, socket.get_peer()];
+        if sockets
+            .iter()
+            .all(|socket| self.ends.get(socket).is_none_or(|end| !end.is_open && end.packets.is_empty()))
+        {
+            sockets.iter().for_each(|socket| _ = self.ends.remove(socket));
+        }
+    }
+}

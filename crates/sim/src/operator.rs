@@ -1,0 +1,274 @@
+//! An operator: commands to the leading controller, and what must be true of its answers (P5).
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use voldrain_api::{self as api, ApiError, NodeState, VolumeHealth};
+use voldrain_reconciler::{Command, CommandId, Reconciler, Reply};
+
+use crate::host::get_host_nqn;
+use crate::process::get_node_name;
+use crate::{Failure, Machine, World};
+
+const LABEL: &str = "patch";
+const VOLUME_BYTES: u64 = 128 << 10;
+/// Long enough for every backoff and quarantine to end.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Debug)]
+pub struct VolumeShape {
+    pub replica_count: u8,
+    pub logical_block_size: u32,
+    pub hosts: Vec<usize>,
+    /// The first is the target. Empty lets the controller choose.
+    pub replica_nodes: Vec<usize>,
+}
+
+fn get_volume_name(index: usize) -> String {
+    format!("volume-{index}")
+}
+
+fn get_node_names(indexes: &[usize]) -> Vec<String> {
+    indexes.iter().copied().map(get_node_name).collect()
+}
+
+impl World {
+    fn find_leader(&self) -> Option<usize> {
+        let is_available = |index: usize| !self.is_paused(Machine::Controller(index));
+        let mut leaders =
+            self.controllers.iter().filter(|(_, controller)| controller.is_leader(&self.environment.store));
+        leaders.next().map(|(index, _)| *index).filter(|index| is_available(*index))
+    }
+
+    fn get_core(&self) -> Option<&Reconciler> {
+        self.controllers[&self.find_leader()?].core.as_ref()
+    }
+
+    fn submit_command(&mut self, command: Command) -> Option<CommandId> {
+        let index = self.find_leader()?;
+        self.command_count += 1;
+        let id = CommandId(self.command_count);
+        tracing::info!(time = ?self.environment.now, ?command);
+        self.controllers.get_mut(&index)?.core.as_mut()?.submit_command(
+            self.environment.now,
+            id,
+            "operator",
+            command,
+        );
+        self.wake(Machine::Controller(index));
+        Some(id)
+    }
+
+    /// Submits a command until one attempt succeeds.
+    fn run_command(
+        &mut self,
+        mut submit: impl FnMut(&mut Self) -> Option<CommandId>,
+    ) -> Result<Reply, Failure> {
+        let mut attempt: Option<(CommandId, Duration)> = None;
+        let mut last_result: Option<Result<Reply, ApiError>> = None;
+        self.run_until(SETTLE_TIMEOUT, |world| {
+            let now = world.get_time();
+            if let Some(result) = attempt.and_then(|(id, _)| world.environment.command_results.get(&id)) {
+                last_result = Some(result.clone());
+            }
+            if matches!(last_result, Some(Ok(_))) {
+                return None;
+            } else if attempt.is_none_or(|(_, submitted_at)| now > submitted_at + Duration::from_secs(3)) {
+                attempt = submit(world).map(|id| (id, now));
+            }
+            Some(format!("a command does not succeed: {last_result:?}"))
+        })?;
+        Ok(last_result.and_then(Result::ok).expect("the wait ended with a success"))
+    }
+
+    /// Waits until the leader gives no reason to wait.
+    fn wait_for_core(&mut self, check: impl Fn(&Reconciler) -> Option<String>) -> Result<(), Failure> {
+        self.run_until(SETTLE_TIMEOUT, |world| {
+            world.get_core().map_or(Some("there is no leader".to_owned()), &check)
+        })
+    }
+
+    /// Creates `volume-0`, `volume-1` and so on, and waits until their hosts have found them.
+    pub fn create_volumes(&mut self, shapes: &[VolumeShape]) -> Result<(), Failure> {
+        self.wait_for_online_nodes()?;
+        let create_spec = |(index, shape): (usize, &VolumeShape)| api::VolumeSpec {
+            name: get_volume_name(index),
+            size: api::Size(VOLUME_BYTES),
+            replicas: Some(shape.replica_count),
+            replica_nodes: get_node_names(&shape.replica_nodes),
+            target_node: shape.replica_nodes.first().copied().map(get_node_name),
+            min_copies: None,
+            logical_block_size: Some(shape.logical_block_size),
+            hosts: shape.hosts.iter().copied().map(get_host_nqn).collect(),
+        };
+        let request = api::ApplyRequest {
+            volumes: shapes.iter().enumerate().map(create_spec).collect(),
+            dry_run: false,
+        };
+        self.run_command(|world| world.submit_command(Command::Apply(request.clone())))?;
+        self.wait_for_healthy_volumes()?;
+        let attachment_count: usize = shapes.iter().map(|shape| shape.hosts.len()).sum();
+        self.run_until(SETTLE_TIMEOUT, |world| {
+            let found_count: usize = world.hosts.values().map(|host| host.volumes.len()).sum();
+            (found_count < attachment_count)
+                .then(|| format!("hosts have found {found_count} of {attachment_count} volumes"))
+        })
+    }
+
+    fn wait_for_online_nodes(&mut self) -> Result<(), Failure> {
+        let names = get_node_names(&Vec::from_iter(self.nodes.keys().copied()));
+        self.wait_for_core(|core| {
+            let offline_name = names.iter().find(|name| !core.get_node(name).is_ok_and(|node| node.online));
+            offline_name.map(|name| format!("{name} is not online"))
+        })
+    }
+
+    pub fn get_volume(&self, index: usize) -> Option<api::Volume> {
+        self.get_core()?.get_volume(&get_volume_name(index)).ok()
+    }
+
+    /// Waits until the leader's view of the first volume satisfies `is_expected`.
+    pub fn wait_for_volume(&mut self, is_expected: impl Fn(&api::Volume) -> bool) -> Result<(), Failure> {
+        self.run_until(SETTLE_TIMEOUT, |world| {
+            let volume = world.get_volume(0);
+            (!volume.as_ref().is_some_and(&is_expected)).then(|| format!("unexpected volume: {volume:?}"))
+        })
+    }
+
+    /// Waits until every volume has exactly its replica count, all in sync.
+    pub fn wait_for_healthy_volumes(&mut self) -> Result<(), Failure> {
+        self.wait_for_core(|core| {
+            let is_whole = |volume: &api::Volume| {
+                volume.health == VolumeHealth::Healthy
+                    && volume.ready
+                    && volume.replicas.len() == usize::from(volume.replica_count)
+            };
+            core.iter_volumes(&api::VolumeQuery::default())
+                .expect("the default query is valid")
+                .find(|volume| !is_whole(volume))
+                .map(|volume| {
+                    let replicas: Vec<_> = volume
+                        .replicas
+                        .iter()
+                        .map(|replica| (&replica.node, replica.role, replica.is_delta))
+                        .collect();
+                    format!(
+                        "{} does not heal: {:?} on {} {replicas:?} {:?}",
+                        volume.name, volume.health, volume.target_node, volume.message
+                    )
+                })
+        })
+    }
+
+    /// Compares the replicas of every volume until no corrupt block is left to repair.
+    pub fn check_identical_replicas(&mut self) -> Result<(), Failure> {
+        let names: Vec<String> =
+            self.environment.monitor.records.values().map(|record| record.name.clone()).collect();
+        for volume in names {
+            for remaining_attempts in (0..5).rev() {
+                let reply = self
+                    .run_command(|world| world.submit_command(Command::Verify { volume: volume.clone() }))?;
+                match reply {
+                    Reply::Verified(verification) if verification.identical => break,
+                    Reply::Verified(verification)
+                        if verification.mismatched_block_count == 0 && remaining_attempts > 0 =>
+                    {
+                        self.run_for(Duration::from_secs(2))?;
+                    }
+                    reply => return Err(self.fail(true, format!("replicas differ: {reply:?}"))),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn submit_move(&mut self, volume_index: usize, node: usize) -> Option<CommandId> {
+        let request = api::MoveRequest { to: get_node_name(node) };
+        self.submit_command(Command::Move { volume: get_volume_name(volume_index), request })
+    }
+
+    pub(crate) fn submit_random_move(&mut self) {
+        let random = &mut self.environment.random;
+        let volume_index = random.random_range(0..self.environment.monitor.records.len());
+        let replicas = self.get_volume(volume_index).map(|volume| volume.replicas).unwrap_or_default();
+        let has_replica =
+            |index: &usize| replicas.iter().any(|replica| replica.node == get_node_name(*index));
+        if let Some(node) =
+            (0..self.environment.settings.node_count).filter(has_replica).choose(&mut self.environment.random)
+        {
+            self.submit_move(volume_index, node);
+        }
+    }
+
+    /// Moves the first volume, and waits until it serves on `node`.
+    pub fn move_volume(&mut self, node: usize) -> Result<(), Failure> {
+        self.run_command(|world| world.submit_move(0, node))?;
+        self.wait_for_volume(|volume| volume.target_node == get_node_name(node) && volume.ready)
+    }
+
+    fn submit_label_command(
+        &mut self,
+        nodes: &[usize],
+        is_labelled: bool,
+        command: Command,
+    ) -> Option<CommandId> {
+        let id = self.submit_command(command)?;
+        self.label_commands.extend(nodes.iter().map(|node| (*node, (id, is_labelled))));
+        Some(id)
+    }
+
+    pub fn submit_drain(&mut self, nodes: &[usize], retire: bool) -> Option<CommandId> {
+        let request = api::DrainRequest { nodes: get_node_names(nodes), label: LABEL.to_owned(), retire };
+        self.submit_label_command(nodes, true, Command::Drain(request))
+    }
+
+    pub fn submit_uncordon(&mut self, nodes: &[usize]) -> Option<CommandId> {
+        let request = api::LabelRequest { nodes: get_node_names(nodes), label: LABEL.to_owned() };
+        self.submit_label_command(nodes, false, Command::Uncordon(request))
+    }
+
+    pub fn drain(&mut self, nodes: &[usize], retire: bool) -> Result<(), Failure> {
+        self.run_command(|world| world.submit_drain(nodes, retire)).map(drop)
+    }
+
+    pub fn uncordon(&mut self, nodes: &[usize]) -> Result<(), Failure> {
+        self.run_command(|world| world.submit_uncordon(nodes)).map(drop)
+    }
+
+    pub fn wait_for_node_state(&mut self, nodes: &[usize], state: NodeState) -> Result<(), Failure> {
+        self.wait_for_core(|core| {
+            let mut drains = get_node_names(nodes).into_iter().map(|name| core.get_drain(&name));
+            let unexpected = drains.find(|drain| !drain.as_ref().is_ok_and(|drain| drain.state == state));
+            unexpected.map(|drain| format!("expected {state:?}: {drain:?}"))
+        })
+    }
+
+    /// P5: confirmed labels stand, and every drain completes or names its blockers.
+    pub(crate) fn check_drains(&mut self) -> Result<(), Failure> {
+        self.wait_for_online_nodes()?;
+        for (node, (id, is_labelled)) in &self.label_commands {
+            let labels = self
+                .get_core()
+                .and_then(|core| core.get_node(&get_node_name(*node)).ok())
+                .map(|node| node.drain_labels);
+            let is_confirmed = matches!(self.environment.command_results.get(id), Some(Ok(_)));
+            if is_confirmed && labels.as_ref().is_some_and(|labels| labels.is_empty() == *is_labelled) {
+                return Err(
+                    self.fail(true, format!("P5: node {node} has labels {labels:?} after confirmed {id:?}"))
+                );
+            }
+        }
+        self.wait_for_core(|core| {
+            let is_unsettled = |drain: &api::Drain| {
+                let is_done =
+                    drain.state == NodeState::Retired || (drain.state == NodeState::Drained && !drain.retire);
+                !is_done && drain.blockers.is_empty()
+            };
+            core.list_drains()
+                .into_iter()
+                .find(is_unsettled)
+                .map(|drain| format!("P5: no blocker is named in {drain:?}"))
+        })
+    }
+}

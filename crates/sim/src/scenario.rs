@@ -1,0 +1,115 @@
+//! Whole runs: a loaded cluster goes through faults or patch cycles, and must then be whole again.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use voldrain_api::NodeState;
+
+use crate::operator::VolumeShape;
+use crate::{Coverage, Failure, Machine, Settings, World};
+
+const PHASE_COUNT: usize = 2;
+const FAULTS_PER_PHASE: usize = 30;
+/// P4.
+const MAX_PLANNED_PAUSE: Duration = Duration::from_secs(5);
+
+/// Injects random faults and commands, stops them, and requires every volume to heal.
+pub fn run_random_faults(settings: Settings) -> Result<Coverage, Failure> {
+    let mut world = start_loaded_world(settings)?;
+    let unreliable_node = world.environment.random.random_range(0..settings.node_count);
+    for _ in 0..PHASE_COUNT {
+        world.set_loading(true);
+        world.inject_faults(FAULTS_PER_PHASE, unreliable_node)?;
+        world.check_recovery()?;
+    }
+    Ok(world.get_coverage())
+}
+
+/// Patches every node, in random waves whose nodes lose power together as soon as they are retired.
+pub fn run_patch_cycle(settings: Settings) -> Result<Coverage, Failure> {
+    let settings = Settings { node_count: settings.node_count + 2, ..settings };
+    let mut world = start_loaded_world(settings)?;
+    let mut nodes: Vec<usize> = (0..settings.node_count).collect();
+    nodes.shuffle(&mut world.environment.random);
+    for wave in nodes.chunks(3) {
+        world.drain(wave, true)?;
+        world.wait_for_node_state(wave, NodeState::Retired)?;
+        wave.iter().for_each(|index| world.cut_power(*index));
+        let absence = Duration::from_millis(world.environment.random.random_range(0..8000));
+        world.run_for(absence)?;
+        wave.iter().for_each(|index| world.start_node(*index));
+        // The next wave starts before this one has caught up.
+        world.uncordon(wave)?;
+    }
+    world.check_recovery()?;
+    world.check_no_error_within(MAX_PLANNED_PAUSE)?;
+    Ok(world.get_coverage())
+}
+
+fn start_loaded_world(settings: Settings) -> Result<World, Failure> {
+    let mut world = World::new(settings);
+    let random = &mut world.environment.random;
+    let shapes: Vec<VolumeShape> = (0..settings.volume_count)
+        .map(|index| VolumeShape {
+            replica_count: if random.random_bool(0.8) { 3 } else { 2 },
+            logical_block_size: if random.random_bool(0.8) { 4096 } else { 512 },
+            hosts: [vec![index % 2], vec![0, 1]].choose(random).cloned().unwrap_or_default(),
+            replica_nodes: Vec::new(),
+        })
+        .collect();
+    world.create_volumes(&shapes)?;
+    world.set_loading(true);
+    Ok(world)
+}
+
+impl World {
+    pub fn set_loading(&mut self, is_loading: bool) {
+        for index in 0..self.hosts.len() {
+            self.hosts.entry(index).and_modify(|host| host.is_loading = is_loading);
+            self.wake(Machine::Host(index));
+        }
+    }
+
+    /// Fails if any request has failed or has taken longer than `limit`.
+    pub fn check_no_error_within(&self, limit: Duration) -> Result<(), Failure> {
+        let (latency, failed_count) =
+            (self.environment.monitor.max_latency, self.environment.monitor.failed_request_count);
+        if latency > limit || failed_count > 0 {
+            return Err(
+                self.fail(false, format!("P4: {failed_count} requests failed, and one took {latency:?}"))
+            );
+        }
+        Ok(())
+    }
+
+    pub fn wait_for_idle_hosts(&mut self) -> Result<(), Failure> {
+        self.run_until(Duration::from_secs(60), |world| {
+            world
+                .hosts
+                .values()
+                .any(|host| !host.is_idle())
+                .then(|| "a host has requests in flight".to_owned())
+        })
+    }
+
+    /// Stops the faults. Then drains must settle, volumes must heal, replicas must be identical, and
+    /// every block must read back.
+    pub fn check_recovery(&mut self) -> Result<(), Failure> {
+        self.stop_faults();
+        self.check_drains()?;
+        self.uncordon(&Vec::from_iter(0..self.environment.settings.node_count))?;
+        self.wait_for_healthy_volumes()?;
+        self.check_identical_replicas()?;
+        self.set_loading(false);
+        self.wait_for_idle_hosts()?;
+        let failed_count = self.environment.monitor.failed_request_count;
+        self.hosts.values_mut().for_each(|host| host.read_back(&mut self.environment));
+        self.set_loading(false);
+        self.wait_for_idle_hosts()?;
+        if self.environment.monitor.failed_request_count > failed_count {
+            return Err(self.fail(false, "a healthy volume could not be read".to_owned()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,50 @@
+//! The shape of a simulated cluster.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use voldrain_replication::Safeguard;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub seed: u64,
+    pub node_count: usize,
+    pub failure_domain_count: usize,
+    pub controller_count: usize,
+    pub host_count: usize,
+    pub volume_count: usize,
+    pub max_network_delay: Duration,
+    pub max_disk_delay: Duration,
+    pub max_store_delay: Duration,
+    /// The mean interval between a host's requests is a seventh of this.
+    pub max_request_interval: Duration,
+    pub window_entry_count: usize,
+    pub rebuild_timeout: Duration,
+    pub removed_safeguard: Option<Safeguard>,
+}
+
+impl Settings {
+    /// Returns a small cluster whose shape and speeds vary with `seed`.
+    pub fn from_seed(seed: u64) -> Self {
+        let random = &mut SmallRng::seed_from_u64(!seed);
+        let mut choose_milliseconds =
+            |values: &[u64]| Duration::from_millis(*values.choose(random).expect("not empty"));
+        Self {
+            seed,
+            max_network_delay: choose_milliseconds(&[1, 1, 5, 30]),
+            max_disk_delay: choose_milliseconds(&[1, 5, 30]),
+            max_store_delay: choose_milliseconds(&[5, 30, 300]),
+            max_request_interval: choose_milliseconds(&[50, 200, 1000]),
+            rebuild_timeout: choose_milliseconds(&[3000, 1_800_000, 1_800_000]),
+            node_count: random.random_range(4..=7),
+            failure_domain_count: random.random_range(3..=7),
+            controller_count: random.random_range(1..=2),
+            host_count: 2,
+            volume_count: random.random_range(1..=4),
+            window_entry_count: if random.random_bool(0.3) { 4 } else { 512 },
+            removed_safeguard: None,
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! The event loop, and the faults that can be applied to processes and the network.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use voldrain_reconciler::CommandId;
+use voldrain_storage::StoreError;
+use voldrain_types::Timestamp;
+
+use crate::controller::{ControllerProcess, Store};
+use crate::host::HostProcess;
+use crate::monitor::Monitor;
+use crate::network::{Machine, Network, Packet, Socket};
+use crate::node::{NodeDisk, NodeProcess};
+use crate::process::{Environment, Process};
+use crate::{Coverage, Settings};
+
+/// More steps than this without time passing is a busy loop.
+const MAX_STEPS_PER_INSTANT: u64 = 100_000;
+
+/// A broken promise, or a cluster that did not heal.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub seed: u64,
+    pub time: Timestamp,
+    /// True if something wrong happened, false if something expected did not.
+    pub is_safety_violation: bool,
+    pub message: String,
+}
+
+impl std::fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "seed {} at {:?}: {}", self.seed, self.time, self.message)
+    }
+}
+
+#[derive(Default)]
+struct Schedule {
+    inbox: Vec<(Socket, Packet)>,
+    deadline: Option<Timestamp>,
+    is_paused: bool,
+}
+
+pub struct World {
+    pub(crate) environment: Environment,
+    pub(crate) controllers: BTreeMap<usize, ControllerProcess>,
+    pub(crate) nodes: BTreeMap<usize, NodeProcess>,
+    pub(crate) hosts: BTreeMap<usize, HostProcess>,
+    /// The disks of the nodes that are not running.
+    pub(crate) offline_disks: BTreeMap<usize, NodeDisk>,
+    /// A copy of a node's disk from an earlier time.
+    disk_copies: BTreeMap<usize, NodeDisk>,
+    schedules: BTreeMap<Machine, Schedule>,
+    pub(crate) command_count: u64,
+    /// For each node, the last command that set (`true`) or removed its label.
+    pub(crate) label_commands: BTreeMap<usize, (CommandId, bool)>,
+}
+
+impl World {
+    /// Starts every process, with no volumes.
+    pub fn new(settings: Settings) -> Self {
+        let mut random = SmallRng::seed_from_u64(settings.seed);
+        let network = Network::new(random.random(), settings.max_network_delay);
+        let (now, store, monitor) = (Timestamp::ZERO, Store::default(), Monitor::default());
+        let mut world = Self {
+            environment: Environment {
+                now,
+                settings,
+                random,
+                network,
+                store,
+                monitor,
+                command_results: BTreeMap::new(),
+            },
+            controllers: BTreeMap::new(),
+            nodes: BTreeMap::new(),
+            hosts: BTreeMap::new(),
+            offline_disks: BTreeMap::new(),
+            disk_copies: BTreeMap::new(),
+            schedules: BTreeMap::new(),
+            command_count: 0,
+            label_commands: BTreeMap::new(),
+        };
+        (0..settings.controller_count).for_each(|index| world.start_controller(index));
+        for index in 0..settings.node_count {
+            world.erase_disk(index);
+            world.start_node(index);
+        }
+        for index in 0..settings.host_count {
+            world.hosts.insert(index, HostProcess::start(&mut world.environment, index));
+            world.wake(Machine::Host(index));
+        }
+        world
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.environment.now
+    }
+
+    pub fn get_coverage(&self) -> Coverage {
+        let mut coverage = self.environment.monitor.coverage;
+        for statistics in self.nodes.values().map(|node| node.engine.get_statistics()) {
+            coverage.catch_up_bytes += statistics.catch_up_bytes;
+            coverage.repaired_block_count += statistics.repaired_block_count;
+        }
+        coverage
+    }
+
+    pub(crate) fn fail(&self, is_safety_violation: bool, message: String) -> Failure {
+        Failure {
+            seed: self.environment.settings.seed,
+            time: self.environment.now,
+            is_safety_violation,
+            message,
+        }
+    }
+
+    pub(crate) fn wake(&mut self, machine: Machine) {
+        self.schedules.entry(machine).or_default().deadline = Some(self.environment.now);
+    }
+
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Failure> {
+        let end = self.environment.now + duration;
+        let mut step_count = 0;
+        loop {
+            let runnable = self.schedules.iter().filter(|(_, schedule)| !schedule.is_paused);
+            let next_process =
+                runnable.filter_map(|(machine, schedule)| Some((schedule.deadline?, Some(*machine)))).min();
+            let next_packet = self.environment.network.get_next_arrival().map(|time| (time, None));
+            let next = next_process.into_iter().chain(next_packet).min().filter(|(time, _)| *time <= end);
+            let now = next.map_or(end, |(time, _)| time.max(self.environment.now));
+            step_count = if now > self.environment.now { 0 } else { step_count + 1 };
+            (self.environment.now, self.environment.network.now) = (now, now);
+            match next {
+                None => return Ok(()),
+                Some((_, None)) => self.deliver_packet(),
+                Some((_, Some(machine))) => self.run_process(machine),
+            }
+            if let Some(violation) = self.environment.monitor.get_violation() {
+                return Err(self.fail(true, violation));
+            } else if step_count > MAX_STEPS_PER_INSTANT {
+                return Err(self.fail(false, format!("busy loop in {next:?}")));
+            }
+        }
+    }
+
+    /// Runs until `check` returns no reason to wait, or fails with its reason after `timeout`.
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        mut check: impl FnMut(&mut Self) -> Option<String>,
+    ) -> Result<(), Failure> {
+        let start = self.environment.now;
+        while let Some(reason) = check(self) {
+            let elapsed = self.environment.now - start;
+            if elapsed > timeout {
+                return Err(self.fail(false, format!("after {timeout:?}: {reason}")));
+            }
+            self.run_for((elapsed / 8).clamp(Duration::from_micros(200), Duration::from_millis(200)))?;
+        }
+        Ok(())
+    }
+
+    fn deliver_packet(&mut self) {
+        let Some((machine, socket, packet)) = self.environment.network.deliver_next() else { return };
+        // A short scheduling delay lets packets arrive in batches.
+        let due_at = self.environment.now + self.environment.choose_delay(Duration::from_micros(300));
+        if let Some(schedule) = self.schedules.get_mut(&machine) {
+            schedule.inbox.push((socket, packet));
+            schedule.deadline = Some(schedule.deadline.map_or(due_at, |deadline| deadline.min(due_at)));
+        }
+    }
+
+    fn run_process(&mut self, machine: Machine) {
+        let _span = tracing::error_span!("run", time = ?self.environment.now, ?machine).entered();
+        let process: Option<&mut dyn Process> = match machine {
+            Machine::Controller(index) => self.controllers.get_mut(&index).map(|process| process as _),
+            Machine::Node(index) => self.nodes.get_mut(&index).map(|process| process as _),
+            Machine::Host(index) => self.hosts.get_mut(&index).map(|process| process as _),
+        };
+        let (Some(process), Some(schedule)) = (process, self.schedules.get_mut(&machine)) else {
+            self.schedules.remove(&machine);
+            return;
+        };
+        for (socket, packet) in schedule.inbox.drain(..) {
+            process.handle_packet(&mut self.environment, socket, packet);
+        }
+        schedule.deadline = process.run(&mut self.environment);
+    }
+
+    pub fn start_controller(&mut self, index: usize) {
+        if !self.controllers.contains_key(&index) {
+            self.controllers.insert(index, ControllerProcess::start(&mut self.environment, index));
+            self.wake(Machine::Controller(index));
+        }
+    }
+
+    pub fn kill_controller(&mut self, index: usize) {
+        if let Some(controller) = self.controllers.remove(&index) {
+            controller.crash(&mut self.environment);
+            self.schedules.remove(&Machine::Controller(index));
+        }
+    }
+
+    /// Starts a node that is not running. A disk that no longer opens is replaced by an empty one.
+    pub fn start_node(&mut self, index: usize) {
+        let Some(disk) = self.offline_disks.remove(&index) else { return };
+        let is_damaged = disk.is_damaged;
+        match NodeProcess::start(&mut self.environment, index, disk) {
+            Ok(node) => _ = self.nodes.insert(index, node),
+            Err(error) => return self.replace_unreadable_disk(index, is_damaged, error),
+        }
+        self.environment.network.silent_machines.remove(&Machine::Node(index));
+        self.environment.network.retransmit();
+        self.wake(Machine::Node(index));
+    }
+
+    fn replace_unreadable_disk(&mut self, index: usize, is_damaged: bool, error: StoreError) {
+        self.environment
+            .monitor
+            .require(is_damaged, || format!("the undamaged disk of node {index} does not open: {error}"));
+        self.erase_disk(index);
+        self.start_node(index);
+    }
+
+    /// Kills the process. Its unsynced writes survive, and its peers see their connections close.
+    pub fn kill_node(&mut self, index: usize) {
+        self.end_node(index, true);
+    }
+
+    /// Loses and tears unsynced writes, and leaves the node silent.
+    pub fn cut_power(&mut self, index: usize) {
+        self.end_node(index, false);
+        self.environment.network.silent_machines.insert(Machine::Node(index));
+    }
+
+    fn end_node(&mut self, index: usize, has_power: bool) {
+        if let Some(node) = self.nodes.remove(&index) {
+            self.offline_disks.insert(index, node.crash(&mut self.environment, has_power));
+            self.schedules.remove(&Machine::Node(index));
+        }
+    }
+
+    /// Gives a node that is not running an empty disk.
+    pub fn erase_disk(&mut self, index: usize) {
+        assert!(!self.nodes.contains_key(&index), "node {index} is running");
+        self.offline_disks.insert(index, NodeDisk::new(self.environment.random.random()));
+    }
+
+    /// Remembers the disk of a node as it would be after a power loss now.
+    pub fn copy_disk(&mut self, index: usize) {
+        let disk = self.nodes.get(&index).map_or_else(|| &self.offline_disks[&index], |node| &node.disk);
+        let copy = NodeDisk { file_system: disk.file_system.clone_disk(), ..*disk };
+        copy.file_system.lose_power();
+        self.disk_copies.insert(index, copy);
+    }
+
+    /// Gives a node that is not running the disk that `copy_disk` remembered, if any.
+    pub fn roll_back_disk(&mut self, index: usize) {
+        assert!(!self.nodes.contains_key(&index), "node {index} is running");
+        self.offline_disks.extend(self.disk_copies.remove_entry(&index));
+    }
+
+    pub fn set_paused(&mut self, machine: Machine, is_paused: bool) {
+        if let Some(schedule) = self.schedules.get_mut(&machine) {
+            schedule.is_paused = is_paused;
+        }
+    }
+
+    pub(crate) fn is_paused(&self, machine: Machine) -> bool {
+        self.schedules.get(&machine).is_some_and(|schedule| schedule.is_paused)
+    }
+
+    pub fn list_machines(&self) -> Vec<Machine> {
+        let Settings { controller_count, node_count, host_count, .. } = self.environment.settings;
+        let controllers = (0..controller_count).map(Machine::Controller);
+        controllers
+            .chain((0..node_count).map(Machine::Node))
+            .chain((0..host_count).map(Machine::Host))
+            .collect()
+    }
+
+    /// Blocks the traffic from `source` to `destination`.
+    pub fn block(&mut self, source: Machine, destination: Machine) {
+        self.environment.network.blocked_pairs.insert((source, destination));
+    }
+
+    /// Cuts `group` off from all other machines, in both directions.
+    pub fn isolate(&mut self, group: &[Machine]) {
+        for outside in self.list_machines().into_iter().filter(|machine| !group.contains(machine)) {
+            for inside in group {
+                self.block(*inside, outside);
+                self.block(outside, *inside);
+            }
+        }
+    }
+
+    /// Blocks a node's replication and NVMe traffic, while its heartbeats flow.
+    pub fn block_data_ports(&mut self, index: usize) {
+        self.environment.network.blocked_data_ports.insert(Machine::Node(index));
+    }
+
+    pub fn heal_network(&mut self) {
+        self.environment.network.heal();
+    }
+
+    pub fn get_open_socket_count(&self) -> usize {
+        self.environment.network.get_open_socket_count()
+    }
+}
