@@ -27,7 +27,7 @@ unpack_packages() {
     shift
     (cd packages && apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$@")
     mkdir -p "$directory"
-    # Run outside packages/, since apt omits the files that are already in the working directory.
+    # This runs outside packages/, since apt omits the files that are already in the working directory.
     apt-get --print-uris download "$@" | awk '{ print "packages/" $2 }' |
         xargs -P "$(nproc)" -I '{}' dpkg-deb --extract '{}' "$directory"
 }
@@ -42,10 +42,10 @@ build_kernel() {
     local initramfs=build/initramfs-$version
     mkdir -p "$initramfs"/{dev,root,lib/modules/"$release"}
     cp build/busybox/bin/busybox "$initramfs"
-    (cd "$modules" && find kernel/{crypto,lib,block,net/9p,net/core,net/tls,net/handshake} \
-        kernel/fs/{9p,ext4,jbd2,netfs,fscache,configfs,mbcache.ko*} kernel/drivers/{nvme,virtio} \
-        kernel/drivers/block/{brd,virtio_blk}.ko* kernel/drivers/net/{virtio_net,net_failover}.ko* \
-        -type f 2>/dev/null || true) | xargs -I '{}' cp "$modules/{}" "$initramfs/lib/modules/$release"
+    local patterns=(crypto lib block 'net/(9p|core|tls|handshake)' 'fs/(9p|ext4|jbd2|netfs|fscache|configfs|mbcache)'
+        'drivers/(nvme|virtio|block/brd|block/virtio_blk|net/virtio_net|net/net_failover)')
+    find "$modules" -type f -regextype posix-extended -regex "$modules/kernel/($(IFS='|' && echo "${patterns[*]}"))[/.].*" \
+        -exec cp -t "$initramfs/lib/modules/$release" '{}' +
     find "$initramfs" -name '*.ko.xz' -exec build/busybox/bin/busybox unxz '{}' +
     cp "$modules/modules.builtin" "$initramfs/lib/modules/$release"
     build/busybox/bin/busybox depmod -b "$PWD/$initramfs" "$release"
