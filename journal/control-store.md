@@ -1,0 +1,36 @@
+# Control store: one head key, a heartbeat key and a log ring
+
+**Problem.** A deposed or frozen leader must commit nothing, drains must resume within 5 s of the leader's death, the loss of an etcd member must be survived, and `cargo install` must not need `protoc`. The same behaviour is needed on redb.
+
+## The etcd client
+
+| Option | Outcome |
+|---|---|
+| The `etcd-client` crate | Its build script runs `protoc`. Not tried further |
+| etcd's JSON gateway | Base64 on every value, and one more hop inside etcd. Not built |
+| tonic with the messages declared by hand | Chosen. Four unary calls and 130 lines of prost structs |
+
+A call goes to the member that answered last and is hedged to the next after 400 ms. A timeout per attempt was the first idea, but any value is wrong either for a frozen member or for a slow store, where every attempt would be cut short. Hedging is safe because each transaction falsifies its own condition.
+
+## What a transaction is conditional on
+
+The starting design compared the revision of each changed record. We compare two keys instead: `leader`, and a `head` that every transaction advances. Among controllers this is stronger: it also covers records that a decision read and did not write, such as the labels of a move's destination. It detects a store restored under a running leader. It also resolves an unknown outcome: if `head` holds our term and sequence number, the transaction was applied. It does not detect an edit made with `etcdctl`, which is unsupported.
+
+## Election
+
+| Option | For | Against |
+|---|---|---|
+| An etcd lease and a watch | The usual recipe | Two streaming calls. A second implementation for redb. Expiry is etcd's to decide, also across its own elections |
+| A heartbeat key that standbys poll | Only reads and conditional writes, so one implementation and one test suite | 2.5 small writes a second. A takeover is up to two polls, 0.4 s, later than the timeout |
+
+We chose the heartbeat key. A standby counts only time in which its own reads succeed, and its takeover is conditional on the heartbeat that it saw, so an etcd election changes no leader. A restarted controller that finds its own name takes over at once, and SIGTERM deletes the key.
+
+Fencing commits is not enough. A leader cut off from etcd would go on answering `ok-to-stop` from old state. It therefore answers only within `leader_timeout` of its last successful write, and after three timeouts closes its node streams so that the nodes find its successor.
+
+## Warm standbys
+
+Each transaction also writes its batch to one of 128 `log/` keys, with the head before and after. A standby replays the ring, and scans again if the chain breaks. This doubles the bytes written and needs no watch. A log of keys alone would be smaller, but the standby would then read values newer than its position, and a restore in between would leave it with a record that the store never had.
+
+## Size
+
+The event log is a ring of 314 chunks that are overwritten. One record for each transaction was the first plan, but with deletions limited by the 128 operations, 20,000 small batches followed by large ones would have held more than a million events. The leader compacts etcd's history every minute to the revision of the minute before.

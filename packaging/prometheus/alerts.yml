@@ -1,0 +1,79 @@
+# Alert rules for voldrain. They expect the scrape jobs voldrain-controller and voldrain-node, and
+# one cluster. With several clusters, add `by (cluster)` to each aggregation.
+groups:
+  - name: voldrain
+    rules:
+      - alert: VoldrainNoLeader
+        expr: (max(voldrain_controller_is_leader) or vector(0)) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No controller leads, so no volume can fail over. Run `voldrain get controllers`.
+      - alert: VoldrainControllerNotReady
+        expr: voldrain_controller_is_ready == 0 or up{job="voldrain-controller"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Controller {{ $labels.instance }} is down or cannot reach the store."
+      - alert: VoldrainStoreRolledBack
+        expr: max(voldrain_store_rolled_back) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The store is older than what nodes have seen. Run `voldrain status`.
+      - alert: VoldrainStoreSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(voldrain_store_commit_seconds_bucket[10m]))) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Store transactions take more than 500 ms, which delays failovers.
+      - alert: VoldrainVolumesUnavailable
+        expr: max(voldrain_volumes{health="unavailable"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes serve no I/O. Run `voldrain get volumes --health unavailable`."
+      - alert: VoldrainCatchUpStalled
+        expr: >-
+          max(voldrain_replicas_out_of_sync) > 0
+          and on () sum(increase(voldrain_node_catch_up_bytes_total[10m])) == 0
+        for: 45m
+        labels: {severity: warning}
+        annotations:
+          summary: Replicas are out of sync and none is catching up. Run `voldrain get volumes --health degraded`.
+      - alert: VoldrainDrainBlocked
+        expr: max by (reason) (voldrain_drain_blockers) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} volumes block a drain ({{ $labels.reason }}). Run `voldrain get drains`."
+      - alert: VoldrainRolloutFailed
+        expr: max(voldrain_rollouts{state="failed"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A rollout stopped on a failed command, and its wave is still drained.
+      - alert: VoldrainSwitchoversSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(voldrain_switchover_pause_seconds_bucket[30m]))) > 0.05
+        labels: {severity: warning}
+        annotations:
+          summary: Switchovers hold I/O for more than 50 ms.
+      - alert: VoldrainNodeDown
+        expr: up{job="voldrain-node"} == 0 or voldrain_node_controller_connected == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} is down or cannot reach a controller."
+      - alert: VoldrainNodeStorageFailed
+        expr: voldrain_node_failed_stores > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of node {{ $labels.instance }} is full or has failed."
+      - alert: VoldrainBlocksRepaired
+        expr: increase(voldrain_node_repaired_blocks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Blocks on node {{ $labels.instance }} failed their checksum. Check its disk."
+      - alert: VoldrainSingleCopyWrites
+        expr: increase(voldrain_node_single_copy_writes_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} acknowledged writes of a replicated volume on one copy."

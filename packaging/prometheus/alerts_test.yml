@@ -1,0 +1,41 @@
+# Run with `promtool test rules`.
+rule_files: [alerts.yml]
+tests:
+  - name: a standby that takes over raises no alert, and the loss of all controllers does
+    interval: 1m
+    input_series:
+      - {series: 'voldrain_controller_is_leader{instance="a"}', values: 1x4 stale}
+      - {series: 'voldrain_controller_is_leader{instance="b"}', values: 0x4 1x4 stale}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: VoldrainNoLeader}
+      - eval_time: 12m
+        alertname: VoldrainNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No controller leads, so no volume can fail over. Run `voldrain get controllers`.
+  - name: a blocker alerts only once it persists
+    interval: 1m
+    input_series:
+      - {series: 'voldrain_drain_blockers{reason="no-destination"}', values: 3x15}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: VoldrainDrainBlocked}
+      - eval_time: 11m
+        alertname: VoldrainDrainBlocked
+        exp_alerts:
+          - exp_labels: {severity: warning, reason: no-destination}
+            exp_annotations:
+              summary: 3 volumes block a drain (no-destination). Run `voldrain get drains`.
+  - name: a backlog alerts only once no bytes arrive
+    interval: 1m
+    input_series:
+      - {series: voldrain_replicas_out_of_sync, values: 9x200}
+      - {series: voldrain_node_catch_up_bytes_total, values: 0+10x100 1000x99}
+    alert_rule_test:
+      - {eval_time: 100m, alertname: VoldrainCatchUpStalled}
+      - eval_time: 195m
+        alertname: VoldrainCatchUpStalled
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Replicas are out of sync and none is catching up. Run `voldrain get volumes --health degraded`.
