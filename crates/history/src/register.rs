@@ -1,8 +1,8 @@
-//! Online linearizability of one block.
+//! Online linearizability of one block, for writes that execute at least once.
 //!
-//! Written values are unique, so a write and the reads that return it form a group with an earliest
-//! completion and a latest start. A history is linearizable exactly when no two groups each complete
-//! before the other starts (Gibbons and Korach). Only a completing read can create such a pair.
+//! A host retries a write whose answer it did not get, so a write may take effect several times between
+//! its start and its end. A value is illegal for a read once another value is known to have been in the
+//! block after the last time that its own write could take effect, and before the read started.
 //!
 //! Zeros are not unique. A read of zeros joins a group only when one zeroing can explain it, and is
 //! otherwise accepted without constraining later reads, so a reported violation is always real.
@@ -15,6 +15,7 @@ use crate::{ViolationKind, WriteOutcome};
 pub(crate) type Tick = u64;
 
 const NEVER: Tick = Tick::MAX;
+const MAX_EARLY_READ_COUNT: usize = 64;
 
 /// Stands for zeros where a write identifier is expected.
 pub(crate) const ZEROS: u64 = 0;
@@ -28,17 +29,26 @@ struct Version {
     write_start: Tick,
     write_end: Tick,
     outcome: Option<WriteOutcome>,
+    /// The start of the latest request that showed this value.
     latest_start: Tick,
+    /// The starts and completions of the latest reads that showed it without an acknowledgement.
+    early_reads: Vec<(Tick, Tick)>,
     earliest_completion: Tick,
 }
 
 impl Version {
     /// Whether a read that starts at `read_start` cannot return `older` because of this version.
     fn supersedes(&self, older: &Version, read_start: Tick) -> bool {
+        let is_written_later = older.write_end < self.write_start && self.earliest_completion < read_start;
+        // Once this write has ended, no later execution of it can explain the read that showed it.
+        let is_seen_later = (older.write_end < self.latest_start && self.is_acknowledged_before(read_start))
+            || self.early_reads.iter().any(|(start, end)| older.write_end < *start && *end < read_start);
         self.request_id != older.request_id
-            && self.earliest_completion < read_start
-            && (older.earliest_completion < self.latest_start
-                || (older.outcome == Some(WriteOutcome::Failed) && older.write_end < self.write_start))
+            && match older.outcome {
+                Some(WriteOutcome::Acknowledged) => is_written_later || is_seen_later,
+                Some(WriteOutcome::Failed) => is_written_later,
+                _ => false,
+            }
     }
 
     fn is_acknowledged_before(&self, tick: Tick) -> bool {
@@ -63,6 +73,7 @@ impl Register {
             write_end: 0,
             outcome: Some(WriteOutcome::Acknowledged),
             latest_start: 0,
+            early_reads: Vec::new(),
             earliest_completion: 0,
         };
         Self { versions: smallvec![version], read_starts: SmallVec::new() }
@@ -84,6 +95,7 @@ impl Register {
             write_end: NEVER,
             outcome: None,
             latest_start: now,
+            early_reads: Vec::new(),
             earliest_completion: NEVER,
         });
     }
@@ -122,7 +134,14 @@ impl Register {
             }
         }
         let version = &mut self.versions[legal_index.ok_or(kind)?];
-        version.latest_start = version.latest_start.max(read_start);
+        if read_start > version.latest_start {
+            version.latest_start = read_start;
+            if version.outcome != Some(WriteOutcome::Acknowledged) {
+                let excess_count = (version.early_reads.len() + 1).saturating_sub(MAX_EARLY_READ_COUNT);
+                version.early_reads.drain(..excess_count);
+                version.early_reads.push((read_start, now));
+            }
+        }
         version.earliest_completion = version.earliest_completion.min(now);
         Ok(())
     }

@@ -113,14 +113,27 @@ fn a_failed_write_that_lands_after_its_retry_is_a_ghost_write() {
 }
 
 #[test]
-fn an_unanswered_write_may_land_at_any_time_but_only_once() {
+fn an_unanswered_write_may_land_at_any_time_and_then_replaces_older_ones() {
     let mut history = History::default();
     let unanswered = history.write(Unanswered);
-    history.write(Acknowledged);
+    let acknowledged = history.write(Acknowledged);
     history.read(Write(unanswered));
     assert_eq!(history.get_violations(), []);
+    history.read(Write(acknowledged));
+    assert_eq!(history.get_violations(), [ViolationKind::ReadRegression]);
+}
+
+#[test]
+fn a_retried_write_may_land_again_but_only_until_its_acknowledgement() {
+    let mut history = History::default();
+    let retried = history.begin(Operation::Write);
+    history.read(Write(retried));
     history.write(Acknowledged);
-    history.read(Write(unanswered));
+    history.checker.complete_write(VOLUME, retried, Acknowledged);
+    history.read(Write(retried));
+    assert_eq!(history.get_violations(), []);
+    history.write(Acknowledged);
+    history.read(Write(retried));
     assert_eq!(history.get_violations(), [ViolationKind::StaleRead]);
 }
 
@@ -181,15 +194,21 @@ struct Interval {
     end: usize,
 }
 
-fn is_linearizable(remaining: &[Interval], current_value: u64) -> bool {
-    remaining.iter().all(|interval| interval.is_optional)
-        || (0..remaining.len()).any(|index| {
-            let mut others = remaining.to_vec();
-            let first = others.remove(index);
-            others.iter().all(|other| other.end > first.start)
-                && (first.is_write || first.value == current_value)
-                && is_linearizable(&others, first.value)
-        })
+/// Searches for an order of `remaining` that begins after the tick `time`. Any write in `all` may also
+/// execute just before a read, within its own interval.
+fn is_linearizable(all: &[Interval], remaining: &[Interval], current_value: u64, time: usize) -> bool {
+    let Some(deadline) = remaining.iter().map(|interval| interval.end).min() else { return true };
+    (0..remaining.len()).any(|index| {
+        let mut others = remaining.to_vec();
+        let first = others.remove(index);
+        let continues_at =
+            |start: usize| start < deadline && is_linearizable(all, &others, first.value, time.max(start));
+        if first.is_write || first.value == current_value {
+            return continues_at(first.start);
+        }
+        let mut writes = all.iter().filter(|write| write.is_write && write.value == first.value);
+        writes.any(|write| write.end > time && continues_at(first.start.max(write.start)))
+    })
 }
 
 /// Returns whether a random history is linearizable, and whether the checker accepted it.
@@ -231,7 +250,9 @@ fn check_random_history(seed: u64, has_zeroing: bool) -> (bool, bool) {
             }
         }
     }
-    (is_linearizable(&intervals, 0), history.get_violations().is_empty())
+    let completed: Vec<Interval> =
+        intervals.iter().filter(|interval| !interval.is_optional).copied().collect();
+    (is_linearizable(&intervals, &completed, 0, 0), history.get_violations().is_empty())
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# The checker's model: writes execute at least once
+
+**Problem.** The simulator's first 100 seeds gave six history violations, and no invariant monitor fired.
+The traced ones had one shape: a write reached the log, its answer was lost, a read saw it or another write
+replaced it, and then the host's retry executed it again, still before its acknowledgement. The checker
+modelled each write as one atomic instant, so it reported the second execution.
+
+| Option | Verdict |
+|---|---|
+| Make the system execute each write once | Not possible over NVMe. A retry is a new command with no identity, on another path, and the Linux host sends the same |
+| Avoid overlapping requests in the workload | Hides exactly the races that the simulator is for |
+| Let a write take effect any number of times between its start and its end | **Chosen**. It is what any multipath block device does, and P1, P2 and I8 speak only of writes that have ended |
+
+The checker stays exact for the new model: it agrees with an exhaustive search on 50,000 random histories.
+After a write's acknowledgement nothing has changed. Its value may not return once a later value is known.
