@@ -10,6 +10,8 @@ pub struct StoreConfig {
     pub segment_bytes: u64,
     /// The size at which a log frame takes no more records.
     pub max_frame_bytes: u64,
+    /// How long a lone `Record::Commit` waits to share a frame with a record that needs a sync.
+    pub commit_write_delay: Duration,
     /// Whether the log bypasses the page cache.
     pub is_log_direct: bool,
     /// The log size that starts a checkpoint once `checkpoint_interval` has passed since the last.
@@ -35,6 +37,7 @@ impl Default for StoreConfig {
         Self {
             segment_bytes: 4 * MIB,
             max_frame_bytes: 2 * MIB,
+            commit_write_delay: Duration::from_millis(200),
             is_log_direct: true,
             min_checkpoint_bytes: 16 * MIB,
             checkpoint_interval: Duration::from_secs(20),
@@ -54,6 +57,7 @@ impl StoreConfig {
         Self {
             segment_bytes: 64 << 10,
             max_frame_bytes: 32 << 10,
+            commit_write_delay: Duration::ZERO,
             is_log_direct: false,
             min_checkpoint_bytes: 128 << 10,
             checkpoint_interval: Duration::ZERO,

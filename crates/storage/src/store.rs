@@ -72,7 +72,7 @@ pub trait ReplicaStore {
     fn delete_replica(&mut self, replica: ReplicaId);
 
     /// Applies and logs `record`. `Durable` follows without another call, except that
-    /// `Record::Commit` alone causes a write to the log but no sync.
+    /// `Record::Commit` alone causes a delayed write to the log but no sync.
     fn submit_record(&mut self, replica: ReplicaId, record: Record) -> LogIndex;
 
     /// Reads committed blocks. The tail is not visible.

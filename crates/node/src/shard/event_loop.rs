@@ -116,6 +116,7 @@ impl Shard {
         let deadlines = [
             self.engine.get_next_deadline(),
             self.target.get_next_deadline(),
+            self.engine.get_store_mut().get_timeout().map(|timeout| self.now + timeout),
             self.load_meter.get_next_deadline(),
         ];
         let timeout = match may_block {

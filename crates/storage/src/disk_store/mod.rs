@@ -27,6 +27,9 @@ use crate::{
     Entry, ExtentContent, LogIndex, Operation, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent,
 };
 
+/// The size from which data is assumed to fill most of its allocation.
+const MIN_SHARED_BYTES: usize = 64 << 10;
+
 /// Counters since the store was opened, and current sizes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StoreStatistics {
@@ -69,11 +72,13 @@ pub struct DiskStore {
     is_shutting_down: bool,
     failure: Option<String>,
     now: Timestamp,
+    /// When a frame with only commit records is written.
+    commit_write_time: Option<Timestamp>,
     statistics: StoreStatistics,
 }
 
 impl DiskStore {
-    /// Sets the time for `StoreConfig::checkpoint_interval`. The store needs no timer.
+    /// Sets the time for `checkpoint_interval` and `commit_write_delay` of `StoreConfig`.
     pub fn set_time(&mut self, now: Timestamp) {
         self.now = now;
     }
@@ -156,16 +161,22 @@ impl DiskStore {
     }
 }
 
-/// Copies the data of `record`, because a slice of a socket buffer would retain the whole buffer.
+/// Copies small data, because a slice of a socket buffer would retain the whole buffer.
+fn copy_small_data(data: &mut Bytes) {
+    if data.len() < MIN_SHARED_BYTES {
+        *data = Bytes::copy_from_slice(data);
+    }
+}
+
 fn copy_record_data(record: &mut Record) {
     match record {
         Record::Append { entry: Entry { operation: Operation::Write { data, .. }, .. }, .. } => {
-            *data = Bytes::copy_from_slice(data);
+            copy_small_data(data)
         }
         Record::Install { extents, .. } => {
             for extent in extents {
                 if let ExtentContent::Data(data) = &mut extent.content {
-                    *data = Bytes::copy_from_slice(data);
+                    copy_small_data(data);
                 }
             }
         }

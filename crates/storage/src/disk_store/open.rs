@@ -69,6 +69,7 @@ impl DiskStore {
             is_shutting_down: false,
             failure: None,
             now: Default::default(),
+            commit_write_time: None,
             statistics: Default::default(),
         };
         for image in checkpoint.replicas {

@@ -1,5 +1,7 @@
 //! Chooses the next job and takes in results. Each kind of job has its own concurrency limit.
 
+use std::time::Duration;
+
 use super::{DiskStore, ReadRequest};
 use crate::job::{Outcome, Task};
 use crate::{Job, JobResult, StoreEvent};
@@ -28,8 +30,8 @@ impl DiskStore {
         if self.failure.is_some() {
             return None;
         }
-        if let Some(write) = self.log.start_write() {
-            return Some(Task::WriteFrame(write));
+        if let Some(task) = self.poll_log_task() {
+            return Some(task);
         }
         if self.is_shutting_down {
             return None;
@@ -39,7 +41,23 @@ impl DiskStore {
             return Some(Task::CreateSegment { index: self.log.get_segment_count() });
         }
         // A flush may have requested a log sync.
-        self.poll_flush_task().or_else(|| self.log.start_write().map(Task::WriteFrame))
+        self.poll_flush_task().or_else(|| self.poll_log_task())
+    }
+
+    fn poll_log_task(&mut self) -> Option<Task> {
+        if self.log.can_delay_write()
+            && self.now
+                < *self.commit_write_time.get_or_insert(self.now + self.disk.config.commit_write_delay)
+        {
+            return None;
+        }
+        self.commit_write_time = None;
+        self.log.start_write().map(Task::WriteFrame)
+    }
+
+    /// Returns how long after the last `set_time` a job becomes due without any other input.
+    pub fn get_timeout(&self) -> Option<Duration> {
+        self.commit_write_time.filter(|_| self.failure.is_none()).map(|time| time.saturating_sub(self.now))
     }
 
     fn poll_read_task(&mut self) -> Option<Task> {

@@ -291,6 +291,19 @@ impl MemoryFile {
         state.inodes.get_mut(&self.inode_number).expect("lock_state checked that the inode exists")
     }
 
+    fn sync_operations(&self, is_selected: impl Fn(&FileOperation) -> bool) -> io::Result<()> {
+        let mut state = self.lock_state()?;
+        state.count_operation()?;
+        let should_fail = std::mem::take(&mut state.should_fail_sync);
+        let inode = self.get_inode(&mut state);
+        let operations: Vec<_> = inode.unsynced.extract_if(.., |operation| is_selected(operation)).collect();
+        if should_fail {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
+        operations.iter().for_each(|operation| operation.apply_to(&mut inode.durable));
+        Ok(())
+    }
+
     fn modify_content(&self, state: &mut State, operation: FileOperation) -> io::Result<()> {
         state.count_operation()?;
         let inode = self.get_inode(state);
@@ -331,6 +344,17 @@ impl File for MemoryFile {
         self.modify_content(&mut state, FileOperation::Write { data: Bytes::copy_from_slice(data), offset })
     }
 
+    fn write_durably_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.write_at(data, offset)?;
+        let end = offset + data.len() as u64;
+        self.sync_operations(|operation| match operation {
+            FileOperation::Write { data, offset: start } => {
+                *start < end && offset < start + data.len() as u64
+            }
+            FileOperation::PunchHole(_) => true,
+        })
+    }
+
     fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
         self.modify_content(&mut *self.lock_state()?, FileOperation::PunchHole(range))
     }
@@ -344,15 +368,6 @@ impl File for MemoryFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        let mut state = self.lock_state()?;
-        state.count_operation()?;
-        let should_fail = std::mem::take(&mut state.should_fail_sync);
-        let inode = self.get_inode(&mut state);
-        let operations = std::mem::take(&mut inode.unsynced);
-        if should_fail {
-            return Err(io::Error::from_raw_os_error(libc::EIO));
-        }
-        operations.iter().for_each(|operation| operation.apply_to(&mut inode.durable));
-        Ok(())
+        self.sync_operations(|_| true)
     }
 }

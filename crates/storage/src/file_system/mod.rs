@@ -47,6 +47,8 @@ pub trait File: Send + Sync {
     /// Like `read_at`, but fails rather than wait for the device.
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
+    /// Writes `data` and syncs it, but not necessarily earlier writes.
+    fn write_durably_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
     /// Frees `range`, which then reads as zeros. The length of the file stays.
     fn punch_hole(&self, range: Range<u64>) -> io::Result<()>;
     /// Starts writing the dirty pages of `range` to the device. Guarantees no durability.

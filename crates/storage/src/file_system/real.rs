@@ -1,7 +1,7 @@
 //! The Linux file system.
 
 use std::any::Any;
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
@@ -130,6 +130,20 @@ impl File for RealFile {
 
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(data, offset)
+    }
+
+    fn write_durably_at(&self, mut data: &[u8], mut offset: u64) -> io::Result<()> {
+        while !data.is_empty() {
+            let write =
+                || rustix::io::pwritev2(&self.file, &[IoSlice::new(data)], offset, ReadWriteFlags::DSYNC);
+            let length = rustix::io::retry_on_intr(write)?;
+            if length == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            data = &data[length..];
+            offset += length as u64;
+        }
+        Ok(())
     }
 
     fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {

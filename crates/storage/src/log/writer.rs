@@ -137,6 +137,12 @@ impl LogWriter {
         LogStart { last_frame: self.get_last_frame(), run: self.run }
     }
 
+    /// Whether the only queued frame needs no sync and has room for more records.
+    pub fn can_delay_write(&self) -> bool {
+        self.batches.front().is_some_and(|batch| !batch.needs_sync && !batch.is_sealed)
+            && self.batches.len() == 1
+    }
+
     pub fn start_write(&mut self) -> Option<FrameWrite> {
         if self.is_writing {
             return None;
@@ -247,9 +253,13 @@ impl FrameWrite {
             &records,
             self.batch.payload_length,
         );
+        let has_unsynced_predecessor = self.identity.durable_number + 1 < self.identity.number;
         (self.unsynced_file.take().map_or(Ok(()), |file| file.sync_data()))
-            .and_then(|()| self.file.write_at(frame, self.offset))
-            .and_then(|()| if self.batch.needs_sync { self.file.sync_data() } else { Ok(()) })
+            .and_then(|()| match (self.batch.needs_sync, has_unsynced_predecessor) {
+                (true, false) => self.file.write_durably_at(frame, self.offset),
+                (true, true) => self.file.write_at(frame, self.offset).and_then(|()| self.file.sync_data()),
+                (false, _) => self.file.write_at(frame, self.offset),
+            })
             .map_err(|error| add_context("write", &get_segment_name(self.segment_index))(error))
     }
 }

@@ -1,6 +1,7 @@
 //! Scenarios on a disk that returns what was written.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use voldrain_storage::*;
 use voldrain_types::{BLOCK_SIZE, ReplicaId, SequenceNumber, VolumeId};
@@ -38,6 +39,21 @@ fn commit_record_is_written_but_not_synced() {
     assert_eq!(run_until_idle(&mut store), []);
     drop(store);
     assert_eq!(read_blocks(&mut open_store(&disk), REPLICA, 0..1), Ok(build_data(7, 1)));
+}
+
+#[test]
+fn commit_record_waits_for_the_write_delay() {
+    let commit_write_delay = Duration::from_secs(1);
+    let config = StoreConfig { commit_write_delay, ..StoreConfig::new_small() };
+    let mut store = DiskStore::open(Arc::new(MemoryFileSystem::new(1)), config).unwrap();
+    store.create_replica(REPLICA, VolumeId(1));
+    store.run_jobs();
+    store.submit_record(REPLICA, Record::Commit(SequenceNumber(0)));
+    assert!(store.poll_job().is_none());
+    assert_eq!(store.get_timeout(), Some(commit_write_delay));
+    store.set_time(commit_write_delay);
+    assert!(store.poll_job().is_some());
+    assert_eq!(store.get_timeout(), None);
 }
 
 #[test]
