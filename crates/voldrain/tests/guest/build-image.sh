@@ -44,7 +44,7 @@ build_kernel() {
     cp build/busybox/bin/busybox "$initramfs"
     local patterns=(crypto lib block 'net/(9p|core|tls|handshake)' 'fs/(9p|ext4|jbd2|netfs|fscache|configfs|mbcache)'
         'drivers/(nvme|virtio|block/brd|block/virtio_blk|net/virtio_net|net/net_failover)')
-    find "$modules" -type f -regextype posix-extended -regex "$modules/kernel/($(IFS='|' && echo "${patterns[*]}"))[/.].*" \
+    find "$modules" -type f -regextype posix-extended -regex ".*/kernel/($(IFS='|' && echo "${patterns[*]}"))[/.].*" \
         -exec cp -t "$initramfs/lib/modules/$release" '{}' +
     find "$initramfs" -name '*.ko.xz' -exec build/busybox/bin/busybox unxz '{}' +
     cp "$modules/modules.builtin" "$initramfs/lib/modules/$release"
