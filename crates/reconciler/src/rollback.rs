@@ -87,7 +87,7 @@ impl Reconciler {
         }
         let description = format!(
             "the control store was rolled back: {evidence}. Nothing is committed until the current store \
-             is restored or `voldrain recover-store --accept-rollback` is run"
+             is restored or `voldrain recover store --accept-rollback` is run"
         );
         tracing::error!("{description}");
         self.rollback.description = Some(description.clone());

@@ -162,6 +162,13 @@ impl Reconciler {
             self.resume_rollout(actor, &mut rollout);
             return self.accept_rollout(rollout);
         }
+        // Repeating the command of a completed rollout must not restart the fleet a second time.
+        if let Ok(rollout) = self.find_rollout(&request.label)
+            && rollout.state == RolloutState::Completed
+            && nodes.iter().all(|&node| rollout.entries.iter().any(|entry| entry.node == node))
+        {
+            return self.accept_rollout(rollout.clone());
+        }
         while self.rollouts.len() >= MAX_ROLLOUT_COUNT
             && let Some((id, _)) = self.rollouts.pop_first()
         {
@@ -280,7 +287,7 @@ impl Reconciler {
         let node = &self.nodes[&entry.node];
         let name = node.record.name.clone();
         match (action, entry.phase) {
-            (RolloutAction::CommandStarted { .. }, Phase::Ready)
+            (RolloutAction::CommandStarted { .. }, Phase::Ready | Phase::Executing)
                 if rollout.state == RolloutState::Running =>
             {
                 if node.get_state() != NodeState::Retired {
@@ -297,8 +304,7 @@ impl Reconciler {
                 let message = format!("the command failed on {name}: {message}");
                 self.set_rollout_state(Some(actor), rollout, RolloutState::Failed, Some(message));
             }
-            (RolloutAction::CommandStarted { .. }, Phase::Executing)
-            | (RolloutAction::CommandSucceeded { .. }, Phase::Restarting | Phase::CatchingUp | Phase::Done)
+            (RolloutAction::CommandSucceeded { .. }, Phase::Restarting | Phase::CatchingUp | Phase::Done)
             | (RolloutAction::CommandFailed { .. }, Phase::Failed)
             | (RolloutAction::Skip { .. }, Phase::Skipped | Phase::Done) => {}
             (RolloutAction::Skip { .. }, _) => self.skip_node(actor, &rollout.label, entry)?,

@@ -127,6 +127,7 @@ async fn follow_drains(
     drains: &mut Vec<Drain>,
 ) -> Result<()> {
     let deadline = Instant::now() + timeout;
+    print_message(format!("draining {} under label {}", format_list(&request.nodes), request.label));
     let mut progress = DrainProgress::new()?;
     let is_complete = |drain: &Drain| {
         drain.state == NodeState::Retired || (drain.state == NodeState::Drained && !request.retire)

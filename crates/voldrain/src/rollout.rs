@@ -8,7 +8,7 @@ use voldrain_api::{Rollout, RolloutAction, RolloutNodePhase, RolloutRequest, Rol
 
 use crate::Incomplete;
 use crate::context::{Context, parse_duration};
-use crate::output::{format_list, format_rows, format_section};
+use crate::output::{format_list, format_rows, format_section, print_message};
 use crate::rollout_runner::{RolloutRunner, lock_rollout};
 use crate::shell_template::ShellTemplate;
 use crate::tables::get_rollout_nodes;
@@ -86,6 +86,11 @@ impl RolloutCommand {
                 let rollout = client
                     .start_rollout(&RolloutRequest { label, wave_size, nodes, late_node_timeout_ms })
                     .await?;
+                if rollout.state == RolloutState::Completed {
+                    print_message(
+                        "this rollout was already completed and nothing is restarted; another pass needs a new label",
+                    );
+                }
                 let mut runner = RolloutRunner::new(client, ShellTemplate::new(&exec), rollout);
                 let result = runner.run_until_stopped(timeout).await;
                 print_rollout(context, runner.get_rollout())?;

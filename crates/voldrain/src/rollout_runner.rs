@@ -56,8 +56,7 @@ pub struct RolloutRunner {
     unreported_results: VecDeque<(String, RolloutAction)>,
     /// Nodes with a command that is running or whose result is not recorded yet.
     busy_nodes: HashSet<String>,
-    /// Nodes whose command an earlier runner started without recording a result, and nodes for which
-    /// this runner sent `CommandStarted` and may have missed the answer.
+    /// Nodes for which this runner sent `CommandStarted` and may have missed the answer.
     claimed_nodes: HashSet<String>,
     last_report_time: Instant,
 }
@@ -73,9 +72,7 @@ impl RolloutRunner {
         Self {
             client,
             template,
-            claimed_nodes: get_rollout_nodes(&rollout, RolloutNodePhase::Executing)
-                .map(str::to_owned)
-                .collect(),
+            claimed_nodes: HashSet::new(),
             rollout,
             commands: JoinSet::new(),
             unreported_results: VecDeque::new(),
@@ -146,10 +143,10 @@ impl RolloutRunner {
         if !may_start_commands || self.rollout.state != RolloutState::Running {
             return Ok(());
         }
-        let interrupted_nodes = get_rollout_nodes(&self.rollout, RolloutNodePhase::Executing)
+        let unconfirmed_nodes = get_rollout_nodes(&self.rollout, RolloutNodePhase::Executing)
             .filter(|node| self.claimed_nodes.contains(*node));
         let offered_nodes: Vec<String> = get_rollout_nodes(&self.rollout, RolloutNodePhase::Ready)
-            .chain(interrupted_nodes)
+            .chain(unconfirmed_nodes)
             .filter(|node| !self.busy_nodes.contains(*node))
             .map(str::to_owned)
             .collect();

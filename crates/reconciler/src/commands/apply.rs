@@ -192,7 +192,10 @@ impl Reconciler {
         } else if spec.logical_block_size.is_some_and(|size| size != 512 && size != BLOCK_SIZE as u32) {
             return reject_argument(format!("logical_block_size must be 512 or {BLOCK_SIZE}"));
         } else if BTreeSet::from_iter(&nodes).len() < nodes.len() {
-            return reject_argument("replica_nodes lists a node twice".into());
+            return reject_argument(format!(
+                "replica_nodes lists a node twice: {}",
+                spec.replica_nodes.join(",")
+            ));
         } else if !nodes.is_empty() && nodes.len() != usize::from(replica_count) {
             return reject_argument(format!(
                 "replicas is {replica_count}, but replica_nodes lists {} nodes",

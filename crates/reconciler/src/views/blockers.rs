@@ -201,7 +201,8 @@ impl Reconciler {
         let target = self.get_node_name(record.target_node);
         let phase =
             volume.get_epoch_status().filter(|_| self.is_target_running(volume)).map(|status| status.phase);
-        let override_hint = "run `voldrain recover` to continue from one replica and accept the loss of data";
+        let override_hint =
+            "run `voldrain recover volume` to continue from one replica and accept the loss of data";
         let has_no_source =
             volume.find_replica_status(volume.get_target_member()).is_some_and(|status| status.has_no_source);
         Some(match phase {

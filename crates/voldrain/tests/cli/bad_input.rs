@@ -86,7 +86,7 @@ async fn one_invalid_entry_refuses_the_whole_manifest() {
         ("{name: b, size: 1MiB, replica_nodes: [node-9]}", "node-9"),
         ("{name: b, size: large}", "line 3"),
         ("{name: b}", "size"),
-        ("{name: a, size: 2MiB}", "more than once"),
+        ("{name: a, size: 2MiB}", "volume a"),
     ];
     for (entry, fragment) in cases {
         workspace.write_file("volumes.yaml", format!("volumes:\n- {{name: a, size: 1MiB}}\n- {entry}\n"));

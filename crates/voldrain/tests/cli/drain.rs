@@ -1,19 +1,30 @@
 //! Labels, drains, blockers and `ok-to-stop`.
 
 use serde_json::json;
+use tokio::io::AsyncReadExt;
+use tokio::process::Child;
+use tokio::time::timeout;
 use voldrain_api::{ControllerStatus, DrainRequest};
 
-use crate::harness::{Workspace, select_field, wait_for_outcome, wait_until};
+use crate::harness::{HOST_NQN, TIMEOUT, Workspace, select_field, wait_for_outcome, wait_until};
 
 /// Creates a cluster in which `node-0` holds the only replica of `pinned` and has nowhere to move it.
 async fn create_blocked_cluster() -> Workspace {
     let workspace = Workspace::with_cluster("--nodes 2").await;
-    let host_nqn = crate::harness::HOST_NQN;
     workspace
-        .run_ok(&format!("create volume pinned --size 1MiB --replica-nodes node-0 --host {host_nqn}"))
+        .run_ok(&format!("create volume pinned --size 1MiB --replica-nodes node-0 --host {HOST_NQN}"))
         .await;
     workspace.run_ok("cordon node-1 --label full").await;
     workspace
+}
+
+/// Returns once the command has announced that its label is committed.
+async fn spawn_waiting_drain(workspace: &Workspace) -> Child {
+    let mut drain = workspace.spawn("drain node-0 --label patch");
+    let mut announcement = [0; b"draining".len()];
+    timeout(TIMEOUT, drain.stderr.as_mut().unwrap().read_exact(&mut announcement)).await.unwrap().unwrap();
+    assert_eq!(&announcement, b"draining");
+    drain
 }
 
 #[tokio::test]
@@ -50,7 +61,7 @@ async fn patch_cycle_under_load_copies_data_only_to_the_restarted_node() {
     assert_eq!((&drains[0]["state"], &drains[0]["remaining_count"]), (&json!("retired"), &json!(0)));
     workspace.run_ok("ok-to-stop node-0").await;
     workspace.run_ok("cluster kill --dir cluster node-0").await;
-    load.wait_for_requests(300, crate::harness::TIMEOUT).await.unwrap();
+    load.wait_for_requests(300, TIMEOUT).await.unwrap();
     workspace.run_ok("cluster start --dir cluster node-0").await;
     let nodes = workspace.get_json("uncordon node-0 --label patch --wait").await;
     assert_eq!(nodes[0]["out_of_sync_replica_count"], 0);
@@ -103,9 +114,7 @@ async fn blocked_drain_finishes_by_itself_once_a_destination_exists() {
 #[tokio::test]
 async fn waiting_drain_exits_with_3_when_its_label_is_removed() {
     let workspace = create_blocked_cluster().await;
-    let drain = workspace.spawn("drain node-0 --label patch");
-    wait_until("node-0 is draining", async || workspace.get_node("node-0").await["state"] == "draining")
-        .await;
+    let drain = spawn_waiting_drain(&workspace).await;
     workspace.run_ok("uncordon node-0 --label patch").await;
     assert!(wait_for_outcome(drain).await.expect_exit_code(3).stderr.contains("cancelled"));
 }
@@ -113,9 +122,7 @@ async fn waiting_drain_exits_with_3_when_its_label_is_removed() {
 #[tokio::test]
 async fn waiting_drain_outlasts_a_controller_restart() {
     let workspace = create_blocked_cluster().await;
-    let drain = workspace.spawn("drain node-0 --label patch");
-    wait_until("node-0 is draining", async || workspace.get_node("node-0").await["state"] == "draining")
-        .await;
+    let drain = spawn_waiting_drain(&workspace).await;
     workspace.run_ok("cluster kill --dir cluster controller-0").await;
     // This fails only after the client's own retries, so the waiting command has seen errors too.
     workspace.run("status").await.expect_error("cannot reach");
@@ -167,7 +174,7 @@ async fn kill_leader_throughout_drains(cluster_options: &str) {
         let start = std::time::Instant::now();
         // Polls without a pause, because the whole drain takes a few milliseconds.
         while round > 0 && client.get_drains(&request.nodes).await.unwrap()[0].remaining_count > threshold {
-            assert!(start.elapsed() < crate::harness::TIMEOUT, "the drain of {node} makes no progress");
+            assert!(start.elapsed() < TIMEOUT, "the drain of {node} makes no progress");
         }
         cluster.kill(&[&leader.name]).await.unwrap();
         cluster.start(&[&leader.name]).await.unwrap();

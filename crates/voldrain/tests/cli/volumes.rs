@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::{HOST_NQN, Workspace, select_field};
+use crate::harness::{HOST_NQN, Workspace, select_field, wait_until};
 
 #[tokio::test]
 async fn each_volume_command_can_be_repeated() {
@@ -68,10 +68,7 @@ async fn node_is_removed_only_after_its_evacuation() {
     assert_ne!(workspace.run("delete node node-0").await.exit_code, Some(0));
     assert_eq!(workspace.get_json("evacuate node-0").await[0]["replica_count"], 0);
     workspace.run_ok("cluster stop --dir cluster node-0").await;
-    crate::harness::wait_until("node-0 is offline", async || {
-        workspace.get_node("node-0").await["online"] == false
-    })
-    .await;
+    wait_until("node-0 is offline", async || workspace.get_node("node-0").await["online"] == false).await;
     workspace.run_ok("delete node node-0").await;
     assert_eq!(
         select_field(&workspace.get_json("get nodes").await, "name"),
