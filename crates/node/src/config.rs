@@ -44,7 +44,7 @@ pub struct NodeArgs {
     #[arg(long, value_name = "SIZE")]
     pub capacity: Option<ByteSize>,
 
-    /// The number of data-path threads, fixed when the data directory is formatted
+    /// The number of data-path event loops, fixed when the data directory is formatted
     /// [default: one for every 8 cores, from 1 to 8]
     #[arg(long, value_name = "COUNT")]
     pub shards: Option<u16>,
@@ -85,6 +85,14 @@ pub struct NodeArgs {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[serde(default, with = "humantime_serde")]
     pub shutdown_timeout: Option<Duration>,
+
+    /// How long a shard polls for the next event before it sleeps, such as 200us [default: 0s]
+    // It saves a wake-up on each hop of a request. It is off because a node under any steady load then
+    // uses a whole core for each shard. Turn it on where cores are dedicated and depth-1 latency
+    // matters. See journal/shard-threads.md.
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[serde(default, with = "humantime_serde")]
+    pub busy_poll: Option<Duration>,
 }
 
 /// The validated settings of a node.
@@ -102,6 +110,7 @@ pub(crate) struct NodeConfig {
     pub tls_directory: Option<PathBuf>,
     pub trusted_networks: Vec<IpNet>,
     pub shutdown_timeout: Duration,
+    pub busy_poll: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -175,6 +184,7 @@ impl NodeConfig {
             tls_directory: get_setting!(tls_dir),
             trusted_networks: get_setting!(trusted_networks).unwrap_or_default(),
             shutdown_timeout: get_setting!(shutdown_timeout).unwrap_or(DEFAULT_SHUTDOWN_TIMEOUT),
+            busy_poll: get_setting!(busy_poll).unwrap_or_default(),
         };
         config.validate()?;
         Ok(config)

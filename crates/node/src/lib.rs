@@ -1,6 +1,6 @@
 //! The node daemon: the sockets, threads and clocks around the NVMe target, replication and storage.
 //!
-//! Each shard is a thread with an event loop that owns a replication engine, a store and an NVMe
+//! Each shard is an event loop that owns a replication engine, a store and an NVMe
 //! target. A volume belongs to one shard and so do all connections of one host; a request for another
 //! shard's volume crosses by an ordered mailbox. The control thread does everything else.
 
@@ -33,7 +33,7 @@ pub fn run(arguments: NodeArgs) -> Result<()> {
 
     let run = RunId(rand::random());
     let (event_sender, events) = tokio::sync::mpsc::unbounded_channel();
-    let (shards, threads) = shard::start_shards(&directory, run, event_sender)?;
+    let (shards, threads) = shard::start_shards(&config, &directory, run, event_sender)?;
     let directory = std::sync::Arc::new(directory);
     let service =
         control::serve(config, credentials, directory.clone(), listeners, run, shards.clone(), events);

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::job::Task;
 use crate::{DiskStore, Job, JobResult, StoreError};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -64,21 +65,38 @@ impl JobRunner {
 
     /// Starts the jobs of `store`. Call it once per batch of events, before the event loop sleeps.
     pub fn dispatch_jobs(&mut self, store: &mut DiskStore) {
+        if let Some(job) = self.dispatch_jobs_except_log_write(store) {
+            self.start_job(job);
+        }
+    }
+
+    /// Like `dispatch_jobs`, but returns the next log write. The caller runs it and passes its result
+    /// to `DiskStore::handle_job_result`. Until then no other log write is returned.
+    pub fn dispatch_jobs_except_log_write(&mut self, store: &mut DiskStore) -> Option<Job> {
         store.set_time(self.start_time.elapsed());
+        let mut log_write = None;
         while let Some(job) = store.poll_job() {
-            self.running_count += 1;
-            let mut queue = self.shared.queue.lock();
-            queue.jobs.push_back(job);
-            let needs_thread = queue.jobs.len() > queue.available_count;
-            queue.available_count += usize::from(needs_thread);
-            drop(queue);
-            if needs_thread {
-                let shared = self.shared.clone();
-                let builder = std::thread::Builder::new().name("storage".to_owned());
-                builder.spawn(move || run_worker(&shared)).expect("cannot start a storage thread");
-            } else {
-                self.shared.job_added.notify_one();
+            match job.task {
+                Task::WriteFrame(_) if log_write.is_none() => log_write = Some(job),
+                _ => self.start_job(job),
             }
+        }
+        log_write
+    }
+
+    fn start_job(&mut self, job: Job) {
+        self.running_count += 1;
+        let mut queue = self.shared.queue.lock();
+        queue.jobs.push_back(job);
+        let needs_thread = queue.jobs.len() > queue.available_count;
+        queue.available_count += usize::from(needs_thread);
+        drop(queue);
+        if needs_thread {
+            let shared = self.shared.clone();
+            let builder = std::thread::Builder::new().name("storage".to_owned());
+            builder.spawn(move || run_worker(&shared)).expect("cannot start a storage thread");
+        } else {
+            self.shared.job_added.notify_one();
         }
     }
 

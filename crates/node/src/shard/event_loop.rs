@@ -4,15 +4,20 @@
 //! each socket once. Batches therefore grow with load, and an idle shard blocks without a timer.
 
 use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Buf;
+use mio::unix::SourceFd;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
+};
 use slab::Slab;
 use tokio::sync::mpsc::UnboundedSender;
 use voldrain_nvme::target::{Target, TargetConfig};
 use voldrain_replication::{Engine, EngineConfig, Reply, Request, WireMessage};
-use voldrain_storage::{DiskStore, JobRunner};
+use voldrain_storage::{DiskStore, Job, JobResult, JobRunner};
 use voldrain_types::control::Update;
 use voldrain_types::{NodeId, Timestamp};
 
@@ -23,7 +28,7 @@ use super::reporter::Reporter;
 use super::{ShardEvent, ShardMessage, ShardSet};
 use crate::socket::{ReceiveBuffer, Socket};
 
-const MAX_EVENT_COUNT: usize = 256;
+const TIMER_TOKEN: mio::Token = mio::Token(usize::MAX - 1);
 /// With more unsent output than this, a host's or a peer's requests are not read.
 const THROTTLE_BYTES: usize = 4 << 20;
 /// A link with more unsent requests than this is closed. Targets do not wait for a syncing member, so
@@ -35,7 +40,10 @@ pub(super) struct Shard {
     pub now: Timestamp,
     pub shards: ShardSet,
     pub events: UnboundedSender<ShardEvent>,
-    pub poll: mio::Poll,
+    registry: mio::Registry,
+    /// A descriptor instead of a poll timeout, so that a deadline also wakes the standby thread.
+    timer: OwnedFd,
+    timer_deadline: Timestamp,
     pub engine: Engine<DiskStore>,
     job_runner: JobRunner,
     /// Replaced at the first snapshot, which gives the node's id. It has no connections until then.
@@ -50,7 +58,9 @@ pub(super) struct Shard {
     pub counters: PublishedCounters,
     receive_buffer: ReceiveBuffer,
     has_snapshot: bool,
-    is_stopping: bool,
+    pub is_stopping: bool,
+    slot_buffer: Vec<usize>,
+    message_buffer: Vec<ShardMessage>,
 }
 
 fn create_target(node: NodeId) -> Target {
@@ -61,12 +71,14 @@ impl Shard {
     pub fn new(
         config: EngineConfig,
         store: DiskStore,
-        poll: mio::Poll,
+        poll: &mio::Poll,
         shards: ShardSet,
         events: UnboundedSender<ShardEvent>,
-    ) -> Self {
+    ) -> io::Result<Self> {
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER_TOKEN, mio::Interest::READABLE)?;
         let (index, runner_shards) = (config.shard_index, shards.clone());
-        Self {
+        Ok(Self {
             index,
             job_runner: JobRunner::new(move || runner_shards.get_shard(index).notify()),
             now: shards.get_time(),
@@ -83,51 +95,83 @@ impl Shard {
             is_stopping: false,
             shards,
             events,
-            poll,
-        }
+            registry: poll.registry().try_clone()?,
+            timer,
+            timer_deadline: Timestamp::ZERO,
+            slot_buffer: Vec::new(),
+            message_buffer: Vec::new(),
+        })
     }
 
-    pub fn run(mut self) -> Result<()> {
-        let mut events = mio::Events::with_capacity(MAX_EVENT_COUNT);
-        let (mut messages, mut slots) = (Vec::new(), Vec::new());
-        while !self.is_stopping {
-            self.wait_for_events(&mut events)?;
+    /// Runs one iteration, and returns a log write for the caller to run. Only the polling thread passes
+    /// `events` and reads the mailbox.
+    pub fn run_iteration(
+        &mut self,
+        events: Option<&mio::Events>,
+        write_result: Option<JobResult>,
+    ) -> io::Result<Option<Job>> {
+        self.now = self.shards.get_time();
+        self.shards.set_busy_since(self.index, self.now);
+        let mut slots = std::mem::take(&mut self.slot_buffer);
+        if let Some(events) = events {
             events.iter().for_each(|event| self.connections.handle_event(event));
+            let mut messages = std::mem::take(&mut self.message_buffer);
             self.shards.get_shard(self.index).receive_batch(&mut messages);
             messages.drain(..).for_each(|message| self.handle_message(message));
+            self.message_buffer = messages;
             self.connections.take_receive_list(&mut slots);
             slots.drain(..).for_each(|slot| self.receive(slot));
-            self.job_runner.collect_results(self.engine.get_store_mut());
-            self.run_state_machines();
-            self.send_shard_batches();
-            self.connections.take_send_list(&mut slots);
-            slots.drain(..).for_each(|slot| self.send(slot));
-            self.job_runner.dispatch_jobs(self.engine.get_store_mut());
-            self.publish_changes();
         }
-        // Hosts and peers learn of the exit now, not after the store has been flushed.
-        drop(self.connections);
-        Ok(self.job_runner.shutdown(self.engine.get_store_mut())?)
+        if let Some(result) = write_result {
+            self.engine.get_store_mut().handle_job_result(result);
+        }
+        self.job_runner.collect_results(self.engine.get_store_mut());
+        self.run_state_machines();
+        self.send_shard_batches();
+        self.connections.take_send_list(&mut slots);
+        slots.drain(..).for_each(|slot| self.send(slot));
+        self.slot_buffer = slots;
+        let write = self.job_runner.dispatch_jobs_except_log_write(self.engine.get_store_mut());
+        self.publish_changes();
+        self.schedule_next_iteration()?;
+        self.shards.set_busy_since(self.index, Timestamp::ZERO);
+        Ok(write)
     }
 
-    fn wait_for_events(&mut self, events: &mut mio::Events) -> io::Result<()> {
-        let may_block = !self.connections.has_listed_connections()
-            && self.shards.get_shard(self.index).prepare_to_block();
+    fn schedule_next_iteration(&mut self) -> io::Result<()> {
         let deadlines = [
             self.engine.get_next_deadline(),
             self.target.get_next_deadline(),
             self.engine.get_store_mut().get_timeout().map(|timeout| self.now + timeout),
             self.load_meter.get_next_deadline(),
         ];
-        let timeout = match may_block {
-            true => deadlines.into_iter().flatten().min().map(|deadline| deadline.saturating_sub(self.now)),
-            false => Some(Duration::ZERO),
-        };
-        self.shards.set_busy_since(self.index, Timestamp::ZERO);
-        let result = self.poll.poll(events, timeout);
-        self.now = self.shards.get_time();
-        self.shards.set_busy_since(self.index, self.now);
-        result.or_else(|error| if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) })
+        let deadline = deadlines.into_iter().flatten().min();
+        if self.connections.has_listed_connections() || deadline.is_some_and(|deadline| deadline <= self.now)
+        {
+            self.shards.get_shard(self.index).notify();
+        } else if let Some(deadline) = deadline
+            && (deadline < self.timer_deadline || self.timer_deadline <= self.now)
+        {
+            self.timer_deadline = deadline;
+            let delay = deadline.saturating_sub(self.shards.get_time()).max(Duration::from_nanos(1));
+            let it_value = delay.try_into().map_err(io::Error::other)?;
+            let setting = Itimerspec { it_value, it_interval: Default::default() };
+            timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)?;
+        }
+        Ok(())
+    }
+
+    /// Closes the sockets and then the store, so that hosts and peers do not wait for its flush.
+    pub fn close(mut self) -> Result<()> {
+        drop(self.connections);
+        let store = self.engine.get_store_mut();
+        self.shards.get_shard(self.index).receive_batch(&mut self.message_buffer);
+        for message in self.message_buffer {
+            if let ShardMessage::LogWritten(result) = message {
+                store.handle_job_result(*result);
+            }
+        }
+        Ok(self.job_runner.shutdown(store)?)
     }
 
     fn handle_message(&mut self, message: ShardMessage) {
@@ -152,6 +196,7 @@ impl Shard {
                 self.handle_connect_result(key, attempt_number, socket);
             }
             ShardMessage::HostConnection(connection) => self.accept_host(*connection),
+            ShardMessage::LogWritten(result) => self.engine.get_store_mut().handle_job_result(*result),
             ShardMessage::Stop => self.is_stopping = true,
             ShardMessage::HostRequest { origin_index, request } => self.submit_request(origin_index, request),
             ShardMessage::HostResponse(response) => self.target.handle_host_response(self.now, response),
@@ -199,7 +244,7 @@ impl Shard {
 
     /// Returns whether the connection was added. If not, its state machine has been told.
     pub fn add_connection(&mut self, socket: Socket, role: ConnectionRole) -> bool {
-        let result = self.connections.insert(self.poll.registry(), socket, role);
+        let result = self.connections.insert(&self.registry, socket, role);
         if let Err(error) = &result {
             tracing::warn!(%error, ?role, "cannot register a connection");
             self.report_closed(role);

@@ -1,7 +1,8 @@
 //! Ordered message batches to a shard. A sender makes a system call only if the shard is blocked.
 
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::sync::{Mutex, MutexGuard};
+
+use parking_lot::{Mutex, MutexGuard};
 
 const RUNNING: u8 = 0;
 const NOTIFIED: u8 = 1;
@@ -44,13 +45,33 @@ impl<Message> Mailbox<Message> {
     /// Makes the receiver run at least one more loop iteration.
     pub fn notify(&self) {
         if self.state.swap(NOTIFIED, Ordering::AcqRel) == BLOCKED {
-            self.waker.wake().expect("a write to an open eventfd succeeds");
+            self.wake_receiver();
         }
+    }
+
+    pub fn is_notified(&self) -> bool {
+        self.state.load(Ordering::Relaxed) == NOTIFIED
+    }
+
+    /// Turns a pending notification, and any later one, into an event for the thread that polls next.
+    pub fn prepare_to_leave(&self) {
+        if !self.prepare_to_block() {
+            self.wake_receiver();
+        }
+    }
+
+    /// Spares senders the system call again, and keeps a pending notification.
+    pub fn resume_running(&self) {
+        let _ = self.state.compare_exchange(BLOCKED, RUNNING, Ordering::AcqRel, Ordering::Acquire);
+    }
+
+    fn wake_receiver(&self) {
+        self.waker.wake().expect("a write to an open eventfd succeeds");
     }
 
     /// Returns whether the receiver may block, which it may not if a notification is pending.
     pub fn prepare_to_block(&self) -> bool {
-        self.state.compare_exchange(RUNNING, BLOCKED, Ordering::AcqRel, Ordering::Acquire).is_ok()
+        self.state.compare_exchange(RUNNING, BLOCKED, Ordering::AcqRel, Ordering::Acquire) != Err(NOTIFIED)
     }
 
     /// Clears the notification and swaps the messages into the empty `batch`.
@@ -61,7 +82,7 @@ impl<Message> Mailbox<Message> {
     }
 
     fn lock_messages(&self) -> MutexGuard<'_, Vec<Message>> {
-        self.messages.lock().expect("no thread panics while it holds a mailbox lock")
+        self.messages.lock()
     }
 }
 

@@ -7,6 +7,7 @@ mod load_meter;
 mod mailbox;
 mod replica_side;
 mod reporter;
+mod threads;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -18,12 +19,14 @@ use anyhow::{Context, Result, anyhow};
 use tokio::sync::mpsc::UnboundedSender;
 use voldrain_nvme::target::{ConnectionOptions, Handshake};
 use voldrain_replication::{EngineConfig, LinkKey};
-use voldrain_storage::{DiskStore, RealFileSystem, StoreConfig};
+use voldrain_storage::{DiskStore, JobResult, RealFileSystem, StoreConfig};
 use voldrain_types::control::{NodeMessage, Report, Update};
 use voldrain_types::{HostRequest, HostResponse, NodeId, PathState, RunId, Timestamp, VolumeId};
 
 use self::event_loop::Shard;
 use self::mailbox::Mailbox;
+use self::threads::ShardThreads;
+use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
 use crate::metrics::Metrics;
 use crate::socket::Socket;
@@ -58,6 +61,8 @@ pub(crate) enum ShardMessage {
         socket: Option<Box<Socket>>,
     },
     HostConnection(Box<HostConnection>),
+    /// From the shard's other thread, if it finished a log write during an iteration.
+    LogWritten(Box<JobResult>),
     Stop,
     // The remaining messages pass between shards.
     HostRequest {
@@ -167,6 +172,7 @@ impl Drop for ExitNotifier {
 
 /// Recovers the stores in parallel, and then starts one thread for each.
 pub(crate) fn start_shards(
+    config: &NodeConfig,
     directory: &DataDirectory,
     run: RunId,
     events: UnboundedSender<ShardEvent>,
@@ -190,12 +196,12 @@ pub(crate) fn start_shards(
     })?;
     let shards =
         ShardSet(Arc::new(SharedState { handles, metrics: Metrics::default(), origin: Instant::now() }));
-    let mut threads = Vec::new();
+    let (mut threads, busy_poll) = (Vec::new(), config.busy_poll);
     for ((index, poll), store) in (0..shard_count).zip(polls).zip(stores) {
         let (shards, notifier) = (shards.clone(), ExitNotifier(events.clone()));
         threads.push(std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
             let config = EngineConfig::new(run, index, shard_count);
-            Shard::new(config, store, poll, shards, notifier.0.clone()).run()
+            ShardThreads::run(Shard::new(config, store, &poll, shards, notifier.0.clone())?, poll, busy_poll)
         })?);
     }
     Ok((shards, threads))
