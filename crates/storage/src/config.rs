@@ -43,7 +43,7 @@ impl Default for StoreConfig {
             checkpoint_interval: Duration::from_secs(20),
             max_log_bytes: 512 * MIB,
             flush_bytes: 2 * MIB,
-            max_dirty_bytes: 64 * MIB,
+            max_dirty_bytes: 32 * MIB,
             writeback_bytes: MIB,
             max_open_files: 1024,
             max_read_jobs: 16,

@@ -48,16 +48,16 @@ pub fn get_leaf_range(blocks: &Range<u64>) -> Range<u64> {
     get_leaf_offset(blocks.start)..get_leaf_offset(blocks.end - 1) + LEAF_BYTES
 }
 
-/// Returns the first multiple of `unit_blocks` above `block`, or `u64::MAX`.
-pub fn get_next_boundary(block: u64, unit_blocks: u64) -> u64 {
-    (block / unit_blocks + 1).saturating_mul(unit_blocks)
+/// Returns the first multiple of `unit` above `position`, or `u64::MAX`.
+pub fn get_next_boundary(position: u64, unit: u64) -> u64 {
+    (position / unit + 1).saturating_mul(unit)
 }
 
-/// Splits `blocks` at the multiples of `unit_blocks`.
-pub fn split_blocks(mut blocks: Range<u64>, unit_blocks: u64) -> impl Iterator<Item = Range<u64>> {
+/// Splits `range` at the multiples of `unit`.
+pub fn split_range(mut range: Range<u64>, unit: u64) -> impl Iterator<Item = Range<u64>> {
     std::iter::from_fn(move || {
-        let part = blocks.start..blocks.end.min(get_next_boundary(blocks.start, unit_blocks));
-        blocks.start = part.end;
+        let part = range.start..range.end.min(get_next_boundary(range.start, unit));
+        range.start = part.end;
         (!part.is_empty()).then_some(part)
     })
 }

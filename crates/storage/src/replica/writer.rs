@@ -18,6 +18,10 @@ use crate::File;
 use crate::disk::{Disk, compute_checksum};
 use crate::error::add_context;
 
+/// Linux sizes a page cache folio by the write that creates it, and on ext4 every later write to the
+/// folio visits all its blocks. See journal/storage-tuning.md.
+const MAX_WRITE_BYTES: u64 = 64 << 10;
+
 /// The byte ranges of a file that were written since its last sync, in any order.
 pub type DirtyRanges = Vec<Range<u64>>;
 
@@ -43,6 +47,12 @@ pub fn write_changes<'a>(
         *latest_index = Arc::new(result.map_err(add_context("write", &file.name))?);
     }
     Ok(latest_index.clone())
+}
+
+/// Whether the changes are adjacent, and so small that a copy costs less than a system call.
+fn can_share_write(first: &Change, second: &Change) -> bool {
+    let is_small = |change: &Change| change.data.as_ref().is_some_and(|data| data.len() <= 16 << 10);
+    first.blocks.end == second.blocks.start && is_small(first) && is_small(second)
 }
 
 struct Writer<'a> {
@@ -71,7 +81,7 @@ impl Writer<'_> {
                     end_group.saturating_mul(GROUP_BLOCKS)..change.blocks.end,
                 ];
             }
-            let ranges = remainders.into_iter().flat_map(|blocks| split_blocks(blocks, GROUP_BLOCKS));
+            let ranges = remainders.into_iter().flat_map(|blocks| split_range(blocks, GROUP_BLOCKS));
             parts.extend(ranges.map(|blocks| change.slice_blocks(blocks)));
         }
         parts
@@ -112,11 +122,11 @@ impl Writer<'_> {
         let blocks = changes[0].blocks.start..changes[changes.len() - 1].blocks.end;
         let group = blocks.start / GROUP_BLOCKS;
         let (first_region, mut summaries, mut max_stamp) = self.load_summaries(&blocks)?;
+        changes.chunk_by(can_share_write).try_for_each(|run| self.write_data(run))?;
         let mut leaves = Vec::new();
         let mut last_region = None;
         for change in changes {
-            self.write_data(change)?;
-            for blocks in split_blocks(change.blocks.clone(), REGION_BLOCKS) {
+            for blocks in split_range(change.blocks.clone(), REGION_BLOCKS) {
                 let region = blocks.start / REGION_BLOCKS;
                 let summary = &mut summaries[(region - first_region) as usize];
                 if last_region.replace(region) != Some(region) {
@@ -162,7 +172,13 @@ impl Writer<'_> {
         }
     }
 
-    fn write_data(&mut self, change: &Change) -> io::Result<()> {
+    /// Writes or frees the data of `run`, whose changes satisfy `can_share_write`.
+    fn write_data(&mut self, run: &[Change]) -> io::Result<()> {
+        let change = &run[0];
+        if run.len() > 1 {
+            let parts: Vec<&[u8]> = run.iter().filter_map(|change| change.data.as_deref()).collect();
+            return self.write_at(&parts.concat(), get_data_offset(change.blocks.start));
+        }
         if let Some(data) = &change.data {
             return self.write_at(data, get_data_offset(change.blocks.start));
         }
@@ -200,7 +216,12 @@ impl Writer<'_> {
 
     fn write_at(&mut self, data: &[u8], offset: u64) -> io::Result<()> {
         let end = offset + data.len() as u64;
-        self.descriptor.write_at(data, offset)?;
+        for range in split_range(offset..end, MAX_WRITE_BYTES) {
+            self.descriptor.write_at(
+                &data[(range.start - offset) as usize..(range.end - offset) as usize],
+                range.start,
+            )?;
+        }
         self.dirty_ranges.push(offset..end);
         self.index.file_length = self.index.file_length.max(end);
         Ok(())
