@@ -202,7 +202,8 @@ impl Reconciler {
                 nodes.len()
             ));
         } else if !nodes.is_empty() && target.is_some_and(|target| !nodes.contains(&target)) {
-            return reject_argument("target_node is not one of replica_nodes".into());
+            let name = spec.target_node.as_deref().unwrap_or_default();
+            return reject_argument(format!("target_node {name} is not one of replica_nodes"));
         }
         if nodes.is_empty() {
             nodes.extend(target);
