@@ -73,7 +73,7 @@ pub struct EvacuateRequest {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct RemoveNodeQuery {
-    /// Removes an offline node that still has replicas. They are rebuilt elsewhere.
+    /// Also forgets the stale replicas of an offline node, which are then rebuilt elsewhere.
     #[serde(default)]
     pub force: bool,
 }

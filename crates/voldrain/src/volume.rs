@@ -143,7 +143,12 @@ pub enum DeleteCommand {
     #[command(
         after_help = "Example:\n  voldrain evacuate node-3\n  ssh node-3 systemctl disable --now voldrain-node\n  voldrain delete node node-3"
     )]
-    Node { name: String },
+    Node {
+        name: String,
+        /// Also forget the stale replicas of a node whose disk is lost. They are rebuilt elsewhere
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -242,7 +247,9 @@ impl DeleteCommand {
     async fn run(self, context: &Context, client: &Client) -> Result<()> {
         let (kind, deletion, name) = match self {
             Self::Volume { name } => ("volume", client.delete_volume(&name).await?, name),
-            Self::Node { name } => ("node", client.remove_node(&name).await?, name),
+            Self::Node { name, force } => {
+                ("node", client.remove_node(&name, &voldrain_api::RemoveNodeQuery { force }).await?, name)
+            }
         };
         let outcome = if deletion.existed { "deleted" } else { "does not exist" };
         context.output.print(&deletion, || format!("{kind} {name:?} {outcome}"))

@@ -171,8 +171,8 @@ impl Client {
         self.post(&["evacuate"], request).await
     }
 
-    pub async fn remove_node(&self, name: &str) -> Result<Deletion> {
-        self.call(Method::DELETE, &["nodes", name], |request| request).await
+    pub async fn remove_node(&self, name: &str, query: &RemoveNodeQuery) -> Result<Deletion> {
+        self.call(Method::DELETE, &["nodes", name], |request| request.query(query)).await
     }
 
     pub async fn recover_store(&self, request: &RecoverStoreRequest) -> Result<ClusterSummary> {

@@ -90,7 +90,7 @@ async fn clusters_with_different_prefixes_share_nothing() {
 async fn etcd_with_mutual_tls_needs_the_client_certificate() {
     let directory = TempDir::new().unwrap();
     let files = issue_certificate(&generate_authority(), "controller", directory.path());
-    let cluster = EtcdCluster::start_with_tls(1, Some(directory.path()));
+    let cluster = EtcdCluster::start_with(1, Some(directory.path()), &[]);
     let config = EtcdConfig { ca_file: Some(files.ca_file), ..cluster.build_config() };
     let client_certificate = Some((files.certificate_file, files.key_file));
     let backend = connect_backend(EtcdConfig { client_certificate, ..config.clone() }).await;
@@ -128,4 +128,18 @@ async fn etcd_user_authenticates_with_the_current_password_file() {
     for _ in 0..2 {
         backend.compact().await.unwrap();
     }
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn write_that_a_slow_etcd_election_drops_is_submitted_again() {
+    let cluster = EtcdCluster::start_with(3, None, &["--election-timeout", "2500"]);
+    let backend = connect_backend(cluster.build_config()).await;
+    let statuses = cluster.run_etcdctl(&["endpoint", "status"]).unwrap();
+    let leader_line = statuses.lines().find(|line| line.split(", ").nth(4) == Some("true")).unwrap();
+    let leader_index = cluster.endpoints.iter().position(|url| leader_line.starts_with(url)).unwrap();
+    cluster.members[leader_index].send_signal(Signal::STOP);
+    let condition = Condition { key: "key".to_owned(), value: None };
+    backend.transact(&[condition], &[build_put("key", "value")]).await.unwrap();
+    assert_eq!(backend.scan().await.unwrap(), [("key".to_owned(), "value".into())]);
 }

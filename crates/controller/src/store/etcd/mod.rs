@@ -2,7 +2,8 @@
 //!
 //! A call goes to the member that answered last. If that one fails or is slow, the call also goes to
 //! the next, and the first answer counts. A frozen member therefore costs `HEDGE_DELAY` once, and a
-//! store that is merely slow is never cut short.
+//! store that is merely slow is never cut short. Attempts continue until the call's timeout, because
+//! etcd drops a proposal silently when its own leader has failed.
 
 mod member;
 mod messages;
@@ -16,7 +17,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use prost::Message;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, timeout};
 use tonic::Status;
 
 use self::member::Member;
@@ -26,8 +27,6 @@ use super::backend::{Backend, Condition, StoreError, Write};
 const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// A page of a scan takes long even on a healthy member.
 const SCAN_HEDGE_DELAY: Duration = Duration::from_secs(2);
-/// A proposal sent during an etcd election is dropped silently, so even a lone member gets several.
-const MIN_ATTEMPT_COUNT: usize = 6;
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// etcd 3.4 walks the index of the whole remaining range for every page, so pages are large.
 const SCAN_PAGE_SIZE: i64 = 50_000;
@@ -86,23 +85,32 @@ impl EtcdBackend {
         R: Message + Default + 'static,
     {
         let first_index = self.preferred_index.load(Ordering::Relaxed);
-        let attempt_count = MIN_ATTEMPT_COUNT.max(self.members.len());
-        let mut attempts = (0..attempt_count).map(|offset| {
-            let index = (first_index + offset) % self.members.len();
-            let request = request.clone();
+        let member_count = self.members.len();
+        let mut attempts = (first_index..).map(|position| {
+            let (index, request) = (position % member_count, request.clone());
             async move { (index, self.members[index].call(&self.config, method, request).await) }
         });
-        let mut errors = vec!["no answer".to_owned(); self.members.len()];
+        let mut errors = vec!["no answer".to_owned(); member_count];
         let run_attempts = async {
-            let mut running = FuturesUnordered::new();
+            let mut running = FuturesUnordered::from_iter(attempts.next());
+            let mut hedge_timer = tokio::time::interval_at(Instant::now() + hedge_delay, hedge_delay);
+            hedge_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            let mut failure_count = 0;
             loop {
-                running.extend(attempts.next());
                 tokio::select! {
+                    biased;
                     outcome = running.next() => match outcome? {
                         (index, Ok(response)) => return Some((index, response)),
-                        (index, Err(status)) => errors[index] = describe_status(&status),
+                        (index, Err(status)) => {
+                            errors[index] = describe_status(&status);
+                            failure_count += 1;
+                        }
                     },
-                    () = sleep(hedge_delay) => {}
+                    _ = hedge_timer.tick() => failure_count = 0,
+                }
+                // Once every member has failed, the next attempt waits for the timer.
+                if failure_count < member_count {
+                    running.extend(attempts.next());
                 }
             }
         };

@@ -1,7 +1,7 @@
 //! A node without a data path. It speaks the control protocol and reports that everything it is
 //! assigned succeeds at once.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -62,6 +62,7 @@ impl EmulatedNode {
             hello: build_hello(name),
             id: NodeId::default(),
             epochs: HashMap::new(),
+            reported_hosts: HashSet::new(),
             is_stalled: is_stalled.subscribe(),
         };
         let controllers = controllers.to_vec();
@@ -90,6 +91,7 @@ struct NodeState {
     hello: Hello,
     id: NodeId,
     epochs: HashMap<VolumeId, Epoch>,
+    reported_hosts: HashSet<HostId>,
     is_stalled: watch::Receiver<bool>,
 }
 
@@ -115,6 +117,7 @@ impl NodeState {
             let update = match message {
                 ControllerMessage::Snapshot { cluster, node, update } => {
                     (self.hello.cluster, self.id) = (Some(cluster), node);
+                    self.reported_hosts.clear();
                     update
                 }
                 ControllerMessage::Update(update) => update,
@@ -126,8 +129,10 @@ impl NodeState {
 
     fn apply_update(&mut self, update: Update) -> Report {
         self.hello.seen_revision = update.revision;
+        self.reported_hosts.retain(|host| !update.removed_hosts.contains(host));
+        let new_hosts = update.hosts.iter().filter(|host| self.reported_hosts.insert(host.id));
         let mut report = Report {
-            host_connections: update.hosts.iter().map(|host| (host.id, true)).collect(),
+            host_connections: new_hosts.map(|host| (host.id, true)).collect(),
             applied_revision: update.revision,
             ..Report::default()
         };

@@ -39,11 +39,11 @@ pub struct EtcdCluster {
 impl EtcdCluster {
     /// Returns before the members are ready.
     pub fn start(member_count: usize) -> Self {
-        Self::start_with_tls(member_count, None)
+        Self::start_with(member_count, None, &[])
     }
 
     /// With `tls_directory`, the members require a client certificate from the CA in it.
-    pub fn start_with_tls(member_count: usize, tls_directory: Option<&Path>) -> Self {
+    pub fn start_with(member_count: usize, tls_directory: Option<&Path>, flags: &[&str]) -> Self {
         let directory = TempDir::new().unwrap();
         let build_urls = |scheme| -> Vec<_> {
             (0..member_count).map(|_| format!("{scheme}://127.0.0.1:{}", find_free_port())).collect()
@@ -68,6 +68,7 @@ impl EtcdCluster {
                     "--initial-advertise-peer-urls",
                     &peer_urls[index],
                 ])
+                .args(flags)
                 .current_dir(directory.path())
                 .stderr(Stdio::null());
             if let Some(tls_directory) = tls_directory {
