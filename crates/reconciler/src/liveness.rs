@@ -98,6 +98,10 @@ impl Reconciler {
         node.is_rebuild_due = false;
         if liveness == Liveness::Online {
             node.reported_unreachable_at = None;
+            if self.detector.is_mass_loss && previous != Liveness::Late {
+                // Contact is returning, so the other nodes are probably about to follow.
+                self.detector.grace_until = now + self.config.election_grace;
+            }
         }
         self.publisher.set_online(id, liveness != Liveness::Offline);
         self.mark_node_dirty(id);
@@ -107,10 +111,6 @@ impl Reconciler {
     }
 
     pub(crate) fn handle_admission(&mut self, id: NodeId) {
-        if self.detector.is_mass_loss {
-            // Contact is returning, so the other nodes are probably about to connect too.
-            self.detector.grace_until = self.now + self.config.election_grace;
-        }
         self.get_node_mut(id).last_heartbeat_at = self.now + SNAPSHOT_GRACE;
         self.set_liveness(id, Liveness::Online);
     }

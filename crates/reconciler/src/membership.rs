@@ -39,6 +39,8 @@ struct Change {
     is_urgent: bool,
     /// Advances the membership version even if no member changes.
     releases_provisional_member: bool,
+    /// A required member is within `ONLINE_MEMBER_GRACE`.
+    is_fault_undecided: bool,
     failed_nodes: SmallVec<[NodeId; 2]>,
     /// Nodes on which the volume waits for a resync slot.
     waiting_nodes: SmallVec<[NodeId; 2]>,
@@ -159,7 +161,11 @@ impl<'a> Decision<'a> {
             let can_leave = member.role == Role::Syncing || self.can_drop(&member);
             let status = self.volume.find_member_status(member.replica);
             let is_provisional = status.is_some_and(|status| status.is_provisional);
-            if self.has_failed(&member) && can_leave {
+            let has_failed = self.has_failed(&member);
+            let is_reported_failed =
+                matches!(self.volume.get_member_health(&member), MemberHealth::Failed(_));
+            self.change.is_fault_undecided |= member.role.is_required() && is_reported_failed && !has_failed;
+            if has_failed && can_leave {
                 self.change.members[index].role = Role::Stale;
                 self.change.failed_nodes.push(member.node);
                 self.change.is_urgent |= member.role.is_required() || is_provisional;
@@ -304,7 +310,11 @@ impl<'a> Decision<'a> {
         let has_log =
             matches!(self.phase, TargetPhase::Restoring | TargetPhase::Converging | TargetPhase::Serving);
         let is_needed_now = self.is_stalled() || !self.core.is_move_in_progress(self.volume);
-        if has_log && is_needed_now && self.volume.get_record().is_initialized {
+        if has_log
+            && is_needed_now
+            && !self.change.is_fault_undecided
+            && self.volume.get_record().is_initialized
+        {
             self.change.missing_delta_count = needed_count;
             self.change.is_urgent |= needed_count > 0 && self.is_stalled();
         }

@@ -6,6 +6,9 @@ use voldrain_types::NodeId;
 
 use crate::Reconciler;
 
+/// Waves whose shares of targets differ by less than one step keep the order of their names.
+const TARGET_SHARE_STEPS: u64 = 50;
+
 impl Reconciler {
     pub(crate) fn choose_waves(&self, mut nodes: Vec<NodeId>, wave_size: usize) -> Vec<Vec<NodeId>> {
         let get_domain = |id: &NodeId| self.nodes[id].record.failure_domain.as_str();
@@ -45,6 +48,13 @@ impl Reconciler {
             }
             waves.push(wave);
         }
+        // A target moves twice if none of its other replicas is patched before it. Starting with
+        // the nodes that have the fewest targets for their replicas makes that rarer.
+        waves.sort_by_cached_key(|wave| {
+            let nodes = || wave.iter().map(|id| &self.nodes[id]);
+            let replica_count: u64 = nodes().map(|node| node.volumes.len() as u64).sum();
+            nodes().map(|node| TARGET_SHARE_STEPS * node.target_count).sum::<u64>() / replica_count.max(1)
+        });
         waves
     }
 }

@@ -1,0 +1,13 @@
+//! Scenarios for the controller core, on a model of the nodes and the store.
+
+mod commands;
+mod drain;
+mod failures;
+mod measurements;
+mod model;
+mod operator;
+mod planning;
+mod random_faults;
+mod retirement;
+mod rollout;
+mod store_rollback;

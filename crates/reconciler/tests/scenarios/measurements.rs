@@ -1,0 +1,139 @@
+//! Prints the figures in journal/wave-planning.md and journal/drain-pacing.md:
+//! `cargo test --release -p voldrain-reconciler -- --ignored --nocapture --test-threads 1`
+
+use std::time::{Duration, Instant};
+
+use voldrain_api::NodeState;
+use voldrain_reconciler::planner::PlannerKind;
+use voldrain_reconciler::{Command, Config, Mechanisms};
+
+use crate::model::Model;
+use crate::planning::*;
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_planners() {
+    for (node_count, move_count) in [(27, 450), (290, 1500), (967, 4950)] {
+        for kind in [PlannerKind::Greedy, PlannerKind::Flow] {
+            let (mut worst_excess, mut optimal_count, mut load_sum, mut slowest) = (0, 0, 0, Duration::ZERO);
+            for seed in 100..120 {
+                let (nodes, demands) = generate_wave(seed, node_count, move_count);
+                let start = Instant::now();
+                let (busiest, load) = run_planner(kind, &nodes, &demands);
+                slowest = slowest.max(start.elapsed());
+                let excess = busiest - compute_optimum(&nodes, &demands);
+                worst_excess = worst_excess.max(excess);
+                optimal_count += u32::from(excess == 0);
+                load_sum += load;
+            }
+            println!(
+                "{move_count} moves, {kind:?}: optimal in {optimal_count} of 20, worst excess {worst_excess}, mean peak load {}, slowest {slowest:?}",
+                load_sum / 20
+            );
+        }
+    }
+    for interval in [0, 100, 300, 1000].map(Duration::from_millis) {
+        println!(
+            "commands {interval:?} apart (busiest, optimum, extra moves): {:?}",
+            [3, 4, 5].map(|seed| drain_one_by_one(interval, seed))
+        );
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_fleet_sizes() {
+    for (node_count, wave_size) in [(30, 3), (300, 10), (1000, 33)] {
+        let mut model = Model::new(node_count, node_count);
+        model.store_latency = Duration::from_millis(15);
+        let mut measure = |name: &str, action: &dyn Fn(&mut Model)| {
+            let (start, simulated_start, transaction_count) =
+                (Instant::now(), model.now, model.transaction_count);
+            action(&mut model);
+            println!(
+                "{node_count} nodes, {name}: {:?} simulated, {} transactions, {:?} of CPU with the model",
+                model.now - simulated_start,
+                model.transaction_count - transaction_count,
+                start.elapsed()
+            );
+        };
+        let wave: Vec<usize> = (0..wave_size).collect();
+        measure("create", &|model| model.create_fleet(node_count * 150));
+        measure("load", &|model| model.restart_controller());
+        measure("first reports", &|model| _ = model.wait_until_healthy());
+        measure("idle", &|model| model.run_for(Duration::from_secs(10)));
+        measure("list", &|model| _ = model.list_volumes());
+        measure("drain", &|model| {
+            model.drain(&wave, "patch", false);
+            model.wait_for_state(&wave, NodeState::Drained);
+        });
+        measure("retire", &|model| {
+            model.drain(&wave, "patch", true);
+            model.wait_for_state(&wave, NodeState::Retired);
+        });
+        measure("catch up", &|model| {
+            model.uncordon(&wave, "patch");
+            model.wait_until_healthy();
+        });
+        measure("plan a rebalance", &|model| {
+            _ = model.execute(Command::Rebalance(voldrain_api::RebalanceRequest { dry_run: true }))
+        });
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_pacing() {
+    let all = Mechanisms::default();
+    let cases = [
+        (all, 2, 15),
+        (all, 50, 15),
+        (all, 2, 1),
+        (all, 2, 300),
+        (Mechanisms { pacing: false, ..all }, 2, 15),
+        (Mechanisms { batching: false, ..all }, 2, 5),
+    ];
+    for (mechanisms, pause_ms, store_latency_ms) in cases {
+        let mut model = Model::with_config(300, 30, Config::default());
+        model.create_fleet(45_000);
+        model.config.mechanisms = mechanisms;
+        model.restart_controller();
+        model.wait_until_healthy();
+        (model.activation_time, model.store_latency) =
+            (Duration::from_millis(pause_ms), Duration::from_millis(store_latency_ms));
+        let (wave, transaction_count) = (Vec::from_iter((0..300).step_by(30)), model.transaction_count);
+        model.drain(&wave, "patch", false);
+        let elapsed = model.wait_for_state(&wave, NodeState::Drained);
+        println!(
+            "{mechanisms:?}, pause {pause_ms} ms, store {store_latency_ms} ms: {elapsed:?}, {} transactions, largest batch {:?}",
+            model.transaction_count - transaction_count,
+            model.switchover_batches.iter().max()
+        );
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_rollout() {
+    for (node_count, wave_size, seed) in [(30, 3, 11), (30, 3, 12), (30, 10, 13), (300, 10, 14)] {
+        let mut model = Model::new(node_count, node_count);
+        model.create_uneven_fleet(node_count * 150, seed);
+        model.start_rollout(wave_size);
+        model.finish_rollout();
+        let counters = model.get_counters();
+        let counts = (0..node_count).map(|index| model.get_node(index).target_count);
+        println!(
+            "{node_count} nodes, waves of {wave_size}: {:.3} moves a volume ({} in the rebalance), {} deltas, {} copies, targets from {:?} to {:?}",
+            counters.switchover_count as f64 / (node_count * 150) as f64,
+            model
+                .events
+                .iter()
+                .filter(|event| event.kind == "switchover" && event.message.ends_with("rebalance"))
+                .count(),
+            counters.delta_count,
+            counters.rebuild_count,
+            counts.clone().min(),
+            counts.max()
+        );
+    }
+}

@@ -1,0 +1,475 @@
+//! A cluster of model nodes around the real core, with a model store, on simulated time.
+//!
+//! The nodes hold no data: they follow their assignments and report what a real node would. Every
+//! commit is checked against the rules for changing roles and epochs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use uuid::Uuid;
+use voldrain_api::{self as api, ApiError};
+use voldrain_reconciler::{
+    Command, CommandId, Config, MAX_TRANSACTION_OPERATIONS, Output, Reconciler, Record, RecordKey, Reply,
+    StreamId, Transaction,
+};
+use voldrain_types::control::*;
+use voldrain_types::*;
+
+const STEP: Duration = Duration::from_millis(5);
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+pub const NODE_CAPACITY: u64 = 1 << 40;
+
+#[derive(Default)]
+pub struct ModelNode {
+    pub name: String,
+    pub failure_domain: String,
+    pub is_running: bool,
+    pub frozen_since: Option<Timestamp>,
+    /// Cannot reach the controller.
+    pub is_cut_off: bool,
+    pub blocks_inbound_links: bool,
+    pub blocks_outbound_links: bool,
+    pub blocks_hosts: bool,
+    pub has_failed_storage: bool,
+    pub is_shutdown_permitted: bool,
+    pub refusal: Option<String>,
+    pub cluster: Option<Uuid>,
+    pub assignments: BTreeMap<VolumeId, Assignment>,
+    run: RunId,
+    stream: Option<StreamId>,
+    id: Option<NodeId>,
+    seen_revision: StoreRevision,
+    next_message_at: Timestamp,
+    hosts: BTreeSet<HostId>,
+    reported: BTreeMap<VolumeId, TargetStatus>,
+    dirty_volumes: BTreeSet<VolumeId>,
+    report: Option<Report>,
+}
+
+pub struct Model {
+    pub core: Reconciler,
+    pub config: Config,
+    pub now: Timestamp,
+    pub nodes: Vec<ModelNode>,
+    pub store: BTreeMap<RecordKey, Vec<u8>>,
+    pub store_latency: Duration,
+    pub activation_time: Duration,
+    /// Full replicas that are syncing do not become ready.
+    pub is_copying_stalled: bool,
+    /// Its volumes are never reported prepared.
+    pub frozen_host: Option<HostId>,
+    pub transaction_count: usize,
+    /// The number of switchovers in each transaction that has any.
+    pub switchover_batches: Vec<usize>,
+    pub events: Vec<api::Event>,
+    pub verify_requests: Vec<(StreamId, u64)>,
+    pub results: BTreeMap<CommandId, Result<Reply, ApiError>>,
+    in_flight: Option<(Transaction, Timestamp)>,
+    indexes: BTreeMap<NodeId, usize>,
+    streams: BTreeMap<StreamId, usize>,
+    last_identifier: u64,
+}
+
+impl Model {
+    pub fn new(node_count: usize, domain_count: usize) -> Self {
+        Self::with_config(node_count, domain_count, Config::default())
+    }
+
+    pub fn with_config(node_count: usize, domain_count: usize, config: Config) -> Self {
+        let create_node = |index| ModelNode {
+            name: format!("node-{index}"),
+            failure_domain: format!("domain-{}", index % domain_count),
+            ..Default::default()
+        };
+        let mut model = Self {
+            core: Reconciler::new(config.clone(), 1, Vec::new(), Timestamp::ZERO).unwrap(),
+            config,
+            now: Timestamp::ZERO,
+            nodes: (0..node_count).map(create_node).collect(),
+            store: BTreeMap::new(),
+            store_latency: STEP,
+            activation_time: Duration::from_millis(2),
+            is_copying_stalled: false,
+            frozen_host: None,
+            transaction_count: 0,
+            switchover_batches: Vec::new(),
+            events: Vec::new(),
+            verify_requests: Vec::new(),
+            results: BTreeMap::new(),
+            in_flight: None,
+            indexes: BTreeMap::new(),
+            streams: BTreeMap::new(),
+            last_identifier: 0,
+        };
+        (0..node_count).for_each(|index| model.start_node(index));
+        model.run_for(Duration::from_secs(4));
+        model
+    }
+
+    fn allocate_identifier(&mut self) -> u64 {
+        self.last_identifier += 1;
+        self.last_identifier
+    }
+
+    /// Changes a node, and has all targets reconsider their members.
+    pub fn change_node(&mut self, index: usize, change: impl FnOnce(&mut ModelNode)) {
+        change(&mut self.nodes[index]);
+        let volumes: Vec<_> =
+            self.nodes[index].assignments.values().map(|assignment| assignment.record.clone()).collect();
+        for record in volumes {
+            for member in &record.members {
+                self.nodes[self.indexes[&member.node]].dirty_volumes.insert(record.id);
+            }
+        }
+    }
+
+    pub fn start_node(&mut self, index: usize) {
+        let run = RunId(self.allocate_identifier());
+        self.change_node(index, |node| {
+            node.is_running = true;
+            node.is_shutdown_permitted = false;
+            node.run = run;
+        });
+    }
+
+    pub fn kill_node(&mut self, index: usize) {
+        self.change_node(index, |node| node.is_running = false);
+        self.close_stream(index);
+    }
+
+    pub fn close_stream(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        node.id = None;
+        node.next_message_at = self.now + RECONNECT_INTERVAL;
+        if let Some(stream) = node.stream.take() {
+            self.streams.remove(&stream);
+            self.core.handle_stream_closed(self.now, stream);
+        }
+    }
+
+    pub fn send_message(&mut self, index: usize, message: NodeMessage) {
+        self.core.handle_node_message(self.now, self.nodes[index].stream.unwrap(), message);
+    }
+
+    pub fn resume_copying(&mut self) {
+        self.is_copying_stalled = false;
+        (0..self.nodes.len()).for_each(|index| self.change_node(index, |_| {}));
+    }
+
+    /// Replaces the leader. Its transaction in flight is lost.
+    pub fn restart_controller(&mut self) {
+        (0..self.nodes.len()).for_each(|index| self.close_stream(index));
+        self.in_flight = None;
+        let records = self.store.values().map(|bytes| Record::decode(bytes).unwrap()).collect();
+        self.core =
+            Reconciler::new(self.config.clone(), self.allocate_identifier().into(), records, self.now)
+                .unwrap();
+    }
+
+    pub fn submit(&mut self, command: Command) -> CommandId {
+        let id = CommandId(self.allocate_identifier());
+        self.core.submit_command(self.now, id, "operator", command);
+        id
+    }
+
+    pub fn execute(&mut self, command: Command) -> Result<Reply, ApiError> {
+        let id = self.submit(command);
+        self.wait_until("the command finishes", |model| model.results.contains_key(&id));
+        self.results.remove(&id).unwrap()
+    }
+
+    /// Returns the simulated time that it took.
+    #[track_caller]
+    pub fn wait_until(&mut self, description: &str, mut condition: impl FnMut(&Self) -> bool) -> Duration {
+        let start = self.now;
+        while !condition(self) {
+            assert!(
+                self.now < start + WAIT_TIMEOUT,
+                "timeout: {description}\ndrains: {:#?}\nvolumes: {:#?}",
+                self.core.list_drains(),
+                self.list_volumes()
+                    .iter()
+                    .filter(|volume| volume.message.is_some())
+                    .take(2)
+                    .collect::<Vec<_>>()
+            );
+            self.step();
+        }
+        self.now - start
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        (0..duration.as_millis() / STEP.as_millis()).for_each(|_| self.step());
+    }
+
+    pub fn step(&mut self) {
+        self.now += STEP;
+        if let Some((transaction, _)) = self.in_flight.take_if(|(_, time)| *time <= self.now) {
+            self.commit(transaction);
+            self.core.handle_transaction_committed(self.now);
+        }
+        (0..self.nodes.len()).for_each(|index| self.run_node(index));
+        self.core.process(self.now);
+        if let Some(transaction) = self.core.poll_transaction(self.now) {
+            assert!(self.in_flight.replace((transaction, self.now + self.store_latency)).is_none());
+        }
+        assert!(self.core.get_next_deadline() > self.now);
+        while let Some(output) = self.core.poll_output() {
+            match output {
+                Output::Send { stream, message } => self.deliver(stream, message),
+                Output::CloseStream(stream) => {
+                    self.streams.get(&stream).copied().into_iter().for_each(|index| self.close_stream(index))
+                }
+                Output::CommandFinished { id, result } => assert!(self.results.insert(id, result).is_none()),
+            }
+        }
+    }
+
+    fn load_volume(&self, id: VolumeId) -> Option<std::sync::Arc<VolumeRecord>> {
+        match Record::decode(self.store.get(&RecordKey::Volume(id))?).unwrap() {
+            Record::Volume(stored) => Some(stored.record),
+            _ => None,
+        }
+    }
+
+    fn commit(&mut self, transaction: Transaction) {
+        assert!(transaction.puts.len() + transaction.deletes.len() <= MAX_TRANSACTION_OPERATIONS);
+        self.transaction_count += 1;
+        let mut switchover_count = 0;
+        for record in &transaction.puts {
+            if let Record::Volume(stored) = record
+                && let Some(before) = self.load_volume(stored.record.id)
+            {
+                check_transition(&before, &stored.record);
+                assert!(stored.record.epoch.0 <= transaction.revision.0);
+                switchover_count +=
+                    usize::from(stored.record.epoch > before.epoch && stored.record.handoff_node.is_some());
+            }
+            self.store.insert(record.get_key(), record.encode());
+        }
+        self.switchover_batches.extend((switchover_count > 0).then_some(switchover_count));
+        for key in &transaction.deletes {
+            self.store.remove(key);
+        }
+        self.events.extend(transaction.events);
+    }
+
+    fn deliver(&mut self, stream: StreamId, message: ControllerMessage) {
+        let Some(&index) = self.streams.get(&stream) else { return };
+        let node = &mut self.nodes[index];
+        let update = match message {
+            ControllerMessage::Snapshot { cluster, node: id, update } => {
+                self.indexes.extend(
+                    update.peers.iter().map(|peer| (peer.id, peer.name["node-".len()..].parse().unwrap())),
+                );
+                (node.cluster, node.id, node.refusal) = (Some(cluster), Some(id), None);
+                node.assignments.clear();
+                node.reported.clear();
+                node.hosts.clear();
+                update
+            }
+            ControllerMessage::Update(update) => {
+                self.indexes.extend(
+                    update.peers.iter().map(|peer| (peer.id, peer.name["node-".len()..].parse().unwrap())),
+                );
+                update
+            }
+            ControllerMessage::Refused { reason } => return node.refusal = Some(reason),
+            ControllerMessage::ShutdownPermitted => return node.is_shutdown_permitted = true,
+            ControllerMessage::Verify { request_id, .. } => {
+                return self.verify_requests.push((stream, request_id));
+            }
+            ControllerMessage::Heartbeat => return,
+        };
+        for assignment in &update.assignments {
+            assert_eq!(
+                self.load_volume(assignment.record.id).as_ref(),
+                Some(&assignment.record),
+                "uncommitted"
+            );
+        }
+        let node = &mut self.nodes[index];
+        node.seen_revision = update.revision;
+        let report = node.report.get_or_insert_default();
+        for host in update.hosts {
+            if node.hosts.insert(host.id) && !node.blocks_hosts {
+                report.host_connections.push((host.id, true));
+            }
+        }
+        for host in update.removed_hosts {
+            node.hosts.remove(&host);
+            report.host_connections.push((host, false));
+        }
+        for assignment in update.assignments {
+            assert!(
+                assignment.record.attachments.iter().all(|attachment| node.hosts.contains(&attachment.host))
+                    || !assignment.record.find_member(node.id.unwrap()).unwrap().is_full()
+            );
+            node.dirty_volumes.insert(assignment.record.id);
+            node.assignments.insert(assignment.record.id, assignment);
+        }
+        for id in update.removed_volumes {
+            node.assignments.remove(&id);
+        }
+    }
+
+    pub fn set_hosts_blocked(&mut self, index: usize, is_blocked: bool) {
+        let node = &mut self.nodes[index];
+        node.blocks_hosts = is_blocked;
+        node.report
+            .get_or_insert_default()
+            .host_connections
+            .extend(node.hosts.iter().map(|&host| (host, !is_blocked)));
+    }
+
+    fn run_node(&mut self, index: usize) {
+        let node = &self.nodes[index];
+        if node.frozen_since.is_some_and(|since| self.now == since + MEMBER_TIMEOUT) {
+            return self.change_node(index, |_| {});
+        }
+        if !node.is_running || node.frozen_since.is_some() || node.is_cut_off {
+            return;
+        }
+        if self.now >= node.next_message_at && node.stream.is_none() {
+            let stream = StreamId(self.allocate_identifier());
+            self.streams.insert(stream, index);
+            let node = &mut self.nodes[index];
+            node.stream = Some(stream);
+            node.report = None;
+            let hello = Hello {
+                name: node.name.clone(),
+                run: node.run,
+                cluster: node.cluster,
+                seen_revision: node.seen_revision,
+                failure_domain: node.failure_domain.clone(),
+                capacity_bytes: NODE_CAPACITY,
+                shard_count: 1,
+                replication_endpoint: Endpoint::default(),
+                nvme_endpoint: Endpoint::default(),
+                software_version: "model".into(),
+            };
+            return self.send_message(index, NodeMessage::Hello(hello));
+        }
+        let Some(id) = node.id else { return };
+        if self.now >= node.next_message_at {
+            self.nodes[index].next_message_at = self.now + HEARTBEAT_INTERVAL;
+            self.send_message(index, NodeMessage::Heartbeat(NodeStatistics::default()));
+        }
+        if self.nodes[index].report.is_some() || !self.nodes[index].dirty_volumes.is_empty() {
+            let report = self.build_report(index, id);
+            self.send_message(index, NodeMessage::Report(report));
+        }
+    }
+
+    fn build_report(&mut self, index: usize, id: NodeId) -> Report {
+        let mut report = self.nodes[index].report.take().unwrap_or_default();
+        report.applied_revision = self.nodes[index].seen_revision;
+        for volume in std::mem::take(&mut self.nodes[index].dirty_volumes) {
+            let node = &self.nodes[index];
+            let Some(Assignment { record, should_prepare }) = node.assignments.get(&volume) else { continue };
+            report.replicas.push(ReplicaStatus {
+                volume,
+                replica: record.find_member(id).unwrap().replica,
+                fenced_epoch: record.epoch,
+                is_verified: true,
+                is_empty: false,
+                is_incomplete: false,
+                has_no_source: false,
+                is_failed: node.has_failed_storage,
+            });
+            if *should_prepare && self.frozen_host.is_none_or(|host| !record.is_attached(host)) {
+                report.prepared_volumes.push(volume);
+            }
+            if (record.target_node, record.target_run) == (id, node.run) {
+                let status = self.build_target_status(node, record);
+                if self.nodes[index].reported.insert(volume, status.clone()).as_ref() != Some(&status) {
+                    report.targets.push(status);
+                }
+            }
+        }
+        report
+    }
+
+    fn build_target_status(&self, target: &ModelNode, record: &VolumeRecord) -> TargetStatus {
+        let get_health = |member: &Member| {
+            let node = &self.nodes[self.indexes[&member.node]];
+            let is_blocked = member.node != record.target_node
+                && (node.blocks_inbound_links || target.blocks_outbound_links);
+            if !node.is_running || is_blocked {
+                MemberHealth::Failed(FailureReason::Unreachable)
+            } else if node.frozen_since.is_some_and(|since| self.now >= since + MEMBER_TIMEOUT) {
+                MemberHealth::Failed(FailureReason::Timeout)
+            } else if node.has_failed_storage {
+                MemberHealth::Failed(FailureReason::Refused)
+            } else if member.role == Role::Syncing && member.is_full() && self.is_copying_stalled {
+                MemberHealth::Behind
+            } else {
+                MemberHealth::Ready
+            }
+        };
+        let members =
+            record.members.iter().filter(|member| member.role != Role::Stale).map(|member| MemberStatus {
+                replica: member.replica,
+                health: get_health(member),
+                is_provisional: member.role == Role::Syncing && get_health(member) == MemberHealth::Ready,
+                delta_start: (!member.is_full())
+                    .then_some(Position { epoch: record.epoch, sequence: SequenceNumber(1) }),
+            });
+        let previous = target.reported.get(&record.id).filter(|status| status.epoch == record.epoch);
+        let is_serving = previous.is_some_and(|status| status.phase == TargetPhase::Serving)
+            || (record.iter_required_members().all(|member| get_health(member) == MemberHealth::Ready)
+                && record.iter_required_members().count() >= record.min_copies.into());
+        TargetStatus {
+            volume: record.id,
+            epoch: record.epoch,
+            membership_version: record.membership_version,
+            phase: if is_serving { TargetPhase::Serving } else { TargetPhase::Converging },
+            is_initialized: record.is_initialized,
+            members: members.collect(),
+            activation_time: is_serving.then_some(self.activation_time),
+        }
+    }
+}
+
+/// Asserts the rules that hold between two committed versions of a record.
+fn check_transition(before: &VolumeRecord, after: &VolumeRecord) {
+    let context = || format!("{before:#?} -> {after:#?}");
+    assert!(after.epoch >= before.epoch && after.membership_version >= before.membership_version);
+    assert!(after.members == before.members || after.membership_version > before.membership_version);
+    let keeps_target = (after.target_node, after.target_run) == (before.target_node, before.target_run);
+    assert!(keeps_target || after.epoch > before.epoch, "{}", context());
+    assert!(
+        after
+            .find_member(after.target_node)
+            .is_some_and(|member| member.is_full() && member.role != Role::Stale)
+    );
+    assert_eq!(
+        BTreeSet::from_iter(after.members.iter().map(|member| member.node)).len(),
+        after.members.len()
+    );
+    assert!(after.members.iter().any(|member| member.role == Role::InSync), "{}", context());
+    if !after.is_initialized {
+        return;
+    }
+    assert!(after.iter_required_members().count() >= after.min_copies.into(), "{}", context());
+    for member in &after.members {
+        let previous = before.members.iter().find(|other| other.replica == member.replica);
+        assert!(
+            !member.role.is_required() || previous.is_some_and(|other| other.role != Role::Stale),
+            "{}",
+            context()
+        );
+        assert!(member.role != Role::Delta || member.get_delta_start().is_some());
+    }
+    let in_sync_count = after.members.iter().filter(|member| member.role == Role::InSync).count();
+    for removed in before.members.iter().filter(|member| after.find_member(member.node).is_none()) {
+        assert_eq!(removed.role, Role::Stale, "{}", context());
+        assert!(
+            removed.get_delta_start().is_none() || in_sync_count >= after.min_copies.into(),
+            "{}",
+            context()
+        );
+    }
+}

@@ -1,0 +1,173 @@
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use voldrain_api::{
+    self as api, ApiError, ErrorKind, NodeState, RolloutAction, RolloutNodePhase as Phase, RolloutState,
+};
+use voldrain_reconciler::{Command, Reply};
+
+use crate::model::Model;
+use crate::operator::*;
+
+impl Model {
+    pub fn start_rollout(&mut self, wave_size: u32) {
+        let request = api::RolloutRequest {
+            label: "patch".into(),
+            wave_size,
+            nodes: Vec::new(),
+            late_node_timeout_ms: Some(10_000),
+        };
+        self.execute(Command::StartRollout(request)).unwrap();
+    }
+
+    fn get_rollout(&self) -> api::Rollout {
+        self.core.get_rollout("patch").unwrap()
+    }
+
+    fn update_rollout(&mut self, action: RolloutAction) -> Result<Reply, ApiError> {
+        self.execute(Command::UpdateRollout { label: "patch".into(), action })
+    }
+
+    fn list_nodes_in_phase(&self, phase: Phase) -> Vec<usize> {
+        let nodes = self.get_rollout().nodes.into_iter().filter(|node| node.phase == phase);
+        nodes.map(|node| node.name["node-".len()..].parse().unwrap()).collect()
+    }
+
+    /// Returns the next nodes that are ready, or none once the rollout is complete.
+    fn wait_for_wave(&mut self) -> Vec<usize> {
+        self.wait_until("a wave is ready", |model| {
+            !model.list_nodes_in_phase(Phase::Ready).is_empty()
+                || model.get_rollout().state == RolloutState::Completed
+        });
+        self.list_nodes_in_phase(Phase::Ready)
+    }
+
+    fn stop_wave(&mut self, wave: &[usize]) {
+        assert!(self.check_ok_to_stop(wave).ok);
+        for &index in wave {
+            self.update_rollout(RolloutAction::CommandStarted { node: get_name(index) }).unwrap();
+            self.kill_node(index);
+            self.update_rollout(RolloutAction::CommandSucceeded { node: get_name(index) }).unwrap();
+        }
+        self.run_for(Duration::from_millis(200));
+        assert_eq!(self.count_unavailable(), 0);
+    }
+
+    /// Runs the remaining waves, and returns them.
+    pub fn finish_rollout(&mut self) -> Vec<Vec<usize>> {
+        let mut waves = Vec::new();
+        loop {
+            let wave = self.wait_for_wave();
+            if wave.is_empty() {
+                return waves;
+            }
+            self.stop_wave(&wave);
+            wave.iter().for_each(|&index| self.start_node(index));
+            waves.push(wave);
+        }
+    }
+}
+
+fn start_small_rollout() -> (Model, Vec<usize>) {
+    let mut model = Model::new(6, 6);
+    model.create_fleet(60);
+    model.start_rollout(2);
+    let wave = model.wait_for_wave();
+    (model, wave)
+}
+
+#[test]
+fn rollout_of_an_uneven_fleet_needs_at_most_one_and_a_half_moves_a_volume() {
+    let mut model = Model::new(30, 30);
+    model.create_uneven_fleet(4500, 7);
+    model.start_rollout(3);
+    assert_eq!(model.finish_rollout().len(), 10);
+    model.wait_until_healthy();
+    let counters = model.get_counters();
+    assert!(counters.switchover_count <= 6750, "{counters:?}");
+    assert_eq!(counters.failover_count, 0);
+    assert!(
+        (0..30)
+            .map(|index| model.get_node(index))
+            .all(|node| node.state == NodeState::Schedulable && node.target_count.abs_diff(150) <= 15)
+    );
+}
+
+#[test]
+fn waves_follow_failure_domains_and_need_no_delta() {
+    let mut model = Model::new(12, 4);
+    model.create_fleet(240);
+    model.start_rollout(4);
+    for wave in model.finish_rollout() {
+        assert_eq!((wave.len(), BTreeSet::from_iter(wave.iter().map(|index| index % 4)).len()), (3, 1));
+    }
+    assert_eq!(model.get_counters().delta_count, 0);
+}
+
+#[test]
+fn rollout_resumes_after_restarts_of_the_controller_and_the_client() {
+    let (mut model, wave) = start_small_rollout();
+    for &index in &wave {
+        model.update_rollout(RolloutAction::CommandStarted { node: get_name(index) }).unwrap();
+    }
+    model.kill_node(wave[0]);
+    model.start_node(wave[0]);
+    model.restart_controller();
+    model.run_for(Duration::from_secs(1));
+    model.start_rollout(2);
+    let remaining = model.finish_rollout().concat();
+    assert!(remaining.len() == 5 && !remaining.contains(&wave[0]));
+    model.start_rollout(2);
+    assert_eq!(model.get_rollout().state, RolloutState::Completed);
+}
+
+#[test]
+fn failed_command_stops_the_rollout_until_it_is_resumed() {
+    let (mut model, wave) = start_small_rollout();
+    model.update_rollout(RolloutAction::CommandStarted { node: get_name(wave[0]) }).unwrap();
+    model
+        .update_rollout(RolloutAction::CommandFailed {
+            node: get_name(wave[0]),
+            message: "exit code 1".into(),
+        })
+        .unwrap();
+    let error = model.update_rollout(RolloutAction::CommandStarted { node: get_name(wave[1]) }).unwrap_err();
+    assert_eq!((error.kind, model.get_rollout().state), (ErrorKind::Conflict, RolloutState::Failed));
+    model.update_rollout(RolloutAction::Resume).unwrap();
+    assert_eq!(model.finish_rollout().concat().len(), 6);
+}
+
+#[test]
+fn paused_rollout_finishes_its_wave_and_starts_no_other() {
+    let (mut model, wave) = start_small_rollout();
+    model.stop_wave(&wave);
+    model.update_rollout(RolloutAction::Pause).unwrap();
+    wave.iter().for_each(|&index| model.start_node(index));
+    model.run_for(Duration::from_secs(10));
+    assert_eq!((model.list_nodes_in_phase(Phase::Done), model.core.list_drains()), (wave, Vec::new()));
+}
+
+#[test]
+fn abort_removes_the_labels() {
+    let (mut model, _) = start_small_rollout();
+    model.update_rollout(RolloutAction::Abort).unwrap();
+    model.wait_until_healthy();
+    assert!(model.core.list_drains().is_empty());
+}
+
+#[test]
+fn withdrawn_label_pauses_the_rollout_and_revokes_the_offer() {
+    let (mut model, wave) = start_small_rollout();
+    model.uncordon(&wave[..1], "patch");
+    assert_eq!(model.get_rollout().state, RolloutState::Paused);
+    assert!(model.update_rollout(RolloutAction::CommandStarted { node: get_name(wave[0]) }).is_err());
+}
+
+#[test]
+fn late_node_is_left_behind() {
+    let (mut model, wave) = start_small_rollout();
+    model.stop_wave(&wave);
+    model.start_node(wave[0]);
+    assert_eq!(model.finish_rollout().len(), 2);
+    assert_eq!(model.list_nodes_in_phase(Phase::Skipped), [wave[1]]);
+}
