@@ -3,7 +3,6 @@
 mod commands;
 mod drain;
 mod failures;
-mod measurements;
 mod model;
 mod operator;
 mod planning;

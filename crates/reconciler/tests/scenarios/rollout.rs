@@ -77,14 +77,15 @@ fn start_small_rollout() -> (Model, Vec<usize>) {
 }
 
 #[test]
-fn rollout_of_an_uneven_fleet_needs_at_most_one_and_a_half_moves_a_volume() {
+fn waves_of_an_uneven_fleet_need_at_most_one_and_a_half_moves_a_volume() {
     let mut model = Model::new(30, 30);
     model.create_uneven_fleet(4500, 7);
     model.start_rollout(3);
     assert_eq!(model.finish_rollout().len(), 10);
     model.wait_until_healthy();
     let counters = model.get_counters();
-    assert!(counters.switchover_count <= 6750, "{counters:?}");
+    let is_drain_move = |event: &&api::Event| event.kind == "switchover" && event.message.contains("drain");
+    assert!((4500..=6750).contains(&model.events.iter().filter(is_drain_move).count()));
     assert_eq!(counters.failover_count, 0);
     assert!(
         (0..30)

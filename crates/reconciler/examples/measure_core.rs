@@ -1,5 +1,16 @@
 //! Prints the figures in journal/wave-planning.md and journal/drain-pacing.md:
-//! `cargo test --release -p voldrain-reconciler -- --ignored --nocapture --test-threads 1`
+//! `cargo run --release -p voldrain-reconciler --example measure_core [planners|fleet|pacing|rollout]`
+
+#![allow(dead_code, unused_imports, reason = "the model and its helpers are shared with the tests")]
+
+#[path = "../tests/scenarios/model.rs"]
+mod model;
+#[path = "../tests/scenarios/operator.rs"]
+mod operator;
+#[path = "../tests/scenarios/planning.rs"]
+mod planning;
+#[path = "../tests/scenarios/rollout.rs"]
+mod rollout;
 
 use std::time::{Duration, Instant};
 
@@ -10,8 +21,6 @@ use voldrain_reconciler::{Command, Config, Mechanisms};
 use crate::model::Model;
 use crate::planning::*;
 
-#[test]
-#[ignore = "a measurement"]
 fn measure_planners() {
     for (node_count, move_count) in [(27, 450), (290, 1500), (967, 4950)] {
         for kind in [PlannerKind::Greedy, PlannerKind::Flow] {
@@ -40,8 +49,6 @@ fn measure_planners() {
     }
 }
 
-#[test]
-#[ignore = "a measurement"]
 fn measure_fleet_sizes() {
     for (node_count, wave_size) in [(30, 3), (300, 10), (1000, 33)] {
         let mut model = Model::new(node_count, node_count);
@@ -81,8 +88,6 @@ fn measure_fleet_sizes() {
     }
 }
 
-#[test]
-#[ignore = "a measurement"]
 fn measure_pacing() {
     let all = Mechanisms::default();
     let cases = [
@@ -112,8 +117,6 @@ fn measure_pacing() {
     }
 }
 
-#[test]
-#[ignore = "a measurement"]
 fn measure_rollout() {
     for (node_count, wave_size, seed) in [(30, 3, 11), (30, 3, 12), (30, 10, 13), (300, 10, 14)] {
         let mut model = Model::new(node_count, node_count);
@@ -135,5 +138,20 @@ fn measure_rollout() {
             counts.clone().min(),
             counts.max()
         );
+    }
+}
+
+fn main() {
+    let measurements: [(&str, fn()); 4] = [
+        ("planners", measure_planners),
+        ("fleet", measure_fleet_sizes),
+        ("pacing", measure_pacing),
+        ("rollout", measure_rollout),
+    ];
+    let selection = std::env::args().nth(1);
+    for (name, measure) in measurements {
+        if selection.as_deref().is_none_or(|selection| selection == name) {
+            measure();
+        }
     }
 }
