@@ -16,7 +16,8 @@ const NODE_STATES = ["schedulable", "cordoned", "draining", "drained", "retired"
 
 /** @param {StorageNode} node */
 function isCatchingUp(node) {
-  return node.online && node.out_of_sync_replica_count > 0;
+  // The stale replicas of a retiring node are leaving, not returning.
+  return node.online && node.out_of_sync_replica_count > 0 && !["draining", "retired"].includes(node.state);
 }
 
 /** @param {StorageNode} node */
