@@ -1,7 +1,7 @@
 //! The send side of one connection.
 //!
 //! Solicited write data is encoded only when the output is nearly empty, so a new command waits
-//! behind two data PDUs at most, however many large writes are in progress.
+//! behind three data PDUs at most, however many large writes are in progress.
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
@@ -22,6 +22,8 @@ struct Transfer {
 
 pub(super) struct Transmitter {
     connection: ConnectionId,
+    parameters: ConnectionParameters,
+    /// Holds memory only while there are unsent bytes.
     output: TransmitQueue,
     transfers: VecDeque<Transfer>,
     max_data_pdu_bytes: usize,
@@ -33,6 +35,7 @@ impl Transmitter {
     pub fn new(connection: ConnectionId) -> Self {
         Self {
             connection,
+            parameters: ConnectionParameters::default(),
             output: TransmitQueue::default(),
             transfers: VecDeque::new(),
             max_data_pdu_bytes: MAX_DATA_PDU_BYTES,
@@ -41,6 +44,7 @@ impl Transmitter {
     }
 
     pub fn configure(&mut self, parameters: ConnectionParameters) {
+        self.parameters = parameters;
         self.output.configure(parameters);
         // The Linux target checks a data digest against all the data of the command, so it accepts
         // only one PDU for each R2T.
@@ -96,5 +100,9 @@ impl Transmitter {
 
     pub fn advance(&mut self, sent_bytes: usize) {
         self.output.advance(sent_bytes);
+        if self.output.is_empty() {
+            self.output = TransmitQueue::default();
+            self.output.configure(self.parameters);
+        }
     }
 }
