@@ -18,6 +18,8 @@ const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// When no member answers, the fault is probably not theirs, so they get this many member timeouts.
 const SHARED_STALL_FACTOR: u32 = 5;
 const SLOW_LATENCY_FACTOR: u32 = 10;
+/// On a quiet volume, two unrelated latency spikes can be consecutive samples `slow_duration` apart.
+const MIN_SLOW_SAMPLE_COUNT: u8 = 8;
 /// How many times `slow_duration` a member that was dropped as slow waits to be awaited again.
 const SLOW_QUARANTINE_FACTOR: u32 = 6;
 
@@ -104,8 +106,10 @@ impl Target {
         let is_slow = latency > config.slow_latency && self.sessions.iter().any(is_much_faster);
         let session = &mut self.sessions[index];
         session.slow_since = is_slow.then(|| session.slow_since.unwrap_or(now));
-        // One long sample is a hiccup, so the duration counts from the end of the first.
-        let is_persistently_slow = session.slow_since.is_some_and(|since| now > since + config.slow_duration);
+        session.slow_sample_count = if is_slow { session.slow_sample_count.saturating_add(1) } else { 0 };
+        // The duration counts from the end of the first sample.
+        let is_persistently_slow = session.slow_sample_count >= MIN_SLOW_SAMPLE_COUNT
+            && session.slow_since.is_some_and(|since| now > since + config.slow_duration);
         let failure = (is_persistently_slow && session.is_awaited()).then_some(FailureReason::Slow);
         if failure.is_some() {
             self.quarantine =

@@ -63,6 +63,8 @@ pub(super) struct Session {
     backlog_bytes: [usize; 2],
     pub latency: Duration,
     pub slow_since: Option<Timestamp>,
+    /// Consecutive slow latency samples.
+    pub slow_sample_count: u8,
     /// When the session opened, or when it closed.
     changed_at: Timestamp,
     retry_delay: Duration,
@@ -89,6 +91,7 @@ impl Session {
             backlog_bytes: [0; 2],
             latency: Duration::ZERO,
             slow_since: None,
+            slow_sample_count: 0,
             changed_at: now,
             retry_delay: Duration::ZERO,
         }
