@@ -1,0 +1,140 @@
+//! The demo and the benchmarks, at small sizes, on real processes.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use voldrain_cluster::{ClusterGuard, ClusterSpec, LocalCluster};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_voldrain");
+const SMALL_CYCLE: &str = "bench patch-cycle --volumes 40 --volume-size 256KiB --hosts 4 --iops 200 --probes 1 \
+    --warm-up 200ms --seed 1";
+
+/// Temporary clusters and relative paths are in `directory`.
+fn build_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(arguments.split_whitespace()).current_dir(directory).env("TMPDIR", directory);
+    command
+}
+
+fn parse_report(output: Output) -> Value {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["history"]["read_count"].as_u64() > Some(0), "{report}");
+    report
+}
+
+fn run_benchmark(directory: &Path, arguments: &str) -> Value {
+    parse_report(build_command(directory, arguments).args(["-o", "json"]).output().unwrap())
+}
+
+fn run_cycle(arguments: &str) -> Value {
+    run_benchmark(TempDir::new().unwrap().path(), &format!("{SMALL_CYCLE} --no-control {arguments}"))
+}
+
+fn start_cluster(directory: &Path, node_count: usize) -> ClusterGuard {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(LocalCluster::up(directory, &ClusterSpec::new(BINARY, node_count))).unwrap().into_guard()
+}
+
+fn count_entries(directory: &Path, prefix: &str) -> usize {
+    let names = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().file_name());
+    names.filter(|name| name.to_string_lossy().starts_with(prefix)).count()
+}
+
+#[test]
+fn demo_moves_targets_and_leaves_no_files() {
+    let directory = TempDir::new().unwrap();
+    let report = run_benchmark(directory.path(), "demo");
+    assert!(report["counts"]["switchover_count"].as_u64() > Some(0));
+    assert_eq!(count_entries(directory.path(), "voldrain-bench-"), 0);
+}
+
+#[test]
+fn interrupted_demo_stops_its_daemons_and_leaves_no_files() {
+    let directory = TempDir::new().unwrap();
+    let mut demo = build_command(directory.path(), "demo").stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(demo.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let cluster_directory = lines.next().unwrap().split_once(" in ").unwrap().1.to_owned();
+    assert!(lines.any(|line| line.contains("connecting")));
+    let statuses = LocalCluster::open(cluster_directory.as_ref()).unwrap().get_status().unwrap();
+
+    kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
+    assert_eq!(demo.wait().unwrap().code(), Some(1));
+    for status in statuses {
+        assert!(!Path::new(&format!("/proc/{}", status.pid.unwrap())).exists(), "{} still runs", status.name);
+    }
+    assert_eq!(count_entries(directory.path(), "voldrain-bench-"), 0);
+}
+
+#[test]
+fn patch_cycle_writes_reports_and_a_history_that_checks_offline() {
+    let directory = TempDir::new().unwrap();
+    let flags = "--nodes 6 --failure-domains 3 --away 1s --workers 2 --report-dir out --history-dir history";
+    let report = run_benchmark(directory.path(), &format!("{SMALL_CYCLE} {flags}"));
+    let drain = &report["waves"][0]["drain"];
+    assert_eq!(drain["counts"]["switchover_count"], report["waves"][0]["target_count"]);
+    assert_eq!(drain["counts"]["catch_up_bytes"], 0);
+    assert_eq!(drain["new_connection_count"], 0);
+    assert_eq!(report["control"]["phase_starts"].as_array().unwrap().len(), 4);
+    assert!(std::fs::read_to_string(directory.path().join("out/report.html")).unwrap().contains("<polyline"));
+
+    let files =
+        std::fs::read_dir(directory.path().join("history")).unwrap().map(|entry| entry.unwrap().path());
+    let output = build_command(directory.path(), "check-history -o json").args(files).output().unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap(), report["history"]);
+}
+
+#[test]
+fn overlapping_replicas_get_deltas_and_trapped_volumes_are_rebuilt() {
+    let report = run_cycle("--nodes 8 --layout uneven --wave-size 3 --away 1s");
+    assert!(report["counts"]["delta_count"].as_u64() > Some(0));
+    assert!(
+        report["counts"]["rebuild_count"].as_u64() >= report["waves"][0]["trapped_volume_count"].as_u64()
+    );
+}
+
+#[test]
+fn a_frozen_node_shows_as_a_pause_of_its_volumes() {
+    let report = run_cycle("--nodes 5 --scenario freeze-node --away 4s");
+    assert!(report["counts"]["failover_count"].as_u64() > Some(0));
+    // Nothing can detect a frozen node sooner than the interval of its heartbeats.
+    assert!(report["run"]["worst_pause_ms"].as_f64() > Some(250.0));
+}
+
+#[test]
+fn rollout_completes_while_volumes_are_created_and_deleted() {
+    let report = run_cycle("--nodes 6 --layout uneven --scenario rollout --wave-size 2 --away 500ms");
+    assert!(report["churned_volume_count"].as_u64() > Some(0));
+}
+
+#[test]
+fn operator_commands_restart_the_nodes_of_an_existing_cluster_which_is_left_clean() {
+    let directory = TempDir::new().unwrap();
+    let _cluster = start_cluster(&directory.path().join("cluster"), 4);
+    let mut command = build_command(
+        directory.path(),
+        &format!("{SMALL_CYCLE} --away 500ms -o json --config cluster/config.toml"),
+    );
+    for verb in ["stop", "start"] {
+        command.arg(format!("--{verb}-command=\"$BINARY\" cluster {verb} --dir cluster \"$VOLDRAIN_NODE\""));
+    }
+    parse_report(command.env("BINARY", BINARY).output().unwrap());
+    for kind in ["volumes", "drains"] {
+        let output =
+            build_command(directory.path(), &format!("get {kind} -o json --config cluster/config.toml"))
+                .output();
+        assert_eq!(serde_json::from_slice::<Value>(&output.unwrap().stdout).unwrap(), serde_json::json!([]));
+    }
+}
+
+#[test]
+fn io_benchmark_runs_every_shape() {
+    let flags = "bench io --volume-size 4MiB --depth 8 --iops 200 --duration 300ms --no-disk";
+    let report = run_benchmark(TempDir::new().unwrap().path(), flags);
+    assert_eq!(report["shapes"].as_array().unwrap().len(), 10);
+    assert_eq!(report["shapes"][0]["iops"], 0.0);
+}
