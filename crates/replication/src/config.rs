@@ -23,6 +23,8 @@ pub enum Safeguard {
     CommittedReads,
     /// I7: members discard entries that the chosen log lacks.
     TailTruncation,
+    /// I8: a new target's first writes wait for a round trip with their host, in the NVMe target.
+    WriteRoundTrip,
     /// I9: a starting replica is fenced at the store's epoch.
     StartupFence,
     /// I9: a restarted replica is not trusted alone.

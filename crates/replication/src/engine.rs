@@ -14,7 +14,9 @@ use crate::target::Target;
 use crate::volume::Volume;
 use crate::{ConnectionId, EngineConfig, EngineStatistics, LinkClass, LinkKey, Output, Reply, Request};
 
-/// The resolution of timeouts. An idle engine does not tick.
+/// The interval between link probes, which is all that an idle engine does.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// The resolution of timeouts.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A tick that is this late means that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(300);
@@ -33,6 +35,7 @@ pub struct Engine<Store> {
     /// Volumes that may have a timeout running.
     ticking_volumes: Vec<VolumeId>,
     next_tick: Option<Timestamp>,
+    next_probe: Timestamp,
     copy_scheduler: CopyScheduler,
     /// Replicas that failed before they were assigned.
     failed_replicas: FxHashSet<ReplicaId>,
@@ -48,6 +51,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             woken_volumes: Vec::new(),
             ticking_volumes: Vec::new(),
             next_tick: None,
+            next_probe: Timestamp::ZERO,
             copy_scheduler: CopyScheduler::default(),
             failed_replicas: FxHashSet::default(),
             are_links_outdated: false,
@@ -369,6 +373,8 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             || self.copy_scheduler.has_queued_volumes();
         if has_timeouts {
             self.schedule_tick(now + TICK_INTERVAL);
+        } else if !self.volumes.is_empty() {
+            self.schedule_tick(self.next_probe.max(now + TICK_INTERVAL));
         }
     }
 
@@ -463,6 +469,10 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             }
         }
         let Context { now, resumed_at, .. } = self.context;
+        if now >= self.next_probe {
+            self.next_probe = now + PROBE_INTERVAL;
+            self.context.links.probe_links();
+        }
         let timeout = self.context.config.link_timeout;
         let is_overdue = |sent_at: Timestamp, timeout| now > sent_at.max(resumed_at) + timeout;
         let mut expired_links = self.context.links.handle_tick(

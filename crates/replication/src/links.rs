@@ -49,6 +49,9 @@ pub(crate) struct Links {
     /// The links that get a barrier at the end of this batch.
     barrier_requests: Vec<LinkKey>,
     last_barrier: u64,
+    /// The links that are still to be probed in this round.
+    unprobed_keys: Vec<LinkKey>,
+    probed_key: Option<LinkKey>,
 }
 
 impl Links {
@@ -188,6 +191,29 @@ impl Links {
             self.barrier_requests.push(key);
         }
         link.barrier_waiters.push_back((barrier, volume));
+    }
+
+    /// Sends a barrier on the next live link, so that blocked ports are found without traffic. If the
+    /// previous probe is unanswered, the fault may be this node's, so every link gets one.
+    pub fn probe_links(&mut self) {
+        let is_unanswered =
+            self.probed_key.take().is_some_and(|key| self.get_oldest_barrier_time(key).is_some());
+        if is_unanswered || self.unprobed_keys.is_empty() {
+            self.unprobed_keys =
+                self.links.keys().copied().filter(|key| key.class == LinkClass::Live).collect();
+        }
+        while let Some(key) = self.unprobed_keys.pop() {
+            if self.is_up(key) && self.is_peer_online(key.node) && self.get_oldest_barrier_time(key).is_none()
+            {
+                if !self.barrier_requests.contains(&key) {
+                    self.barrier_requests.push(key);
+                }
+                if !is_unanswered {
+                    self.probed_key = Some(key);
+                    return;
+                }
+            }
+        }
     }
 
     pub fn send_barriers(&mut self, now: Timestamp, outputs: &mut VecDeque<Output>) {

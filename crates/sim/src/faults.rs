@@ -2,6 +2,7 @@
 //!
 //! Only one node at a time has an unreliable disk, which is the protocol's assumption (I9).
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
@@ -136,7 +137,7 @@ impl World {
                 (0..group_size * 2)
                     .for_each(|_| self.environment.network.hold_random_connection(port, duration));
             }
-            Fault::SlowDisk => self.set_max_disk_delay(node, duration),
+            Fault::SlowDisk => self.set_disk_delay(node, duration / 20..duration),
             Fault::KillController => self.kill_controller(controller),
             Fault::StartControllers => {
                 (0..settings.controller_count).for_each(|index| self.start_controller(index))
@@ -173,9 +174,9 @@ impl World {
         }
     }
 
-    pub fn set_max_disk_delay(&mut self, index: usize, delay: Duration) {
+    pub fn set_disk_delay(&mut self, index: usize, delay: Range<Duration>) {
         if let Some(node) = self.nodes.get_mut(&index) {
-            node.max_disk_delay = delay;
+            node.disk_delay = delay;
         }
     }
 
@@ -210,7 +211,7 @@ impl World {
                 disk.file_system.cancel_sync_failure();
             }
             self.start_node(index);
-            self.set_max_disk_delay(index, settings.max_disk_delay);
+            self.set_disk_delay(index, Duration::ZERO..settings.max_disk_delay);
         }
     }
 }

@@ -50,8 +50,8 @@ impl HostProcess {
         }
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.requests.is_empty()
+    pub fn count_requests(&self) -> usize {
+        self.requests.len()
     }
 
     /// Reads every block of every volume.

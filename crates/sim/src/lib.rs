@@ -21,3 +21,11 @@ pub use operator::VolumeShape;
 pub use scenario::{run_patch_cycle, run_random_faults};
 pub use settings::Settings;
 pub use world::{Failure, World};
+
+/// Prints the events that `RUST_LOG` selects, with their simulated times. Later calls do nothing.
+pub fn init_logging() {
+    let filter = tracing_subscriber::EnvFilter::builder()
+        .with_default_directive(tracing::level_filters::LevelFilter::OFF.into());
+    let subscriber = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy());
+    _ = subscriber.without_time().with_ansi(false).with_target(false).try_init();
+}

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::prelude::*;
-use voldrain_sim::{Coverage, Settings, run_patch_cycle, run_random_faults};
+use voldrain_sim::{Coverage, Settings, init_logging, run_patch_cycle, run_random_faults};
 
 const MAX_PRINTED_FAILURES: usize = 40;
 
@@ -22,14 +22,7 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let filter = tracing_subscriber::EnvFilter::builder()
-        .with_default_directive(tracing::level_filters::LevelFilter::OFF.into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter.from_env_lossy())
-        .without_time()
-        .with_ansi(false)
-        .with_target(false)
-        .init();
+    init_logging();
     let run = if arguments.patch_cycle { run_patch_cycle } else { run_random_faults };
     let seeds = arguments.first_seed..arguments.first_seed + arguments.seed_count;
     let results: Vec<_> = seeds.into_par_iter().map(|seed| run(Settings::from_seed(seed))).collect();

@@ -129,19 +129,41 @@ impl Network {
     /// Ends the sockets of a process that has exited. Without power, its peers are not told.
     pub fn close_all(&mut self, machine: Machine, has_power: bool) {
         self.listening_machines.remove(&machine);
-        let open_ends = self.ends.iter().filter(|(_, end)| end.machine == machine && end.is_open);
-        for socket in open_ends.map(|(socket, _)| *socket).collect::<Vec<_>>() {
+        for socket in self.list_open_sockets(machine) {
             if has_power {
                 self.close(socket);
             } else if let Some(end) = self.ends.get_mut(&socket) {
                 end.is_open = false;
             }
         }
+        // Without power, nothing retransmits what a partition has held.
+        let own_ends = self.ends.iter().filter(|(_, end)| end.machine == machine && !has_power);
+        for socket in own_ends.map(|(socket, _)| socket.get_peer()).collect::<Vec<_>>() {
+            if let Some(peer) = self.ends.get_mut(&socket) {
+                peer.packets.retain(|_| !self.blocked_pairs.contains(&(machine, peer.machine)));
+            }
+        }
     }
 
     /// Resets one random connection, losing a suffix of what is in flight in each direction.
     pub fn reset_random_connection(&mut self) {
-        let Some(socket) = self.choose_open_socket(|_| true) else { return };
+        if let Some(socket) = self.choose_open_socket(|_| true) {
+            self.reset_connection(socket);
+        }
+    }
+
+    pub fn reset_connections(&mut self, machine: Machine) {
+        for socket in self.list_open_sockets(machine) {
+            self.reset_connection(socket);
+        }
+    }
+
+    fn list_open_sockets(&self, machine: Machine) -> Vec<Socket> {
+        let open_ends = self.ends.iter().filter(|(_, end)| end.machine == machine && end.is_open);
+        open_ends.map(|(socket, _)| *socket).collect()
+    }
+
+    fn reset_connection(&mut self, socket: Socket) {
         for socket in [socket, socket.get_peer()] {
             let Some(end) = self.ends.get_mut(&socket) else { continue };
             end.packets.truncate(self.random.random_range(0..=end.packets.len()));

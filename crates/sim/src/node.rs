@@ -1,6 +1,7 @@
 //! A simulated node: the production engine, store and NVMe target on a simulated disk and network.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use rand::Rng;
 use uuid::Uuid;
 use voldrain_nvme::target as nvme;
 use voldrain_replication::message::{Address, SessionId, SessionReply, SessionRequest};
-use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkKey, Output, Reply, Request};
+use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkKey, Output, Reply, Request, Safeguard};
 use voldrain_storage::{DiskStore, Job, JobResult, MemoryFileSystem, ReplicaStore, StoreConfig, StoreError};
 use voldrain_types::control::{
     ControllerMessage, HEARTBEAT_INTERVAL, Hello, NodeMessage, NodeStatistics, Report, Update,
@@ -64,7 +65,7 @@ pub struct NodeProcess {
     pub engine: Engine<DiskStore>,
     /// Exists from the first snapshot, which gives the node its identifier.
     target: Option<nvme::Target>,
-    pub max_disk_delay: Duration,
+    pub disk_delay: Range<Duration>,
     disk_work: BTreeMap<(Timestamp, u64), DiskWork>,
     disk_work_count: u64,
     sockets: BTreeMap<Socket, SocketRole>,
@@ -104,7 +105,7 @@ impl NodeProcess {
             disk,
             engine: Engine::new(config, store),
             target: None,
-            max_disk_delay: environment.settings.max_disk_delay,
+            disk_delay: Duration::ZERO..environment.settings.max_disk_delay,
             disk_work: BTreeMap::new(),
             disk_work_count: 0,
             sockets: BTreeMap::new(),
@@ -193,6 +194,8 @@ impl NodeProcess {
                 self.record_update(&update);
                 let config = nvme::TargetConfig { node, random_seed: [0; 32] };
                 let target = self.target.get_or_insert_with(|| nvme::Target::new(config));
+                target.skips_round_trip =
+                    environment.settings.removed_safeguard == Some(Safeguard::WriteRoundTrip);
                 target.handle_snapshot(now, &update);
                 let prepared_ids = update.assignments.iter().map(|assignment| assignment.record.id);
                 self.report = Report {
@@ -270,7 +273,9 @@ impl NodeProcess {
 
     fn queue_disk_work(&mut self, environment: &mut Environment, work: DiskWork) {
         self.disk_work_count += 1;
-        let due_at = environment.now + environment.choose_delay(self.max_disk_delay);
+        let due_at = environment.now
+            + self.disk_delay.start
+            + environment.choose_delay(self.disk_delay.end - self.disk_delay.start);
         self.disk_work.insert((due_at, self.disk_work_count), work);
     }
 

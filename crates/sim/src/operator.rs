@@ -124,6 +124,10 @@ impl World {
         })
     }
 
+    pub fn get_drain(&self, node: usize) -> Option<api::Drain> {
+        self.get_core()?.get_drain(&get_node_name(node)).ok()
+    }
+
     pub fn get_volume(&self, index: usize) -> Option<api::Volume> {
         self.get_core()?.get_volume(&get_volume_name(index)).ok()
     }

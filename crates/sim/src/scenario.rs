@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use voldrain_api::NodeState;
+use voldrain_history::Operation;
 
 use crate::operator::VolumeShape;
 use crate::{Coverage, Failure, Machine, Settings, World};
@@ -71,6 +72,26 @@ impl World {
         }
     }
 
+    /// Starts a request for one block of a volume.
+    pub fn submit_request(
+        &mut self,
+        host_index: usize,
+        volume_index: usize,
+        operation: Operation,
+        block: u64,
+    ) {
+        let record = self.environment.monitor.records.values().nth(volume_index).expect("the volume exists");
+        let host = self.hosts.get_mut(&host_index).expect("the host exists");
+        let (key, _) =
+            host.volumes.iter().find(|(_, info)| info.uuid == record.uuid).expect("the host has the volume");
+        host.submit(&mut self.environment, *key, operation, block, 1);
+        self.wake(Machine::Host(host_index));
+    }
+
+    pub fn count_requests_in_flight(&self, host_index: usize) -> usize {
+        self.hosts[&host_index].count_requests()
+    }
+
     /// Fails if any request has failed or has taken longer than `limit`.
     pub fn check_no_error_within(&self, limit: Duration) -> Result<(), Failure> {
         let (latency, failed_count) =
@@ -88,7 +109,7 @@ impl World {
             world
                 .hosts
                 .values()
-                .any(|host| !host.is_idle())
+                .any(|host| host.count_requests() > 0)
                 .then(|| "a host has requests in flight".to_owned())
         })
     }

@@ -287,6 +287,18 @@ impl World {
         self.environment.network.blocked_pairs.insert((source, destination));
     }
 
+    /// Lets traffic pass in both directions between two machines.
+    pub fn unblock(&mut self, first: Machine, second: Machine) {
+        let network = &mut self.environment.network;
+        network.blocked_pairs.retain(|pair| *pair != (first, second) && *pair != (second, first));
+        network.retransmit();
+    }
+
+    /// Resets every connection of `machine`, losing some of what is in flight.
+    pub fn reset_connections(&mut self, machine: Machine) {
+        self.environment.network.reset_connections(machine);
+    }
+
     /// Cuts `group` off from all other machines, in both directions.
     pub fn isolate(&mut self, group: &[Machine]) {
         for outside in self.list_machines().into_iter().filter(|machine| !group.contains(machine)) {

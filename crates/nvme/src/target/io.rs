@@ -239,7 +239,7 @@ impl Target {
         };
         let reason = match path_state {
             PathState::Optimized { epoch }
-                if command.is_read() || association.confirmed_at >= optimized_at =>
+                if command.is_read() || association.confirmed_at >= optimized_at || self.skips_round_trip =>
             {
                 if let Err(status) = self.submit_command(index, volume_id, epoch) {
                     self.finish_command(index, Err(status));

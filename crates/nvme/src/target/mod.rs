@@ -104,6 +104,9 @@ pub struct Target {
     challenge_key: hmac::Key,
     challenge_count: u64,
     has_snapshot: bool,
+    /// For tests only: an abandoned write can then land after its retry.
+    #[doc(hidden)]
+    pub skips_round_trip: bool,
     peers: FxHashMap<NodeId, Endpoint>,
     hosts: FxHashMap<HostId, Host>,
     host_ids: FxHashMap<String, HostId>,
@@ -134,6 +137,7 @@ impl Target {
             challenge_key: hmac::Key::new(hmac::HMAC_SHA512, &config.random_seed),
             challenge_count: 0,
             has_snapshot: false,
+            skips_round_trip: false,
             peers: Default::default(),
             hosts: Default::default(),
             host_ids: Default::default(),

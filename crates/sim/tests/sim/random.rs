@@ -1,0 +1,38 @@
+use rayon::prelude::*;
+use voldrain_sim::{Coverage, Failure, Settings, run_patch_cycle, run_random_faults};
+
+fn run_seeds(seed_count: u64, run: fn(Settings) -> Result<Coverage, Failure>) -> Coverage {
+    let results: Vec<_> =
+        (0..seed_count).into_par_iter().map(|seed| run(Settings::from_seed(seed))).collect();
+    let mut coverage = Coverage::default();
+    for result in results {
+        coverage += result.unwrap_or_else(|failure| panic!("{failure}"));
+    }
+    coverage
+}
+
+#[test]
+fn every_promise_holds_under_random_faults_and_volumes_heal() {
+    let coverage = run_seeds(300, run_random_faults);
+    let counts = [
+        coverage.switchover_count,
+        coverage.failover_count,
+        coverage.delta_count,
+        coverage.restore_count,
+        coverage.repaired_block_count,
+    ];
+    assert!(counts.iter().all(|count| *count >= 10), "{coverage:?}");
+}
+
+#[test]
+fn patch_cycles_need_no_failover_and_fail_no_request() {
+    let coverage = run_seeds(100, run_patch_cycle);
+    assert!(coverage.switchover_count > 100 && coverage.delta_count > 100, "{coverage:?}");
+    assert_eq!(coverage.failover_count, 0);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let run = || run_random_faults(Settings::from_seed(7)).unwrap();
+    assert_eq!(run(), run());
+}
