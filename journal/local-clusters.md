@@ -25,6 +25,12 @@ listening sockets.
 
 `down` uses SIGKILL. SIGTERM asks for a drain, and with every node draining none has a destination.
 
+## Start-up time
+
+Nodes start only after the leader answers, so none is in reconnection backoff. `cluster up` took 0.11 s for 3
+nodes, 1.7 s for 300 and 6.0 s for 1,000, and `down --remove` 1.8 s for 1,000. These are single runs on tmpfs
+with 32 cores, while other work kept the load average near 190.
+
 ## The rollout command
 
 | Option | Verdict |

@@ -18,7 +18,7 @@ use crate::output::{format_fields, format_list, format_section, print_blockers, 
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// Most blockers clear by themselves within moments, so only those that last this long are announced.
-const BLOCKER_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
+const BLOCKER_ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(2);
 /// How long after the timeout the final status request may take.
 const FINAL_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -175,15 +175,21 @@ async fn wait_for_drains(
 ) -> Result<Vec<Drain>, ClientError> {
     let condition = Condition::NodesDrained { nodes: request.nodes.clone(), retire: request.retire };
     client.wait_until(&condition, PROGRESS_INTERVAL.min(deadline - Instant::now())).await?;
-    client.get_drains(&request.nodes).await
+    let drains = client.get_drains(&request.nodes).await?;
+    // A node's restart keeps its label and ends its retirement, which must then be requested again.
+    let has_labels = drains.iter().all(|drain| drain.labels.contains(&request.label));
+    if request.retire && has_labels && drains.iter().any(|drain| !drain.retire) {
+        return client.drain(request).await;
+    }
+    Ok(drains)
 }
 
-/// The progress bar, which is hidden unless stderr is a terminal, and lasting blockers.
+/// The progress bar, which is hidden unless stderr is a terminal, and one line for each reason that blocks.
 struct DrainProgress {
     bar: ProgressBar,
-    sample_time: Instant,
-    sampled_volumes: HashSet<String>,
-    announced_volumes: HashSet<String>,
+    /// The last time at which there was no blocker.
+    unblocked_time: Instant,
+    announced_reasons: HashSet<String>,
 }
 
 impl DrainProgress {
@@ -193,9 +199,8 @@ impl DrainProgress {
             bar: ProgressBar::new(0)
                 .with_style(style.progress_chars("=> "))
                 .with_finish(ProgressFinish::AndClear),
-            sample_time: Instant::now(),
-            sampled_volumes: HashSet::new(),
-            announced_volumes: HashSet::new(),
+            unblocked_time: Instant::now(),
+            announced_reasons: HashSet::new(),
         })
     }
 
@@ -207,14 +212,17 @@ impl DrainProgress {
         self.bar.set_length(total_count);
         self.bar.set_position(total_count - remaining_count);
         self.bar.set_message(format!("{moving_count} moving, {} blocked", blockers.len()));
-        if self.sample_time.elapsed() >= BLOCKER_ANNOUNCEMENT_INTERVAL {
-            let lasting_blockers = blockers.iter().copied().filter(|blocker| {
-                self.sampled_volumes.contains(&blocker.volume)
-                    && self.announced_volumes.insert(blocker.volume.clone())
-            });
-            self.bar.suspend(|| print_blockers(lasting_blockers));
-            self.sampled_volumes = blockers.iter().map(|blocker| blocker.volume.clone()).collect();
-            self.sample_time = Instant::now();
+        if blockers.is_empty() {
+            self.unblocked_time = Instant::now();
+        } else if self.unblocked_time.elapsed() >= BLOCKER_ANNOUNCEMENT_DELAY {
+            for blocker in &blockers {
+                if self.announced_reasons.insert(blocker.reason.clone()) {
+                    let count = blockers.iter().filter(|other| other.reason == blocker.reason).count();
+                    let Blocker { volume, reason, message } = blocker;
+                    let summary = format!("{reason}: {count} blocked, such as volume {volume}: {message}");
+                    self.bar.suspend(|| print_message(summary));
+                }
+            }
         }
     }
 }

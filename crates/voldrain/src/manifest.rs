@@ -6,6 +6,8 @@ use std::{fs, io};
 use anyhow::{Context, Result, anyhow, ensure};
 use voldrain_api::ApplyRequest;
 
+const EXCERPT_LENGTH: usize = 60;
+
 /// Reads a file, or stdin for `-`, without its byte order mark.
 pub fn read_input(path: &Path) -> Result<String> {
     let result =
@@ -26,13 +28,22 @@ fn parse_manifest(text: &str) -> Result<ApplyRequest> {
         alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: 20_000_000 },
         with_snippet: false,
     };
-    let documents: Vec<ApplyRequest> =
-        serde_saphyr::from_multiple_with_options(text, options).map_err(|error| anyhow!("{error}"))?;
+    let documents: Vec<ApplyRequest> = serde_saphyr::from_multiple_with_options(text, options)
+        .map_err(|error| anyhow!("{error}{}", quote_location(text, &error).unwrap_or_default()))?;
     ensure!(!documents.is_empty(), "it is empty, expected a `volumes` list");
     Ok(ApplyRequest {
         dry_run: documents.iter().any(|document| document.dry_run),
         volumes: documents.into_iter().flat_map(|document| document.volumes).collect(),
     })
+}
+
+/// Quotes the text around an error's column, because a type error names neither the key nor the value.
+fn quote_location(text: &str, error: &serde_saphyr::Error) -> Option<String> {
+    let location = error.location()?;
+    let line = text.lines().nth((location.line() as usize).checked_sub(1)?)?;
+    let start = (location.column() as usize).saturating_sub(EXCERPT_LENGTH / 2);
+    let excerpt: String = line.chars().skip(start).take(EXCERPT_LENGTH).collect();
+    Some(format!(", near {:?}", excerpt.trim()))
 }
 
 #[cfg(test)]
@@ -69,6 +80,12 @@ mod tests {
             .unwrap_err()
             .to_string();
         assert!(error.contains("`replica`") && error.contains("line 4") && !error.contains('\n'), "{error}");
+    }
+
+    #[test]
+    fn value_of_the_wrong_type_is_quoted_with_its_key() {
+        let error = parse_manifest("volumes:\n  - name: a\n    size: 4KiB\n    replicas: two\n").unwrap_err();
+        assert!(error.to_string().ends_with(r#"near "replicas: two""#), "{error}");
     }
 
     #[test]

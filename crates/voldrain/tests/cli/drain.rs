@@ -20,7 +20,7 @@ async fn create_blocked_cluster() -> Workspace {
 
 /// Returns once the command has announced that its label is committed.
 async fn spawn_waiting_drain(workspace: &Workspace) -> Child {
-    let mut drain = workspace.spawn("drain node-0 --label patch");
+    let mut drain = workspace.spawn("drain node-0 --label patch --retire");
     let mut announcement = [0; b"draining".len()];
     timeout(TIMEOUT, drain.stderr.as_mut().unwrap().read_exact(&mut announcement)).await.unwrap().unwrap();
     assert_eq!(&announcement, b"draining");
@@ -129,6 +129,17 @@ async fn waiting_drain_outlasts_a_controller_restart() {
     workspace.run_ok("cluster start --dir cluster controller-0").await;
     workspace.run_ok("uncordon node-1 --label full").await;
     wait_for_outcome(drain).await.expect_exit_code(0);
+}
+
+#[tokio::test]
+async fn waiting_drain_retires_a_node_that_restarted_meanwhile() {
+    let workspace = create_blocked_cluster().await;
+    let drain = spawn_waiting_drain(&workspace).await;
+    workspace.run_ok("cluster kill --dir cluster node-0").await;
+    workspace.run_ok("cluster start --dir cluster node-0").await;
+    workspace.run_ok("uncordon node-1 --label full").await;
+    wait_for_outcome(drain).await.expect_exit_code(0);
+    assert_eq!(workspace.get_node("node-0").await["state"], "retired");
 }
 
 #[tokio::test]

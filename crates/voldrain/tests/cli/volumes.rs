@@ -92,6 +92,31 @@ async fn recovery_from_the_last_replica_needs_explicit_consent() {
 }
 
 #[tokio::test]
+async fn store_restored_from_a_backup_commits_nothing_until_it_is_recovered() {
+    let workspace = Workspace::with_cluster("--nodes 4").await;
+    workspace.create_volumes(8).await;
+    let load = workspace.start_load().await;
+    let store_path =
+        workspace.get_path("cluster/controller-0/data").read_dir().unwrap().next().unwrap().unwrap().path();
+    workspace.run_ok("cluster stop --dir cluster controller-0").await;
+    let backup = std::fs::read(&store_path).unwrap();
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    workspace.run_ok("drain node-0 --label patch").await;
+
+    workspace.run_ok("cluster stop --dir cluster controller-0").await;
+    std::fs::write(&store_path, backup).unwrap();
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    wait_until("the rollback is detected", async || {
+        workspace.get_json("status").await["store_rollback"].is_string()
+    })
+    .await;
+    workspace.run("cordon node-1 --label a").await.expect_error("voldrain recover store");
+    workspace.run("recover store").await.expect_exit_code(3);
+    workspace.run_ok("recover store --accept-rollback").await;
+    workspace.finish_load(load).await;
+}
+
+#[tokio::test]
 async fn host_secret_is_set_and_never_printed_or_logged() {
     let workspace = Workspace::with_cluster("--nodes 3").await;
     workspace.create_volumes(1).await;
