@@ -251,15 +251,12 @@ async fn measure_cold_start(fleet: &mut Fleet) -> anyhow::Result<()> {
     fleet.controllers.fill_with(|| None);
     fleet.start_controller(leader);
     measure("cold start, until every volume is reported healthy", async {
-        measure(
-            "  of which until the API answers",
-            wait_for("the API", async || fleet.client.get_cluster().await.ok()),
-        )
-        .await;
         wait_for_online_nodes(&fleet.client, fleet.nodes.len()).await;
         assert_condition(&fleet.client, Condition::VolumesHealthy).await;
     })
     .await;
-    println!("peak memory after the cold start: {} MiB", fleet.read_peak_memory_mib(leader));
+    let (cpu_seconds, memory_mib) = (fleet.read_cpu_seconds(leader), fleet.read_peak_memory_mib(leader));
+    println!("  with {cpu_seconds} CPU seconds and a peak of {memory_mib} MiB");
+    println!("  longest pass of the event loop: at most {} s", fleet.read_longest_pass().await);
     Ok(())
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use voldrain_transport::{check_listen_address, read_config_file, resolve_config_path};
+use voldrain_types::control::HEARTBEAT_INTERVAL;
 
 use crate::store::EtcdConfig;
 
@@ -170,6 +171,7 @@ impl Settings {
         );
         let mut policy = self.policy.unwrap_or_default();
         policy.rebuild_timeout = self.rebuild_after.unwrap_or(policy.rebuild_timeout);
+        validate_policy(&policy)?;
         Ok(Config {
             name,
             api_listen,
@@ -206,4 +208,29 @@ impl Settings {
             user: self.etcd_user.clone().zip(self.etcd_password_file.clone()),
         }))
     }
+}
+
+/// Refuses values with which healthy nodes would be declared offline or nothing would ever move.
+fn validate_policy(policy: &voldrain_reconciler::Config) -> Result<()> {
+    let min_timeout = 3 * HEARTBEAT_INTERVAL;
+    for (key, value, minimum) in [
+        ("heartbeat_timeout", policy.heartbeat_timeout, min_timeout),
+        ("mass_loss_timeout", policy.mass_loss_timeout, min_timeout),
+        ("prepare_timeout", policy.prepare_timeout, Duration::from_millis(10)),
+    ] {
+        ensure!(value >= minimum, "policy.{key} is {value:?}, expected at least {minimum:?}");
+    }
+    let pacing = &policy.pacing;
+    for (key, value, minimum) in [
+        ("max_resyncs_per_node", policy.max_resyncs_per_node, 1),
+        ("pacing.min_window", pacing.min_window, 1),
+        ("pacing.initial_window", pacing.initial_window, pacing.min_window),
+        ("pacing.max_window", pacing.max_window, pacing.initial_window),
+        ("pacing.max_per_source", pacing.max_per_source, 1),
+        ("pacing.max_per_destination", pacing.max_per_destination, 1),
+        ("pacing.max_per_host", pacing.max_per_host, 1),
+    ] {
+        ensure!(value >= minimum, "policy.{key} is {value}, expected at least {minimum}");
+    }
+    Ok(())
 }

@@ -5,13 +5,17 @@ use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::{Sink, SinkExt, Stream, StreamExt, TryStreamExt};
+use bytes::BytesMut;
+use futures::{SinkExt, Stream, StreamExt, TryStreamExt};
+use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::timeout;
+use tokio_util::codec::{FramedRead, FramedWrite};
 use voldrain_reconciler::StreamId;
 use voldrain_transport::{
-    Credentials, HANDSHAKE_TIMEOUT, Identity, Preamble, accept, exchange_preamble, frame_messages,
+    Credentials, HANDSHAKE_TIMEOUT, Identity, MAX_CONTROL_MESSAGE_BYTES, MessageCodec, Preamble, accept,
+    exchange_preamble,
 };
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
 
@@ -23,6 +27,8 @@ const SEND_QUEUE_LENGTH: usize = 1024;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the last messages of a closed stream, such as a refusal, may take to send.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+type Codec = MessageCodec<NodeMessage, ControllerMessage>;
 
 static NEXT_STREAM_ID: AtomicU64 = AtomicU64::new(1);
 
@@ -48,28 +54,29 @@ async fn run_stream(
         return Err(io::Error::other(format!("the certificate identifies {identity}, expected a node")));
     }
     exchange_preamble(&mut stream, Preamble::CONTROL).await?;
-    let mut messages = frame_messages::<NodeMessage, ControllerMessage>(stream);
-    let hello = match timeout(HANDSHAKE_TIMEOUT, messages.try_next()).await?? {
+    let (reader, writer) = tokio::io::split(stream);
+    let mut source = FramedRead::new(reader, Codec::new(MAX_CONTROL_MESSAGE_BYTES));
+    let mut sink = FramedWrite::new(writer, Codec::new(MAX_CONTROL_MESSAGE_BYTES));
+    let hello = match timeout(HANDSHAKE_TIMEOUT, source.try_next()).await?? {
         Some(NodeMessage::Hello(hello)) => hello,
         Some(_) => return Err(io::Error::other("the first message is not Hello")),
         None => return Ok(()),
     };
     if let Err(reason) = check_identity(identity, &hello) {
-        timeout(CLOSE_TIMEOUT, messages.send(ControllerMessage::Refused { reason: reason.clone() }))
-            .await??;
+        timeout(CLOSE_TIMEOUT, sink.send(ControllerMessage::Refused { reason: reason.clone() })).await??;
         return Err(io::Error::other(reason));
     }
 
+    let join_permit = leader.acquire_join_permit().await;
     let stream = StreamId(NEXT_STREAM_ID.fetch_add(1, Ordering::Relaxed));
     let (queue, queued_messages) = mpsc::channel(SEND_QUEUE_LENGTH);
     let (close_guard, closed) = oneshot::channel();
     leader
         .send_node_event(stream, NodeEvent::Opened(NodeSender { queue, _close_guard: close_guard }, hello))
         .await;
-    let (sink, source) = messages.split();
     let result = tokio::select! {
         result = receive_messages(source, stream, &leader) => result,
-        result = send_messages(sink, queued_messages) => result,
+        result = send_messages(sink, queued_messages, join_permit) => result,
         () = async { _ = closed.await; tokio::time::sleep(CLOSE_TIMEOUT).await } => Ok(()),
     };
     leader.send_node_event(stream, NodeEvent::Closed).await;
@@ -101,9 +108,17 @@ async fn receive_messages(
 }
 
 async fn send_messages(
-    mut sink: impl Sink<ControllerMessage, Error = io::Error> + Unpin,
+    mut sink: FramedWrite<impl AsyncWrite + Unpin, Codec>,
     mut queue: mpsc::Receiver<ControllerMessage>,
+    join_permit: OwnedSemaphorePermit,
 ) -> io::Result<()> {
+    // The first message is the snapshot or a refusal. Encoding it waits for no peer.
+    let Some(first_message) = queue.recv().await else { return Ok(()) };
+    sink.feed(first_message).await?;
+    drop(join_permit);
+    sink.flush().await?;
+    // The buffer would keep the snapshot's size for the life of the stream.
+    *sink.write_buffer_mut() = BytesMut::new();
     sink.send_all(&mut futures::stream::poll_fn(|context| queue.poll_recv(context)).map(Ok)).await?;
     sink.close().await
 }

@@ -73,7 +73,7 @@ async fn delete_volume(session: Session, Name(volume): Name) -> HttpResult<Delet
 macro_rules! define_volume_route {
     ($summary:literal, $function:ident, $path:literal, $request:ident, $command:ident) => {
         #[utoipa::path(post, path = $path, summary = $summary, tag = "volumes", params(("name" = String, Path)),
-                            request_body = $request, responses((status = OK, body = Volume)))]
+                                            request_body = $request, responses((status = OK, body = Volume)))]
         async fn $function(
             session: Session,
             Name(volume): Name,

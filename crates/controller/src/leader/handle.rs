@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use voldrain_api::{ApiError, ErrorKind};
 use voldrain_reconciler::{Command, Reply, StreamId};
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
@@ -36,9 +36,15 @@ pub struct LeaderHandle {
     pub(super) requests: mpsc::Sender<Request>,
     pub(super) changes: watch::Receiver<u64>,
     pub(super) leadership: Arc<Leadership>,
+    pub(super) join_permits: Arc<Semaphore>,
 }
 
 impl LeaderHandle {
+    /// A node holds the permit from its `Hello` until its snapshot is encoded.
+    pub async fn acquire_join_permit(&self) -> OwnedSemaphorePermit {
+        self.join_permits.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
     /// Waits for room in the queue. When the tenure has ended, the stream is closed anyway.
     pub async fn send_node_event(&self, stream: StreamId, event: NodeEvent) {
         _ = self.node_events.send((stream, event)).await;

@@ -6,13 +6,14 @@
 mod distribution;
 mod event_log;
 mod handle;
+mod warm_up;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use voldrain_api::ClusterSummary;
@@ -24,12 +25,15 @@ use self::distribution::DurationRecorder;
 use self::event_log::EventLog;
 pub use self::handle::{EXPIRED_LEASE_MESSAGE, LeaderHandle, NodeEvent, NodeSender};
 use self::handle::{ReplySender, Request, build_overload_error};
+use self::warm_up::WarmUp;
 use crate::Config;
 use crate::store::{Leadership, Records, StoreError, Write};
 
 pub const SOFTWARE_VERSION: &str = env!("CARGO_PKG_VERSION");
 
 const NODE_EVENT_QUEUE_LENGTH: usize = 4096;
+/// Bounds the snapshots that are in memory, and that one pass builds, when all nodes join at once.
+const MAX_JOINING_NODE_COUNT: usize = 128;
 const REQUEST_QUEUE_LENGTH: usize = 1024;
 const MAX_PENDING_COMMAND_COUNT: usize = 1024;
 const REQUEST_TIME_PER_PASS: Duration = Duration::from_millis(1);
@@ -101,6 +105,7 @@ impl Leader {
             requests: request_sender,
             changes: changes.subscribe(),
             leadership: leadership.clone(),
+            join_permits: Arc::new(Semaphore::new(MAX_JOINING_NODE_COUNT)),
         };
         let state = ClusterState {
             reconciler,
@@ -128,6 +133,7 @@ impl Leader {
 
     /// Runs until a commit fails or the sender of `stop` is dropped.
     pub async fn run(mut self, mut stop: oneshot::Receiver<()>) -> Result<(), StoreError> {
+        let mut warm_up = Some(WarmUp::new());
         loop {
             let deadline = self.start_time + self.state.reconciler.get_next_deadline();
             let (mut node_event, mut request, mut commit) = (None, None, None);
@@ -136,7 +142,7 @@ impl Leader {
                 _ = &mut stop => return Ok(()),
                 Some(result) = self.commits.join_next() => commit = Some(result),
                 Some(event) = self.node_events.recv() => node_event = Some(event),
-                Some(received) = self.requests.recv() => request = Some(received),
+                Some(received) = self.requests.recv(), if warm_up.is_none() => request = Some(received),
                 () = sleep_until(deadline) => {}
             }
             let pass_start_time = Instant::now();
@@ -151,7 +157,12 @@ impl Leader {
                 self.handle_node_event(stream, event);
             }
             self.advance_reconciler();
-            self.handle_requests(request);
+            warm_up.take_if(|warm_up| {
+                !warm_up.update(self.get_timestamp(), self.state.reconciler.count_unreported_nodes())
+            });
+            if warm_up.is_none() {
+                self.handle_requests(request);
+            }
             self.state.pass_times.record(pass_start_time.elapsed());
         }
     }

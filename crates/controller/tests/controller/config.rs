@@ -37,6 +37,7 @@ fn invalid_settings_are_refused_with_their_cause() {
         ("data_dir = \"a\"\nnode_listen = \"[::]:7401\"", "without credentials"),
         ("data_dir = \"a\"\nleader_timeout = \"0s\"", "leader_timeout is 0ns"),
         ("data_dir = \"a\"\netcd_endpoints = [\"http://localhost:2379\"]", "store is not \"etcd\""),
+        ("data_dir = \"a\"\n[policy.pacing]\nmax_window = 1", "policy.pacing.max_window is 1"),
         ("store = \"etcd\"\netcd_user = \"a\"", "must be set together"),
     ] {
         let message = load_config(&directory, text, Settings::default()).unwrap_err().to_string();

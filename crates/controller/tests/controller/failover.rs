@@ -125,3 +125,15 @@ async fn client_names_each_unreachable_endpoint() {
     let message = cluster.client.get_cluster().await.unwrap_err().to_string();
     assert!(message.contains(&format!("http://{address}: Connection refused")), "{message}");
 }
+
+#[tokio::test]
+async fn first_request_after_a_restart_sees_the_nodes() {
+    let cluster = TestCluster::start(3).await;
+    create_volumes(&cluster.client, 5).await;
+    let mut cluster = cluster.restart_controller(|_| {});
+    assert_eq!(cluster.client.get_cluster().await.unwrap().volumes.healthy, 5);
+
+    cluster.nodes.pop();
+    let cluster = cluster.restart_controller(|_| {});
+    assert_eq!(cluster.client.get_cluster().await.unwrap().online_node_count, 2);
+}

@@ -3,6 +3,7 @@
 mod api;
 mod config;
 mod failover;
+mod fixture;
 mod security;
 mod store_conformance;
 mod store_etcd;

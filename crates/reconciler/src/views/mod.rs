@@ -123,6 +123,11 @@ impl Reconciler {
         summary
     }
 
+    /// Counts the nodes whose state is unknown because their first report has not arrived.
+    pub fn count_unreported_nodes(&self) -> usize {
+        self.nodes.values().filter(|node| !node.has_reported).count()
+    }
+
     pub(crate) fn count_pending_moves(&self) -> u64 {
         (self.moves.active.len() + self.moves.unplanned.len()) as u64
     }

@@ -1,0 +1,31 @@
+//! Holds API requests after an election until the nodes have reported.
+//!
+//! A new leader knows no node as online. It would list every volume as unavailable and refuse to
+//! place a new one, although the cluster is healthy.
+
+use std::time::Duration;
+
+use voldrain_types::Timestamp;
+
+/// Exceeds the nodes' longest delay between connection attempts. A node that is down costs this much.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_DURATION: Duration = Duration::from_secs(10);
+
+pub struct WarmUp {
+    unreported_count: usize,
+    progress_time: Timestamp,
+}
+
+impl WarmUp {
+    pub fn new() -> Self {
+        Self { unreported_count: usize::MAX, progress_time: Timestamp::ZERO }
+    }
+
+    /// Returns whether requests should still wait.
+    pub fn update(&mut self, now: Timestamp, unreported_count: usize) -> bool {
+        if unreported_count < self.unreported_count {
+            (self.unreported_count, self.progress_time) = (unreported_count, now);
+        }
+        unreported_count > 0 && now < MAX_DURATION.min(self.progress_time + PROGRESS_TIMEOUT)
+    }
+}
