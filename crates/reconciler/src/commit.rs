@@ -187,6 +187,8 @@ impl Reconciler {
             for key in keys {
                 self.writes.remove(key);
                 match self.take_record(key) {
+                    // Every transaction ends with it.
+                    Some(Record::Cluster(_)) => {}
                     Some(record) => transaction.puts.push(record),
                     None => transaction.deletes.push(key),
                 }
@@ -212,7 +214,11 @@ impl Reconciler {
     /// Returns the record to put under `key`, or `None` if it was deleted.
     fn take_record(&mut self, key: RecordKey) -> Option<Record> {
         Some(match key {
-            RecordKey::Cluster => Record::Cluster(self.cluster.clone()),
+            RecordKey::Cluster => {
+                // Only a recovery queues this key, behind all its other records.
+                self.cluster.recovery.iter_mut().for_each(|recovery| recovery.is_complete = true);
+                Record::Cluster(self.cluster.clone())
+            }
             RecordKey::Node(id) => Record::Node(Box::new(self.nodes.get(&id)?.record.clone())),
             RecordKey::Host(id) => Record::Host(self.hosts.get(&id)?.record.clone()),
             RecordKey::Rollout(id) => Record::Rollout(self.rollouts.get(&id)?.clone()),

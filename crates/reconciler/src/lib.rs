@@ -13,6 +13,7 @@
 //! - A change of roles follows from a report for the working epoch and membership version.
 //! - Work follows changes: only volumes in the dirty queue are reconciled.
 
+mod adoption;
 mod commands;
 mod commit;
 mod config;

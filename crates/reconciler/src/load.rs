@@ -60,7 +60,7 @@ impl Reconciler {
             pacer: Pacer::new(&config),
             detector: FailureDetector::new(now, config.election_grace),
             rollout_progress: Default::default(),
-            rollback: RollbackState::new(cluster.revision),
+            rollback: RollbackState::new(&cluster),
             writes: Default::default(),
             publisher: Publisher::new(cluster.id),
             streams: Default::default(),
@@ -89,7 +89,7 @@ impl Reconciler {
                 }
             }
         }
-        core.apply_store_recovery();
+        core.check_interrupted_recovery();
         core.index_rollout_waves();
         core.process(now);
         Ok(core)

@@ -140,9 +140,7 @@ impl Reconciler {
             return;
         }
         self.moves.unplanned.remove(&id);
-        if is_idle {
-            self.follow_hosts(id);
-        }
+        self.follow_hosts(id, is_idle);
     }
 
     fn advance_move(&mut self, id: VolumeId) {
@@ -213,27 +211,24 @@ impl Reconciler {
         if is_operator_move { self.moves.queue.push_front(id) } else { self.moves.queue.push_back(id) }
     }
 
-    /// Moves a target whose hosts have all lost their paths to it, but reach another replica.
-    fn follow_hosts(&mut self, id: VolumeId) {
+    /// Moves a target that none of its hosts reaches to a replica that they do reach.
+    fn follow_hosts(&mut self, id: VolumeId, is_idle: bool) {
         let volume = &self.volumes[&id];
         let record = volume.get_record();
-        let disconnected_hosts = &self.nodes[&record.target_node].disconnected_hosts;
-        let times =
-            record.attachments.iter().filter_map(|attachment| disconnected_hosts.get(&attachment.host));
-        let Some(&disconnected_at) = times.max() else { return };
-        if self.count_connected_hosts(volume, record.target_node) > 0 {
-            return;
-        }
-        let destinations = self.list_destinations(volume).into_iter();
-        let reachable = destinations.filter(|&node| self.count_connected_hosts(volume, node) > 0);
-        let Some(destination) = reachable.min_by_key(|node| self.nodes[node].get_projected_target_count())
-        else {
-            return;
-        };
-        if self.now < disconnected_at + HOST_PATH_TIMEOUT {
-            self.set_timer(id, disconnected_at + HOST_PATH_TIMEOUT);
-        } else {
-            self.start_move(id, destination, MoveReason::HostPath);
+        let is_unserved = is_idle
+            && !record.attachments.is_empty()
+            && self.count_connected_hosts(volume, record.target_node) == 0;
+        let destinations = if is_unserved { self.list_destinations(volume) } else { SmallVec::new() };
+        let reachable = destinations.into_iter().filter(|&node| self.count_connected_hosts(volume, node) > 0);
+        let destination = reachable.min_by_key(|node| self.nodes[node].get_projected_target_count());
+        let since = destination.map(|_| volume.unserved_since.unwrap_or(self.now));
+        self.get_volume_mut(id).unserved_since = since;
+        match destination.zip(since) {
+            Some((_, since)) if self.now < since + HOST_PATH_TIMEOUT => {
+                self.set_timer(id, since + HOST_PATH_TIMEOUT)
+            }
+            Some((destination, _)) => self.start_move(id, destination, MoveReason::HostPath),
+            None => {}
         }
     }
 

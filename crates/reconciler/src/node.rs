@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use voldrain_api::NodeState;
 use voldrain_types::control::NodeStatistics;
 use voldrain_types::{HostId, StoreRevision, Timestamp, VolumeId};
@@ -62,8 +62,6 @@ pub(crate) struct Node {
     pub applied_revision: StoreRevision,
     pub statistics: NodeStatistics,
     pub connected_hosts: FxHashSet<HostId>,
-    /// When each host lost its association with this run.
-    pub disconnected_hosts: FxHashMap<HostId, Timestamp>,
 
     /// The volumes of which it is a member.
     pub volumes: BTreeSet<VolumeId>,

@@ -3,12 +3,13 @@
 //! The publisher receives records only after their commit, so no node can see any other version.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use uuid::Uuid;
 use voldrain_types::control::{Assignment, ControllerMessage, HostEntry, Peer, Update};
-use voldrain_types::{HostId, NodeId, StoreRevision, VolumeId, VolumeRecord};
+use voldrain_types::{HostId, NodeId, ReplicaId, StoreRevision, VolumeId, VolumeRecord};
 
 use crate::{HostRecord, NodeRecord, Output, Record, RecordKey, StreamId};
 
@@ -29,6 +30,7 @@ struct PublishedHost {
 pub(crate) struct Publisher {
     cluster: Uuid,
     revision: StoreRevision,
+    preserved_replicas: Option<RangeInclusive<ReplicaId>>,
     peers: BTreeMap<NodeId, Peer>,
     hosts: FxHashMap<HostId, PublishedHost>,
     volumes: FxHashMap<VolumeId, Arc<VolumeRecord>>,
@@ -63,7 +65,11 @@ impl Publisher {
 
     pub fn apply_put(&mut self, record: &Record) {
         match record {
-            Record::Cluster(cluster) => self.revision = cluster.revision,
+            Record::Cluster(cluster) => {
+                self.revision = cluster.revision;
+                self.preserved_replicas =
+                    cluster.recovery.as_ref().map(|recovery| recovery.preserved_replicas.clone());
+            }
             Record::Node(node) => self.replace_peer(node),
             Record::Host(host) => {
                 let previous = self.hosts.entry(host.id).or_default().record.replace(host.clone());
@@ -178,7 +184,8 @@ impl Publisher {
     pub fn subscribe(&mut self, node: NodeId, stream: StreamId) -> Output {
         self.subscribers.insert(node, stream);
         self.contents.entry(node).or_default();
-        let update = self.build_update(node, &self.contents[&node], self.peers.keys());
+        let mut update = self.build_update(node, &self.contents[&node], self.peers.keys());
+        update.preserved_replicas = self.preserved_replicas.clone();
         Output::Send { stream, message: ControllerMessage::Snapshot { cluster: self.cluster, node, update } }
     }
 

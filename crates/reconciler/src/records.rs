@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 use voldrain_api::{RolloutNodePhase, RolloutState};
-use voldrain_types::control::{Endpoint, HostSecret};
+use voldrain_types::control::{Endpoint, Hello, HostSecret};
 use voldrain_types::{
-    Epoch, HostId, MembershipVersion, NodeId, ReplicaId, RunId, StoreRevision, VolumeId, VolumeRecord,
+    HostId, MembershipVersion, NodeId, ReplicaId, RunId, StoreRevision, VolumeId, VolumeRecord,
 };
 
 const FORMAT_VERSION: u8 = 1;
@@ -38,11 +39,15 @@ pub struct ClusterRecord {
     pub recovery: Option<StoreRecovery>,
 }
 
-/// The latest recovery from a store rollback: volumes up to `last_volume` continue from `epoch`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The latest recovery from a store rollback.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreRecovery {
-    pub last_volume: VolumeId,
-    pub epoch: Epoch,
+    pub backup_revision: StoreRevision,
+    /// The identifiers that may have been allocated in lost transactions.
+    pub preserved_replicas: RangeInclusive<ReplicaId>,
+    /// False until every volume is committed with its new epoch. A leader that loads an incomplete
+    /// recovery treats the store as rolled back again.
+    pub is_complete: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +70,19 @@ pub struct NodeRecord {
     pub is_evacuating: bool,
 }
 
+impl NodeRecord {
+    pub(crate) fn apply_hello(&mut self, hello: Hello) {
+        self.name = hello.name;
+        self.run = hello.run;
+        self.failure_domain = hello.failure_domain;
+        self.capacity_bytes = hello.capacity_bytes;
+        self.shard_count = hello.shard_count;
+        self.replication_endpoint = hello.replication_endpoint;
+        self.nvme_endpoint = hello.nvme_endpoint;
+        self.software_version = hello.software_version;
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostRecord {
     pub id: HostId,
@@ -85,6 +103,17 @@ pub struct StoredVolume {
     pub stale_since: Vec<(ReplicaId, MembershipVersion)>,
     /// Full replicas that have never been in sync.
     pub unfinished_replicas: Vec<ReplicaId>,
+}
+
+impl StoredVolume {
+    pub(crate) fn new(record: VolumeRecord) -> Self {
+        Self {
+            record: Arc::new(record),
+            previous_targets: Vec::new(),
+            stale_since: Vec::new(),
+            unfinished_replicas: Vec::new(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,12 +3,15 @@
 //! After detection nothing is committed and no node gets a snapshot, so no replica is deleted and no
 //! epoch is reused. Nodes keep serving with the state that they have.
 
+use std::collections::BTreeMap;
+
 use voldrain_api::{ApiError, ErrorKind, RecoverStoreRequest};
 use voldrain_types::control::Hello;
-use voldrain_types::{Epoch, MembershipVersion, NodeId, StoreRevision, VolumeId};
+use voldrain_types::{Epoch, MembershipVersion, NodeId, ReplicaId, StoreRevision, VolumeId};
 
 use crate::commit::Priority;
-use crate::{Reconciler, StoreRecovery};
+use crate::liveness::FailureDetector;
+use crate::{ClusterRecord, Reconciler, RecordKey, StoreRecovery};
 
 /// Exceeds the number of lost transactions that no connected node has seen.
 const REVISION_MARGIN: u64 = 1 << 20;
@@ -24,13 +27,20 @@ pub(crate) struct RollbackState {
     highest_seen: u64,
     /// The evidence, and what to do next.
     pub description: Option<String>,
-    /// Some volumes are not yet committed with their recovery epoch.
-    is_recovering: bool,
+    loaded_last_replica: ReplicaId,
+    /// The latest `Hello` with an inventory from each node name, since the detection.
+    reports: BTreeMap<String, Hello>,
 }
 
 impl RollbackState {
-    pub fn new(loaded_revision: StoreRevision) -> Self {
-        Self { loaded_revision, highest_seen: 0, description: None, is_recovering: false }
+    pub fn new(cluster: &ClusterRecord) -> Self {
+        Self {
+            loaded_revision: cluster.revision,
+            loaded_last_replica: cluster.last_replica,
+            highest_seen: 0,
+            description: None,
+            reports: BTreeMap::new(),
+        }
     }
 
     pub fn is_detected(&self) -> bool {
@@ -58,6 +68,9 @@ impl Reconciler {
             self.stop_committing(format!("{name} has seen revision {revision}, but the store had {limit}"));
         }
         if let Some(description) = &self.rollback.description {
+            if hello.inventory.is_some() {
+                self.rollback.reports.insert(hello.name.clone(), hello.clone());
+            }
             return Err(description.clone());
         }
         if id.is_none() && hello.cluster.is_some() {
@@ -100,6 +113,18 @@ impl Reconciler {
         }
     }
 
+    pub(crate) fn check_interrupted_recovery(&mut self) {
+        if self.cluster.recovery.as_ref().is_some_and(|recovery| !recovery.is_complete) {
+            self.stop_committing("its recovery was interrupted".into());
+        }
+    }
+
+    pub(crate) fn describe_rollback(&self) -> Option<String> {
+        let (description, count) = (self.rollback.description.as_ref()?, self.rollback.reports.len());
+        Some(format!("{description}. {count} nodes have reported their volumes"))
+    }
+
+    /// Adopts what the nodes have reported, and moves every volume past all used epochs.
     pub(crate) fn recover_store(
         &mut self,
         actor: &str,
@@ -108,7 +133,7 @@ impl Reconciler {
         if !request.accept_rollback {
             return Err(ApiError::new(
                 ErrorKind::Unsafe,
-                "accept_rollback must be true: volumes and replicas created after the backup are deleted",
+                "accept_rollback must be true: changes after the backup that no running node knows of are lost",
             ));
         }
         if self.rollback.description.take().is_none() {
@@ -116,51 +141,42 @@ impl Reconciler {
         }
         let cluster = &mut self.cluster;
         let revision = cluster.revision.0.max(self.rollback.highest_seen) + REVISION_MARGIN;
+        let identifier_floor = revision * IDENTIFIERS_PER_REVISION;
+        let previous = cluster.recovery.take();
+        let interrupted = previous.as_ref().filter(|recovery| !recovery.is_complete);
+        let backup_revision =
+            interrupted.map_or(self.rollback.loaded_revision, |recovery| recovery.backup_revision);
+        let first_preserved = previous.map_or(self.rollback.loaded_last_replica.next(), |recovery| {
+            *recovery.preserved_replicas.start()
+        });
+        let preserved_replicas = first_preserved..=ReplicaId(identifier_floor);
+        cluster.recovery = Some(StoreRecovery { backup_revision, preserved_replicas, is_complete: false });
         cluster.revision = StoreRevision(revision);
-        cluster.recovery = Some(StoreRecovery { last_volume: cluster.last_volume, epoch: Epoch(revision) });
-        cluster.last_volume.0 = cluster.last_volume.0.max(revision * IDENTIFIERS_PER_REVISION);
-        cluster.last_replica.0 = cluster.last_replica.0.max(revision * IDENTIFIERS_PER_REVISION);
+        cluster.last_volume.0 = cluster.last_volume.0.max(identifier_floor);
+        cluster.last_replica.0 = cluster.last_replica.0.max(identifier_floor);
         cluster.last_host.0 += HOST_IDENTIFIER_MARGIN;
         cluster.last_node.0 += NODE_IDENTIFIER_MARGIN;
         self.rollback.loaded_revision = cluster.revision;
-        self.detector = crate::liveness::FailureDetector::new(self.now, self.config.election_grace);
-        self.apply_store_recovery();
-        self.log_event(
-            "store-recovered",
-            Some(actor),
-            None,
-            None,
-            format!("continuing from revision {revision}"),
-        );
-        Ok(())
-    }
+        self.detector = FailureDetector::new(self.now, self.config.election_grace);
 
-    /// Moves the volumes of the latest recovery past every used epoch and membership version. This
-    /// takes many transactions, so a new leader calls it too.
-    pub(crate) fn apply_store_recovery(&mut self) {
-        let Some(StoreRecovery { last_volume, epoch }) = self.cluster.recovery else { return };
-        let records = self.volumes.values().map(|volume| volume.get_record());
-        let ids: Vec<_> = records
-            .filter(|record| record.id <= last_volume && record.epoch < epoch)
-            .map(|record| record.id)
-            .collect();
-        for id in ids {
-            self.rollback.is_recovering = true;
+        let reports = std::mem::take(&mut self.rollback.reports).into_values();
+        let adopted_count =
+            self.adopt_inventories(reports.filter(|hello| hello.seen_revision > backup_revision).collect());
+        for id in self.volumes.keys().copied().collect::<Vec<_>>() {
             self.cancel_move(id);
             self.get_volume_mut(id).status = None;
             self.update_volume(id, Priority::Urgent, |record| {
-                record.epoch = epoch;
+                record.epoch = Epoch(revision);
                 // Commands can add a second version to the one of a transaction.
-                record.membership_version = MembershipVersion(record.membership_version.0.max(2 * epoch.0));
+                record.membership_version = MembershipVersion(record.membership_version.0.max(2 * revision));
                 record.handoff_node = None;
                 record.requires_full_comparison = true;
             });
         }
-    }
-
-    /// Whether snapshots would still contain epochs from the backup. Call it after a commit.
-    pub(crate) fn is_store_recovery_pending(&mut self) -> bool {
-        self.rollback.is_recovering &= self.writes.count_pending(Priority::Urgent) > 0;
-        self.rollback.is_recovering
+        self.writes.enqueue_last(RecordKey::Cluster, Priority::Command);
+        let message =
+            format!("continuing from revision {revision}, with {adopted_count} volume records from nodes");
+        self.log_event("store-recovered", Some(actor), None, None, message);
+        Ok(())
     }
 }

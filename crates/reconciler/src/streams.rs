@@ -103,13 +103,7 @@ impl Reconciler {
         self.update_node(id, |record| {
             record.is_retire_requested &= !is_new_run;
             record.is_shutdown_requested &= !is_new_run;
-            record.run = hello.run;
-            record.failure_domain = hello.failure_domain;
-            record.capacity_bytes = hello.capacity_bytes;
-            record.shard_count = hello.shard_count;
-            record.replication_endpoint = hello.replication_endpoint;
-            record.nvme_endpoint = hello.nvme_endpoint;
-            record.software_version = hello.software_version;
+            record.apply_hello(hello);
         });
         let transaction_index = self.writes.request_confirmation();
         self.get_node_mut(id).connection = Connection::Joining { stream, transaction_index };
@@ -123,7 +117,7 @@ impl Reconciler {
         let node = self.nodes.get_mut(&id).expect("the node is registered");
         node.statistics = NodeStatistics::default();
         node.connected_hosts.clear();
-        node.disconnected_hosts.clear();
+
         node.impaired_until = None;
         node.is_shutdown_permitted = false;
         for volume_id in &node.volumes {
@@ -135,7 +129,8 @@ impl Reconciler {
 
     /// Sends snapshots to the nodes for which a transaction has confirmed leadership (I9).
     pub(crate) fn admit_joining_nodes(&mut self) {
-        if self.is_store_recovery_pending() {
+        if self.writes.is_pending(RecordKey::Cluster) {
+            // A snapshot would contain epochs from the backup.
             return;
         }
         let mut admitted = Vec::new();
@@ -181,7 +176,6 @@ impl Reconciler {
 
     fn handle_report(&mut self, id: NodeId, report: Report) {
         self.change_count += 1;
-        let now = self.now;
         let node = self.get_node_mut(id);
         node.applied_revision = node.applied_revision.max(report.applied_revision);
         let is_first_report = !std::mem::replace(&mut node.has_reported, true);
@@ -191,9 +185,8 @@ impl Reconciler {
         for &(host, is_connected) in &report.host_connections {
             if is_connected {
                 node.connected_hosts.insert(host);
-                node.disconnected_hosts.remove(&host);
-            } else if node.connected_hosts.remove(&host) {
-                node.disconnected_hosts.insert(host, now);
+            } else {
+                node.connected_hosts.remove(&host);
             }
         }
         if is_first_report {

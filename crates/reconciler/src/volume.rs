@@ -58,6 +58,8 @@ pub(crate) struct Volume {
     pub load_iops: u64,
     pub health: VolumeHealth,
     pub planned_move: Option<Move>,
+    /// Since when its hosts reach another replica and not the target.
+    pub unserved_since: Option<Timestamp>,
     pub failed_preparation_count: u32,
     /// The destination of the last preparation that missed its deadline.
     pub unprepared_destination: Option<NodeId>,
@@ -85,6 +87,7 @@ impl Volume {
             load_iops: 0,
             health: VolumeHealth::Creating,
             planned_move: None,
+            unserved_since: None,
             failed_preparation_count: 0,
             unprepared_destination: None,
             failed_since: Vec::new(),

@@ -39,6 +39,8 @@ pub struct Engine<Store> {
     copy_scheduler: CopyScheduler,
     /// Replicas that failed before they were assigned.
     failed_replicas: FxHashSet<ReplicaId>,
+    /// Set while a snapshot is applied. See `Update::preserved_replicas`.
+    preserved_replicas: Option<std::ops::RangeInclusive<ReplicaId>>,
     /// Whether the set of live links may have to change, at the next tick.
     are_links_outdated: bool,
     context: Context<Store>,
@@ -54,6 +56,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             next_probe: Timestamp::ZERO,
             copy_scheduler: CopyScheduler::default(),
             failed_replicas: FxHashSet::default(),
+            preserved_replicas: None,
             are_links_outdated: false,
             context: Context::new(config, store),
         }
@@ -115,6 +118,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
     pub fn handle_snapshot(&mut self, now: Timestamp, node: NodeId, update: &Update) {
         self.context.node = node;
         self.process_store_events();
+        self.preserved_replicas = update.preserved_replicas.clone();
         self.handle_update(now, update);
         let assigned_volumes: FxHashSet<VolumeId> =
             update.assignments.iter().map(|assignment| assignment.record.id).collect();
@@ -129,8 +133,17 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             self.volumes.values().map(|volume| volume.replica.id).collect();
         for replica in self.context.store.list_replicas() {
             if !assigned_replicas.contains(&replica) {
-                self.context.store.delete_replica(replica);
+                self.delete_replica(replica);
             }
+        }
+        self.preserved_replicas = None;
+    }
+
+    fn delete_replica(&mut self, replica: ReplicaId) {
+        if self.preserved_replicas.as_ref().is_some_and(|range| range.contains(&replica)) {
+            tracing::warn!(%replica, "keeping an unassigned replica that is newer than the store's backup");
+        } else {
+            self.context.store.delete_replica(replica);
         }
     }
 
@@ -188,7 +201,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
     fn remove_volume(&mut self, id: VolumeId) {
         if let Some(mut volume) = self.volumes.remove(&id) {
             volume.shut_down(&mut self.context, Revocation::UnknownReplica);
-            self.context.store.delete_replica(volume.replica.id);
+            self.delete_replica(volume.replica.id);
             self.are_links_outdated = true;
         }
     }

@@ -179,6 +179,7 @@ impl NodeProcess {
             replication_endpoint: get_node_endpoint(self.index),
             nvme_endpoint: get_node_endpoint(self.index),
             software_version: String::new(),
+            inventory: None,
         }
     }
 

@@ -4,6 +4,8 @@
 //! conditional on its leadership and began after it received `Hello`. The node then reports all its
 //! state, and from there both sides send only changes.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::{
-    HostId, NodeId, ReplicaStatus, RunId, StoreRevision, TargetStatus, VerifyReport, VolumeId, VolumeRecord,
+    HostId, NodeId, ReplicaId, ReplicaStatus, RunId, StoreRevision, TargetStatus, VerifyReport, VolumeId,
+    VolumeRecord,
 };
 
 /// The interval between a node's heartbeats.
@@ -38,6 +41,38 @@ pub struct Hello {
     pub replication_endpoint: Endpoint,
     pub nvme_endpoint: Endpoint,
     pub software_version: String,
+    /// Sent after a refusal, by a run that has had a snapshot.
+    pub inventory: Option<Box<Inventory>>,
+}
+
+/// The records that a node last received. They repair a store that was restored from a backup.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub node: NodeId,
+    pub hosts: BTreeMap<HostId, HostEntry>,
+    pub volumes: BTreeMap<VolumeId, Arc<VolumeRecord>>,
+}
+
+impl Inventory {
+    pub fn new(node: NodeId) -> Self {
+        Self { node, ..Self::default() }
+    }
+
+    pub fn apply_update(&mut self, update: &Update) {
+        // Paths follow from the volumes, and would take most of the space.
+        self.hosts.extend(
+            update.hosts.iter().map(|host| (host.id, HostEntry { path_nodes: Vec::new(), ..host.clone() })),
+        );
+        self.volumes.extend(
+            update.assignments.iter().map(|assignment| (assignment.record.id, assignment.record.clone())),
+        );
+        for id in &update.removed_volumes {
+            self.volumes.remove(id);
+        }
+        for id in &update.removed_hosts {
+            self.hosts.remove(id);
+        }
+    }
 }
 
 /// Changes in a node's observed state. The first report on a stream is complete.
@@ -134,6 +169,9 @@ pub struct Update {
     /// Volumes of which the node is no longer a member. Their replicas are deleted.
     pub removed_volumes: Vec<VolumeId>,
     pub removed_hosts: Vec<HostId>,
+    /// In a snapshot: replicas that keep their files although they are not assigned. They were created
+    /// after the backup from which the store was restored, and may hold the only copy of their data.
+    pub preserved_replicas: Option<RangeInclusive<ReplicaId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

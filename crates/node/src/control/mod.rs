@@ -48,10 +48,12 @@ struct ClusterView {
     node: Option<NodeId>,
     peers: FxHashMap<NodeId, Peer>,
     hosts_by_nqn: FxHashMap<String, HostId>,
+    inventory: voldrain_types::control::Inventory,
 }
 
 impl ClusterView {
     fn apply_update(&mut self, update: &Update) {
+        self.inventory.apply_update(update);
         self.peers.extend(update.peers.iter().map(|peer| (peer.id, peer.clone())));
         for node in &update.removed_peers {
             self.peers.remove(node);
@@ -120,6 +122,7 @@ pub(crate) async fn serve(
     events: mpsc::UnboundedReceiver<ShardEvent>,
 ) -> Result<()> {
     let hello = Hello {
+        inventory: None,
         name: config.name.clone(),
         run,
         cluster: directory.get_initial_cluster(),

@@ -15,7 +15,9 @@ use tokio::time::{MissedTickBehavior, sleep, timeout};
 use uuid::Uuid;
 use voldrain_transport::{Identity, MessageStream, Preamble};
 use voldrain_types::NodeId;
-use voldrain_types::control::{ControllerMessage, Endpoint, HEARTBEAT_INTERVAL, Hello, NodeMessage, Update};
+use voldrain_types::control::{
+    ControllerMessage, Endpoint, HEARTBEAT_INTERVAL, Hello, Inventory, NodeMessage, Update,
+};
 
 use super::{ClusterView, Node, service_manager};
 use crate::shard::ShardMessage;
@@ -95,10 +97,11 @@ async fn find_leader(node: &Node, hello: &Hello, excluded_index: Option<usize>) 
 
 async fn retry_endpoint(node: &Node, hello: &Hello, endpoint_index: usize) -> Session {
     let (mut delay, mut logged_error) = (MIN_RETRY_DELAY, String::new());
+    let mut was_refused = false;
     loop {
         sleep(delay.mul_f64(rand::random_range(0.25..1.0))).await;
         delay = (delay * 2).min(MAX_RETRY_DELAY);
-        let error = match open_session(node, hello, endpoint_index).await {
+        let error = match open_session(node, hello, endpoint_index, &mut was_refused).await {
             Ok(session) => return session,
             Err(error) => format!("{error:#}"),
         };
@@ -113,7 +116,12 @@ async fn retry_endpoint(node: &Node, hello: &Hello, endpoint_index: usize) -> Se
     }
 }
 
-async fn open_session(node: &Node, hello: &Hello, endpoint_index: usize) -> Result<Session> {
+async fn open_session(
+    node: &Node,
+    hello: &Hello,
+    endpoint_index: usize,
+    was_refused: &mut bool,
+) -> Result<Session> {
     let Endpoint { address, port } = &node.config.controllers[endpoint_index];
     let credentials = node.credentials.as_ref();
     let mut stream =
@@ -122,7 +130,11 @@ async fn open_session(node: &Node, hello: &Hello, endpoint_index: usize) -> Resu
     let mut stream: ControlStream = voldrain_transport::frame_messages(stream);
     let own_cluster = node.view.borrow().cluster;
     let seen_revision = *node.seen_revision.borrow();
-    stream.send(NodeMessage::Hello(Hello { cluster: own_cluster, seen_revision, ..hello.clone() })).await?;
+    let has_inventory = std::mem::take(was_refused) && node.view.borrow().node.is_some();
+    let inventory = has_inventory.then(|| Box::new(node.view.borrow().inventory.clone()));
+    stream
+        .send(NodeMessage::Hello(Hello { cluster: own_cluster, seen_revision, inventory, ..hello.clone() }))
+        .await?;
     loop {
         let message = timeout(SILENCE_TIMEOUT, stream.next()).await.context("no snapshot arrived")?;
         match message.context("the controller closed the stream")?? {
@@ -139,7 +151,10 @@ async fn open_session(node: &Node, hello: &Hello, endpoint_index: usize) -> Resu
                 return Ok(Session { endpoint_index, stream, cluster, node: node_id, update });
             }
             ControllerMessage::Heartbeat => {}
-            ControllerMessage::Refused { reason } => bail!("refused: {reason}"),
+            ControllerMessage::Refused { reason } => {
+                *was_refused = true;
+                bail!("refused: {reason}")
+            }
             _ => bail!("the controller sent another message before the snapshot"),
         }
     }
@@ -155,7 +170,9 @@ async fn apply_snapshot(node: &Node, cluster: Uuid, node_id: NodeId, update: Upd
         let result = tokio::task::spawn_blocking(move || directory.save_cluster(cluster)).await?;
         result.context("cannot record the cluster in the data directory")?;
     }
-    let mut view = ClusterView { cluster: Some(cluster), node: Some(node_id), ..Default::default() };
+    let inventory = Inventory::new(node_id);
+    let mut view =
+        ClusterView { cluster: Some(cluster), node: Some(node_id), inventory, ..Default::default() };
     view.apply_update(&update);
     node.view.send_replace(view);
     node.seen_revision.send_replace(update.revision);

@@ -2,7 +2,6 @@
 //! temporary reservations, before any record changes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use bytesize::ByteSize;
 use voldrain_api::{ApiError, ApplyRequest, ApplyResult, ErrorKind, VolumeSpec, limits};
@@ -306,12 +305,7 @@ impl Reconciler {
             is_initialized: false,
             requires_full_comparison: false,
         };
-        self.insert_volume(Volume::new(StoredVolume {
-            record: Arc::new(record),
-            previous_targets: Vec::new(),
-            stale_since: Vec::new(),
-            unfinished_replicas: Vec::new(),
-        }));
+        self.insert_volume(Volume::new(StoredVolume::new(record)));
         self.writes.enqueue(RecordKey::Volume(id), Priority::Command);
         let message = format!("created with size {} and {} replicas", ByteSize(spec.size.0), nodes.len());
         self.log_event("create", Some(actor), None, Some(id), message);

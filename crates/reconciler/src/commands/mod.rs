@@ -146,9 +146,10 @@ impl Reconciler {
             Command::Evacuate(request) => self.evacuate_nodes(actor, &request),
             Command::RemoveNode { node, force } => self.remove_node(actor, &node, force),
             Command::Rebalance(request) => Ok(self.rebalance_targets(actor, &request)),
-            Command::RecoverStore(request) => self
-                .recover_store(actor, &request)
-                .map(|()| Accepted { reply: PendingReply::Fixed(Reply::Done), keys: Vec::new() }),
+            Command::RecoverStore(request) => self.recover_store(actor, &request).map(|()| Accepted {
+                reply: PendingReply::Fixed(Reply::Done),
+                keys: vec![RecordKey::Cluster],
+            }),
             Command::StartRollout(request) => self.start_rollout(actor, request),
             Command::UpdateRollout { label, action } => self.update_rollout(actor, label, action),
         };

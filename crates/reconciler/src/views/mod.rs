@@ -94,7 +94,7 @@ impl Reconciler {
             volumes: self.volume_counts,
             pending_move_count: self.count_pending_moves(),
             counters: self.counters,
-            store_rollback: self.rollback.description.clone(),
+            store_rollback: self.describe_rollback(),
             ..Default::default()
         };
         for node in self.node_names.values().map(|id| &self.nodes[id]) {

@@ -261,3 +261,13 @@ fn whole_cluster_killed_during_a_drain_heals_in_any_order() {
         model.wait_for_state(&[0, 1], NodeState::Drained);
     }
 }
+
+#[test]
+fn target_leaves_a_node_that_its_hosts_never_reached() {
+    let mut model = Model::new(3, 3);
+    model.set_hosts_blocked(0, true);
+    model.create_volume(&[0, 1, 2]);
+    model.wait_until("the target moves", |model| model.get_volume().epoch == 2 && model.get_volume().ready);
+    model.run_for(Duration::from_secs(20));
+    assert_eq!(model.get_counters().switchover_count, 1);
+}

@@ -37,6 +37,8 @@ pub struct ModelNode {
     pub refusal: Option<String>,
     pub cluster: Option<Uuid>,
     pub assignments: BTreeMap<VolumeId, Assignment>,
+    pub preserved_replicas: Option<std::ops::RangeInclusive<ReplicaId>>,
+    inventory: Option<Box<Inventory>>,
     run: RunId,
     stream: Option<StreamId>,
     id: Option<NodeId>,
@@ -131,6 +133,7 @@ impl Model {
             node.is_running = true;
             node.is_shutdown_permitted = false;
             node.run = run;
+            node.inventory = None;
         });
     }
 
@@ -242,7 +245,10 @@ impl Model {
             if let Record::Volume(stored) = record
                 && let Some(before) = self.load_volume(stored.record.id)
             {
-                check_transition(&before, &stored.record);
+                // A recovery skips the transitions that the backup lacks.
+                if !stored.record.requires_full_comparison {
+                    check_transition(&before, &stored.record);
+                }
                 assert!(stored.record.epoch.0 <= transaction.revision.0);
                 switchover_count +=
                     usize::from(stored.record.epoch > before.epoch && stored.record.handoff_node.is_some());
@@ -265,6 +271,8 @@ impl Model {
                     update.peers.iter().map(|peer| (peer.id, peer.name["node-".len()..].parse().unwrap())),
                 );
                 (node.cluster, node.id, node.refusal) = (Some(cluster), Some(id), None);
+                node.inventory = Some(Box::new(Inventory::new(id)));
+                node.preserved_replicas = update.preserved_replicas.clone();
                 node.assignments.clear();
                 node.reported.clear();
                 node.hosts.clear();
@@ -292,6 +300,7 @@ impl Model {
         }
         let node = &mut self.nodes[index];
         node.seen_revision = update.revision;
+        node.inventory.as_mut().unwrap().apply_update(&update);
         let report = node.report.get_or_insert_default();
         for host in update.hosts {
             if node.hosts.insert(host.id) && !node.blocks_hosts {
@@ -349,6 +358,7 @@ impl Model {
                 replication_endpoint: Endpoint::default(),
                 nvme_endpoint: Endpoint::default(),
                 software_version: "model".into(),
+                inventory: node.inventory.clone().filter(|_| node.refusal.is_some()),
             };
             return self.send_message(index, NodeMessage::Hello(hello));
         }

@@ -38,8 +38,12 @@ fn rolled_back_store_commits_nothing_and_sends_nothing() {
 fn recovery_uses_no_old_epoch_even_if_the_leader_restarts_during_it() {
     let (mut model, highest_epoch) = restore_backup();
     model.run_for(Duration::from_secs(1));
-    model.execute(build_recovery(true)).unwrap();
+    model.submit(build_recovery(true));
+    model.run_for(Duration::from_millis(10));
     model.restart_controller();
+    model.run_for(Duration::from_secs(1));
+    assert!(model.core.get_summary().store_rollback.unwrap().contains("interrupted"));
+    model.execute(build_recovery(true)).unwrap();
     model.wait_until("every node has a snapshot", |model| {
         model.nodes.iter().all(|node| node.refusal.is_none())
     });
@@ -68,4 +72,54 @@ fn record_of_an_unknown_format_version_is_refused() {
     assert!(matches!(Record::decode(&bytes[..3]), Err(LoadError::Corrupt(_))));
     bytes[0] = 99;
     assert!(matches!(Record::decode(&bytes), Err(LoadError::UnknownVersion(99))));
+}
+
+/// Restores a backup after which `volume` moved to other nodes, `newer` was created for a new host,
+/// and `reused` was deleted and created again. Returns the volumes as they were before the restore.
+fn restore_backup_after_changes(model: &mut Model) -> Vec<api::Volume> {
+    model.create_volumes(vec![build_spec("volume", &[0, 1, 2]), build_spec("reused", &[0, 1, 2])]);
+    let backup = model.store.clone();
+    model.execute(Command::DeleteVolume { volume: "reused".into() }).unwrap();
+    model
+        .execute(Command::Evacuate(api::EvacuateRequest { nodes: get_names(&[0, 1, 2]), cancel: false }))
+        .unwrap();
+    model.wait_until("the nodes are empty", |model| (0..3).all(|index| model.get_role(index).is_none()));
+    let newer = api::VolumeSpec { hosts: vec![get_host_nqn(1)], ..build_spec("newer", &[]) };
+    model.create_volumes(vec![newer, build_spec("reused", &[])]);
+    let volumes = model.list_volumes();
+    model.store = backup;
+    model.restart_controller();
+    volumes
+}
+
+#[test]
+fn recovery_adopts_the_changes_that_running_nodes_know() {
+    let mut model = Model::new(6, 6);
+    let expected = restore_backup_after_changes(&mut model);
+    model.run_for(Duration::from_secs(1));
+    model.execute(build_recovery(true)).unwrap();
+    model.restart_controller();
+    model.wait_until_healthy();
+    for volume in expected {
+        let actual = model.core.get_volume(&volume.name).unwrap();
+        assert_eq!(
+            (actual.uuid, actual.replicas, actual.attachments),
+            (volume.uuid, volume.replicas, volume.attachments)
+        );
+    }
+    assert!(model.core.get_volume("reused.deleted-2").is_ok());
+}
+
+#[test]
+fn recovery_preserves_the_replicas_that_no_node_can_describe() {
+    let mut model = Model::new(6, 6);
+    restore_backup_after_changes(&mut model);
+    let assignments = model.nodes[3].assignments.clone();
+    (0..6).for_each(|index| model.start_node(index));
+    model.run_for(Duration::from_secs(1));
+    model.execute(build_recovery(true)).unwrap();
+    model.wait_until("the node has a snapshot", |model| model.nodes[3].refusal.is_none());
+    let preserved = model.nodes[3].preserved_replicas.clone().unwrap();
+    let mut members = assignments.values().flat_map(|assignment| &assignment.record.members);
+    assert!(assignments.len() == 3 && members.all(|member| preserved.contains(&member.replica)));
 }

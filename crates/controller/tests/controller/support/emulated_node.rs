@@ -27,6 +27,7 @@ pub fn build_hello(name: &str) -> Hello {
         name: name.to_owned(),
         run: RunId(rand::random()),
         cluster: None,
+        inventory: None,
         seen_revision: StoreRevision::default(),
         failure_domain: name.to_owned(),
         capacity_bytes: 1 << 50,
