@@ -93,6 +93,11 @@ pub struct NodeArgs {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[serde(default, with = "humantime_serde")]
     pub busy_poll: Option<Duration>,
+
+    /// Confirm reads by 200 ms leases instead of a round trip. Trusts clock rates [default: false]
+    // See `EngineConfig::has_read_leases` and journal/read-lease.md.
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub read_leases: Option<bool>,
 }
 
 /// The validated settings of a node.
@@ -111,6 +116,7 @@ pub(crate) struct NodeConfig {
     pub trusted_networks: Vec<IpNet>,
     pub shutdown_timeout: Duration,
     pub busy_poll: Duration,
+    pub has_read_leases: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -185,6 +191,7 @@ impl NodeConfig {
             trusted_networks: get_setting!(trusted_networks).unwrap_or_default(),
             shutdown_timeout: get_setting!(shutdown_timeout).unwrap_or(DEFAULT_SHUTDOWN_TIMEOUT),
             busy_poll: get_setting!(busy_poll).unwrap_or_default(),
+            has_read_leases: get_setting!(read_leases).unwrap_or(false),
         };
         config.validate()?;
         Ok(config)

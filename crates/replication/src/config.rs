@@ -19,6 +19,8 @@ pub enum Safeguard {
     ReadConfirmation,
     /// I5: a barrier covers only sessions that have not been revoked.
     SessionRevocation,
+    /// I5 with read leases: a newer epoch waits for the leases of older ones.
+    LeaseExpiry,
     /// I6: reads see only committed entries.
     CommittedReads,
     /// I7: members discard entries that the chosen log lacks.
@@ -62,6 +64,10 @@ pub struct EngineConfig {
     pub copy_bytes: usize,
     /// The copies in flight, when the shard has no other traffic. Otherwise half as many.
     pub copy_count: usize,
+    /// Grants and uses read leases, which save the barrier of most reads. It is off because a lease
+    /// trusts clock rates and adds up to 250 ms to a failover. Turn it on for read-heavy load on
+    /// machines that are never suspended. See journal/read-lease.md.
+    pub has_read_leases: bool,
     /// For tests only: with any value the engine loses data or returns stale reads.
     #[doc(hidden)]
     pub removed_safeguard: Option<Safeguard>,
@@ -84,6 +90,7 @@ impl EngineConfig {
             window_bytes: 8 << 20,
             copy_bytes: 1 << 20,
             copy_count: 8,
+            has_read_leases: false,
             removed_safeguard: None,
         }
     }

@@ -1,6 +1,6 @@
 //! The state that all volumes of a shard share.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,6 +45,14 @@ pub(crate) struct Context<Store: ?Sized = dyn ReplicaStore> {
     pub local_replies: VecDeque<Reply>,
     /// Volumes with a reply that waits for the log.
     pub durability_waiters: VecDeque<(LogIndex, VolumeId)>,
+    /// The last index that the store reported durable.
+    pub durable_index: LogIndex,
+    /// When the read lease of each inbound connection ends.
+    pub granted_leases: FxHashMap<ConnectionId, Timestamp>,
+    /// When the leases that the previous run of this node may have granted end.
+    pub inherited_lease_end: Option<Timestamp>,
+    /// Volumes with a reply that waits for a read lease to end.
+    pub lease_waiters: BTreeSet<VolumeId>,
     pub reads: FxHashMap<u64, VolumeId>,
     pub served_scans: BTreeMap<u64, ServedScan>,
     pub requested_scans: BTreeMap<u64, RequestedScan>,
@@ -66,6 +74,10 @@ impl<Store> Context<Store> {
             local_requests: VecDeque::new(),
             local_replies: VecDeque::new(),
             durability_waiters: VecDeque::new(),
+            durable_index: LogIndex::default(),
+            granted_leases: FxHashMap::default(),
+inherited_lease_end: None,
+            lease_waiters: BTreeSet::new(),
             reads: FxHashMap::default(),
             served_scans: BTreeMap::new(),
             requested_scans: BTreeMap::new(),

@@ -9,6 +9,7 @@ use voldrain_types::{HostError, HostRequest, NodeId, ReplicaId, Timestamp, Volum
 
 use crate::context::Context;
 use crate::copy_scheduler::CopyScheduler;
+use crate::lease::HONOURED_DURATION;
 use crate::message::{Revocation, ScanReply, SessionReply, SessionRequest};
 use crate::target::Target;
 use crate::volume::Volume;
@@ -24,6 +25,8 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(300);
 const SCAN_TIMEOUT_FACTOR: u32 = 3;
 
 /// Replication for one shard of a node.
+///
+/// With read leases, `now` must have been read after the event that it accompanies was received.
 ///
 /// Pass in a batch of events with the `handle_*` methods, call [`Engine::process`], and drain
 /// [`Engine::poll_output`]. Call `process` also after the store has made progress, and at
@@ -266,13 +269,18 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
 
     pub fn handle_connection_closed(&mut self, connection: ConnectionId) {
         for volume in self.volumes.values_mut() {
-            volume.replica.handle_connection_closed(connection);
+            volume.replica.handle_connection_closed(&self.context, connection);
         }
+        self.context.granted_leases.remove(&connection);
     }
 
     pub fn handle_request(&mut self, now: Timestamp, connection: ConnectionId, request: Request) {
         self.context.now = now;
         let refusal = match request {
+            Request::Barrier(barrier) if self.context.config.has_read_leases => {
+                self.context.granted_leases.insert(connection, now + HONOURED_DURATION);
+                Some(Reply::LeasedBarrier(barrier))
+            }
             Request::Barrier(barrier) => Some(Reply::Barrier(barrier)),
             Request::Session { address, session, body } => {
                 let is_open = matches!(body, SessionRequest::Open(_));
@@ -318,17 +326,22 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
 
     fn dispatch_reply(&mut self, link: Option<LinkKey>, reply: Reply) {
         match reply {
-            Reply::Barrier(barrier) => {
+            Reply::Barrier(barrier) | Reply::LeasedBarrier(barrier) => {
                 let Some(key) = link else { return };
-                self.context.links.handle_barrier_reply(key, barrier, |id| {
-                    if self
-                        .volumes
-                        .get_mut(&id)
-                        .is_some_and(|volume| !std::mem::replace(&mut volume.is_woken, true))
-                    {
-                        self.woken_volumes.push(id);
-                    }
-                });
+                self.context.links.handle_barrier_reply(
+                    key,
+                    barrier,
+                    matches!(reply, Reply::LeasedBarrier(_)),
+                    |id| {
+                        if self
+                            .volumes
+                            .get_mut(&id)
+                            .is_some_and(|volume| !std::mem::replace(&mut volume.is_woken, true))
+                        {
+                            self.woken_volumes.push(id);
+                        }
+                    },
+                );
             }
             Reply::Session { volume, session, body } => {
                 self.with_target(volume, |target, scope| target.handle_session_reply(scope, session, body));
@@ -361,6 +374,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
     pub fn process(&mut self, now: Timestamp) {
         self.context.now = now;
         self.process_store_events();
+        self.retry_lease_waiters();
         self.process_local_messages();
         if let Some(due_at) = self.next_tick.take_if(|due_at| *due_at <= now) {
             if now - due_at > PAUSE_THRESHOLD {
@@ -382,12 +396,22 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         self.context.links.send_barriers(now, &mut self.context.outputs);
         let has_timeouts = !self.ticking_volumes.is_empty()
             || self.are_links_outdated
+            || !self.context.lease_waiters.is_empty()
             || self.context.links.has_deadlines()
             || self.copy_scheduler.has_queued_volumes();
         if has_timeouts {
             self.schedule_tick(now + TICK_INTERVAL);
         } else if !self.volumes.is_empty() {
             self.schedule_tick(self.next_probe.max(now + TICK_INTERVAL));
+        }
+    }
+
+    fn retry_lease_waiters(&mut self) {
+        let durable = self.context.durable_index;
+        for id in std::mem::take(&mut self.context.lease_waiters) {
+            if let Some(volume) = self.volumes.get_mut(&id) {
+                volume.replica.handle_durable(&mut self.context, durable);
+            }
         }
     }
 
@@ -428,6 +452,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         while let Some(event) = self.context.store.poll_event() {
             match event {
                 StoreEvent::Durable(durable) => {
+                    self.context.durable_index = durable;
                     self.copy_scheduler.handle_durable(durable);
                     while let Some((_, id)) =
                         self.context.durability_waiters.pop_front_if(|(index, _)| *index <= durable)

@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_types::control::Peer;
 use voldrain_types::{NodeId, RunId, Timestamp, VolumeId};
 
+use crate::lease::LEASE_DURATION;
 use crate::{LinkClass, LinkKey, Output, Request};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
@@ -28,6 +29,8 @@ struct Link {
     queued_requests: Vec<Request>,
     last_used: Timestamp,
     confirmed_barrier: u64,
+    /// When the read lease from the peer ends. Zero if it has granted none.
+    lease_end: Timestamp,
     /// The barriers sent and not yet answered, with their times.
     sent_barriers: VecDeque<(u64, Timestamp)>,
     /// Volumes to wake when a barrier is answered.
@@ -116,6 +119,7 @@ impl Links {
                 queued_requests: Vec::new(),
                 last_used: Timestamp::ZERO,
                 confirmed_barrier: 0,
+                lease_end: Timestamp::ZERO,
                 sent_barriers: VecDeque::new(),
                 barrier_waiters: VecDeque::new(),
             };
@@ -162,6 +166,7 @@ impl Links {
         } else if let Some(link) = self.links.get_mut(&key) {
             link.state = LinkState::Waiting { until: now + link.backoff };
             link.backoff = (link.backoff * 2).min(MAX_BACKOFF);
+            link.lease_end = Timestamp::ZERO;
             link.sent_barriers.clear();
             link.barrier_waiters.clear();
             self.watched.insert(key);
@@ -176,6 +181,19 @@ impl Links {
 
     pub fn get_confirmed_barrier(&self, key: LinkKey) -> u64 {
         self.links.get(&key).map_or(0, |link| link.confirmed_barrier)
+    }
+
+    pub fn get_lease_end(&self, key: LinkKey) -> Timestamp {
+        self.links.get(&key).map_or(Timestamp::ZERO, |link| link.lease_end)
+    }
+
+    /// Returns whether the lease of `key` runs at `now`, and renews one that is half over.
+    pub fn use_lease(&mut self, now: Timestamp, key: LinkKey, volume: VolumeId) -> bool {
+        let Some(link) = self.links.get(&key).filter(|link| now < link.lease_end) else { return false };
+        if link.lease_end - now < LEASE_DURATION / 2 && link.barrier_waiters.is_empty() {
+            self.request_barrier(key, volume);
+        }
+        true
     }
 
     /// Returns when the oldest unanswered barrier of the link was sent.
@@ -230,10 +248,19 @@ impl Links {
         }
     }
 
-    pub fn handle_barrier_reply(&mut self, key: LinkKey, barrier: u64, mut wake: impl FnMut(VolumeId)) {
+    pub fn handle_barrier_reply(
+        &mut self,
+        key: LinkKey,
+        barrier: u64,
+        has_lease: bool,
+        mut wake: impl FnMut(VolumeId),
+    ) {
         let Some(link) = self.links.get_mut(&key) else { return };
-        if link.sent_barriers.pop_front_if(|(sent, _)| *sent == barrier).is_none() {
+        let Some((_, sent_at)) = link.sent_barriers.pop_front_if(|(sent, _)| *sent == barrier) else {
             return;
+        };
+        if has_lease {
+            link.lease_end = sent_at + LEASE_DURATION;
         }
         link.confirmed_barrier = barrier;
         link.backoff = MIN_BACKOFF;

@@ -66,6 +66,8 @@ pub enum SessionRequest {
     },
     Commit(SequenceNumber),
     Close,
+    /// The target admits no more reads, so a newer epoch need not wait for its lease.
+    ReleaseLease,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +107,8 @@ pub enum Reply {
         tag: u64,
         result: Option<ScanReply>,
     },
+    /// Answers a barrier and grants a read lease.
+    LeasedBarrier(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use voldrain_storage::{ALL_BLOCKS, Gap, LogIndex, Record, ReplicaState, ScanMode
 use voldrain_types::{Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
 
 use crate::context::{Context, ServedScan};
+use crate::lease::{HONOURED_DURATION, OutstandingLeases};
 use crate::message::{
     LogSummary, OpenMode, Revocation, ScanRequest, SessionId, SessionReply, SessionRequest,
 };
@@ -19,6 +20,7 @@ struct Session {
     epoch: Epoch,
     id: SessionId,
     accepts_entries: bool,
+    is_lease_released: bool,
     /// Set until `Complete` is queued.
     verified_at: Option<SequenceNumber>,
     pending_replies: VecDeque<(LogIndex, SessionReply)>,
@@ -36,6 +38,7 @@ pub(crate) struct Replica {
     /// The newest session that was opened. An `Open` delayed on an older connection is refused.
     newest_session: (Epoch, SessionId),
     last_index: LogIndex,
+    leases: OutstandingLeases,
 }
 
 impl Replica {
@@ -60,7 +63,12 @@ impl Replica {
             session: None,
             newest_session: Default::default(),
             last_index: LogIndex::default(),
+            leases: OutstandingLeases::default(),
         };
+        if context.config.has_read_leases {
+            let end = *context.inherited_lease_end.get_or_insert(context.now + HONOURED_DURATION);
+            replica.leases.insert(context.now, Epoch::default(), SessionId::default(), end);
+        }
         if context.config.has_safeguard(Safeguard::StartupFence) {
             replica.submit(context, Record::Fence(epoch));
         }
@@ -108,6 +116,9 @@ impl Replica {
         if let SessionRequest::Open(mode) = request {
             return self.open_session(context, connection, epoch, id, mode);
         }
+        if matches!(request, SessionRequest::ReleaseLease | SessionRequest::Close) {
+            self.leases.release(epoch, id);
+        }
         let Some(state) = self.get_state(context) else { return };
         let (committed, last) = (state.committed.sequence, state.get_last_position().sequence);
         let is_current = |session: &&mut Session| {
@@ -116,6 +127,7 @@ impl Replica {
         let Some(session) = self.session.as_mut().filter(is_current) else { return };
         match request {
             SessionRequest::Close => self.session = None,
+            SessionRequest::ReleaseLease => session.is_lease_released = true,
             // Sent in the expectation that `OpenMode::ResumeAt` would match.
             SessionRequest::Append { .. } | SessionRequest::Commit(_) if !session.accepts_entries => {}
             SessionRequest::Append { entry, committed } if entry.position.sequence == last.next() => {
@@ -198,6 +210,7 @@ impl Replica {
             epoch,
             id,
             accepts_entries: summary.is_resumed,
+            is_lease_released: false,
             // The entry after the expected position is the one that starts the epoch.
             verified_at: summary.is_resumed.then(|| summary.get_last_position().sequence.next()),
             pending_replies: VecDeque::new(),
@@ -240,6 +253,12 @@ impl Replica {
 
     pub fn handle_durable(&mut self, context: &mut Context, durable: LogIndex) {
         let Some(session) = &mut self.session else { return };
+        if self.leases.is_blocking(context.now, session.epoch)
+            && context.config.has_safeguard(Safeguard::LeaseExpiry)
+        {
+            context.lease_waiters.insert(self.volume);
+            return;
+        }
         while let Some((_, body)) = session.pending_replies.pop_front_if(|(index, _)| *index <= durable) {
             let is_superseded = matches!(
                 (&body, session.pending_replies.front()),
@@ -255,7 +274,7 @@ impl Replica {
     }
 
     pub fn revoke_session(&mut self, context: &mut Context, revocation: Revocation) {
-        if let Some(session) = self.session.take()
+        if let Some(session) = self.end_session(context)
             && context.config.has_safeguard(Safeguard::SessionRevocation)
         {
             let body = SessionReply::Revoked(revocation);
@@ -266,8 +285,21 @@ impl Replica {
         }
     }
 
-    pub fn handle_connection_closed(&mut self, connection: ConnectionId) {
-        self.session.take_if(|session| session.connection == connection);
+    pub fn handle_connection_closed(&mut self, context: &Context, connection: ConnectionId) {
+        if self.session.as_ref().is_some_and(|session| session.connection == connection) {
+            self.end_session(context);
+        }
+    }
+
+    /// Ends a session that its target has not closed, and whose lease therefore still runs.
+    fn end_session(&mut self, context: &Context) -> Option<Session> {
+        let session = self.session.take()?;
+        if let Some(end) =
+            context.granted_leases.get(&session.connection).filter(|_| !session.is_lease_released)
+        {
+            self.leases.insert(context.now, session.epoch, session.id, *end);
+        }
+        Some(session)
     }
 
     /// Starts a scan for another member. Returns false if this replica cannot serve it.

@@ -117,6 +117,7 @@ impl Shard {
             events.iter().for_each(|event| self.connections.handle_event(event));
             let mut messages = std::mem::take(&mut self.message_buffer);
             self.shards.get_shard(self.index).receive_batch(&mut messages);
+            self.now = self.shards.get_time();
             messages.drain(..).for_each(|message| self.handle_message(message));
             self.message_buffer = messages;
             self.connections.take_receive_list(&mut slots);
@@ -284,6 +285,8 @@ impl Shard {
         let socket = &mut connection.socket;
         // Messages that arrived before the end of the stream still count.
         let result = socket.receive(&mut self.receive_buffer);
+        // A read lease is judged by a time that is not before the arrival, even if the process was paused.
+        self.now = self.shards.get_time();
         let frame_bytes = match connection.role {
             ConnectionRole::Host(key) => {
                 self.target.handle_received(self.now, key, &mut socket.input);

@@ -199,8 +199,11 @@ pub(crate) fn start_shards(
     let (mut threads, busy_poll) = (Vec::new(), config.busy_poll);
     for ((index, poll), store) in (0..shard_count).zip(polls).zip(stores) {
         let (shards, notifier) = (shards.clone(), ExitNotifier(events.clone()));
+        let config = EngineConfig {
+            has_read_leases: config.has_read_leases,
+            ..EngineConfig::new(run, index, shard_count)
+        };
         threads.push(std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
-            let config = EngineConfig::new(run, index, shard_count);
             ShardThreads::run(Shard::new(config, store, &poll, shards, notifier.0.clone())?, poll, busy_poll)
         })?);
     }

@@ -32,6 +32,7 @@ struct Read {
     host_tag: Option<u64>,
     bytes: Range<u64>,
     arrived_at: Timestamp,
+    /// The barrier that confirms the read, or 0 if it needs none.
     barrier: u64,
     state: ReadState,
     repair_count: u8,
@@ -82,13 +83,13 @@ impl HostQueues {
         }
     }
 
-    fn push_read(&mut self, scope: &mut Scope, host_tag: Option<u64>, bytes: Range<u64>) {
+    fn push_read(&mut self, scope: &mut Scope, host_tag: Option<u64>, bytes: Range<u64>, barrier: u64) {
         self.reads.push_back(Read {
             store_tag: scope.context.allocate_tag(),
             host_tag,
             bytes,
             arrived_at: scope.context.now,
-            barrier: scope.context.links.get_next_barrier(),
+            barrier,
             state: ReadState::Held,
             repair_count: 0,
         });
@@ -143,7 +144,10 @@ impl Target {
         }
         let arrived_at = scope.context.now;
         match operation {
-            HostOperation::Read { .. } => self.queues.push_read(scope, Some(tag), bytes),
+            HostOperation::Read { .. } => {
+                let barrier = if self.use_leases(scope) { 0 } else { scope.context.links.get_next_barrier() };
+                self.queues.push_read(scope, Some(tag), bytes, barrier);
+            }
             HostOperation::Write { data, .. } => {
                 let write =
                     QueuedWrite { host_tag: tag, is_last_part: true, bytes, data: Some(data), arrived_at };
@@ -151,6 +155,18 @@ impl Target {
             }
             HostOperation::Zero { .. } => self.queues.push_zeroing(tag, bytes, arrived_at),
         }
+    }
+
+    /// Returns whether leases from all awaited members show that no newer epoch has served.
+    fn use_leases(&self, scope: &mut Scope) -> bool {
+        let context = &mut *scope.context;
+        context.config.has_read_leases
+            && self.sessions.iter().filter(|session| session.is_awaited()).all(|session| {
+                session.is_complete
+                    && session
+                        .link
+                        .is_none_or(|key| context.links.use_lease(context.now, key, self.record.id))
+            })
     }
 
     /// Moves queued writes into the log, as far as the window allows.
@@ -164,7 +180,12 @@ impl Target {
                 let mut logged_blocks = self.log.entries.iter().map(|entry| entry.operation.get_blocks());
                 if !logged_blocks.any(|logged| logged.start < blocks.end && blocks.start < logged.end) {
                     self.queues.is_merging = true;
-                    self.queues.push_read(scope, None, blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES);
+                    self.queues.push_read(
+                        scope,
+                        None,
+                        blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES,
+                        0,
+                    );
                 }
                 return;
             }
@@ -256,7 +277,7 @@ impl Target {
     /// Requests barriers, starts reads if `is_serving`, and answers those that are confirmed.
     pub(super) fn advance_reads(&mut self, scope: &mut Scope, is_serving: bool) {
         let Some(needed_barrier) =
-            self.queues.reads.iter().rev().find_map(|read| read.host_tag.map(|_| read.barrier))
+            self.queues.reads.iter().filter_map(|read| read.host_tag.map(|_| read.barrier)).max()
         else {
             return self.start_reads(scope, is_serving);
         };

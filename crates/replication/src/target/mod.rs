@@ -21,6 +21,7 @@ use voldrain_types::{
 use self::host_io::HostQueues;
 use self::log::Log;
 use self::session::{Session, SessionState};
+use crate::message::SessionRequest;
 use crate::volume::Scope;
 use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply, Request, Safeguard};
 
@@ -148,6 +149,11 @@ impl Target {
         self.handoff_requester = Some((connection, epoch));
         scope.set_path_state(PathState::Inaccessible);
         self.queues.fail_queued_writes(scope);
+        for session in self.sessions.iter().filter(|session| session.state != SessionState::Closed) {
+            if session.link.is_some_and(|key| !scope.context.links.get_lease_end(key).is_zero()) {
+                session.send(scope, SessionRequest::ReleaseLease);
+            }
+        }
         if self.stage != Stage::Running || self.is_stalled {
             self.stop(scope);
         }
