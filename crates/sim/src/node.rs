@@ -95,6 +95,7 @@ impl NodeProcess {
             window_entry_count: environment.settings.window_entry_count,
             copy_bytes: 16 << 10,
             slow_duration: Duration::from_secs(2),
+            has_read_leases: environment.settings.has_read_leases,
             removed_safeguard: environment.settings.removed_safeguard,
             ..EngineConfig::new(run, 0, 1)
         };

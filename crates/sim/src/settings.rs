@@ -22,6 +22,7 @@ pub struct Settings {
     pub max_request_interval: Duration,
     pub window_entry_count: usize,
     pub rebuild_timeout: Duration,
+    pub has_read_leases: bool,
     pub removed_safeguard: Option<Safeguard>,
 }
 
@@ -44,6 +45,7 @@ impl Settings {
             host_count: 2,
             volume_count: random.random_range(1..=4),
             window_entry_count: if random.random_bool(0.3) { 4 } else { 512 },
+            has_read_leases: random.random_bool(0.2),
             removed_safeguard: None,
         }
     }
