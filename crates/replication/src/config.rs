@@ -60,6 +60,9 @@ pub struct EngineConfig {
     /// The limits of a volume's uncommitted entries.
     pub window_entry_count: usize,
     pub window_bytes: usize,
+    /// Replaces `window_bytes` while a member shares its shard with small requests of other volumes,
+    /// which queue behind this volume's writes on the links and in the log.
+    pub contended_window_bytes: usize,
     /// The block data in one copy, when the shard has no other traffic. Otherwise a quarter of it.
     pub copy_bytes: usize,
     /// The copies in flight, when the shard has no other traffic. Otherwise half as many.
@@ -88,6 +91,7 @@ impl EngineConfig {
             slow_duration: Duration::from_secs(10),
             window_entry_count: 512,
             window_bytes: 8 << 20,
+            contended_window_bytes: 1 << 20,
             copy_bytes: 1 << 20,
             copy_count: 8,
             has_read_leases: false,

@@ -12,6 +12,10 @@ use crate::links::Links;
 use crate::message::{Address, ScanRequest};
 use crate::{ConnectionId, EngineConfig, EngineStatistics, LinkClass, LinkKey, Output, Reply, Request};
 
+/// How long a small request keeps other volumes to `EngineConfig::contended_window_bytes`.
+pub(crate) const CONTENTION_DURATION: Duration = Duration::from_millis(100);
+const MAX_SMALL_REQUEST_BYTES: usize = 64 << 10;
+
 /// A scan that this shard runs for another replica.
 pub(crate) struct ServedScan {
     pub volume: VolumeId,
@@ -38,6 +42,8 @@ pub(crate) struct Context<Store: ?Sized = dyn ReplicaStore> {
     pub resumed_at: Timestamp,
     /// When a host request or an appended write last arrived.
     pub last_foreground_at: Timestamp,
+    /// The volume and the time of the last small read or appended write.
+    last_small_request: Option<(VolumeId, Timestamp)>,
     pub links: Links,
     pub outputs: VecDeque<Output>,
     /// Requests and replies between this shard's own targets and replicas.
@@ -69,6 +75,7 @@ impl<Store> Context<Store> {
             now: Timestamp::ZERO,
             resumed_at: Timestamp::ZERO,
             last_foreground_at: Timestamp::ZERO,
+            last_small_request: None,
             links: Links::default(),
             outputs: VecDeque::new(),
             local_requests: VecDeque::new(),
@@ -76,7 +83,7 @@ impl<Store> Context<Store> {
             durability_waiters: VecDeque::new(),
             durable_index: LogIndex::default(),
             granted_leases: FxHashMap::default(),
-inherited_lease_end: None,
+            inherited_lease_end: None,
             lease_waiters: BTreeSet::new(),
             reads: FxHashMap::default(),
             served_scans: BTreeMap::new(),
@@ -98,6 +105,16 @@ impl<Store: ?Sized> Context<Store> {
     /// Returns how long this process has been running since `start`.
     pub fn get_age(&self, start: Timestamp) -> Duration {
         self.now.saturating_sub(start.max(self.resumed_at))
+    }
+
+    /// Records a request, and returns whether it is a large one that delays another volume's small ones.
+    pub fn note_request(&mut self, volume: VolumeId, length_bytes: usize) -> bool {
+        if length_bytes <= MAX_SMALL_REQUEST_BYTES {
+            self.last_small_request = Some((volume, self.now));
+            return false;
+        }
+        self.last_small_request
+            .is_some_and(|(other, time)| other != volume && self.now < time + CONTENTION_DURATION)
     }
 
     pub fn send_reply(&mut self, connection: ConnectionId, reply: Reply) {

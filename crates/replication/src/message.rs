@@ -122,6 +122,8 @@ pub enum SessionReply {
         delta_start: Option<Position>,
     },
     Revoked(Revocation),
+    /// A large entry arrived while another volume of the replica's shard has small requests.
+    Contended,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

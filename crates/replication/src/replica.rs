@@ -132,6 +132,11 @@ impl Replica {
             SessionRequest::Append { .. } | SessionRequest::Commit(_) if !session.accepts_entries => {}
             SessionRequest::Append { entry, committed } if entry.position.sequence == last.next() => {
                 context.last_foreground_at = context.now;
+                let length_bytes = entry.operation.get_data_length();
+                if length_bytes > 0 && context.note_request(self.volume, length_bytes) {
+                    let body = SessionReply::Contended;
+                    context.send_reply(connection, Reply::Session { volume: self.volume, session: id, body });
+                }
                 self.submit(context, Record::Append { entry, committed });
                 self.queue_reply(context, SessionReply::Durable(last.next()));
                 self.check_completion(context);

@@ -16,9 +16,13 @@ use crate::socket::Socket;
 /// Holds an initialization request or a Connect command with its data.
 const HANDSHAKE_BUFFER_BYTES: usize = 2048;
 
+/// Bounds the unsent data in the kernel, which a small response cannot overtake.
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
+
 pub(super) async fn accept_host(node: &Node, mut stream: TcpStream) -> Result<()> {
     stream.set_nodelay(true)?;
     enable_keepalive(&stream)?;
+    socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     let options =
         ConnectionOptions { allows_unauthenticated_host: node.config.is_trusted(stream.peer_addr()?.ip()) };
     let (mut handshake, mut input) = (Handshake::new(), BytesMut::with_capacity(HANDSHAKE_BUFFER_BYTES));

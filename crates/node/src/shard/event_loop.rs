@@ -29,7 +29,7 @@ use super::{ShardEvent, ShardMessage, ShardSet};
 use crate::socket::{ReceiveBuffer, Socket};
 
 const TIMER_TOKEN: mio::Token = mio::Token(usize::MAX - 1);
-/// With more unsent output than this, a host's or a peer's requests are not read.
+/// With more unsent output than this, a peer's requests are not read.
 const THROTTLE_BYTES: usize = 4 << 20;
 /// A link with more unsent requests than this is closed. Targets do not wait for a syncing member, so
 /// nothing else bounds the writes queued for one.
@@ -330,8 +330,9 @@ impl Shard {
             ConnectionRole::OutboundLink(_) if unsent_bytes > MAX_UNSENT_REQUEST_BYTES => {
                 return Err(io::Error::other(format!("the peer has left {unsent_bytes} bytes unread")));
             }
-            ConnectionRole::OutboundLink(_) => {}
-            _ => connection.is_throttled = unsent_bytes > THROTTLE_BYTES,
+            // The NVMe target bounds its own output.
+            ConnectionRole::OutboundLink(_) | ConnectionRole::Host(_) => {}
+            ConnectionRole::InboundLink(_) => connection.is_throttled = unsent_bytes > THROTTLE_BYTES,
         }
         if can_continue {
             self.connections.list_for_send(slot);

@@ -11,6 +11,8 @@ use super::{ConnectionParameters, Digests, Pdu, ProtocolError};
 /// Data up to this size is copied next to its header, which costs less than another I/O vector.
 const MAX_COPIED_BYTES: usize = 1024;
 const HEADER_BUFFER_BYTES: usize = 2048;
+/// The header length of a response and of a data PDU.
+const DEFERRED_HEADER_BYTES: usize = 24;
 const MAX_IO_SLICE_COUNT: usize = 128;
 
 /// Encodes PDUs for one connection. The unsent bytes are available through [`Buf`], including
@@ -23,6 +25,11 @@ pub struct TransmitQueue {
     chunks: VecDeque<Bytes>,
     chunk_bytes: usize,
     tail: BytesMut,
+    /// PDUs that later ones may overtake. Empty whenever no encoded byte is unsent.
+    deferred_pdus: VecDeque<Pdu>,
+    deferred_bytes: usize,
+    /// The submission queue head in the last response that was queued.
+    queue_head: u16,
 }
 
 impl TransmitQueue {
@@ -49,7 +56,10 @@ impl TransmitQueue {
             Pdu::HostTermination(error) => self.push_termination(header::HOST_TERMINATION, error),
             Pdu::ControllerTermination(error) => self.push_termination(header::CONTROLLER_TERMINATION, error),
             Pdu::Command { command, data } => self.push_frame(header::COMMAND, 0, &command.encode(), data),
-            Pdu::Response(completion) => self.push_frame(header::RESPONSE, 0, &completion.encode(), empty),
+            Pdu::Response(completion) => {
+                self.queue_head = completion.queue_head;
+                self.push_frame(header::RESPONSE, 0, &completion.encode(), empty);
+            }
             Pdu::ReadyToTransfer(range) => {
                 self.push_frame(header::READY_TO_TRANSFER, 0, &range.encode(), empty)
             }
@@ -66,6 +76,45 @@ impl TransmitQueue {
                     (header::IS_LAST * u8::from(is_last)) | (header::IS_SUCCESS * u8::from(is_success));
                 self.push_frame(header::CONTROLLER_DATA, flags, &range.encode(), data);
             }
+        }
+    }
+
+    /// Queues a data PDU or a response behind the other deferred ones. PDUs passed to `push` may overtake it.
+    pub(crate) fn push_deferred(&mut self, pdu: Pdu) {
+        if let Pdu::Response(completion) = &pdu {
+            self.queue_head = completion.queue_head;
+        }
+        self.deferred_bytes += self.get_deferred_length(&pdu);
+        self.deferred_pdus.push_back(pdu);
+        self.encode_deferred();
+    }
+
+    fn get_deferred_length(&self, pdu: &Pdu) -> usize {
+        let header_end = DEFERRED_HEADER_BYTES + DIGEST_BYTES * usize::from(self.digests.header);
+        match pdu {
+            Pdu::ControllerData { data, .. } => {
+                self.align_offset(header_end) + data.len() + DIGEST_BYTES * usize::from(self.digests.data)
+            }
+            Pdu::Response(_) => header_end,
+            _ => unreachable!("only data PDUs and responses are deferred"),
+        }
+    }
+
+    fn align_offset(&self, offset: usize) -> usize {
+        offset.next_multiple_of(4 * (usize::from(self.alignment) + 1))
+    }
+
+    /// If everything else has been sent, encodes the next deferred PDU and the response that follows it.
+    fn encode_deferred(&mut self) {
+        let mut is_next_due = self.chunk().is_empty();
+        while is_next_due && let Some(mut pdu) = self.deferred_pdus.pop_front() {
+            self.deferred_bytes -= self.get_deferred_length(&pdu);
+            if let Pdu::Response(completion) = &mut pdu {
+                // The head must not move backward behind a response that overtook this one.
+                completion.queue_head = self.queue_head;
+            }
+            self.push(pdu);
+            is_next_due = matches!(self.deferred_pdus.front(), Some(Pdu::Response(_)));
         }
     }
 
@@ -109,11 +158,7 @@ impl TransmitQueue {
 
         let header_bytes = COMMON_BYTES + fields.len();
         let header_end = header_bytes + DIGEST_BYTES * usize::from(has_header_digest);
-        let data_offset = if data.is_empty() {
-            0
-        } else {
-            header_end.next_multiple_of(4 * (usize::from(self.alignment) + 1))
-        };
+        let data_offset = if data.is_empty() { 0 } else { self.align_offset(header_end) };
         let data_start = data_offset.max(header_end);
         let total_bytes = data_start + data.len() + DIGEST_BYTES * usize::from(data_digest.is_some());
 
@@ -143,7 +188,7 @@ impl TransmitQueue {
 
 impl Buf for TransmitQueue {
     fn remaining(&self) -> usize {
-        self.chunk_bytes + self.tail.len()
+        self.chunk_bytes + self.tail.len() + self.deferred_bytes
     }
 
     fn chunk(&self) -> &[u8] {
@@ -162,15 +207,18 @@ impl Buf for TransmitQueue {
     }
 
     fn advance(&mut self, mut byte_count: usize) {
-        while let Some(chunk) = self.chunks.front_mut() {
-            let consumed_bytes = byte_count.min(chunk.len());
-            self.chunk_bytes -= consumed_bytes;
-            if consumed_bytes < chunk.len() {
-                return chunk.advance(consumed_bytes);
-            }
+        while byte_count > 0 {
+            let consumed_bytes = byte_count.min(self.chunk().len());
+            assert!(consumed_bytes > 0, "cannot advance {byte_count} bytes beyond the end of the queue");
             byte_count -= consumed_bytes;
-            self.chunks.pop_front();
+            if let Some(chunk) = self.chunks.front_mut() {
+                self.chunk_bytes -= consumed_bytes;
+                chunk.advance(consumed_bytes);
+                self.chunks.pop_front_if(|chunk| chunk.is_empty());
+            } else {
+                self.tail.advance(consumed_bytes);
+            }
+            self.encode_deferred();
         }
-        self.tail.advance(byte_count);
     }
 }

@@ -98,6 +98,10 @@ pub(super) enum Phase {
     Closed,
 }
 
+/// The data of a longer read lets other commands' PDUs pass, so that it delays them by one part at most.
+const MAX_UNDEFERRED_READ_BYTES: usize = 64 << 10;
+const MAX_READ_PART_BYTES: usize = 256 << 10;
+
 pub(super) struct Connection {
     pub key: ConnectionKey,
     pub options: ConnectionOptions,
@@ -193,26 +197,40 @@ impl Connection {
     }
 
     pub fn complete(&mut self, outputs: &mut VecDeque<Output>, command_id: u16, status: Status, result: u64) {
+        let response = self.build_response(command_id, status, result);
+        self.send(outputs, response);
+    }
+
+    fn build_response(&mut self, command_id: u16, status: Status, result: u64) -> Pdu {
         self.outstanding_command_count -= 1;
         let queue_head = match self.is_flow_control_disabled {
             true => u16::MAX,
             false => (self.received_command_count % u64::from(self.queue_size)) as u16,
         };
-        self.send(
-            outputs,
-            Pdu::Response(Completion { result, queue_head, queue_id: self.queue_id, command_id, status }),
-        );
+        Pdu::Response(Completion { result, queue_head, queue_id: self.queue_id, command_id, status })
     }
 
     /// Completes a command successfully with `data`, which is not empty.
-    pub fn complete_with_data(&mut self, outputs: &mut VecDeque<Output>, command_id: u16, data: Bytes) {
-        let range = DataRange { command_id, transfer_tag: 0, offset: 0, length: data.len() as u32 };
-        let is_success = self.is_flow_control_disabled;
-        self.send(outputs, Pdu::ControllerData { range, is_last: true, is_success, data });
-        if is_success {
-            self.outstanding_command_count -= 1;
-        } else {
-            self.complete(outputs, command_id, Status::SUCCESS, 0);
+    pub fn complete_with_data(&mut self, outputs: &mut VecDeque<Output>, command_id: u16, mut data: Bytes) {
+        if self.transmit_queue.is_empty() {
+            outputs.push_back(Output::Transmit(self.key));
+        }
+        let is_deferred = data.len() > MAX_UNDEFERRED_READ_BYTES;
+        let push_pdu = if is_deferred { TransmitQueue::push_deferred } else { TransmitQueue::push };
+        let mut offset = 0;
+        while !data.is_empty() {
+            let part = data.split_to(data.len().min(MAX_READ_PART_BYTES));
+            let range = DataRange { command_id, transfer_tag: 0, offset, length: part.len() as u32 };
+            offset += range.length;
+            let (is_last, is_success) = (data.is_empty(), data.is_empty() && self.is_flow_control_disabled);
+            push_pdu(
+                &mut self.transmit_queue,
+                Pdu::ControllerData { range, is_last, is_success, data: part },
+            );
+        }
+        let response = self.build_response(command_id, Status::SUCCESS, 0);
+        if !self.is_flow_control_disabled {
+            push_pdu(&mut self.transmit_queue, response);
         }
     }
 }

@@ -116,6 +116,32 @@ fn reads_wait_while_the_host_leaves_their_data_unread() {
 }
 
 #[test]
+fn small_read_overtakes_the_rest_of_a_large_one() {
+    let (mut fixture, Queues { io, .. }) = Fixture::new_serving();
+    fixture.is_reading = false;
+    for block_count in [256, 1] {
+        fixture.send_read(io, 0, block_count);
+        fixture.answer_request(Ok(Bytes::from(vec![0; block_count as usize * 4096])));
+    }
+    fixture.read_socket(io);
+    let (mut parts, mut queue_heads) = (Vec::new(), Vec::new());
+    while let Some(pdu) = fixture.receive_pdu(io) {
+        match pdu {
+            Pdu::ControllerData { range, is_last, .. } => {
+                parts.push((range.offset >> 10, range.length >> 10, is_last))
+            }
+            Pdu::Response(completion) => queue_heads.push(completion.queue_head),
+            other => panic!("unexpected {other:?}"),
+        }
+    }
+    assert_eq!(
+        parts,
+        [(0, 256, false), (0, 4, true), (256, 256, false), (512, 256, false), (768, 256, true)]
+    );
+    assert!(queue_heads.len() == 2 && queue_heads.is_sorted(), "{queue_heads:?}");
+}
+
+#[test]
 fn command_beyond_the_queue_size_terminates_the_association() {
     let (mut fixture, Queues { admin, io }) = Fixture::new_serving();
     (0..129).for_each(|_| fixture.send_write(io, 1));

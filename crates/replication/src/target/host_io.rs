@@ -145,6 +145,7 @@ impl Target {
         let arrived_at = scope.context.now;
         match operation {
             HostOperation::Read { .. } => {
+                scope.context.note_request(self.record.id, length as usize);
                 let barrier = if self.use_leases(scope) { 0 } else { scope.context.links.get_next_barrier() };
                 self.queues.push_read(scope, Some(tag), bytes, barrier);
             }
@@ -171,7 +172,8 @@ impl Target {
 
     /// Moves queued writes into the log, as far as the window allows.
     pub(super) fn log_queued_writes(&mut self, scope: &mut Scope) {
-        while !self.queues.is_merging && !self.log.is_full(&scope.context.config) {
+        let is_contended = scope.context.now < self.contended_until;
+        while !self.queues.is_merging && !self.log.is_full(&scope.context.config, is_contended) {
             let Some(write) = self.queues.queued_writes.front() else { return };
             let blocks = get_covering_blocks(&write.bytes);
             if !(write.bytes.start | write.bytes.end).is_multiple_of(BLOCK_BYTES) {

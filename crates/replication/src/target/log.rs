@@ -30,8 +30,9 @@ impl Log {
             || self.entries.binary_search_by_key(&position, |entry| entry.position).is_ok()
     }
 
-    pub fn is_full(&self, config: &EngineConfig) -> bool {
-        self.entries.len() >= config.window_entry_count || self.data_bytes >= config.window_bytes
+    pub fn is_full(&self, config: &EngineConfig, is_contended: bool) -> bool {
+        let window_bytes = if is_contended { config.contended_window_bytes } else { config.window_bytes };
+        self.entries.len() >= config.window_entry_count || self.data_bytes >= window_bytes
     }
 
     pub fn append(&mut self, epoch: Epoch, operation: Operation) -> Entry {

@@ -11,6 +11,7 @@ use voldrain_types::{FailureReason, Member, Role, VolumeRecord};
 use super::session::{Session, SessionState};
 use super::{Scope, Stage, Target};
 use crate::Safeguard;
+use crate::context::CONTENTION_DURATION;
 use crate::message::{OpenMode, Revocation, SessionId, SessionReply};
 
 /// A member that is not awaited loses its session when this much data is unacknowledged.
@@ -76,6 +77,7 @@ impl Target {
                 }
                 return;
             }
+            SessionReply::Contended => return self.contended_until = now + CONTENTION_DURATION,
             SessionReply::Opened(summary) => {
                 session.failure = None;
                 match self.stage {

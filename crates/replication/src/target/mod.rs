@@ -52,6 +52,7 @@ pub(crate) struct Target {
     /// A member that was reported slow, and until when it is not awaited again.
     quarantine: Option<(ReplicaId, Timestamp)>,
     committed_at: Timestamp,
+    contended_until: Timestamp,
     pub has_status_change: bool,
     reported_status: Option<TargetStatus>,
 }
@@ -77,6 +78,7 @@ impl Target {
             handoff_requester: None,
             quarantine: None,
             committed_at: context.now,
+            contended_until: Timestamp::ZERO,
             has_status_change: true,
             reported_status: None,
         };

@@ -1,0 +1,226 @@
+//! Three engines on an instant network: what read leases and the contended window change.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkClass, LinkKey, Output, Safeguard};
+use voldrain_storage::{DiskStore, MemoryFileSystem, StoreConfig};
+use voldrain_types::control::{Assignment, Peer, Update};
+use voldrain_types::*;
+
+const NODE_COUNT: u32 = 3;
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// Two volumes with a replica on every node and a target on node 0.
+struct Cluster {
+    engines: Vec<Engine<DiskStore>>,
+    records: [VolumeRecord; 2],
+    now: Timestamp,
+    /// Messages to and from this node are lost, and it hears nothing from the controller.
+    isolated_index: Option<usize>,
+    responses: Vec<HostResponse>,
+    /// The requests that have been sent to other nodes.
+    request_count: usize,
+}
+
+fn build_record(id: u64) -> VolumeRecord {
+    let build_member = |node| Member {
+        replica: ReplicaId(id * 10 + u64::from(node)),
+        node: NodeId(node),
+        role: Role::InSync,
+        kind: MemberKind::Full,
+    };
+    VolumeRecord {
+        id: VolumeId(id),
+        name: id.to_string(),
+        uuid: Default::default(),
+        size_bytes: 1 << 30,
+        logical_block_size: 4096,
+        replica_count: 3,
+        min_copies: 2,
+        epoch: Epoch(1),
+        target_node: NodeId(0),
+        target_run: RunId(1),
+        handoff_node: None,
+        membership_version: MembershipVersion(1),
+        members: (0..NODE_COUNT).map(build_member).collect(),
+        attachments: vec![Attachment { host: HostId(1), nsid: 1 }],
+        is_initialized: false,
+        requires_full_comparison: false,
+    }
+}
+
+impl Cluster {
+    fn start(has_read_leases: bool, removed_safeguard: Option<Safeguard>) -> Self {
+        let build_peer = |node| Peer {
+            id: NodeId(node),
+            name: String::new(),
+            run: RunId(1),
+            is_online: true,
+            shard_count: 1,
+            replication_endpoint: Default::default(),
+            nvme_endpoint: Default::default(),
+        };
+        let snapshot = Update { peers: (0..NODE_COUNT).map(build_peer).collect(), ..Default::default() };
+        let start_engine = |node| {
+            let store = DiskStore::open(Arc::new(MemoryFileSystem::new(1)), StoreConfig::default()).unwrap();
+            let config =
+                EngineConfig { has_read_leases, removed_safeguard, ..EngineConfig::new(RunId(1), 0, 1) };
+            let mut engine = Engine::new(config, store);
+            engine.handle_snapshot(Timestamp::ZERO, NodeId(node), &snapshot);
+            engine
+        };
+        let mut cluster = Self {
+            engines: (0..NODE_COUNT).map(start_engine).collect(),
+            records: [0, 1].map(build_record),
+            now: Timestamp::ZERO,
+            isolated_index: None,
+            responses: Vec::new(),
+            request_count: 0,
+        };
+        cluster.send_records();
+        cluster.run_for(500 * MILLISECOND);
+        cluster.records.iter_mut().for_each(|record| record.is_initialized = true);
+        cluster.send_records();
+        cluster.run_for(2000 * MILLISECOND);
+        cluster
+    }
+
+    fn send_records(&mut self) {
+        let assignments =
+            self.records.clone().map(|record| Assignment { record: record.into(), should_prepare: false });
+        let update = Update { assignments: assignments.into(), ..Default::default() };
+        for (index, engine) in self.engines.iter_mut().enumerate() {
+            if self.isolated_index != Some(index) {
+                engine.handle_update(self.now, &update);
+            }
+        }
+        self.run_for(MILLISECOND);
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.now += MILLISECOND;
+            // Enough rounds for the longest exchange, which is a switchover.
+            (0..8 * self.engines.len()).for_each(|step| self.run_engine(step % NODE_COUNT as usize));
+        }
+    }
+
+    fn run_engine(&mut self, index: usize) {
+        let (now, isolated_index) = (self.now, self.isolated_index);
+        let is_connected = |other: usize| isolated_index != Some(index) && isolated_index != Some(other);
+        self.engines[index].get_store_mut().run_jobs();
+        self.engines[index].process(now);
+        while let Some(output) = self.engines[index].poll_output() {
+            match output {
+                Output::Connect(key) => self.engines[index].handle_link_up(now, key),
+                Output::SendRequest(key, request) => {
+                    self.request_count += 1;
+                    if is_connected(key.node.0 as usize) {
+                        self.engines[key.node.0 as usize].handle_request(
+                            now,
+                            ConnectionId(index as u64),
+                            request,
+                        );
+                    }
+                }
+                Output::SendReply(connection, reply) if is_connected(connection.0 as usize) => {
+                    let key = LinkKey { node: NodeId(index as u32), shard: 0, class: LinkClass::Live };
+                    self.engines[connection.0 as usize].handle_reply(now, key, reply);
+                }
+                Output::HostResponse(response) => self.responses.push(response),
+                _ => {}
+            }
+        }
+    }
+
+    fn submit_request(&mut self, node: usize, epoch: u64, volume: u64, operation: HostOperation) {
+        let request =
+            HostRequest { tag: 0, host: HostId(1), volume: VolumeId(volume), epoch: Epoch(epoch), operation };
+        self.engines[node].handle_host_request(self.now, request);
+    }
+
+    /// Returns whether a request to volume 0 succeeds within a millisecond.
+    fn try_request(&mut self, node: usize, epoch: u64, operation: HostOperation) -> bool {
+        self.submit_request(node, epoch, 0, operation);
+        self.run_for(MILLISECOND);
+        self.responses.drain(..).any(|response| response.result.is_ok())
+    }
+
+    fn move_target(&mut self, node: u32, handoff_node: Option<NodeId>) {
+        let record = &mut self.records[0];
+        (record.epoch, record.target_node, record.handoff_node) =
+            (record.epoch.next(), NodeId(node), handoff_node);
+        self.send_records();
+    }
+}
+
+const READ: HostOperation = HostOperation::Read { offset_bytes: 0, length_bytes: 4096 };
+
+fn build_write(length_bytes: usize) -> HostOperation {
+    HostOperation::Write { offset_bytes: 0, data: Bytes::from(vec![1; length_bytes]) }
+}
+
+fn count_barriers_for_reads(has_read_leases: bool) -> usize {
+    let mut cluster = Cluster::start(has_read_leases, None);
+    cluster.request_count = 0;
+    assert!((0..450).all(|_| cluster.try_request(0, 1, READ)));
+    cluster.request_count
+}
+
+#[test]
+fn lease_replaces_a_barrier_for_each_read_with_one_every_100_ms() {
+    // Idle links are probed with barriers too.
+    assert!(count_barriers_for_reads(false) >= 2 * 450);
+    assert!((2 * 4..=2 * 8).contains(&count_barriers_for_reads(true)));
+}
+
+/// Returns whether the isolated target answers a read that arrives after the new one acknowledged a write.
+fn has_stale_read_after_failover(removed_safeguard: Option<Safeguard>) -> bool {
+    let mut cluster = Cluster::start(true, removed_safeguard);
+    assert!(cluster.try_request(0, 1, READ));
+    cluster.isolated_index = Some(0);
+    cluster.move_target(1, None);
+    cluster.records[0].members[0].role = Role::Stale;
+    cluster.records[0].membership_version = MembershipVersion(2);
+    cluster.send_records();
+    assert!((0..500).any(|_| cluster.try_request(1, 2, build_write(4096))), "the new target never served");
+    cluster.try_request(0, 1, READ)
+}
+
+#[test]
+fn failover_waits_for_the_lease_of_an_isolated_target() {
+    assert!(!has_stale_read_after_failover(None));
+    assert!(has_stale_read_after_failover(Some(Safeguard::LeaseExpiry)));
+}
+
+#[test]
+fn switchover_does_not_wait_for_a_lease() {
+    let mut cluster = Cluster::start(true, None);
+    assert!(cluster.try_request(0, 1, READ));
+    cluster.move_target(1, Some(NodeId(0)));
+    assert!(cluster.try_request(1, 2, build_write(4096)));
+    assert!(!cluster.try_request(0, 1, READ));
+}
+
+/// Returns how many of eight 1 MiB writes the target sends before any is acknowledged.
+fn count_writes_in_flight(has_small_writer: bool) -> usize {
+    let mut cluster = Cluster::start(false, None);
+    if has_small_writer {
+        cluster.submit_request(0, 1, 1, build_write(4096));
+        cluster.run_for(MILLISECOND);
+    }
+    assert!(cluster.try_request(0, 1, build_write(1 << 20)));
+    (cluster.isolated_index, cluster.request_count) = (Some(0), 0);
+    (0..8).for_each(|_| cluster.submit_request(0, 1, 0, build_write(1 << 20)));
+    cluster.run_for(MILLISECOND);
+    cluster.request_count / 2
+}
+
+#[test]
+fn large_writer_has_a_smaller_window_beside_a_small_one() {
+    assert_eq!(count_writes_in_flight(false), 8);
+    assert_eq!(count_writes_in_flight(true), 1);
+}
