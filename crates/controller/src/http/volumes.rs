@@ -70,6 +70,7 @@ async fn delete_volume(session: Session, Name(volume): Name) -> HttpResult<Delet
 }
 
 /// Defines a route that applies a command to one volume and responds with the volume.
+#[rustfmt::skip] // rustfmt indents a multi-line attribute in a macro further on every run.
 macro_rules! define_volume_route {
     ($summary:literal, $function:ident, $path:literal, $request:ident, $command:ident) => {
         #[utoipa::path(post, path = $path, summary = $summary, tag = "volumes", params(("name" = String, Path)),

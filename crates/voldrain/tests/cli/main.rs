@@ -8,4 +8,5 @@ mod listings;
 mod packaging;
 mod rollout;
 mod tls;
+mod upgrade;
 mod volumes;

@@ -1,0 +1,110 @@
+//! Data directories and a store written by a released version must stay readable.
+//!
+//! To add the fixture of a release, run this module's tests with `VOLDRAIN_WRITE_FIXTURE=1`.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use serde_json::json;
+use voldrain_client::{Endpoint, Host, HostConfig, Volume};
+
+use crate::harness::{HOST_NQN, Workspace, wait_until};
+
+const CLUSTER_OPTIONS: &str = "--nodes 3";
+const BLOCK_SIZE: usize = 4096;
+/// The byte that fills each of the first blocks of the fixture's volume. Zero was never written.
+const BLOCK_VALUES: [u8; 4] = [1, 22, 0, 33];
+
+fn get_fixture_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+async fn open_volume(workspace: &Workspace) -> (Host, Volume) {
+    let client = workspace.open_cluster().create_client().unwrap();
+    let attachment = client.get_volume("volume-0").await.unwrap().attachments.remove(0);
+    let endpoints =
+        attachment.paths.into_iter().map(|path| Endpoint { address: path.address, port: path.port });
+    let host = Host::start(HostConfig::new(HOST_NQN, endpoints.collect())).unwrap();
+    let volume = host.open_volume(attachment.nsid).await.unwrap();
+    (host, volume)
+}
+
+/// Archives a killed cluster with a drain label, a stale replica, and writes both in replica files and
+/// only in the log.
+async fn write_fixture(path: &Path) {
+    let workspace = Workspace::with_cluster(CLUSTER_OPTIONS).await;
+    workspace.create_volumes(1).await;
+    let (_host, volume) = open_volume(&workspace).await;
+    let write_block = async |block_index: usize, value: u8| {
+        volume.write((block_index * BLOCK_SIZE) as u64, Bytes::from(vec![value; BLOCK_SIZE])).await.unwrap();
+    };
+    write_block(0, BLOCK_VALUES[0]).await;
+    write_block(1, 2).await;
+    let read_checkpoints = || {
+        ["node-0", "node-1", "node-2"].map(|node| {
+            fs::read(workspace.get_path(&format!("cluster/{node}/data/shard-0/checkpoint"))).unwrap()
+        })
+    };
+    let initial_checkpoints = read_checkpoints();
+    // A checkpoint starts at a write that finds 16 MiB of log, at most 30 s after the previous one.
+    for _ in 0..33 {
+        volume.write(512 << 10, Bytes::from(vec![9; 512 << 10])).await.unwrap();
+    }
+    wait_until("every node has a new checkpoint", async || {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        write_block(BLOCK_VALUES.len(), 9).await;
+        read_checkpoints().iter().zip(&initial_checkpoints).all(|(current, initial)| current != initial)
+    })
+    .await;
+    workspace.run_ok("drain node-2 --label patch --retire").await;
+    workspace.run_ok("cluster stop --dir cluster node-2").await;
+    write_block(1, BLOCK_VALUES[1]).await;
+    write_block(3, BLOCK_VALUES[3]).await;
+    workspace.run_ok("cluster down --dir cluster").await;
+
+    let mut archive = tar::Builder::new(GzEncoder::new(File::create(path).unwrap(), Compression::best()));
+    archive.mode(tar::HeaderMode::Deterministic);
+    for daemon in workspace.open_cluster().get_daemons() {
+        archive.append_dir_all(format!("{}/data", daemon.name), daemon.get_data_directory()).unwrap();
+    }
+    archive.into_inner().unwrap().finish().unwrap();
+}
+
+async fn check_fixture(path: &Path) {
+    eprintln!("starting from {}", path.display());
+    let workspace = Workspace::with_cluster(CLUSTER_OPTIONS).await;
+    workspace.run_ok("cluster down --dir cluster").await;
+    for daemon in workspace.open_cluster().get_daemons() {
+        fs::remove_dir_all(daemon.get_data_directory()).unwrap();
+    }
+    tar::Archive::new(GzDecoder::new(File::open(path).unwrap()))
+        .unpack(workspace.get_path("cluster"))
+        .unwrap();
+    workspace.run_ok(&format!("cluster up --dir cluster {CLUSTER_OPTIONS}")).await;
+    workspace.run_ok("wait --timeout 2m").await;
+
+    assert_eq!(workspace.get_node("node-2").await["drain_labels"], json!(["patch"]));
+    let (_host, volume) = open_volume(&workspace).await;
+    let expected: Vec<u8> = BLOCK_VALUES.iter().flat_map(|&value| [value; BLOCK_SIZE]).collect();
+    assert!(volume.read(0, expected.len()).await.unwrap() == expected, "the volume's data differs");
+    workspace.run_ok("verify --all").await;
+}
+
+#[tokio::test]
+async fn cluster_resumes_from_the_files_of_each_release() {
+    let current_path = get_fixture_directory().join(format!("cluster-{}.tar.gz", env!("CARGO_PKG_VERSION")));
+    if std::env::var_os("VOLDRAIN_WRITE_FIXTURE").is_some() {
+        write_fixture(&current_path).await;
+    }
+    let paths: Vec<PathBuf> =
+        get_fixture_directory().read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!paths.is_empty());
+    for path in paths {
+        check_fixture(&path).await;
+    }
+}
