@@ -7,8 +7,8 @@ wait_until() {
 # Prints the block device of the namespace with UUID $1.
 find_device() {
     local file
-    file=$(grep -ls "$1" /sys/block/nvme*n*/uuid) || return
-    echo "/dev/$(echo "$file" | cut -d/ -f4)"
+    file=$(grep -ls "$1" /sys/class/nvme-subsystem/*/nvme*n*/uuid) || return
+    echo "/dev/$(echo "$file" | cut -d/ -f6)"
 }
 
 get_path_count() {
@@ -71,26 +71,35 @@ stop_loops() {
 verify_device() {
     fio --name=verify --filename="$1" --direct=1 --ioengine=libaio --iodepth=8 --rw=randwrite --eta=never \
         --bssplit=4k/70:16k/15:64k/10:256k/4:1m/1 --blockalign=4k --randseed="$2" --verify=pattern \
-        --verify_pattern="$(printf 0x%08x "$2")%o" --verify_backlog=256 --verify_fatal=1 --verify_state_save=0
+        --verify_pattern="$(printf 0x%08x "$2")%o" --verify_backlog=256 --verify_fatal=1 --verify_state_save=0 --disk_util=0
 }
 
 # Logs the completion time and latency of random writes until stop_latency_probe. Takes fio options.
 start_latency_probe() {
     fio --name=probe --direct=1 --ioengine=libaio --rw=randwrite --bs=4k --norandommap --time_based --runtime=1h \
         --eta=never --write_lat_log=/tmp/probe --log_unix_epoch=1 --log_entries=1000000 --disable_slat=1 \
-        --disable_clat=1 "$@" >/tmp/probe.out 2>&1 &
+        --disable_clat=1 --disk_util=0 "$@" >/tmp/fio.log 2>&1 &
     echo $! >/tmp/probe.pid
-    wait_until has_writes_in_flight
+    wait_for_writes
 }
 
-has_writes_in_flight() {
-    awk '$2 > 0 { found = 1 } END { exit !found }' /sys/block/nvme*/inflight
+count_writes() {
+    cat /sys/block/nvme*c*n*/stat | awk '{ sum += $5 } END { print sum }'
+}
+
+has_more_writes() {
+    [ "$(count_writes)" -gt "$1" ]
+}
+
+# Waits until writes that are issued after this call have completed.
+wait_for_writes() {
+    wait_until has_more_writes $(($(count_writes) + 100))
 }
 
 stop_latency_probe() {
     kill -INT "$(</tmp/probe.pid)"
-    wait_until grep -q 'Run status' /tmp/probe.out
-    grep -q 'err= 0' /tmp/probe.out || { cat /tmp/probe.out; return 1; }
+    wait_until grep -q 'Run status' /tmp/fio.log
+    grep -q 'err= 0' /tmp/fio.log || { cat /tmp/fio.log; return 1; }
     cp /tmp/probe_lat.1.log /share/latency.log
 }
 

@@ -88,7 +88,7 @@ impl Guest {
                 "qemu/usr/share/seabios",
             ])
             .args(
-                "-accel tcg,thread=multi -cpu max -smp 2 -m 1024 -nodefaults -display none -no-reboot"
+                "-accel tcg,thread=multi -cpu max,la57=off -smp 2 -m 1024 -nodefaults -display none -no-reboot"
                     .split(' '),
             )
             .args([
@@ -143,8 +143,8 @@ impl Guest {
         self.script_count += 1;
         let name = self.script_count;
         fs::write(self.get_share_path(&format!("{name}.sh")), script).unwrap();
-        let is_sent = writeln!(self.qemu.stdin.as_mut().unwrap(), "{name}").is_ok();
-        let status = is_sent.then(|| self.wait_for_status(timeout)).flatten();
+        let is_sent = writeln!(self.qemu.stdin.as_mut().unwrap(), "{name} {}", timeout.as_secs()).is_ok();
+        let status = is_sent.then(|| self.wait_for_status(timeout + Duration::from_secs(30))).flatten();
         let output = fs::read(self.get_share_path(&format!("{name}.out"))).unwrap_or_default();
         (status, String::from_utf8_lossy(&output).trim().to_owned())
     }
@@ -174,8 +174,7 @@ impl Guest {
 impl Drop for Guest {
     fn drop(&mut self) {
         if thread::panicking() {
-            let script =
-                "dmesg | tail -n 60; tail -n 30 /tmp/*.log; grep . /sys/class/nvme/*/{state,*/ana_state}";
+            let script = "busybox top -bn1 | head -n 12; dmesg | tail -n 60; tail -n 30 /tmp/*.log; grep . /sys/class/nvme/*/{state,*/ana_state}";
             let (_, output) = self.execute_script(&format!("set +e; {script}"), Duration::from_secs(20));
             eprintln!("guest console:\n{}\nguest state:\n{output}", self.console_log);
         }

@@ -115,7 +115,7 @@ fn drain_of_a_host_with_150_volumes_is_measured(kernel: Kernel) {
     probe.finish(&mut fixture, &format!("{kernel:?}, 150 volumes"));
     fixture.guest.run(&format!(
         "fio --name=verify {files} --direct=1 --ioengine=libaio --iodepth=16 --rw=write --bs=256k \
-             --verify=crc32c --verify_fatal=1 --verify_state_save=0"
+             --disk_util=0 --verify=crc32c --verify_fatal=1 --verify_state_save=0"
     ));
     fixture.assert_consistent();
 }
@@ -125,9 +125,6 @@ fn target_failure_is_measured(kernel: Kernel) {
     fixture.connect_all("");
     let device = fixture.find_device("volume");
     let mut probe = Probe::start(&mut fixture, &format!("--filename={device} --iodepth=1"));
-    // Each wait covers a write that was issued after the fault.
-    let wait_for_write = "count_writes() { awk '{ sum += $5 } END { print sum }' /sys/block/nvme*c*n*/stat; }
-        count=$(count_writes); has_progress() { [ $(count_writes) -gt $((count + 100)) ]; }; wait_until has_progress";
     for label in ["killed target", "silent target"].repeat(3) {
         let node = fixture.get_volume("volume").target_node;
         probe.record_window(label, || {
@@ -135,7 +132,7 @@ fn target_failure_is_measured(kernel: Kernel) {
                 "killed target" => drop(fixture.run(&format!("voldrain cluster kill --dir $DIR {node}"))),
                 _ => fixture.cluster.freeze(&[&node]).unwrap(),
             }
-            fixture.guest.run(wait_for_write);
+            fixture.guest.run("wait_for_writes");
         });
         fixture.run(&format!(
             "voldrain cluster kill --dir $DIR {node}; voldrain cluster start --dir $DIR {node}"
