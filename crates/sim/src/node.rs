@@ -82,6 +82,7 @@ pub struct NodeProcess {
     reported_revision: StoreRevision,
     pub is_shutdown_requested: bool,
     pub is_shutdown_permitted: bool,
+    pub has_failed_replica: bool,
     /// For the monitor: the volume of each write in progress, and the address of each session.
     write_volumes: BTreeMap<u64, VolumeId>,
     session_addresses: BTreeMap<(Socket, SessionId), Address>,
@@ -122,6 +123,7 @@ impl NodeProcess {
             reported_revision: StoreRevision::default(),
             is_shutdown_requested: false,
             is_shutdown_permitted: false,
+            has_failed_replica: false,
             write_volumes: BTreeMap::new(),
             session_addresses: BTreeMap::new(),
         })
@@ -340,6 +342,7 @@ impl NodeProcess {
                 }
                 Output::ReplicaStatus(status) => {
                     tracing::debug!(?status);
+                    self.has_failed_replica |= status.is_failed;
                     self.report.replicas.push(status);
                 }
                 Output::SwitchoverFinished { .. } => {}

@@ -165,6 +165,20 @@ impl World {
         })
     }
 
+    /// A restarted replica waits to be compared with the only other one (I9). If that one is still
+    /// failed after its restart, the volume names it, and the operator replaces the disk.
+    pub(crate) fn replace_needed_failed_disk(&mut self) {
+        let Some((&index, _)) = self.nodes.iter().find(|(_, node)| node.has_failed_replica) else { return };
+        let complaint = format!("needs the replica on {}", get_node_name(index));
+        let mut volumes =
+            (0..self.environment.monitor.records.len()).filter_map(|index| self.get_volume(index));
+        if volumes.any(|volume| volume.message.is_some_and(|message| message.contains(&complaint))) {
+            self.kill_node(index);
+            self.erase_disk(index);
+            self.start_node(index);
+        }
+    }
+
     /// Compares the replicas of every volume until no corrupt block is left to repair.
     pub fn check_identical_replicas(&mut self) -> Result<(), Failure> {
         let names: Vec<String> =

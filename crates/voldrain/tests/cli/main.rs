@@ -3,6 +3,7 @@
 mod bad_input;
 mod cluster;
 mod drain;
+mod faults;
 mod harness;
 mod listings;
 mod packaging;

@@ -1,0 +1,134 @@
+use bytes::{Bytes, BytesMut};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use voldrain_replication::message::*;
+use voldrain_replication::{CodecError, MAX_FRAME_BYTES, WireMessage};
+use voldrain_storage::{Entry, Extent, ExtentContent, Operation, ScanMode, ScanResult};
+use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
+
+const ADDRESS: Address = Address { volume: VolumeId(7), replica: ReplicaId(1 << 40), epoch: Epoch(3) };
+const POSITION: Position = Position { epoch: Epoch(3), sequence: SequenceNumber(u64::MAX) };
+
+fn create_entry(length: usize) -> Entry {
+    Entry {
+        position: POSITION,
+        operation: Operation::Write { first_block: 9, data: Bytes::from(vec![5; length]) },
+    }
+}
+
+fn create_append(length: usize) -> Request {
+    let body = SessionRequest::Append { entry: create_entry(length), committed: SequenceNumber(1) };
+    Request::Session { address: ADDRESS, session: SessionId(2), body }
+}
+
+fn create_requests() -> Vec<Request> {
+    let skip = SessionRequest::Skip {
+        to: POSITION,
+        delta_start: Some(POSITION),
+        known_committed: vec![POSITION; 2],
+        verified_at: SequenceNumber(4),
+    };
+    let scan = ScanRequest {
+        blocks: 0..u64::MAX,
+        mode: ScanMode::Contents,
+        known_committed: POSITION,
+        max_bytes: 1,
+    };
+    vec![
+        Request::Barrier(1),
+        create_append(BLOCK_SIZE),
+        Request::Session { address: ADDRESS, session: SessionId(2), body: skip },
+        Request::Scan { address: ADDRESS, tag: 1, scan },
+    ]
+}
+
+fn create_replies() -> Vec<Reply> {
+    let summary = LogSummary {
+        committed: POSITION,
+        tail_positions: vec![POSITION],
+        tail_entries: vec![create_entry(BLOCK_SIZE)],
+        has_gaps: false,
+        is_verified: true,
+        is_resumed: false,
+    };
+    let extent =
+        Extent { blocks: 1..3, stamp: SequenceNumber(1), content: ExtentContent::Checksums(vec![1, 2]) };
+    let result = ScanResult { extents: vec![extent], next_block: 3 };
+    vec![
+        Reply::Session {
+            volume: VolumeId(7),
+            session: SessionId(2),
+            body: SessionReply::Opened(Box::new(summary)),
+        },
+        Reply::Scan { tag: 1, result: Some(ScanReply { result, covered_through: SequenceNumber(1) }) },
+    ]
+}
+
+fn encode_all(messages: Vec<impl WireMessage>) -> BytesMut {
+    let mut stream = BytesMut::new();
+    for message in messages {
+        let payload = message.encode(&mut stream);
+        stream.extend_from_slice(&payload.unwrap_or_default());
+    }
+    stream
+}
+
+fn decode_in_chunks<Message: WireMessage>(
+    stream: &[u8],
+    chunk_length: usize,
+) -> Result<Vec<Message>, CodecError> {
+    let (mut input, mut messages) = (BytesMut::new(), Vec::new());
+    for chunk in stream.chunks(chunk_length) {
+        input.extend_from_slice(chunk);
+        while let Some(message) = Message::decode(&mut input)? {
+            messages.push(message);
+        }
+    }
+    Ok(messages)
+}
+
+#[test]
+fn messages_round_trip_however_the_stream_is_split() {
+    for chunk_length in [1, 7, 4096, usize::MAX] {
+        assert_eq!(
+            decode_in_chunks::<Request>(&encode_all(create_requests()), chunk_length).unwrap(),
+            create_requests()
+        );
+        assert_eq!(
+            decode_in_chunks::<Reply>(&encode_all(create_replies()), chunk_length).unwrap(),
+            create_replies()
+        );
+    }
+}
+
+#[test]
+fn oversized_frame_is_refused_from_its_prefix() {
+    let prefix = [(MAX_FRAME_BYTES as u32).to_le_bytes(), [0; 4]].concat();
+    assert!(matches!(decode_in_chunks::<Request>(&prefix, 8), Err(CodecError::Oversized(_))));
+}
+
+#[test]
+fn write_of_a_partial_block_is_refused() {
+    for length in [0, BLOCK_SIZE - 1] {
+        let result = decode_in_chunks::<Request>(&encode_all(vec![create_append(length)]), usize::MAX);
+        assert!(matches!(result, Err(CodecError::InvalidPayload(_))), "{result:?}");
+    }
+}
+
+#[test]
+fn mutated_streams_decode_or_fail_without_a_panic() {
+    let streams = [encode_all(create_requests()), encode_all(create_replies())];
+    let mut error_count = 0;
+    for seed in 0..50_000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut stream = streams[seed as usize % 2].clone();
+        for _ in 0..random.random_range(1..4) {
+            // The structure is at the two ends, and the middle is block data.
+            let index = (stream.len() + random.random_range(0..160) - 80) % stream.len();
+            stream[index] = random.random();
+        }
+        error_count += u32::from(decode_in_chunks::<Request>(&stream, usize::MAX).is_err());
+        error_count += u32::from(decode_in_chunks::<Reply>(&stream, usize::MAX).is_err());
+    }
+    assert!((50_000..100_000).contains(&error_count), "error_count {error_count} covers one outcome only");
+}

@@ -1,0 +1,76 @@
+use super::*;
+
+impl Fixture {
+    /// Leaves the volume on `node-0` and a delta, with `node-1` and `node-2` stopped.
+    async fn with_delta() -> Self {
+        let mut fixture = Self::new("--nodes 6").await;
+        fixture.workspace.run_ok("drain node-1 node-2 --label patch --retire").await;
+        fixture.control("kill", "node-1 node-2").await;
+        fixture.host.write(0..100).await;
+        fixture
+    }
+
+    async fn get_delta_node(&self) -> String {
+        self.list_nodes_with_role("delta").await.pop().expect("the volume has a delta")
+    }
+
+    async fn restart_wave(&self) {
+        self.control("start", "node-1 node-2").await;
+        self.workspace.run_ok("uncordon node-1 node-2 --label patch").await;
+    }
+}
+
+#[tokio::test]
+async fn delta_is_replaced_when_its_node_is_lost_drained_or_rebooted() {
+    let mut fixture = Fixture::with_delta().await;
+    let lost_node = fixture.get_delta_node().await;
+    fixture.control("kill", &lost_node).await;
+    fixture.host.write(50..150).await;
+    let drained_node = fixture.get_delta_node().await;
+    fixture.workspace.run_ok(&format!("drain {drained_node} --label other --retire")).await;
+    fixture.host.write(100..200).await;
+    let rebooted_node = fixture.get_delta_node().await;
+    assert!(lost_node != drained_node && drained_node != rebooted_node);
+    fixture.control("kill", &rebooted_node).await;
+    fixture.control("start", &rebooted_node).await;
+    fixture.host.write(150..250).await;
+    fixture.control("start", &lost_node).await;
+    fixture.restart_wave().await;
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
+async fn volume_resumes_when_its_survivor_returns() {
+    let mut fixture = Fixture::with_delta().await;
+    fixture.control("kill", "node-0").await;
+    fixture.host.check_stall().await;
+    fixture.control("start", "node-0").await;
+    fixture.host.write(50..150).await;
+    fixture.restart_wave().await;
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
+async fn every_write_returns_after_the_survivor_is_wiped() {
+    let mut fixture = Fixture::with_delta().await;
+    let first_delta_node = fixture.get_delta_node().await;
+    fixture.control("stop", &first_delta_node).await;
+    fixture.host.write(50..150).await;
+    fixture.control("kill", "node-0").await;
+    fixture.erase_disk("node-0");
+    fixture.control("start", "node-0").await;
+    fixture.restart_wave().await;
+    // The writes between the two deltas' starts are only on the first one.
+    fixture.host.check_stall().await;
+    fixture.control("start", &first_delta_node).await;
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
+async fn volume_is_restored_without_its_survivor() {
+    let mut fixture = Fixture::with_delta().await;
+    fixture.control("kill", "node-0").await;
+    fixture.restart_wave().await;
+    fixture.host.write(50..150).await;
+    fixture.host.check_contents().await;
+}

@@ -1,0 +1,123 @@
+use std::os::unix::fs::FileExt;
+
+use super::*;
+
+/// Inverts a byte in each of the first `count` blocks that hold the first write's data.
+fn corrupt_blocks(fixture: &Fixture, name: &str, count: usize) {
+    let shard_directories =
+        std::fs::read_dir(fixture.get_data_directory(name)).unwrap().map(|entry| entry.unwrap().path());
+    let mut paths =
+        shard_directories.flat_map(std::fs::read_dir).flatten().map(|entry| entry.unwrap().path());
+    let path =
+        paths.find(|path| path.file_name().unwrap().to_string_lossy().starts_with("replica-")).unwrap();
+    let contents = std::fs::read(&path).unwrap();
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    let blocks = contents
+        .chunks(BLOCK_BYTES as usize)
+        .enumerate()
+        .filter(|(_, block)| block.iter().all(|byte| *byte == 1));
+    let write_count = blocks
+        .take(count)
+        .map(|(index, _)| file.write_all_at(&[0xFE], index as u64 * BLOCK_BYTES + 7).unwrap())
+        .count();
+    assert_eq!(write_count, count);
+}
+
+#[tokio::test]
+async fn empty_disk_is_rebuilt() {
+    let mut fixture = Fixture::new("--nodes 4").await;
+    fixture.control("kill", "node-0").await;
+    fixture.erase_disk("node-0");
+    fixture.control("start", "node-0").await;
+    fixture.host.write(5..6).await;
+    fixture.check_recovery().await;
+    fixture.workspace.run_ok("move v --to node-0").await;
+    fixture.host.check_contents().await;
+}
+
+#[tokio::test]
+async fn old_disk_that_starts_first_is_not_served() {
+    let mut fixture = Fixture::new("--nodes 4").await;
+    fixture.control("kill", "node-0").await;
+    fixture.save_disk("node-0");
+    fixture.control("start", "node-0").await;
+    fixture.host.write(0..300).await;
+    fixture.check_recovery().await;
+    fixture.control("kill", "controller-0 node-0 node-1 node-2").await;
+    fixture.restore_disk("node-0");
+    fixture.control("start", "controller-0 node-0").await;
+    fixture.host.check_stall().await;
+    fixture.control("start", "node-1").await;
+    fixture.host.check_contents().await;
+    fixture.control("start", "node-2").await;
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
+async fn corrupt_blocks_of_the_target_are_repaired_and_never_returned() {
+    let fixture = Fixture::new("--nodes 3").await;
+    corrupt_blocks(&fixture, "node-0", 5);
+    fixture.host.check_contents().await;
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
+async fn verify_finds_and_repairs_corrupt_blocks_that_no_host_reads() {
+    let fixture = Fixture::new("--nodes 3").await;
+    corrupt_blocks(&fixture, "node-2", 3);
+    let report = fixture.workspace.run("verify v -o json").await.expect_exit_code(3).parse_json();
+    assert_eq!(report[0]["corrupt_block_count"], 3);
+    wait_until("the blocks are repaired", async || {
+        fixture.workspace.run("verify v").await.exit_code == Some(0)
+    })
+    .await;
+    fixture.workspace.run_ok("move v --to node-2").await;
+    fixture.host.check_contents().await;
+}
+
+#[tokio::test]
+async fn block_that_is_corrupt_everywhere_fails_its_read_until_it_is_rewritten() {
+    let mut fixture = Fixture::new("--nodes 3").await;
+    for name in ["node-0", "node-1", "node-2"] {
+        corrupt_blocks(&fixture, name, 1);
+    }
+    let result = fixture.host.volume.read(0, (BLOCK_COUNT * BLOCK_BYTES) as usize).await;
+    assert!(matches!(result, Err(voldrain_client::Error::Status(_))), "{:?}", result.map(|data| data.len()));
+    fixture.host.write(0..BLOCK_COUNT).await;
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
+#[ignore = "mounts a file system, which needs root"]
+async fn full_disk_takes_its_replica_out_and_loses_nothing() {
+    struct Mount(PathBuf);
+    impl Drop for Mount {
+        fn drop(&mut self) {
+            _ = std::process::Command::new("umount").arg("--lazy").arg(&self.0).status();
+        }
+    }
+    let mut fixture = Fixture::new("--nodes 4").await;
+    fixture.control("kill", "node-0").await;
+    fixture.erase_disk("node-0");
+    let mount = Mount(fixture.get_data_directory("node-0"));
+    std::fs::create_dir(&mount.0).unwrap();
+    let status = std::process::Command::new("mount")
+        .args(["-t", "tmpfs", "-o", "size=96m", "tmpfs"])
+        .arg(&mount.0)
+        .status();
+    assert!(status.unwrap().success());
+    fixture.control("start", "node-0").await;
+    fixture.host.write(0..1).await;
+    fixture.check_recovery().await;
+    fixture.workspace.run_ok("move v --to node-0").await;
+    fixture.host.volume.deallocate(0, BLOCK_COUNT * BLOCK_BYTES).await.unwrap();
+    fixture.host.expected_bytes.fill(0);
+    while get_volume(&fixture.workspace).await["target_node"] == "node-0" {
+        let mut filler =
+            std::fs::File::options().create(true).append(true).open(mount.0.join("filler")).unwrap();
+        std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
+        fixture.host.write(0..BLOCK_COUNT).await;
+    }
+    fixture.wait_for_role("node-3", "in-sync").await;
+    fixture.check_recovery().await;
+}
