@@ -56,10 +56,14 @@ impl Reconciler {
             }
             Condition::VolumesHealthy => {
                 let volumes = self.volumes.values().map(|volume| &**volume);
-                build_result(
-                    self.volume_counts.total - self.volume_counts.healthy,
-                    self.explain_unhealthy(volumes),
-                )
+                let remaining_count = match self.volume_counts.total - self.volume_counts.healthy {
+                    // A promotion counts as healthy before it is committed and its target has seen it.
+                    0 => {
+                        volumes.clone().filter(|volume| volume.get_current_status().is_none()).count() as u64
+                    }
+                    count => count,
+                };
+                build_result(remaining_count, self.explain_unhealthy(volumes))
             }
         })
     }
