@@ -125,7 +125,10 @@ impl Reconciler {
         let is_writable = !self.rollback.is_detected();
         let is_batch_due = self.now >= self.writes.next_batch_at || !self.config.mechanisms.batching;
         if is_writable {
-            self.commit_prepared_moves(is_batch_due);
+            // Moves join any transaction that starts anyway, or a stream of commands would starve them.
+            let has_other_work = self.writes.is_confirmation_requested
+                || self.writes.pending.len() > self.writes.count_pending(Priority::Planned);
+            self.commit_prepared_moves(is_batch_due || has_other_work);
         }
         let planned_count = self.writes.count_pending(Priority::Planned);
         let has_due_writes = self.writes.pending.len() > planned_count

@@ -32,6 +32,8 @@ pub(crate) struct FailureDetector {
     grace_until: Timestamp,
     /// When each (target node, member node) link was first reported failed.
     failed_links: BTreeMap<(NodeId, NodeId), Timestamp>,
+    /// When most nodes were last offline.
+    last_outage_at: Timestamp,
     pub is_mass_loss: bool,
 }
 
@@ -42,6 +44,7 @@ impl FailureDetector {
             next_heartbeat_at: now,
             grace_until: now + election_grace,
             failed_links: BTreeMap::new(),
+            last_outage_at: Timestamp::ZERO,
             is_mass_loss: false,
         }
     }
@@ -145,6 +148,10 @@ impl Reconciler {
     }
 
     fn check_heartbeats(&mut self) {
+        // After a power loss, the first nodes to return must not rebuild the replicas of the others.
+        if 2 * self.nodes.values().filter(|node| node.is_offline()).count() > self.nodes.len() {
+            self.detector.last_outage_at = self.now;
+        }
         for index in 0..self.node_ids.len() {
             let (id, now) = (self.node_ids[index], self.now);
             let node = &self.nodes[&id];
@@ -156,7 +163,7 @@ impl Reconciler {
                 self.set_liveness(id, Liveness::Late);
             } else if node.is_offline()
                 && !node.is_rebuild_due
-                && now >= node.liveness_since + self.config.rebuild_timeout
+                && now >= node.liveness_since.max(self.detector.last_outage_at) + self.config.rebuild_timeout
             {
                 self.get_node_mut(id).is_rebuild_due = true;
                 self.mark_node_dirty(id);
@@ -194,13 +201,17 @@ impl Reconciler {
             let silence = self.now.saturating_sub(node.last_heartbeat_at);
             let is_closed = node.connection == Connection::Closed
                 && self.now >= node.liveness_since + DISCONNECTION_GRACE;
-            if self.detector.is_mass_loss && !node.is_retiring() {
+            // No confirmation can come for a node to which no target has a link.
+            let needs_confirmation = self.detector.is_mass_loss
+                && !node.is_retiring()
+                && (missing_count > online_count || self.is_observed_by_target(node));
+            if needs_confirmation {
                 if silence >= self.config.mass_loss_timeout {
                     self.declare_offline(id, "no heartbeat within the mass-loss timeout");
                 }
             } else if silence >= self.config.heartbeat_timeout {
                 self.declare_offline(id, "no heartbeat within the heartbeat timeout");
-            } else if is_closed && !self.is_observed_by_target(node) {
+            } else if is_closed && !self.detector.is_mass_loss && !self.is_observed_by_target(node) {
                 self.declare_offline(id, "its stream closed");
             }
         }

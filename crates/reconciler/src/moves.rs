@@ -380,16 +380,15 @@ impl Reconciler {
         }
     }
 
-    /// Keeps the destinations from which the volume is least likely to move again: those that a
-    /// rollout has finished, or else the one that it drains last.
+    /// Keeps the destinations that have not missed a deadline, and of those the ones that a rollout
+    /// will not drain again, if there are any.
     pub(crate) fn filter_preferred(
         &self,
         volume: &Volume,
         mut destinations: SmallVec<[NodeId; 4]>,
     ) -> SmallVec<[NodeId; 4]> {
-        let rank = |node: &NodeId| {
-            (Some(*node) != volume.unprepared_destination, self.nodes[node].upcoming_wave.unwrap_or(u32::MAX))
-        };
+        let rank =
+            |node: &NodeId| (Some(*node) != volume.unprepared_destination, !self.nodes[node].awaits_rollout);
         let best = destinations.iter().map(rank).max();
         destinations.retain(|node| Some(rank(node)) == best);
         destinations

@@ -84,8 +84,8 @@ pub(crate) struct Node {
     pub waiting_resyncs: BTreeSet<(usize, VolumeId)>,
     /// The last state that was recorded in the event log.
     pub logged_state: Option<NodeState>,
-    /// The wave in which the active rollout will drain it.
-    pub upcoming_wave: Option<u32>,
+    /// The active rollout has yet to drain it.
+    pub awaits_rollout: bool,
 }
 
 impl Node {
@@ -95,6 +95,11 @@ impl Node {
 
     pub fn is_offline(&self) -> bool {
         self.liveness == Liveness::Offline
+    }
+
+    /// Whether it is about to report or to be declared offline, as every node is after an election.
+    pub fn is_undecided(&self) -> bool {
+        !(self.is_offline() || self.liveness == Liveness::Online && self.has_reported)
     }
 
     pub fn is_impaired(&self) -> bool {

@@ -3,7 +3,7 @@
 //!
 //! At most one rollout is unfinished. Its next wave starts only when the previous one is complete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use voldrain_api::{
@@ -14,6 +14,7 @@ use voldrain_types::{NodeId, RunId, Timestamp};
 use crate::commands::{Accepted, PendingReply, quote_text, reject_argument};
 use crate::commit::Priority;
 use crate::moves::MoveReason;
+use crate::node::Node;
 use crate::{Reconciler, RecordKey, RolloutEntry, RolloutRecord};
 
 const MAX_ROLLOUT_COUNT: usize = 16;
@@ -99,12 +100,10 @@ impl Reconciler {
     /// Tells the planner which nodes the active rollout has yet to drain.
     pub(crate) fn index_rollout_waves(&mut self) {
         let entries = self.find_active_rollout().into_iter().flat_map(|rollout| &rollout.entries);
-        let waves: BTreeMap<_, _> = entries
-            .filter(|entry| entry.phase == Phase::Pending)
-            .map(|entry| (entry.node, entry.wave))
-            .collect();
+        let pending: BTreeSet<_> =
+            entries.filter(|entry| entry.phase == Phase::Pending).map(|entry| entry.node).collect();
         for (id, node) in &mut self.nodes {
-            node.upcoming_wave = waves.get(id).copied();
+            node.awaits_rollout = pending.contains(id);
         }
     }
 
@@ -445,11 +444,7 @@ impl Reconciler {
     fn advance_final_rebalance(&mut self, rollout: &mut RolloutRecord) {
         if !self.rollout_progress.is_rebalance_started {
             // A new leader first hears from the nodes.
-            if self
-                .nodes
-                .values()
-                .any(|node| !(node.is_offline() || node.is_reachable() && node.has_reported))
-            {
+            if self.nodes.values().any(Node::is_undecided) {
                 return;
             }
             self.rollout_progress.is_rebalance_started = true;

@@ -220,6 +220,7 @@ impl Reconciler {
                 ..Placement::default()
             };
             let Some(id) = self.choose_node(&placement) else {
+                self.check_nodes_decided()?;
                 let schedulable_count = self.nodes.values().filter(|node| node.is_schedulable()).count();
                 return reject_capacity(format!(
                     "{replica_count} replicas need as many schedulable nodes with {} of free capacity, but \
@@ -236,6 +237,17 @@ impl Reconciler {
         self.get_node_mut(target).target_count += 1;
         reservations.nodes.push((target, 0, 1));
         Ok(Step::Create { nodes, target, min_copies })
+    }
+
+    /// Asks for a retry while a node that could take work is neither online nor offline.
+    pub(super) fn check_nodes_decided(&self) -> Result<(), ApiError> {
+        match self.nodes.values().find(|node| node.is_undecided() && !node.is_cordoned()) {
+            Some(node) => Err(ApiError::new(
+                ErrorKind::Unavailable,
+                format!("node {} is not responding; try again", node.record.name),
+            )),
+            None => Ok(()),
+        }
     }
 
     pub(super) fn check_schedulable(&self, id: NodeId) -> Result<(), ApiError> {

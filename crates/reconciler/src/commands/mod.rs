@@ -145,7 +145,9 @@ impl Reconciler {
             Command::Drain(request) => self.drain_nodes(actor, &request),
             Command::Evacuate(request) => self.evacuate_nodes(actor, &request),
             Command::RemoveNode { node, force } => self.remove_node(actor, &node, force),
-            Command::Rebalance(request) => Ok(self.rebalance_targets(actor, &request)),
+            Command::Rebalance(request) => {
+                self.check_nodes_decided().map(|()| self.rebalance_targets(actor, &request))
+            }
             Command::RecoverStore(request) => self.recover_store(actor, &request).map(|()| Accepted {
                 reply: PendingReply::Fixed(Reply::Done),
                 keys: vec![RecordKey::Cluster],

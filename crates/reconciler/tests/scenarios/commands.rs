@@ -255,3 +255,10 @@ fn malformed_host_secret_is_refused_without_being_repeated() {
     let error = model.execute(Command::SetHostSecret(request)).unwrap_err();
     assert!(error.kind == ErrorKind::InvalidArgument && !error.message.contains("hunter2"));
 }
+
+#[test]
+fn new_leader_asks_for_a_retry_until_nodes_have_connected() {
+    let mut model = Model::new(3, 3);
+    model.restart_controller();
+    assert_eq!(model.apply(vec![build_spec("volume", &[])]).unwrap_err().kind, ErrorKind::Unavailable);
+}

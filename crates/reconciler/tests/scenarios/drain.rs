@@ -251,3 +251,14 @@ fn idle_cluster_commits_nothing_and_reconciles_nothing() {
     model.run_for(Duration::from_secs(60));
     assert_eq!((model.transaction_count, model.core.get_change_count()), before);
 }
+
+#[test]
+fn stream_of_commands_does_not_starve_a_drain() {
+    let mut model = Model::new(4, 4);
+    model.create_fleet(40);
+    model.drain(&[0], "patch", true);
+    for index in 0..100 {
+        model.apply(vec![build_spec(&format!("extra-{index}"), &[])]).unwrap();
+    }
+    assert_eq!(model.get_node(0).state, NodeState::Retired);
+}

@@ -271,3 +271,30 @@ fn target_leaves_a_node_that_its_hosts_never_reached() {
     model.run_for(Duration::from_secs(20));
     assert_eq!(model.get_counters().switchover_count, 1);
 }
+
+#[test]
+fn unobserved_target_fails_over_when_it_dies_with_another_node() {
+    let mut model = Model::new(5, 5);
+    model.create_volume(&[0, 1, 2]);
+    model.kill_node(0);
+    model.kill_node(4);
+    assert!(wait_until_replaced(&mut model, 0) < Duration::from_secs(2));
+}
+
+#[test]
+fn long_outage_of_the_whole_cluster_starts_no_rebuild() {
+    let mut model =
+        Model::with_config(6, 6, Config { rebuild_timeout: Duration::from_secs(20), ..Config::default() });
+    model.create_fleet(60);
+    for index in 0..6 {
+        model.kill_node(index);
+        model.run_for(Duration::from_millis(100));
+    }
+    model.run_for(Duration::from_secs(60));
+    for index in 0..6 {
+        model.start_node(index);
+        model.run_for(Duration::from_secs(2));
+    }
+    model.wait_until_healthy();
+    assert_eq!(model.get_counters().rebuild_count, 0);
+}

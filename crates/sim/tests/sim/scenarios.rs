@@ -148,6 +148,18 @@ fn a_target_fails_over_when_only_its_data_ports_are_blocked() {
 }
 
 #[test]
+fn a_target_follows_hosts_that_are_cut_off_from_its_node() {
+    check_script(|world| {
+        for host in 0..2 {
+            world.block(Host(host), Node(0));
+            world.block(Node(0), Host(host));
+        }
+        wait_for_failover(world)?;
+        write_block(world, 0)
+    });
+}
+
+#[test]
 fn a_host_frozen_through_a_drain_finds_the_new_target() {
     check_script(|world| {
         world.set_paused(Host(0), true);

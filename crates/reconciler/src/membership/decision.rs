@@ -11,13 +11,11 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use voldrain_types::{
     FailureReason, Member, MemberHealth, MemberKind, NodeId, ReplicaId, Role, TargetPhase, Timestamp,
-    VolumeId,
 };
 
-use crate::commit::Priority;
+use crate::Reconciler;
 use crate::node::Node;
 use crate::volume::Volume;
-use crate::{Reconciler, RecordKey};
 
 /// How long a required member on a healthy node may be unreachable before it is dropped. Within
 /// this time the failure detector finds out whether the fault is the target's own.
@@ -29,25 +27,24 @@ const MAX_STALLED_BACKOFF: Duration = Duration::from_secs(1);
 /// A rebuild continues elsewhere after this many failures, or after its node is offline this long.
 const MAX_REBUILD_FAILURES: u32 = 3;
 const REBUILD_OFFLINE_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_MEMBER_COUNT: usize = 24;
 
 /// The outcome of deciding about one volume.
 #[derive(Default)]
-struct Change {
-    members: Vec<Member>,
+pub(super) struct Change {
+    pub members: Vec<Member>,
     /// I/O waits for this change.
-    is_urgent: bool,
+    pub is_urgent: bool,
     /// Advances the membership version even if no member changes.
-    releases_provisional_member: bool,
+    pub releases_provisional_member: bool,
     /// A required member is within `ONLINE_MEMBER_GRACE`.
-    is_fault_undecided: bool,
-    failed_nodes: SmallVec<[NodeId; 2]>,
+    pub is_fault_undecided: bool,
+    pub failed_nodes: SmallVec<[NodeId; 2]>,
     /// Nodes on which the volume waits for a resync slot.
-    waiting_nodes: SmallVec<[NodeId; 2]>,
-    missing_delta_count: usize,
+    pub waiting_nodes: SmallVec<[NodeId; 2]>,
+    pub missing_delta_count: usize,
     /// Why a new full replica is needed.
-    rebuild_reason: Option<&'static str>,
-    timer: Option<Timestamp>,
+    pub rebuild_reason: Option<&'static str>,
+    pub timer: Option<Timestamp>,
 }
 
 struct Decision<'a> {
@@ -56,6 +53,13 @@ struct Decision<'a> {
     phase: TargetPhase,
     min_copies: usize,
     change: Change,
+}
+
+/// Returns the next change of a volume whose target has reported `phase` for its working record.
+pub(super) fn decide_change(core: &Reconciler, volume: &Volume, phase: TargetPhase) -> Change {
+    let record = volume.get_record();
+    let change = Change { members: record.members.clone(), ..Change::default() };
+    Decision { core, volume, phase, min_copies: record.min_copies.into(), change }.decide()
 }
 
 impl<'a> Decision<'a> {
@@ -400,126 +404,5 @@ impl<'a> Decision<'a> {
         }
         self.rejoin_stale_members(surplus);
         self.change
-    }
-}
-
-impl Reconciler {
-    pub(crate) fn reconcile_members(&mut self, id: VolumeId) {
-        let volume = &self.volumes[&id];
-        let record = volume.stored.record.clone();
-        let Some(phase) = volume.get_current_status().map(|status| status.phase) else {
-            // The target can report the failure only for the version that is still to be written.
-            let mut required = record.iter_required_members();
-            if required
-                .any(|member| volume.is_member_faulty(member) || !self.nodes[&member.node].is_reachable())
-            {
-                self.writes.raise_priority(RecordKey::Volume(id), Priority::Urgent);
-            }
-            return;
-        };
-        if phase == TargetPhase::Stopped
-            || !self.is_target_running(volume)
-            || !self.nodes[&record.target_node].is_reachable()
-        {
-            return;
-        }
-        let min_copies = usize::from(record.min_copies);
-        let change = Change { members: record.members.clone(), ..Change::default() };
-        let mut change = Decision { core: self, volume, phase, min_copies, change }.decide();
-        let ready_count = change
-            .members
-            .iter()
-            .filter(|member| member.role.is_required() && volume.is_member_ready(member))
-            .count();
-        let is_serving = phase == TargetPhase::Serving;
-        let initializes = !record.is_initialized && is_serving && ready_count >= min_copies;
-        let ends_comparison = record.requires_full_comparison && is_serving;
-
-        if let Some(time) = change.timer {
-            self.set_timer(id, time);
-        }
-        let in_sync_count = self.volumes[&id].count_members(Role::InSync);
-        for &node in &change.waiting_nodes {
-            self.get_node_mut(node).waiting_resyncs.insert((in_sync_count, id));
-            self.work.nodes_with_waiting_resyncs.insert(node);
-        }
-        let changes_record = change.members != record.members
-            || change.releases_provisional_member
-            || initializes
-            || ends_comparison;
-        let adds_members = change.missing_delta_count > 0 || change.rebuild_reason.is_some();
-        let priority = match () {
-            () if change.is_urgent => Priority::Urgent,
-            () if initializes => Priority::Command,
-            () => Priority::Planned,
-        };
-        if priority == Priority::Planned
-            && (changes_record || adds_members)
-            && !self.can_write_planned_change()
-        {
-            self.work.deferred_volumes.insert(id);
-            return;
-        }
-        self.add_new_members(id, &mut change);
-        if !changes_record && change.members == record.members {
-            return;
-        }
-        for &node in &change.failed_nodes {
-            let now = self.now;
-            self.get_volume_mut(id).record_member_failure(node, now);
-            // The node's own event covers the replicas of an offline node.
-            if self.nodes[&node].is_healthy() {
-                self.log_event("replica-dropped", None, Some(node), Some(id), "the replica failed".into());
-            }
-        }
-        self.update_volume(id, priority, |record| {
-            record.members = change.members;
-            record.membership_version = record.membership_version.next();
-            record.is_initialized |= initializes;
-            record.requires_full_comparison &= !ends_comparison;
-        });
-    }
-
-    fn add_new_members(&mut self, id: VolumeId, change: &mut Change) {
-        let before = (self.volumes[&id].lacks_node_for_replica, self.volumes[&id].lacks_node_for_delta);
-        let lacks_node_for_replica = change
-            .rebuild_reason
-            .is_some_and(|reason| !self.add_member(id, &mut change.members, MemberKind::Full, reason));
-        let reason = "fewer than min_copies replicas would remain";
-        let lacks_node_for_delta = !(0..change.missing_delta_count)
-            .all(|_| self.add_member(id, &mut change.members, MemberKind::Delta { start: None }, reason));
-        let volume = self.get_volume_mut(id);
-        volume.lacks_node_for_replica = lacks_node_for_replica;
-        volume.lacks_node_for_delta = lacks_node_for_delta;
-        if lacks_node_for_replica || lacks_node_for_delta {
-            self.work.unplaced_volumes.insert(id);
-        }
-        if before != (lacks_node_for_replica, lacks_node_for_delta) {
-            self.mark_dirty(id);
-        }
-    }
-
-    /// Adds a syncing member on a new node. Returns false if no node is eligible.
-    fn add_member(
-        &mut self,
-        id: VolumeId,
-        members: &mut Vec<Member>,
-        kind: MemberKind,
-        reason: &str,
-    ) -> bool {
-        let node = (members.len() < MAX_MEMBER_COUNT).then(|| self.place_member(id, members, kind)).flatten();
-        let Some(node) = node else { return false };
-        let replica = self.allocate_replica_id();
-        members.push(Member { replica, node, role: Role::Syncing, kind });
-        let event_kind = if kind == MemberKind::Full {
-            self.counters.rebuild_count += 1;
-            self.get_volume_mut(id).stored.unfinished_replicas.push(replica);
-            "rebuild"
-        } else {
-            self.counters.delta_count += 1;
-            "delta"
-        };
-        self.log_event(event_kind, None, Some(node), Some(id), format!("added a replica: {reason}"));
-        true
     }
 }

@@ -1,0 +1,47 @@
+# Pacing and committing a drain
+
+**Problem.** 1,500 moves must take at most 2 s and 100 transactions, must not lengthen each other's pauses,
+and must not delay a failover.
+
+## One working copy, and a publisher
+
+The alternative was to keep only committed records and decide as each transaction starts. That makes a request
+for 2,000 volumes a multi-step job whose validation can go stale between steps. Instead every decision changes a
+working copy at once and queues the record. This is simple because any doubt about a transaction discards the
+whole core. Nodes hear only from a separate structure that is fed with committed transactions, so uncommitted
+state cannot reach them by mistake. At most 240 planned changes wait in the queue, behind failovers.
+
+## What takes a slot
+
+A slot that is taken when preparation starts lets one frozen host occupy the window until its deadlines
+expire. Preparation holds no I/O, so it is not limited at all, and a slot covers commit to first service.
+
+## Figures
+
+A model of 300 nodes on simulated time, so these show the control loop and not real pauses
+(`measure_core pacing`). Each time includes the wave window of 150 ms.
+
+| Case | Time | Transactions | Largest batch |
+|---|---|---|---|
+| Default, 15 ms a transaction, 2 ms pauses | 0.42 s | 15 | 119 |
+| 1 ms a transaction | 0.36 s | 15 | 119 |
+| 50 ms pauses | 1.58 s | 59 | 64 |
+| 300 ms a transaction | 18.6 s | 62 | 48 |
+| No pacing | 0.34 s | 14 | 119 |
+| No batching, 5 ms a transaction | 7.65 s | 1,502 | 1 |
+
+The minimum window of 24 and the batch interval of 25 ms follow from the goals: even when every pause is long,
+1,500 moves take 63 rounds and 1.6 s. The interval also keeps a fast store from turning a trickle of reports
+into many small transactions.
+
+## Cost by fleet size
+
+Wall time of the core and the model together, on a busy 32-core machine (`measure_core fleet`).
+
+| Nodes, volumes, wave | Load from records | Drain | Retire | Idle for 10 s | Plan a rebalance |
+|---|---|---|---|---|---|
+| 30, 4,500, 3 | 23 ms | 15 ms | 18 ms | 1 ms | 7 ms |
+| 300, 45,000, 10 | 205 ms | 124 ms | 149 ms | 3 ms | 133 ms |
+| 1,000, 150,000, 33 | 1.24 s | 746 ms | 612 ms | 11 ms | 435 ms |
+
+A rebalance is the one decision that reads every volume, and a failover waits while it is planned.

@@ -1,0 +1,58 @@
+# Wave planning
+
+**Problem.** A wave moves 1,500 targets, and each has at most two possible destinations. Choosing them one at a
+time can pile targets, or a few hot volumes, on one node.
+
+All figures come from `cargo run --release -p voldrain-reconciler --example measure_core`, on a busy 32-core machine.
+
+## Greedy or flow
+
+Each row is 20 random waves with heavy-tailed load. The optimum comes from a separate bipartite matching.
+
+| Moves | Planner | Optimal | Worst excess, in targets | Mean peak load | Slowest |
+|---|---|---|---|---|---|
+| 450 | greedy | 6 | 1 | 3,165 | 0.06 ms |
+| 450 | flow | 20 | 0 | 3,182 | 0.14 ms |
+| 1,500 | greedy | 0 | 2 | 4,151 | 0.20 ms |
+| 1,500 | flow | 20 | 0 | 4,163 | 0.57 ms |
+| 4,950 | greedy | 1 | 2 | 4,675 | 0.54 ms |
+| 4,950 | flow | 20 | 0 | 4,681 | 2.4 ms |
+
+We expected greedy to herd. It does not: with two choices it stays within two targets of the optimum, about 1%
+of a node with 150. Flow is the default because it is optimal by construction for 0.4 ms more, and because
+`rebalance` needs its augmenting paths anyway. `planner = "greedy"` remains as a switch.
+
+The flow planner is a semi-matching and not a general minimum-cost flow, since load is not a flow: a volume
+cannot be split. Hot volumes are placed first, by load. The first round of augmenting paths leaves them alone,
+and a second moves them only while that lowers the maximum count. Peak load ends within 0.6% of greedy's.
+
+## Commands that arrive separately
+
+A drain is so quick that the first node's targets have moved before the second command arrives, some onto the
+second node. Five nodes of 30, three seeds, optimum 122:
+
+| Interval | Busiest node | Targets moved twice |
+|---|---|---|
+| up to 100 ms, within the window | 122, 122, 122 | 0 |
+| 300 ms or 1 s | 122, 124, 123 | 36 to 40 of about 500 |
+
+So the 150 ms window mostly saves second moves, and balance is good without it. It also makes a cluster that is
+stopped as a whole move nothing. It costs every drain and every SIGTERM 150 ms.
+
+## Moves in a rollout
+
+A target whose other replicas are all unpatched moves twice. With three replicas that is a third of the
+volumes, so 1.33 moves a volume. The last nodes are then empty, and for many small waves on an even layout the
+rebalance adds at least 4/27, which gives 1.48. Uneven layouts, with totals including the rebalance:
+
+| Variant | 30 nodes, waves of 3, two seeds | 300 nodes, waves of 10 |
+|---|---|---|
+| Patched first, else the last wave | 1.59, 1.58 (waves 1.46, 1.43) | 1.53 (waves 1.44) |
+| Also start with nodes that have few targets for their replicas | 1.57, 1.57 (waves 1.29, 1.29) | 1.53 (waves 1.26) |
+| Also prefer the latest patched node below the mean | 1.57, 1.57 | 1.53 |
+| The second, but any unpatched node instead of the last wave (kept) | 1.60, 1.60 (waves 1.30, 1.29) | 1.56 (waves 1.26) |
+
+The order of waves shifts work from the waves to the rebalance, and barely changes the total. The third variant
+was a wrong guess: the planner already prefers the emptier node, which is the later one. Preferring the last wave saved
+0.03 moves a volume, but on 300 real nodes it doubled the targets of the last nodes, so we removed it. The waves stay under
+1.5 moves a volume, and the total with an exact rebalance does not. Three waves of 10 need 1.76 in total.
