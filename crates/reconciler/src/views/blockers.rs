@@ -198,6 +198,7 @@ impl Reconciler {
         };
         let absent =
             list_nodes(&|member| is_absent(member) && (member.role.is_required() || volume.is_restoring()));
+        let failed = list_nodes(&|member| member.role.is_required() && volume.has_storage_failed(member));
         let target = self.get_node_name(record.target_node);
         let phase =
             volume.get_epoch_status().filter(|_| self.is_target_running(volume)).map(|status| status.phase);
@@ -219,6 +220,10 @@ impl Reconciler {
             Some(TargetPhase::Converging | TargetPhase::Serving) if !absent.is_empty() => {
                 format!("replacing the replica on {absent}")
             }
+            _ if !absent.is_empty() && !failed.is_empty() => format!(
+                "needs the replica on {absent}; the storage on {failed} has failed: repair it and restart the node, \
+                 restart the node with an empty data directory, or {override_hint}"
+            ),
             _ if !absent.is_empty() => {
                 format!("needs the replica on {absent}; start that node, or {override_hint}")
             }
