@@ -160,7 +160,7 @@ async fn node_that_is_down_can_be_drained_and_retired() {
 #[tokio::test]
 async fn replicas_of_a_node_that_stays_away_are_rebuilt_elsewhere() {
     let fixture = Fixture::new("--nodes 4").await;
-    let settings = toml::toml! { rebuild_timeout = "1s" };
+    let settings = toml::toml! { rebuild_after = "1s" };
     fixture.workspace.open_cluster().update_settings("controller-0", settings).unwrap();
     fixture.control("kill", "controller-0 node-0").await;
     fixture.control("start", "controller-0").await;
