@@ -24,7 +24,7 @@ pub struct StoreConfig {
     pub flush_bytes: u64,
     /// The amount of committed data in memory at which `Durable` events wait for a flush.
     pub max_dirty_bytes: u64,
-    /// The most data that a checkpoint queues on the device ahead of a log sync.
+    /// The data that one step of a checkpoint queues on the device, where it delays log syncs.
     pub writeback_bytes: u64,
     /// The most replica files that are open at once.
     pub max_open_files: usize,
@@ -44,7 +44,7 @@ impl Default for StoreConfig {
             max_log_bytes: 512 * MIB,
             flush_bytes: 2 * MIB,
             max_dirty_bytes: 32 * MIB,
-            writeback_bytes: MIB,
+            writeback_bytes: MIB / 4,
             max_open_files: 1024,
             max_read_jobs: 16,
         }

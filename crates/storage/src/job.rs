@@ -1,12 +1,13 @@
 //! Blocking disk work. The jobs of a store may run in any order and concurrently.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use voldrain_types::ReplicaId;
 
-use crate::checkpoint::CheckpointWriter;
+use crate::checkpoint::Step;
 use crate::disk::Disk;
 use crate::log::{FrameWrite, Segment};
 use crate::replica::{ChangeMap, DirtyRanges, FileIndex, ReplicaFile, Snapshot, write_changes};
@@ -31,7 +32,7 @@ pub(crate) enum Task {
     WriteFrame(FrameWrite),
     CreateSegment { index: usize },
     Flush(Vec<ReplicaFlush>),
-    CheckpointStep(CheckpointWriter),
+    CheckpointStep(Step),
     RemoveFiles(Vec<Arc<ReplicaFile>>),
     Read { tag: u64, snapshot: Snapshot },
     Scan { tag: u64, snapshot: Snapshot, mode: ScanMode, max_bytes: usize },
@@ -41,7 +42,7 @@ pub(crate) enum Outcome {
     FrameWritten(io::Result<FrameWrite>),
     SegmentCreated(io::Result<Segment>),
     Flushed(Vec<FlushOutcome>),
-    CheckpointStepped(io::Result<CheckpointWriter>),
+    CheckpointStepped(io::Result<VecDeque<Step>>),
     FilesRemoved,
     /// The event is `None` if the replica was deleted meanwhile.
     Read(Option<StoreEvent>),
@@ -76,9 +77,7 @@ impl Job {
             Task::Flush(flushes) => {
                 Outcome::Flushed(flushes.into_iter().map(|flush| flush_replica(disk, flush)).collect())
             }
-            Task::CheckpointStep(mut writer) => {
-                Outcome::CheckpointStepped(writer.run_step(disk).map(|()| writer))
-            }
+            Task::CheckpointStep(step) => Outcome::CheckpointStepped(step.run(disk)),
             Task::RemoveFiles(files) => {
                 files.iter().for_each(|file| file.remove_file(disk));
                 Outcome::FilesRemoved

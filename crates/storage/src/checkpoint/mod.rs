@@ -2,7 +2,7 @@
 //!
 //! It holds each replica's uncommitted tail and unwritable changes, so no replica pins the log.
 
-mod writer;
+mod steps;
 
 use std::io;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use crate::log::LogStart;
 use crate::replica::{ChangeMap, FileIndex};
 use crate::{FileSystem, OpenOptions, ReplicaState, StoreError};
 
-pub use self::writer::CheckpointWriter;
+pub use self::steps::Step;
 
 pub const CHECKPOINT_NAME: &str = "checkpoint";
 const TEMPORARY_NAME: &str = "checkpoint.new";

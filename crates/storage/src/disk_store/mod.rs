@@ -5,6 +5,7 @@
 //! - A frame is overwritten only after a durable checkpoint covers it.
 //! - After a failed sync nothing more is written, so the log and the last checkpoint stay valid.
 
+mod checkpoint;
 mod flush;
 mod open;
 mod replica;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use voldrain_types::{ReplicaId, Timestamp, VolumeId};
 
+use self::checkpoint::Checkpointer;
 use self::flush::Flusher;
 use self::replica::Replica;
 use crate::disk::Disk;
@@ -59,6 +61,7 @@ pub struct DiskStore {
     next_file_number: u64,
     log: LogWriter,
     flusher: Flusher,
+    checkpointer: Checkpointer,
     events: VecDeque<StoreEvent>,
     reported_index: LogIndex,
     reads: VecDeque<ReadRequest>,

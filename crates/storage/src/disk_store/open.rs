@@ -57,6 +57,7 @@ impl DiskStore {
             // An empty log during replay: no flush waits for a frame, and no checkpoint is due.
             log: LogWriter::default(),
             flusher: Flusher::default(),
+            checkpointer: Default::default(),
             events: VecDeque::new(),
             reported_index: Default::default(),
             reads: VecDeque::new(),

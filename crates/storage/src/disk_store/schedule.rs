@@ -36,12 +36,12 @@ impl DiskStore {
         if self.is_shutting_down {
             return None;
         }
-        if !self.is_creating_segment && !self.flusher.is_removing_segments && self.log.needs_segment() {
+        if !self.is_creating_segment && !self.checkpointer.is_removing_segments && self.log.needs_segment() {
             self.is_creating_segment = true;
             return Some(Task::CreateSegment { index: self.log.get_segment_count() });
         }
         // A flush may have requested a log sync.
-        self.poll_flush_task().or_else(|| self.poll_log_task())
+        self.poll_flush_task().or_else(|| self.poll_checkpoint_task()).or_else(|| self.poll_log_task())
     }
 
     fn poll_log_task(&mut self) -> Option<Task> {
@@ -113,7 +113,7 @@ impl DiskStore {
             | Outcome::SegmentCreated(Err(error))
             | Outcome::CheckpointStepped(Err(error)) => self.fail_store(&error),
             Outcome::Flushed(outcomes) => self.finish_flush_job(outcomes),
-            Outcome::CheckpointStepped(Ok(writer)) => self.finish_checkpoint_step(writer),
+            Outcome::CheckpointStepped(Ok(steps)) => self.finish_checkpoint_step(steps),
             Outcome::FilesRemoved => self.is_removing_files = false,
             Outcome::Read(event) => {
                 self.read_job_count -= 1;
