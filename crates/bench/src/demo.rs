@@ -10,7 +10,7 @@ use crate::cycle::{CycleArgs, run_cycle};
 use crate::{Invocation, machine, print_result};
 
 const CYCLE_FLAGS: &str = "patch-cycle --nodes 6 --failure-domains 3 --volumes 60 --volume-size 512KiB --hosts 4 \
-    --iops 600 --probes 1 --wave-size 2 --away 2s --warm-up 1s";
+    --iops 600 --probes 1 --wave-size 2 --away 2s --warm-up 1s --closed-ports";
 
 /// Patch two nodes of a temporary local cluster under verified load, and show what the hosts saw
 #[derive(Clone, Debug, clap::Args)]

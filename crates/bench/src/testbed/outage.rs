@@ -34,6 +34,11 @@ pub struct RestartOptions {
     /// Something else stops and starts the nodes. The benchmark names them and waits for it
     #[arg(long, conflicts_with = "stop_command")]
     pub external_restart: bool,
+
+    /// Let a local node that is down refuse connections instead of dropping packets, which needs
+    /// CAP_NET_ADMIN on some kernels
+    #[arg(long, help_heading = "Temporary cluster (without --config)")]
+    pub closed_ports: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,14 +77,24 @@ fn bind_silent_socket(address: SocketAddr) -> std::io::Result<Socket> {
     Ok(socket)
 }
 
-async fn take_down_process(cluster: &LocalCluster, node: &str, outage: Outage) -> Result<Vec<Socket>> {
+async fn take_down_process(
+    cluster: &LocalCluster,
+    node: &str,
+    outage: Outage,
+    options: &RestartOptions,
+) -> Result<Vec<Socket>> {
     match outage {
         Outage::Freeze => return cluster.freeze(&[node]).map(|()| Vec::new()),
         Outage::Stop => cluster.stop(&[node]).await?,
         Outage::Kill => cluster.kill(&[node]).await?,
     }
-    let bind_address =
-        |address: &SocketAddr| bind_silent_socket(*address).with_context(|| format!("cannot bind {address}"));
+    if options.closed_ports {
+        return Ok(Vec::new());
+    }
+    let bind_address = |address: &SocketAddr| {
+        bind_silent_socket(*address)
+            .with_context(|| format!("cannot drop the packets to {address} (see --closed-ports)"))
+    };
     cluster.get_daemon(node)?.addresses.iter().map(bind_address).collect()
 }
 
@@ -138,7 +153,8 @@ impl Testbed {
         let mut silent_sockets = Vec::new();
         if let Some(cluster) = self.get_signalled_cluster(options) {
             let sockets =
-                try_join_all(nodes.iter().map(|node| take_down_process(cluster, node, outage))).await?;
+                try_join_all(nodes.iter().map(|node| take_down_process(cluster, node, outage, options)))
+                    .await?;
             silent_sockets.extend(sockets.into_iter().flatten());
         } else if let Some(command) = &options.stop_command {
             try_join_all(nodes.iter().map(|node| run_command(command, node, outage))).await?;
