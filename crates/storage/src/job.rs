@@ -44,7 +44,7 @@ pub(crate) enum Outcome {
     Flushed(Vec<FlushOutcome>),
     CheckpointStepped(io::Result<VecDeque<Step>>),
     FilesRemoved,
-    /// The event is `None` if the replica was deleted meanwhile.
+    /// The event is `None` if the replica was deleted or failed meanwhile.
     Read(Option<StoreEvent>),
     Scanned(Option<StoreEvent>),
 }
@@ -84,12 +84,12 @@ impl Job {
             }
             Task::Read { tag, snapshot } => {
                 let event = StoreEvent::ReadFinished { tag, result: snapshot.read_blocks(disk) };
-                Outcome::Read((!snapshot.file.is_removed()).then_some(event))
+                Outcome::Read((!snapshot.is_invalidated()).then_some(event))
             }
             Task::Scan { tag, snapshot, mode, max_bytes } => {
                 let event =
                     StoreEvent::ScanFinished { tag, result: snapshot.scan_blocks(disk, mode, max_bytes) };
-                Outcome::Scanned((!snapshot.file.is_removed()).then_some(event))
+                Outcome::Scanned((!snapshot.is_invalidated()).then_some(event))
             }
         })
     }

@@ -129,7 +129,13 @@ impl Replica {
     pub fn take_snapshot(&self, blocks: Range<u64>) -> Snapshot {
         let mut changes = ChangeMap::default();
         self.list_change_maps().for_each(|map| changes.insert_range(map, blocks.clone()));
-        Snapshot { file: self.file.clone(), index: self.index.clone(), changes, blocks }
+        Snapshot {
+            file: self.file.clone(),
+            index: self.index.clone(),
+            changes,
+            blocks,
+            had_write_failed: self.file.has_write_failed(),
+        }
     }
 
     /// Returns a snapshot of a prefix of `blocks`.

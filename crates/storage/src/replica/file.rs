@@ -27,6 +27,7 @@ pub struct ReplicaFile {
     /// Never locked across I/O.
     descriptor: Mutex<Option<Arc<dyn File>>>,
     is_removed: AtomicBool,
+    has_write_failed: AtomicBool,
 }
 
 impl ReplicaFile {
@@ -38,11 +39,20 @@ impl ReplicaFile {
             latest_index: Mutex::new(index),
             descriptor: Mutex::new(None),
             is_removed: AtomicBool::new(false),
+            has_write_failed: AtomicBool::new(false),
         })
     }
 
     pub fn is_removed(&self) -> bool {
         self.is_removed.load(Ordering::SeqCst)
+    }
+
+    pub fn has_write_failed(&self) -> bool {
+        self.has_write_failed.load(Ordering::SeqCst)
+    }
+
+    pub(super) fn set_write_failed(&self) {
+        self.has_write_failed.store(true, Ordering::SeqCst);
     }
 
     pub(super) fn get_open_descriptor(&self) -> Option<Arc<dyn File>> {

@@ -26,6 +26,8 @@ pub struct Snapshot {
     /// The changes within `blocks` that `index` does not cover.
     pub changes: ChangeMap,
     pub blocks: Range<u64>,
+    /// `file.has_write_failed()` when the snapshot was taken.
+    pub had_write_failed: bool,
 }
 
 enum Source {
@@ -56,6 +58,12 @@ impl Piece {
 }
 
 impl Snapshot {
+    /// Whether a result must be discarded, because the file was removed or a later flush left it
+    /// partly written.
+    pub fn is_invalidated(&self) -> bool {
+        self.file.is_removed() || self.file.has_write_failed() != self.had_write_failed
+    }
+
     /// Returns the data if that needs no wait for the device.
     pub fn read_cached_blocks(&self) -> Option<Bytes> {
         let descriptor = self.file.get_open_descriptor();

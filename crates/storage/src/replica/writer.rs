@@ -44,6 +44,7 @@ pub fn write_changes<'a>(
             writer.write_all_changes(changes)?;
             Ok(writer.index)
         });
+        let result = result.inspect_err(|_| file.set_write_failed());
         *latest_index = Arc::new(result.map_err(add_context("write", &file.name))?);
     }
     Ok(latest_index.clone())

@@ -210,6 +210,23 @@ fn full_disk_fails_the_replica_and_loses_nothing() {
 }
 
 #[test]
+fn scan_that_overlaps_a_failed_flush_reports_no_corruption() {
+    let (disk, mut store) = create_store(1);
+    commit_write(&mut store, REPLICA, 0, 7);
+    write_checkpoint(&mut store);
+    store.start_scan(0, REPLICA, 0..1, ScanMode::Contents, BLOCK_SIZE);
+    let scan_job = store.poll_job().unwrap();
+    commit_write(&mut store, REPLICA, 0, 8);
+    run_until_idle(&mut store);
+    // The data is overwritten, but its leaf is not.
+    disk.set_operation_limit(Some(1));
+    assert_eq!(list_failed_replicas(&write_checkpoint(&mut store)), [REPLICA]);
+    store.handle_job_result(scan_job.run());
+    assert_eq!(store.poll_event(), None);
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(8, 1)));
+}
+
+#[test]
 fn write_beyond_the_file_size_limit_fails_only_its_replica() {
     let (disk, mut store) = create_store(1);
     store.create_replica(OTHER_REPLICA, VolumeId(2));

@@ -1,6 +1,6 @@
 //! Random histories with reordered jobs, disk faults and crashes, compared with a model.
 //!
-//! `VOLDRAIN_STORAGE_SEEDS` sets the number of seeds.
+//! `VOLDRAIN_STORAGE_SEEDS` sets the number of seeds, and `VOLDRAIN_STORAGE_FIRST_SEED` the first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -365,8 +365,9 @@ fn run_simulation(seed: u64) {
 
 #[test]
 fn store_matches_the_model_across_crashes() {
-    let seed_count = std::env::var("VOLDRAIN_STORAGE_SEEDS").map_or(300, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
+    let get_setting = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
+    let first_seed: u64 = get_setting("VOLDRAIN_STORAGE_FIRST_SEED", 0);
+    for seed in first_seed..first_seed + get_setting("VOLDRAIN_STORAGE_SEEDS", 300) {
         assert!(std::panic::catch_unwind(|| run_simulation(seed)).is_ok(), "seed {seed} failed");
     }
 }
