@@ -304,7 +304,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
                     volume
                         .with_target(context, |target, scope| target.handle_handoff(scope, connection, epoch))
                 });
-                is_pending.flatten().is_none().then_some(Reply::HandoffFinished { volume, last: None, epoch })
+                is_pending.flatten().is_none().then_some(Reply::HandoffFinished { volume, epoch })
             }
             Request::Scan { address, tag, scan } => {
                 let is_started = self.with_volume(address.volume, |volume, context| {
@@ -346,8 +346,8 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             Reply::Session { volume, session, body } => {
                 self.with_target(volume, |target, scope| target.handle_session_reply(scope, session, body));
             }
-            Reply::HandoffFinished { volume, last, epoch } => {
-                self.with_target(volume, |target, scope| target.handle_handoff_finished(scope, last, epoch));
+            Reply::HandoffFinished { volume, epoch } => {
+                self.with_target(volume, |target, scope| target.handle_handoff_finished(scope, epoch));
             }
             Reply::Scan { tag, result } => self.handle_scan_reply(tag, result),
         }

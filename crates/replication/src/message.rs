@@ -100,7 +100,6 @@ pub enum Reply {
     },
     HandoffFinished {
         volume: VolumeId,
-        last: Option<Position>,
         epoch: Epoch,
     },
     /// `None` if the replica cannot serve the scan.

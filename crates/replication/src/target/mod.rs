@@ -47,8 +47,6 @@ pub(crate) struct Target {
     is_stalled: bool,
     /// A newer epoch has asked for a handoff, so no more requests are admitted.
     is_handing_off: bool,
-    /// The old target's last entry, after which this one starts numbering.
-    handoff_position: Option<Position>,
     /// Where to report that the writes in flight have finished.
     handoff_requester: Option<(ConnectionId, Epoch)>,
     /// A member that was reported slow, and until when it is not awaited again.
@@ -77,7 +75,6 @@ impl Target {
             queues: HostQueues::default(),
             is_stalled: false,
             is_handing_off: false,
-            handoff_position: None,
             handoff_requester: None,
             quarantine: None,
             committed_at: context.now,
@@ -162,25 +159,17 @@ impl Target {
         if self.stage != Stage::Running || self.is_stalled {
             self.stop(scope);
         }
-        self.finish_handoff(scope);
     }
 
     fn finish_handoff(&mut self, scope: &mut Scope) {
         if let Some((connection, epoch)) = self.handoff_requester.take() {
-            scope.context.send_reply(
-                connection,
-                Reply::HandoffFinished {
-                    volume: self.record.id,
-                    last: Some(self.log.get_last_position()),
-                    epoch,
-                },
-            );
+            scope.context.send_reply(connection, Reply::HandoffFinished { volume: self.record.id, epoch });
         }
     }
 
-    pub fn handle_handoff_finished(&mut self, _scope: &mut Scope, last: Option<Position>, epoch: Epoch) {
-        if epoch == self.record.epoch {
-            self.handoff_position = Some(last.unwrap_or_default());
+    pub fn handle_handoff_finished(&mut self, scope: &mut Scope, epoch: Epoch) {
+        if matches!(self.stage, Stage::AwaitingHandoff(_)) && epoch == self.record.epoch {
+            self.activate(scope);
         }
     }
 
@@ -223,12 +212,6 @@ impl Target {
     }
 
     pub fn advance(&mut self, scope: &mut Scope) {
-        let last = scope.replica.get_state(scope.context).map(|state| state.get_last_position());
-        if matches!(self.stage, Stage::AwaitingHandoff(_))
-            && self.handoff_position.is_some_and(|position| last >= Some(position))
-        {
-            self.activate(scope);
-        }
         if self.stage == Stage::Running {
             if self.has_status_change {
                 self.await_synced_members(scope);
