@@ -12,6 +12,8 @@
 
 A call goes to the member that answered last and is hedged to the next after 400 ms. A timeout per attempt was the first idea, but any value is wrong either for a frozen member or for a slow store, where every attempt would be cut short. Hedging is safe because each transaction falsifies its own condition.
 
+**Wrong guess.** Six attempts, 2 s in all, looked like enough for an etcd election. Killing or freezing each member in turn under a running cluster showed otherwise: in two of six cases the drain took 6.3 s, because no attempt was answered and the leader stepped down. Attempts now continue until the call's timeout. Freezing each member in turn then gave drains of 0.5, 0.5 and 1.7 s, under the same leader.
+
 ## What a transaction is conditional on
 
 The starting design compared the revision of each changed record. We compare two keys instead: `leader`, and a `head` that every transaction advances. Among controllers this is stronger: it also covers records that a decision read and did not write, such as the labels of a move's destination. It detects a store restored under a running leader. It also resolves an unknown outcome: if `head` holds our term and sequence number, the transaction was applied. It does not detect an edit made with `etcdctl`, which is unsupported.
@@ -34,3 +36,5 @@ Each transaction also writes its batch to one of 128 `log/` keys, with the head 
 ## Size
 
 The event log is a ring of 314 chunks that are overwritten. One record for each transaction was the first plan, but with deletions limited by the 128 operations, 20,000 small batches followed by large ones would have held more than a million events. The leader compacts etcd's history every minute to the revision of the minute before.
+
+With compaction every 5 s and 48,000 moves of 1,620 volumes, etcd's database grew from 12 MB to 16 MB over the first 32,000 moves and then stayed there. With 1,350 volumes under the same drains, the redb file stayed at 6.4 MiB from the second sample on.

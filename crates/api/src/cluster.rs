@@ -33,6 +33,8 @@ pub struct VolumeCounts {
     pub unavailable: u64,
     /// Volumes that have a delta replica.
     pub with_delta: u64,
+    /// Volumes by their number of in-sync replicas: 0, 1, 2, and 3 or more.
+    pub by_in_sync_count: [u64; 4],
 }
 
 /// Counted since this controller became the leader, except where stated.

@@ -127,7 +127,7 @@ fn format_node_name(index: usize) -> String {
     format!("node-{index}")
 }
 
-async fn measure<T>(description: &str, operation: impl Future<Output = T>) -> T {
+async fn measure_duration<T>(description: &str, operation: impl Future<Output = T>) -> T {
     let start_time = Instant::now();
     let result = operation.await;
     println!("{description:<52}{:>8.3} s", start_time.elapsed().as_secs_f64());
@@ -162,15 +162,19 @@ async fn run_benchmark(options: &Options) -> anyhow::Result<()> {
         ..build_volume_spec(&format!("volume-{index}"))
     });
     let request = ApplyRequest { volumes: volumes.collect(), dry_run: false };
-    measure("create all volumes, until healthy", async {
+    measure_duration("create all volumes, until healthy", async {
         fleet.client.apply(&request).await.unwrap();
         assert_condition(&fleet.client, Condition::VolumesHealthy).await;
     })
     .await;
-    let listing = measure("list all volumes", fleet.client.list_volumes(&VolumeQuery::default())).await?;
+    let listing =
+        measure_duration("list all volumes", fleet.client.list_volumes(&VolumeQuery::default())).await?;
     assert_eq!(listing.len(), volume_count);
     let query = VolumeQuery { health: Some(VolumeHealth::Unavailable), ..VolumeQuery::default() };
-    assert_eq!(measure("filter that matches no volume", fleet.client.list_volumes(&query)).await?, []);
+    assert_eq!(
+        measure_duration("filter that matches no volume", fleet.client.list_volumes(&query)).await?,
+        []
+    );
 
     let leader = fleet.find_leader().await;
     let cpu_seconds = fleet.read_cpu_seconds(leader);
@@ -197,17 +201,20 @@ async fn run_wave(fleet: &mut Fleet, rng: &mut StdRng) -> anyhow::Result<()> {
     let nodes: Vec<_> = wave.iter().copied().map(format_node_name).collect();
     let client = fleet.client.clone();
     let mut request = DrainRequest { nodes: nodes.clone(), label: "patch".to_owned(), retire: false };
-    let plan = measure("wave: dry run", client.plan_drain(&request)).await?;
+    let plan = measure_duration("wave: dry run", client.plan_drain(&request)).await?;
     for step in ["drain", "retire"] {
         let transaction_count = client.get_cluster().await?.counters.store_transaction_count;
-        measure(&format!("      {step} {} nodes with {} targets", nodes.len(), plan.moves.len()), async {
-            client.drain(&request).await.unwrap();
-            assert_condition(
-                &client,
-                Condition::NodesDrained { nodes: nodes.clone(), retire: request.retire },
-            )
-            .await;
-        })
+        measure_duration(
+            &format!("      {step} {} nodes with {} targets", nodes.len(), plan.moves.len()),
+            async {
+                client.drain(&request).await.unwrap();
+                assert_condition(
+                    &client,
+                    Condition::NodesDrained { nodes: nodes.clone(), retire: request.retire },
+                )
+                .await;
+            },
+        )
         .await;
         println!(
             "        in {} transactions",
@@ -217,7 +224,7 @@ async fn run_wave(fleet: &mut Fleet, rng: &mut StdRng) -> anyhow::Result<()> {
     }
     wave.iter().for_each(|&index| fleet.nodes[index] = None);
     wait_for_online_nodes(&client, fleet.nodes.len() - wave.len()).await;
-    measure("      restart, until healthy", async {
+    measure_duration("      restart, until healthy", async {
         for &index in &wave {
             fleet.nodes[index] =
                 Some(EmulatedNode::start(&format_node_name(index), &fleet.node_addresses, None));
@@ -240,7 +247,7 @@ async fn kill_leader_in_drain(fleet: &mut Fleet) -> anyhow::Result<()> {
     fleet.controllers[leader] = None;
     let has_resumed =
         async || (fleet.client.get_cluster().await.ok()?.counters.switchover_count > 0).then_some(());
-    measure("leader killed, until the drain resumes", wait_for("a switchover", has_resumed)).await;
+    measure_duration("leader killed, until the drain resumes", wait_until("a switchover", has_resumed)).await;
     assert_condition(&fleet.client, Condition::NodesDrained { nodes, retire: false }).await;
     assert_eq!(fleet.client.get_cluster().await?.counters.failover_count, 0);
     Ok(())
@@ -250,7 +257,7 @@ async fn measure_cold_start(fleet: &mut Fleet) -> anyhow::Result<()> {
     let leader = fleet.find_leader().await;
     fleet.controllers.fill_with(|| None);
     fleet.start_controller(leader);
-    measure("cold start, until every volume is reported healthy", async {
+    measure_duration("cold start, until every volume is reported healthy", async {
         wait_for_online_nodes(&fleet.client, fleet.nodes.len()).await;
         assert_condition(&fleet.client, Condition::VolumesHealthy).await;
     })

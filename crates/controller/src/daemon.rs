@@ -161,8 +161,8 @@ impl Supervisor {
             };
             let leadership = Arc::new(leadership);
             let result = tokio::select! {
-                result = self.lead(leadership.clone(), records) => result,
-                error = leadership.maintain() => Err(error),
+                result = self.run_event_loop(leadership.clone(), records) => result,
+                error = leadership.renew_until_lost() => Err(error),
                 () = self.compact_periodically() => unreachable!("compaction never ends"),
                 () = self.wait_for_stop() => Ok(()),
             };
@@ -173,7 +173,7 @@ impl Supervisor {
                 result => {
                     self.role.send_replace(Role::Unready { reason: "stopping".to_owned() });
                     // If this fails, a standby takes over after the leader timeout.
-                    _ = timeout(RESIGN_TIMEOUT, leadership.resign()).await;
+                    _ = timeout(RESIGN_TIMEOUT, leadership.release_leader_key()).await;
                     return Ok(result?);
                 }
             }
@@ -186,7 +186,7 @@ impl Supervisor {
 
     async fn win_election(&self, standby: &mut Standby) -> Result<(Leadership, Records), StoreError> {
         loop {
-            match standby.campaign().await {
+            match standby.poll_election().await {
                 Ok(Election::Won(leadership, records)) => return Ok((leadership, records)),
                 Ok(Election::Following { leader_name }) => self.set_role(Role::Standby { leader_name }),
                 Err(error @ StoreError::Fatal(_)) => return Err(error),
@@ -197,7 +197,7 @@ impl Supervisor {
     }
 
     /// Runs the event loop on a thread of its own. Dropping the future stops it.
-    async fn lead(&self, leadership: Arc<Leadership>, records: Records) -> Result<(), StoreError> {
+    async fn run_event_loop(&self, leadership: Arc<Leadership>, records: Records) -> Result<(), StoreError> {
         let (_stop_guard, stop) = oneshot::channel();
         let (handle_sender, handle) = oneshot::channel();
         let (config, record_count) = (self.config.clone(), records.len());
@@ -216,7 +216,7 @@ impl Supervisor {
 
     async fn compact_periodically(&self) {
         while !self.config.compaction_interval.is_zero() {
-            if let Err(error) = self.backend.compact().await {
+            if let Err(error) = self.backend.compact_history().await {
                 tracing::warn!(%error, "cannot compact the store's history");
             }
             sleep(self.config.compaction_interval).await;

@@ -220,5 +220,8 @@ impl Reconciler {
         adjust(&mut target.load_iops, load_iops);
         let has_delta = record.members.iter().any(|member| !member.is_full());
         adjust(&mut self.volume_counts.with_delta, u64::from(has_delta));
+        let in_sync_count = record.members.iter().filter(|member| member.role == Role::InSync).count();
+        let counts = &mut self.volume_counts.by_in_sync_count;
+        adjust(&mut counts[in_sync_count.min(counts.len() - 1)], 1);
     }
 }

@@ -23,22 +23,26 @@ const WATCH_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Client {
     pub async fn get_cluster(&self) -> Result<ClusterSummary> {
-        self.get(&["cluster"], NO_QUERY).await
+        self.get_json(&["cluster"], NO_QUERY).await
     }
 
     /// Returns the status of the first controller that answers, which may be a standby.
     pub async fn get_status(&self) -> Result<ControllerStatus> {
-        self.get(&["status"], NO_QUERY).await
+        self.get_json(&["status"], NO_QUERY).await
     }
 
     pub async fn list_nodes(&self, query: &NodeQuery) -> Result<Vec<Node>> {
         let limit = query.limit.or(Some(limits::MAX_PAGE_SIZE));
-        self.list("nodes", |after| NodeQuery { after: after.or(query.after.clone()), limit, ..query.clone() })
-            .await
+        self.list_all_pages("nodes", |after| NodeQuery {
+            after: after.or(query.after.clone()),
+            limit,
+            ..query.clone()
+        })
+        .await
     }
 
     pub async fn get_node(&self, name: &str) -> Result<Node> {
-        self.get(&["nodes", name], NO_QUERY).await
+        self.get_json(&["nodes", name], NO_QUERY).await
     }
 
     pub async fn list_volumes(&self, query: &VolumeQuery) -> Result<Vec<Volume>> {
@@ -48,17 +52,21 @@ impl Client {
             limit,
             ..query.clone()
         };
-        self.list("volumes", build_query).await
+        self.list_all_pages("volumes", build_query).await
     }
 
     pub async fn get_volume(&self, name: &str) -> Result<Volume> {
-        self.get(&["volumes", name], NO_QUERY).await
+        self.get_json(&["volumes", name], NO_QUERY).await
     }
 
     pub async fn list_hosts(&self, query: &HostQuery) -> Result<Vec<Host>> {
         let limit = query.limit.or(Some(limits::MAX_PAGE_SIZE));
-        self.list("hosts", |after| HostQuery { after: after.or(query.after.clone()), limit, ..query.clone() })
-            .await
+        self.list_all_pages("hosts", |after| HostQuery {
+            after: after.or(query.after.clone()),
+            limit,
+            ..query.clone()
+        })
+        .await
     }
 
     pub async fn list_events(&self, query: &EventQuery) -> Result<Vec<Event>> {
@@ -67,27 +75,27 @@ impl Client {
             let after = after.and_then(|sequence| sequence.parse().ok()).or(query.after);
             EventQuery { after, limit, ..query.clone() }
         };
-        self.list("events", build_query).await
+        self.list_all_pages("events", build_query).await
     }
 
     /// Returns the drains of all nodes that have a drain label or are shutting down.
     pub async fn list_drains(&self) -> Result<Vec<Drain>> {
-        self.get(&["drains"], NO_QUERY).await
+        self.get_json(&["drains"], NO_QUERY).await
     }
 
     /// Returns the drains of `nodes`, in that order, whether or not they have a drain label.
     pub async fn get_drains(&self, nodes: &[String]) -> Result<Vec<Drain>> {
-        self.post(&["drain-status"], &DrainStatusRequest { nodes: nodes.to_vec() }).await
+        self.post_json(&["drain-status"], &DrainStatusRequest { nodes: nodes.to_vec() }).await
     }
 
     pub async fn create_volume(&self, spec: &VolumeSpec) -> Result<Volume> {
-        self.post(&["volumes"], spec).await
+        self.post_json(&["volumes"], spec).await
     }
 
     /// Splits a request above the size limit, and then validates every part before it applies any.
     pub async fn apply(&self, request: &ApplyRequest) -> Result<ApplyResult> {
         if request.volumes.len() <= limits::MAX_VOLUMES_PER_REQUEST {
-            return self.post(&["apply"], request).await;
+            return self.post_json(&["apply"], request).await;
         }
         let mut names = HashSet::new();
         if let Some(duplicate) = request.volumes.iter().find(|spec| !names.insert(&spec.name)) {
@@ -102,7 +110,7 @@ impl Client {
         let mut total = ApplyResult::default();
         for part in volumes.chunks(limits::MAX_VOLUMES_PER_REQUEST) {
             let result: ApplyResult =
-                self.post(&["apply"], &ApplyRequest { volumes: part.to_vec(), dry_run }).await?;
+                self.post_json(&["apply"], &ApplyRequest { volumes: part.to_vec(), dry_run }).await?;
             total.created_count += result.created_count;
             total.updated_count += result.updated_count;
             total.unchanged_count += result.unchanged_count;
@@ -111,88 +119,88 @@ impl Client {
     }
 
     pub async fn delete_volume(&self, name: &str) -> Result<Deletion> {
-        self.call(Method::DELETE, &["volumes", name], |request| request).await
+        self.call_route(Method::DELETE, &["volumes", name], |request| request).await
     }
 
     pub async fn grow_volume(&self, name: &str, request: &GrowRequest) -> Result<Volume> {
-        self.post(&["volumes", name, "grow"], request).await
+        self.post_json(&["volumes", name, "grow"], request).await
     }
 
     pub async fn attach(&self, volume: &str, request: &AttachRequest) -> Result<Volume> {
-        self.post(&["volumes", volume, "attach"], request).await
+        self.post_json(&["volumes", volume, "attach"], request).await
     }
 
     pub async fn detach(&self, volume: &str, request: &DetachRequest) -> Result<Volume> {
-        self.post(&["volumes", volume, "detach"], request).await
+        self.post_json(&["volumes", volume, "detach"], request).await
     }
 
     pub async fn move_volume(&self, name: &str, request: &MoveRequest) -> Result<Volume> {
-        self.post(&["volumes", name, "move"], request).await
+        self.post_json(&["volumes", name, "move"], request).await
     }
 
     /// Returns when the comparison has finished.
     pub async fn verify_volume(&self, name: &str) -> Result<Verification> {
-        self.call(Method::POST, &["volumes", name, "verify"], |request| request).await
+        self.call_route(Method::POST, &["volumes", name, "verify"], |request| request).await
     }
 
     pub async fn recover_volume(&self, name: &str, request: &RecoverRequest) -> Result<Volume> {
-        self.post(&["volumes", name, "recover"], request).await
+        self.post_json(&["volumes", name, "recover"], request).await
     }
 
     pub async fn set_host_secret(&self, request: &HostSecretRequest) -> Result<Host> {
-        self.call(Method::PUT, &["host-secret"], |builder| builder.json(request)).await
+        self.call_route(Method::PUT, &["host-secret"], |builder| builder.json(request)).await
     }
 
     pub async fn cordon(&self, request: &LabelRequest) -> Result<Vec<Node>> {
-        self.post(&["cordon"], request).await
+        self.post_json(&["cordon"], request).await
     }
 
     pub async fn uncordon(&self, request: &LabelRequest) -> Result<Vec<Node>> {
-        self.post(&["uncordon"], request).await
+        self.post_json(&["uncordon"], request).await
     }
 
     pub async fn drain(&self, request: &DrainRequest) -> Result<Vec<Drain>> {
-        self.post(&["drains"], request).await
+        self.post_json(&["drains"], request).await
     }
 
     pub async fn plan_drain(&self, request: &DrainRequest) -> Result<DrainPlan> {
-        self.post(&["drain-plan"], request).await
+        self.post_json(&["drain-plan"], request).await
     }
 
     pub async fn check_ok_to_stop(&self, request: &OkToStopRequest) -> Result<OkToStop> {
-        self.post(&["ok-to-stop"], request).await
+        self.post_json(&["ok-to-stop"], request).await
     }
 
     pub async fn rebalance(&self, request: &RebalanceRequest) -> Result<DrainPlan> {
-        self.post(&["rebalance"], request).await
+        self.post_json(&["rebalance"], request).await
     }
 
     pub async fn evacuate(&self, request: &EvacuateRequest) -> Result<Vec<Node>> {
-        self.post(&["evacuate"], request).await
+        self.post_json(&["evacuate"], request).await
     }
 
     pub async fn remove_node(&self, name: &str, query: &RemoveNodeQuery) -> Result<Deletion> {
-        self.call(Method::DELETE, &["nodes", name], |request| request.query(query)).await
+        self.call_route(Method::DELETE, &["nodes", name], |request| request.query(query)).await
     }
 
     pub async fn recover_store(&self, request: &RecoverStoreRequest) -> Result<ClusterSummary> {
-        self.post(&["recover-store"], request).await
+        self.post_json(&["recover-store"], request).await
     }
 
     pub async fn start_rollout(&self, request: &RolloutRequest) -> Result<Rollout> {
-        self.post(&["rollouts"], request).await
+        self.post_json(&["rollouts"], request).await
     }
 
     pub async fn get_rollout(&self, label: &str) -> Result<Rollout> {
-        self.get(&["rollouts", label], NO_QUERY).await
+        self.get_json(&["rollouts", label], NO_QUERY).await
     }
 
     pub async fn list_rollouts(&self) -> Result<Vec<Rollout>> {
-        self.get(&["rollouts"], NO_QUERY).await
+        self.get_json(&["rollouts"], NO_QUERY).await
     }
 
     pub async fn update_rollout(&self, label: &str, action: &RolloutAction) -> Result<Rollout> {
-        self.post(&["rollouts", label, "actions"], action).await
+        self.post_json(&["rollouts", label, "actions"], action).await
     }
 
     /// Waits through controller restarts. At the timeout the result is not `satisfied`, or it is a
@@ -221,7 +229,7 @@ impl Client {
     ) -> Result<WaitResult> {
         loop {
             let result: Result<WaitResult> = self
-                .call(Method::POST, &["wait"], |request| {
+                .call_route(Method::POST, &["wait"], |request| {
                     let remaining = wait_timeout.saturating_sub(start_time.elapsed()).min(limits::MAX_WAIT);
                     let timeout_ms = remaining.as_micros().div_ceil(1000) as u64;
                     request.json(&WaitRequest { until: condition.clone(), timeout_ms })
@@ -257,7 +265,7 @@ impl Client {
         Ok(items.boxed())
     }
 
-    async fn list<T: DeserializeOwned, Q: Serialize>(
+    async fn list_all_pages<T: DeserializeOwned, Q: Serialize>(
         &self,
         resource: &str,
         build_query: impl Fn(Option<String>) -> Q,
@@ -265,7 +273,7 @@ impl Client {
         let mut items = Vec::new();
         let mut after = None;
         loop {
-            let page: Page<T> = self.get(&[resource], &build_query(after)).await?;
+            let page: Page<T> = self.get_json(&[resource], &build_query(after)).await?;
             items.extend(page.items);
             after = page.next;
             if after.is_none() {

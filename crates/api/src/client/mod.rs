@@ -95,27 +95,28 @@ impl Client {
 
     /// Returns each endpoint with its controller's status. Does not retry.
     pub async fn get_statuses(&self) -> Vec<(String, Result<ControllerStatus, ClientError>)> {
-        let statuses = futures::future::join_all((0..self.endpoints.len()).map(|index| self.probe(index)));
+        let statuses =
+            futures::future::join_all((0..self.endpoints.len()).map(|index| self.probe_endpoint(index)));
         self.endpoints.iter().map(format_endpoint).zip(statuses.await).collect()
     }
 
-    async fn get<T: DeserializeOwned>(
+    async fn get_json<T: DeserializeOwned>(
         &self,
         path: &[&str],
         query: &impl Serialize,
     ) -> Result<T, ClientError> {
-        self.call(Method::GET, path, |request| request.query(query)).await
+        self.call_route(Method::GET, path, |request| request.query(query)).await
     }
 
-    async fn post<T: DeserializeOwned>(
+    async fn post_json<T: DeserializeOwned>(
         &self,
         path: &[&str],
         body: &impl Serialize,
     ) -> Result<T, ClientError> {
-        self.call(Method::POST, path, |request| request.json(body)).await
+        self.call_route(Method::POST, path, |request| request.json(body)).await
     }
 
-    async fn call<T: DeserializeOwned>(
+    async fn call_route<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &[&str],
@@ -186,8 +187,9 @@ impl Client {
     }
 
     async fn find_leader(&self) -> Probe {
-        let mut probes: FuturesUnordered<_> =
-            (0..self.endpoints.len()).map(|index| async move { (index, self.probe(index).await) }).collect();
+        let mut probes: FuturesUnordered<_> = (0..self.endpoints.len())
+            .map(|index| async move { (index, self.probe_endpoint(index).await) })
+            .collect();
         let mut has_standby = false;
         let mut descriptions = vec![String::new(); self.endpoints.len()];
         while let Some((index, result)) = probes.next().await {
@@ -205,7 +207,7 @@ impl Client {
         Probe::NoLeader { has_standby, description: descriptions.join("; ") }
     }
 
-    async fn probe(&self, index: usize) -> Result<ControllerStatus, ClientError> {
+    async fn probe_endpoint(&self, index: usize) -> Result<ControllerStatus, ClientError> {
         let request = self.build_request(index, Method::GET, &["status"]).timeout(PROBE_TIMEOUT);
         parse_body(send_request(request).await?).await
     }

@@ -79,7 +79,7 @@ impl ServerState {
 /// Get the cluster's summary
 #[utoipa::path(get, path = "/v1/cluster", tag = "cluster", responses((status = OK, body = ClusterSummary)))]
 async fn get_cluster(session: Session) -> HttpResult<ClusterSummary> {
-    session.read(|state| Ok(state.build_summary())).await
+    session.read_state(|state| Ok(state.build_summary())).await
 }
 
 /// Continue from a store that was restored from a backup
@@ -89,7 +89,7 @@ async fn recover_store(
     session: Session,
     Body(request): Body<RecoverStoreRequest>,
 ) -> HttpResult<ClusterSummary> {
-    session.execute(Command::RecoverStore(request)).await?;
+    session.execute_command(Command::RecoverStore(request)).await?;
     get_cluster(session).await
 }
 
@@ -100,7 +100,7 @@ async fn list_events(session: Session, Parameters(query): Parameters<EventQuery>
     if query.last.is_some() {
         let count = validate_page_size(query.last)?;
         return session
-            .read(move |state| {
+            .read_state(move |state| {
                 let mut items: Vec<_> =
                     state.events.iter_matches(&query).rev().take(count).cloned().collect();
                 items.reverse();
@@ -127,7 +127,7 @@ async fn wait_until(mut session: Session, Body(request): Body<WaitRequest>) -> H
     loop {
         let condition = condition.clone();
         let (result, evaluation_time) = (session.leader)
-            .read(move |state| {
+            .read_state(move |state| {
                 let start_time = Instant::now();
                 Ok((state.reconciler.check_condition(&condition)?, start_time.elapsed()))
             })
@@ -150,7 +150,7 @@ async fn watch_cluster(
     session: Session,
     Parameters(query): Parameters<WatchQuery>,
 ) -> Result<impl IntoResponse, HttpError> {
-    let last_sequence = session.leader.read(|state| Ok(state.events.get_last_sequence())).await?;
+    let last_sequence = session.leader.read_state(|state| Ok(state.events.get_last_sequence())).await?;
     // A cursor beyond the log comes from a store that has since been restored.
     let sequence = query.after.map_or(last_sequence, |after| after.min(last_sequence));
     let watcher = Watcher { leader: session.leader, sequence, is_caught_up: false };
@@ -177,7 +177,7 @@ impl Watcher {
         }
         let sequence = self.sequence;
         let (summary, events) = (self.leader)
-            .read(move |state| {
+            .read_state(move |state| {
                 let events: Vec<_> =
                     state.events.iter_after(sequence).take(EVENTS_PER_WATCH_READ).cloned().collect();
                 Ok((state.build_summary(), events))

@@ -139,17 +139,17 @@ impl FromRequestParts<ServerState> for Session {
 }
 
 impl Session {
-    pub async fn read<T: Send + 'static>(
+    pub async fn read_state<T: Send + 'static>(
         &self,
         read: impl FnOnce(&ClusterState) -> Result<T, ApiError> + Send + 'static,
     ) -> HttpResult<T> {
-        Ok(Json(self.leader.read(read).await?))
+        Ok(Json(self.leader.read_state(read).await?))
     }
 
-    pub async fn execute(&self, command: Command) -> Result<Reply, ApiError> {
+    pub async fn execute_command(&self, command: Command) -> Result<Reply, ApiError> {
         // The duration of a comparison follows the volume's size.
         let has_timeout = !matches!(command, Command::Verify { .. });
-        let execution = self.leader.execute(self.actor.clone(), command);
+        let execution = self.leader.execute_command(self.actor.clone(), command);
         if !has_timeout {
             return execution.await;
         }
@@ -164,7 +164,7 @@ impl Session {
 /// Executes a command and responds with the content of the `Reply` variant that it yields.
 macro_rules! respond_to_command {
     ($session:expr, $command:expr, $variant:ident) => {
-        match $session.execute($command).await? {
+        match $session.execute_command($command).await? {
             voldrain_reconciler::Reply::$variant(value) => Ok(axum::Json(value)),
             _ => Err($crate::http::extract::HttpError(voldrain_api::ApiError::new(
                 voldrain_api::ErrorKind::Internal,

@@ -30,7 +30,7 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
 #[utoipa::path(get, path = "/metrics", tag = "health", responses((status = OK, body = String)))]
 async fn get_metrics(State(state): State<ServerState>) -> impl IntoResponse {
     let cluster = match state.get_leader() {
-        Ok(leader) => leader.read(|state| Ok(ClusterMetrics::collect(state))).await.ok(),
+        Ok(leader) => leader.read_state(|state| Ok(ClusterMetrics::collect(state))).await.ok(),
         Err(_) => None,
     };
     let is_ready =
@@ -108,6 +108,8 @@ impl ClusterMetrics {
             ("degraded", volumes.degraded),
             ("unavailable", volumes.unavailable),
         ])?;
+        writer.write_gauges("volumes_by_redundancy", "Volumes by their number of in-sync replicas.", "in_sync",
+            ["0", "1", "2", "3+"].into_iter().zip(volumes.by_in_sync_count))?;
         writer.write_gauges("nodes", "Nodes by state.", "state",
             NodeState::ALL.iter().map(|state| (state.as_str(), count_equal(&self.node_states, state))))?;
         writer.write_gauges("rollouts", "Rollouts by state.", "state",

@@ -42,7 +42,7 @@ async fn list_nodes(session: Session, Parameters(query): Parameters<NodeQuery>) 
 #[utoipa::path(get, path = "/v1/nodes/{name}", tag = "nodes", params(("name" = String, Path)),
     responses((status = OK, body = Node)))]
 async fn get_node(session: Session, Name(name): Name) -> HttpResult<Node> {
-    session.read(move |state| state.reconciler.get_node(&name)).await
+    session.read_state(move |state| state.reconciler.get_node(&name)).await
 }
 
 /// Remove a node from the cluster
@@ -80,7 +80,7 @@ async fn evacuate_nodes(session: Session, Body(request): Body<EvacuateRequest>) 
 /// List the drains in effect
 #[utoipa::path(get, path = "/v1/drains", tag = "drains", responses((status = OK, body = Vec<Drain>)))]
 async fn list_drains(session: Session) -> HttpResult<Vec<Drain>> {
-    session.read(|state| Ok(state.reconciler.list_drains())).await
+    session.read_state(|state| Ok(state.reconciler.list_drains())).await
 }
 
 /// Add a drain label
@@ -96,7 +96,7 @@ async fn drain_nodes(session: Session, Body(request): Body<DrainRequest>) -> Htt
 async fn get_drains(session: Session, Body(request): Body<DrainStatusRequest>) -> HttpResult<Vec<Drain>> {
     check_limit("the node count", request.nodes.len(), limits::MAX_NODES_PER_REQUEST)?;
     session
-        .read(move |state| request.nodes.iter().map(|node| state.reconciler.get_drain(node)).collect())
+        .read_state(move |state| request.nodes.iter().map(|node| state.reconciler.get_drain(node)).collect())
         .await
 }
 
@@ -104,14 +104,14 @@ async fn get_drains(session: Session, Body(request): Body<DrainStatusRequest>) -
 #[utoipa::path(post, path = "/v1/drain-plan", tag = "drains", request_body = DrainRequest,
     responses((status = OK, body = DrainPlan)))]
 async fn plan_drain(session: Session, Body(request): Body<DrainRequest>) -> HttpResult<DrainPlan> {
-    session.read(move |state| state.reconciler.plan_drain(&request)).await
+    session.read_state(move |state| state.reconciler.plan_drain(&request)).await
 }
 
 /// Ask whether the nodes can be stopped together
 #[utoipa::path(post, path = "/v1/ok-to-stop", tag = "drains", request_body = OkToStopRequest,
     responses((status = OK, body = OkToStop)))]
 async fn check_ok_to_stop(session: Session, Body(request): Body<OkToStopRequest>) -> HttpResult<OkToStop> {
-    session.read(move |state| state.reconciler.check_ok_to_stop(&request)).await
+    session.read_state(move |state| state.reconciler.check_ok_to_stop(&request)).await
 }
 
 /// Even out the targets by switchovers
@@ -124,7 +124,7 @@ async fn rebalance_targets(session: Session, Body(request): Body<RebalanceReques
 /// List rollouts
 #[utoipa::path(get, path = "/v1/rollouts", tag = "rollouts", responses((status = OK, body = Vec<Rollout>)))]
 async fn list_rollouts(session: Session) -> HttpResult<Vec<Rollout>> {
-    session.read(|state| Ok(state.reconciler.list_rollouts())).await
+    session.read_state(|state| Ok(state.reconciler.list_rollouts())).await
 }
 
 /// Start or resume a rollout
@@ -138,7 +138,7 @@ async fn start_rollout(session: Session, Body(request): Body<RolloutRequest>) ->
 #[utoipa::path(get, path = "/v1/rollouts/{label}", tag = "rollouts", params(("label" = String, Path)),
     responses((status = OK, body = Rollout)))]
 async fn get_rollout(session: Session, Name(label): Name) -> HttpResult<Rollout> {
-    session.read(move |state| state.reconciler.get_rollout(&label)).await
+    session.read_state(move |state| state.reconciler.get_rollout(&label)).await
 }
 
 /// Pause, resume or abort a rollout, or report on a node's command

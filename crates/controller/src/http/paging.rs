@@ -38,7 +38,7 @@ where
     while items.len() <= limit {
         let count = ITEMS_PER_READ.min(limit + 1 - items.len());
         let (read_items, previous) = (read_items.clone(), items.last().cloned());
-        let chunk = session.leader.read(move |state| read_items(state, previous, count)).await?;
+        let chunk = session.leader.read_state(move |state| read_items(state, previous, count)).await?;
         let is_last_chunk = chunk.len() < count;
         items.extend(chunk);
         if is_last_chunk {

@@ -44,7 +44,7 @@ async fn list_volumes(
     responses((status = OK, body = Volume)))]
 async fn create_volume(session: Session, Body(spec): Body<VolumeSpec>) -> HttpResult<Volume> {
     let name = spec.name.clone();
-    session.execute(Command::Apply(ApplyRequest { volumes: vec![spec], dry_run: false })).await?;
+    session.execute_command(Command::Apply(ApplyRequest { volumes: vec![spec], dry_run: false })).await?;
     get_volume(session, Name(name)).await
 }
 
@@ -59,7 +59,7 @@ async fn apply_volumes(session: Session, Body(request): Body<ApplyRequest>) -> H
 #[utoipa::path(get, path = "/v1/volumes/{name}", tag = "volumes", params(("name" = String, Path)),
     responses((status = OK, body = Volume)))]
 async fn get_volume(session: Session, Name(name): Name) -> HttpResult<Volume> {
-    session.read(move |state| state.reconciler.get_volume(&name)).await
+    session.read_state(move |state| state.reconciler.get_volume(&name)).await
 }
 
 /// Delete a volume and its data

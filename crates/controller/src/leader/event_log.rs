@@ -26,7 +26,7 @@ pub struct EventLog {
 
 impl EventLog {
     /// Removes the log's chunks from `records` and decodes them.
-    pub fn extract(records: &mut Records) -> Result<Self> {
+    pub fn extract_from(records: &mut Records) -> Result<Self> {
         let mut log = Self::default();
         for (key, value) in records.extract_if(.., |key, _| key.starts_with(KEY_PREFIX)) {
             let chunk: Vec<Event> =
@@ -34,12 +34,12 @@ impl EventLog {
             log.events.extend(chunk);
         }
         log.events.make_contiguous().sort_by_key(|event| event.sequence);
-        log.trim();
+        log.drop_oldest_events();
         Ok(log)
     }
 
-    /// Numbers `events` and returns the writes that store them. They are visible after [`Self::commit`].
-    pub fn stage(&mut self, mut events: Vec<Event>, time_ms: u64) -> Vec<Write> {
+    /// Numbers `events` and returns the writes that store them. They are visible after [`Self::commit_events`].
+    pub fn stage_events(&mut self, mut events: Vec<Event>, time_ms: u64) -> Vec<Write> {
         if events.is_empty() {
             return Vec::new();
         }
@@ -60,9 +60,9 @@ impl EventLog {
             .collect()
     }
 
-    pub fn commit(&mut self) {
+    pub fn commit_events(&mut self) {
         self.events.extend(self.uncommitted.drain(..));
-        self.trim();
+        self.drop_oldest_events();
     }
 
     pub fn get_last_sequence(&self) -> u64 {
@@ -82,7 +82,7 @@ impl EventLog {
         self.events.range(self.events.partition_point(|event| event.sequence <= sequence)..)
     }
 
-    fn trim(&mut self) {
+    fn drop_oldest_events(&mut self) {
         self.events.drain(..self.events.len().saturating_sub(MAX_EVENT_COUNT));
     }
 }
@@ -92,18 +92,18 @@ mod tests {
     use super::*;
 
     fn append_events(log: &mut EventLog, records: &mut Records, event_count: usize) {
-        let writes = log.stage(vec![Event::default(); event_count], 1);
+        let writes = log.stage_events(vec![Event::default(); event_count], 1);
         assert!(writes.len() <= 5);
         records.extend(writes.into_iter().map(|write| (write.key, write.value.unwrap())));
-        log.commit();
+        log.commit_events();
     }
 
     #[test]
     fn staged_events_are_invisible_until_committed() {
         let mut log = EventLog::default();
-        log.stage(vec![Event::default()], 1);
+        log.stage_events(vec![Event::default()], 1);
         assert_eq!(log.iter_after(0).count(), 0);
-        log.commit();
+        log.commit_events();
         assert_eq!(log.iter_after(0).count(), 1);
     }
 
@@ -116,7 +116,7 @@ mod tests {
             total_count += event_count as u64;
         }
         assert_eq!(records.len() as u64, CHUNK_COUNT);
-        let reloaded = EventLog::extract(&mut records).unwrap();
+        let reloaded = EventLog::extract_from(&mut records).unwrap();
         let sequences = reloaded.iter_after(0).map(|event| event.sequence);
         assert!(sequences.eq(total_count - MAX_EVENT_COUNT as u64 + 1..=total_count));
         assert_eq!(reloaded.events, log.events);

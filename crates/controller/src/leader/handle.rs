@@ -55,18 +55,18 @@ impl LeaderHandle {
     }
 
     /// Runs `read` on the reconciler's thread, where it delays failovers, so it must be short.
-    pub async fn read<T: Send + 'static>(
+    pub async fn read_state<T: Send + 'static>(
         &self,
         read: impl FnOnce(&ClusterState) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let (sender, receiver) = oneshot::channel();
-        self.call(Request::Read(Box::new(|state| _ = sender.send(read(state)))), receiver).await
+        self.send_request(Request::Read(Box::new(|state| _ = sender.send(read(state)))), receiver).await
     }
 
     /// Returns when the command is committed.
-    pub async fn execute(&self, actor: String, command: Command) -> Result<Reply, ApiError> {
+    pub async fn execute_command(&self, actor: String, command: Command) -> Result<Reply, ApiError> {
         let (reply_sender, receiver) = oneshot::channel();
-        self.call(Request::Command { actor, command, reply_sender }, receiver).await
+        self.send_request(Request::Command { actor, command, reply_sender }, receiver).await
     }
 
     /// Completes when the state may have changed since the previous call, or the tenure has ended.
@@ -75,7 +75,7 @@ impl LeaderHandle {
     }
 
     /// Checks the lease after the answer, because a command that changes nothing is also only a read.
-    async fn call<T>(
+    async fn send_request<T>(
         &self,
         request: Request,
         receiver: oneshot::Receiver<Result<T, ApiError>>,

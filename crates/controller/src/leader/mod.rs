@@ -85,7 +85,7 @@ impl Leader {
         leadership: Arc<Leadership>,
         mut records: Records,
     ) -> anyhow::Result<(Self, LeaderHandle)> {
-        let events = EventLog::extract(&mut records)?;
+        let events = EventLog::extract_from(&mut records)?;
         let records = records
             .into_iter()
             .map(|(key, value)| {
@@ -158,7 +158,10 @@ impl Leader {
             }
             self.advance_reconciler();
             warm_up.take_if(|warm_up| {
-                !warm_up.update(self.get_timestamp(), self.state.reconciler.count_unreported_nodes())
+                !warm_up.should_hold_requests(
+                    self.get_timestamp(),
+                    self.state.reconciler.count_unreported_nodes(),
+                )
             });
             if warm_up.is_none() {
                 self.handle_requests(request);
@@ -262,7 +265,7 @@ impl Leader {
     }
 
     fn start_commit(&mut self, transaction: Transaction) {
-        let mut writes = self.state.events.stage(transaction.events, get_unix_time_ms());
+        let mut writes = self.state.events.stage_events(transaction.events, get_unix_time_ms());
         let leadership = self.leadership.clone();
         self.commits.spawn(async move {
             let start_time = Instant::now();
@@ -271,14 +274,14 @@ impl Leader {
                 key: record.get_key().to_string(),
                 value: Some(record.encode().into()),
             }));
-            leadership.commit(writes).await?;
+            leadership.commit_writes(writes).await?;
             Ok(start_time.elapsed())
         });
     }
 
     fn finish_commit(&mut self, latency: Duration) {
         self.state.store_latencies.record(latency);
-        self.state.events.commit();
+        self.state.events.commit_events();
         self.state.reconciler.handle_transaction_committed(self.get_timestamp());
     }
 }

@@ -21,8 +21,8 @@ impl WarmUp {
         Self { unreported_count: usize::MAX, progress_time: Timestamp::ZERO }
     }
 
-    /// Returns whether requests should still wait.
-    pub fn update(&mut self, now: Timestamp, unreported_count: usize) -> bool {
+    /// Call it after each pass, because it also records the progress.
+    pub fn should_hold_requests(&mut self, now: Timestamp, unreported_count: usize) -> bool {
         if unreported_count < self.unreported_count {
             (self.unreported_count, self.progress_time) = (unreported_count, now);
         }

@@ -40,17 +40,18 @@ pub trait Backend: Send + Sync {
     fn is_shared(&self) -> bool;
 
     /// Reads the keys atomically.
-    async fn read(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError>;
+    async fn read_keys(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError>;
 
     /// Reads all keys from one snapshot, in order.
-    async fn scan(&self) -> Result<Vec<(String, Bytes)>, StoreError>;
+    async fn scan_keys(&self) -> Result<Vec<(String, Bytes)>, StoreError>;
 
     /// Applies all `writes`, which name distinct keys, if all `conditions` hold.
     ///
     /// The backend may submit the transaction more than once, so `writes` must falsify one of
     /// `conditions`, and `false` can mean that another submission was applied.
-    async fn transact(&self, conditions: &[Condition], writes: &[Write]) -> Result<bool, StoreError>;
+    async fn apply_transaction(&self, conditions: &[Condition], writes: &[Write])
+    -> Result<bool, StoreError>;
 
     /// Discards the history from before the previous call.
-    async fn compact(&self) -> Result<(), StoreError>;
+    async fn compact_history(&self) -> Result<(), StoreError>;
 }

@@ -64,7 +64,7 @@ impl Backend for EmbeddedBackend {
         false
     }
 
-    async fn read(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
+    async fn read_keys(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
         let keys = keys.to_vec();
         self.run_blocking(move |database| {
             let table = database.begin_read()?.open_table(TABLE)?;
@@ -75,7 +75,7 @@ impl Backend for EmbeddedBackend {
         .await
     }
 
-    async fn scan(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
+    async fn scan_keys(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
         self.run_blocking(|database| {
             let table = database.begin_read()?.open_table(TABLE)?;
             table
@@ -89,7 +89,11 @@ impl Backend for EmbeddedBackend {
         .await
     }
 
-    async fn transact(&self, conditions: &[Condition], writes: &[Write]) -> Result<bool, StoreError> {
+    async fn apply_transaction(
+        &self,
+        conditions: &[Condition],
+        writes: &[Write],
+    ) -> Result<bool, StoreError> {
         let (conditions, writes) = (conditions.to_vec(), writes.to_vec());
         self.run_blocking(move |database| {
             let transaction = database.begin_write()?;
@@ -114,7 +118,7 @@ impl Backend for EmbeddedBackend {
     }
 
     /// redb reuses freed pages and keeps no history.
-    async fn compact(&self) -> Result<(), StoreError> {
+    async fn compact_history(&self) -> Result<(), StoreError> {
         Ok(())
     }
 }

@@ -48,8 +48,8 @@ impl Leadership {
     }
 
     /// Commits `writes` to the records, atomically and exactly once. Retries while the store is
-    /// unavailable, so the caller bounds it with [`Self::maintain`].
-    pub async fn commit(&self, writes: Vec<Write>) -> Result<(), StoreError> {
+    /// unavailable, so the caller bounds it with [`Self::renew_until_lost`].
+    pub async fn commit_writes(&self, writes: Vec<Write>) -> Result<(), StoreError> {
         if writes.len() > MAX_WRITE_COUNT {
             let message =
                 format!("a transaction has {} writes, the limit is {MAX_WRITE_COUNT}", writes.len());
@@ -72,7 +72,7 @@ impl Leadership {
     }
 
     /// Renews the leadership until it is lost, and returns the cause.
-    pub async fn maintain(&self) -> StoreError {
+    pub async fn renew_until_lost(&self) -> StoreError {
         if !self.backend.is_shared() {
             return std::future::pending().await;
         }
@@ -93,9 +93,9 @@ impl Leadership {
     }
 
     /// Lets a standby take over at once. The caller must have stopped answering requests.
-    pub async fn resign(&self) -> Result<(), StoreError> {
+    pub async fn release_leader_key(&self) -> Result<(), StoreError> {
         let write = Write { key: LEADER_KEY.to_owned(), value: None };
-        self.backend.transact(&[self.build_leader_condition()], &[write]).await.map(drop)
+        self.backend.apply_transaction(&[self.build_leader_condition()], &[write]).await.map(drop)
     }
 
     fn build_leader_condition(&self) -> Condition {
@@ -118,8 +118,8 @@ impl Leadership {
         loop {
             let is_applied = async {
                 let expected = [Some(self.leader_value.clone()), next.clone()];
-                Ok(self.backend.transact(&conditions, &writes).await?
-                    || self.backend.read(&[LEADER_KEY.to_owned(), key.to_owned()]).await? == expected)
+                Ok(self.backend.apply_transaction(&conditions, &writes).await?
+                    || self.backend.read_keys(&[LEADER_KEY.to_owned(), key.to_owned()]).await? == expected)
             };
             match is_applied.await {
                 Ok(true) => break,

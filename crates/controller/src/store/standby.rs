@@ -59,11 +59,11 @@ impl Standby {
     }
 
     /// Brings the mirror up to date, and takes over if the leader is gone. Call it periodically.
-    pub async fn campaign(&mut self) -> Result<Election, StoreError> {
+    pub async fn poll_election(&mut self) -> Result<Election, StoreError> {
         // While the store is unavailable the leader cannot renew either, so that time does not count.
         let previous = self.unchanged_since.take();
         let start_time = Instant::now();
-        let observation = self.observe().await?;
+        let observation = self.read_election_keys().await?;
         let unchanged_since = match previous {
             Some((previous, time))
                 if previous == observation && start_time.elapsed() < self.leader_timeout / 2 =>
@@ -94,10 +94,10 @@ impl Standby {
         Ok(Election::Following { leader_name })
     }
 
-    async fn observe(&self) -> Result<Observation, StoreError> {
+    async fn read_election_keys(&self) -> Result<Observation, StoreError> {
         let keys = [FORMAT_KEY, LEADER_KEY, HEARTBEAT_KEY, HEAD_KEY].map(str::to_owned);
-        let [format, leader, heartbeat, head] =
-            <[_; 4]>::try_from(self.backend.read(&keys).await?).map_err(|values| {
+        let [format, leader, heartbeat, head] = <[_; 4]>::try_from(self.backend.read_keys(&keys).await?)
+            .map_err(|values| {
                 StoreError::Unavailable(format!("read 4 keys and got {} values", values.len()))
             })?;
         check_format(format.as_deref())?;
@@ -129,8 +129,8 @@ impl Standby {
         ]
         .map(|(key, value)| Write { key: key.to_owned(), value: Some(value) });
         let start_time = Instant::now();
-        if !self.backend.transact(&conditions, &writes).await?
-            && self.observe().await?.leader.as_ref() != Some(&leader_value)
+        if !self.backend.apply_transaction(&conditions, &writes).await?
+            && self.read_election_keys().await?.leader.as_ref() != Some(&leader_value)
         {
             return Ok(None);
         }
@@ -144,7 +144,7 @@ impl Standby {
             return Ok(());
         }
         self.mirror = None;
-        let entries = self.backend.scan().await?;
+        let entries = self.backend.scan_keys().await?;
         let head = entries.iter().find(|(key, _)| key == HEAD_KEY).map(|(_, value)| value.as_ref());
         let head = Head::decode(head)?;
         // Copying releases the large response buffers, which one surviving value would pin.
@@ -161,7 +161,7 @@ impl Standby {
         while head.sequence < store_head.sequence {
             let last_sequence = store_head.sequence.min(head.sequence + LOG_ENTRIES_PER_READ);
             let keys: Vec<_> = (head.sequence + 1..=last_sequence).map(get_log_key).collect();
-            for value in self.backend.read(&keys).await? {
+            for value in self.backend.read_keys(&keys).await? {
                 let entry = value.and_then(|value| postcard::from_bytes::<LogEntry>(&value).ok());
                 let Some(entry) = entry.filter(|entry| entry.previous == *head) else { return Ok(false) };
                 for write in entry.writes {

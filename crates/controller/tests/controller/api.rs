@@ -90,7 +90,7 @@ async fn watch_replays_events_and_then_streams_new_ones() {
     assert!(matches!(items.try_next().await, Ok(Some(WatchItem::Summary(_)))));
     cluster.client.cordon(&build_label_request("node-0", "second")).await.unwrap();
     for expected in cluster.client.list_events(&EventQuery::default()).await.unwrap() {
-        let event = wait_for("an event", async || match items.try_next().await.unwrap().unwrap() {
+        let event = wait_until("an event", async || match items.try_next().await.unwrap().unwrap() {
             WatchItem::Event(event) => Some(event),
             WatchItem::Summary(_) => None,
         });
@@ -147,6 +147,7 @@ async fn metrics_describe_the_cluster_without_a_series_per_volume() {
     for expected in [
         "voldrain_controller_is_leader 1\n",
         "voldrain_volumes{health=\"healthy\"} 8\n",
+        "voldrain_volumes_by_redundancy{in_sync=\"3+\"} 8\n",
         "voldrain_nodes{state=\"drained\"} 1\n",
         "voldrain_drain_remaining{node=\"node-0\"} 0\n",
         "voldrain_switchover_pause_seconds_bucket{le=\"+Inf\"} 2\n",

@@ -57,9 +57,9 @@ fn second_controller_on_a_data_directory_is_refused() {
 async fn undecodable_record_stops_the_controller_and_is_named() {
     let directory = TempDir::new().unwrap();
     let write = Write { key: "records/volume/1".to_owned(), value: Some(vec![0xff; 8].into()) };
-    EmbeddedBackend::open(directory.path()).unwrap().transact(&[], &[write]).await.unwrap();
+    EmbeddedBackend::open(directory.path()).unwrap().apply_transaction(&[], &[write]).await.unwrap();
     let controller = TestController::start(build_settings(directory.path())).unwrap();
-    wait_for("the controller to fail", async || controller.has_failed().then_some(())).await;
+    wait_until("the controller to fail", async || controller.has_failed().then_some(())).await;
     let error = controller.stop().unwrap_err();
     assert!(error.to_string().contains("cannot load the record \"volume/1\""), "{error}");
 }

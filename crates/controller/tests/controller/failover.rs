@@ -110,7 +110,7 @@ async fn store_restored_from_a_backup_is_detected_and_reuses_no_epoch() {
         std::fs::copy(backup.path(), directory.join("store.redb")).unwrap();
     });
     let client = &cluster.client;
-    wait_for("the rollback to be detected", async || client.get_cluster().await.ok()?.store_rollback).await;
+    wait_until("the rollback to be detected", async || client.get_cluster().await.ok()?.store_rollback).await;
     assert!(client.cordon(&build_label_request("node-0", "refused")).await.is_err());
     client.recover_store(&RecoverStoreRequest { accept_rollback: true }).await.unwrap();
     assert_condition(client, Condition::VolumesReady { volumes: vec![name.clone()] }).await;

@@ -122,8 +122,10 @@ async fn node_cannot_register_under_another_name() {
 
     let mut stream = open_stream(address, Some(&credentials), build_hello("node-0")).await.unwrap();
     stream.send(NodeMessage::Hello(build_hello("node-1"))).await.unwrap();
-    wait_for("the stream to close", async || stream.try_next().await.ok().flatten().is_none().then_some(()))
-        .await;
+    wait_until("the stream to close", async || {
+        stream.try_next().await.ok().flatten().is_none().then_some(())
+    })
+    .await;
     let error = cluster.build_client("admin/operator").get_node("node-1").await.unwrap_err();
     assert_eq!(error.get_kind(), Some(ErrorKind::NotFound));
 }

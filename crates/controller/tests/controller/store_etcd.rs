@@ -18,7 +18,7 @@ async fn commits_continue_while_each_member_in_turn_is_frozen() {
     let (leader, _) = win_election(&mut build_standby(&backend, "first")).await;
     for (index, member) in cluster.members.iter().enumerate() {
         member.send_signal(Signal::STOP);
-        let commit = leader.commit(vec![build_put(&format!("key-{index}"), "value")]);
+        let commit = leader.commit_writes(vec![build_put(&format!("key-{index}"), "value")]);
         tokio::time::timeout(TEST_TIMEOUT, commit).await.unwrap().unwrap();
         member.send_signal(Signal::CONT);
     }
@@ -32,7 +32,7 @@ async fn leader_without_a_quorum_loses_its_lease_and_steps_down() {
     let backend = connect_backend(cluster.build_config()).await;
     let (leader, _) = win_election(&mut build_standby(&backend, "first")).await;
     cluster.members.truncate(1);
-    let error = tokio::time::timeout(TEST_TIMEOUT, leader.maintain()).await.unwrap();
+    let error = tokio::time::timeout(TEST_TIMEOUT, leader.renew_until_lost()).await.unwrap();
     assert!(matches!(error, StoreError::Unavailable(_)), "{error}");
     assert!(!leader.is_lease_valid());
 }
@@ -45,14 +45,14 @@ async fn standby_follows_the_log_instead_of_reading_the_records_again() {
     let (leader, _) = win_election(&mut build_standby(&backend, "first")).await;
     let mut standby = Standby::new(backend.clone(), "second".to_owned(), Duration::from_secs(600));
     assert!(
-        matches!(standby.campaign().await, Ok(Election::Following { leader_name }) if leader_name == "first")
+        matches!(standby.poll_election().await, Ok(Election::Following { leader_name }) if leader_name == "first")
     );
     for index in 0..40 {
-        leader.commit(vec![build_put("key", &index.to_string())]).await.unwrap();
+        leader.commit_writes(vec![build_put("key", &index.to_string())]).await.unwrap();
     }
     // Only a scan would find this record.
     cluster.run_etcdctl(&["put", "/test/records/unlogged", "value"]).unwrap();
-    leader.resign().await.unwrap();
+    leader.release_leader_key().await.unwrap();
     assert_eq!(win_election(&mut standby).await.1, Records::from([("key".to_owned(), "39".into())]));
 }
 
@@ -62,11 +62,11 @@ async fn compaction_discards_the_history_before_its_previous_run() {
     let cluster = EtcdCluster::start(1);
     let backend = connect_backend(cluster.build_config()).await;
     let (leader, _) = win_election(&mut build_standby(&backend, "first")).await;
-    leader.commit(vec![build_put("key", "value")]).await.unwrap();
+    leader.commit_writes(vec![build_put("key", "value")]).await.unwrap();
     let read_old_revision = || cluster.run_etcdctl(&["get", "/test/leader", "--rev=2"]);
-    backend.compact().await.unwrap();
+    backend.compact_history().await.unwrap();
     read_old_revision().unwrap();
-    backend.compact().await.unwrap();
+    backend.compact_history().await.unwrap();
     assert!(read_old_revision().unwrap_err().contains("compacted"));
 }
 
@@ -79,10 +79,10 @@ async fn clusters_with_different_prefixes_share_nothing() {
     win_election(&mut build_standby(&backend, "first"))
         .await
         .0
-        .commit(vec![build_put("a", "1")])
+        .commit_writes(vec![build_put("a", "1")])
         .await
         .unwrap();
-    assert_eq!(connect_backend(cluster.build_config()).await.scan().await.unwrap(), []);
+    assert_eq!(connect_backend(cluster.build_config()).await.scan_keys().await.unwrap(), []);
 }
 
 #[tokio::test]
@@ -95,7 +95,7 @@ async fn etcd_with_mutual_tls_needs_the_client_certificate() {
     let client_certificate = Some((files.certificate_file, files.key_file));
     let backend = connect_backend(EtcdConfig { client_certificate, ..config.clone() }).await;
     win_election(&mut build_standby(&backend, "first")).await;
-    assert!(EtcdBackend::new(config).unwrap().scan().await.is_err());
+    assert!(EtcdBackend::new(config).unwrap().scan_keys().await.is_err());
 }
 
 #[tokio::test]
@@ -119,14 +119,14 @@ async fn etcd_user_authenticates_with_the_current_password_file() {
     let config =
         EtcdConfig { user: Some(("voldrain".to_owned(), password_file.clone())), ..cluster.build_config() };
     let backend: std::sync::Arc<dyn Backend> = std::sync::Arc::new(EtcdBackend::new(config).unwrap());
-    let message = backend.scan().await.unwrap_err().to_string();
+    let message = backend.scan_keys().await.unwrap_err().to_string();
     assert!(message.contains("authentication failed") && !message.contains("wrong-password"), "{message}");
 
     std::fs::write(&password_file, "\u{feff}right-password\r\n").unwrap();
     let (leader, _) = win_election(&mut build_standby(&backend, "first")).await;
-    leader.commit(vec![build_put("a", "1")]).await.unwrap();
+    leader.commit_writes(vec![build_put("a", "1")]).await.unwrap();
     for _ in 0..2 {
-        backend.compact().await.unwrap();
+        backend.compact_history().await.unwrap();
     }
 }
 
@@ -140,6 +140,6 @@ async fn write_that_a_slow_etcd_election_drops_is_submitted_again() {
     let leader_index = cluster.endpoints.iter().position(|url| leader_line.starts_with(url)).unwrap();
     cluster.members[leader_index].send_signal(Signal::STOP);
     let condition = Condition { key: "key".to_owned(), value: None };
-    backend.transact(&[condition], &[build_put("key", "value")]).await.unwrap();
-    assert_eq!(backend.scan().await.unwrap(), [("key".to_owned(), "value".into())]);
+    backend.apply_transaction(&[condition], &[build_put("key", "value")]).await.unwrap();
+    assert_eq!(backend.scan_keys().await.unwrap(), [("key".to_owned(), "value".into())]);
 }

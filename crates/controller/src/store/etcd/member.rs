@@ -42,7 +42,12 @@ impl Member {
         Ok(Self { url: url.to_owned(), connection: Mutex::default() })
     }
 
-    pub async fn call<Q, R>(&self, config: &EtcdConfig, method: &'static str, message: Q) -> Result<R, Status>
+    pub async fn call_method<Q, R>(
+        &self,
+        config: &EtcdConfig,
+        method: &'static str,
+        message: Q,
+    ) -> Result<R, Status>
     where
         Q: Message + 'static,
         R: Message + Default + 'static,
@@ -56,7 +61,7 @@ impl Member {
                 connection
             }
         };
-        connection.call(method, message).await.inspect_err(|_| self.set_connection(None))
+        connection.call_method(method, message).await.inspect_err(|_| self.set_connection(None))
     }
 
     fn set_connection(&self, connection: Option<Connection>) {
@@ -67,7 +72,7 @@ impl Member {
         let channel = build_endpoint(&self.url, config).map_err(Status::unavailable)?.connect_lazy();
         let mut connection = Connection { channel, token: None };
         if let Some(request) = build_authenticate_request(config).map_err(Status::unavailable)? {
-            let response: AuthenticateResponse = connection.call(AUTHENTICATE_METHOD, request).await?;
+            let response: AuthenticateResponse = connection.call_method(AUTHENTICATE_METHOD, request).await?;
             let mut token: AsciiMetadataValue = response
                 .token
                 .parse()
@@ -80,7 +85,7 @@ impl Member {
 }
 
 impl Connection {
-    async fn call<Q, R>(&self, method: &'static str, message: Q) -> Result<R, Status>
+    async fn call_method<Q, R>(&self, method: &'static str, message: Q) -> Result<R, Status>
     where
         Q: Message + 'static,
         R: Message + Default + 'static,

@@ -74,7 +74,7 @@ impl EtcdBackend {
         [&self.key_prefix, key].concat()
     }
 
-    async fn call<Q, R>(
+    async fn call_method<Q, R>(
         &self,
         method: &'static str,
         request: Q,
@@ -88,7 +88,7 @@ impl EtcdBackend {
         let member_count = self.members.len();
         let mut attempts = (first_index..).map(|position| {
             let (index, request) = (position % member_count, request.clone());
-            async move { (index, self.members[index].call(&self.config, method, request).await) }
+            async move { (index, self.members[index].call_method(&self.config, method, request).await) }
         });
         let mut errors = vec!["no answer".to_owned(); member_count];
         let run_attempts = async {
@@ -134,8 +134,9 @@ impl EtcdBackend {
     ) -> Result<TransactionResponse, StoreError> {
         let operations =
             operations.map(|operation| OperationRequest { operation: Some(operation) }).collect();
-        let response: TransactionResponse =
-            self.call(TRANSACTION_METHOD, TransactionRequest { compares, operations }, HEDGE_DELAY).await?;
+        let response: TransactionResponse = self
+            .call_method(TRANSACTION_METHOD, TransactionRequest { compares, operations }, HEDGE_DELAY)
+            .await?;
         if let Some(header) = &response.header {
             self.latest_revision.store(header.revision, Ordering::Relaxed);
         }
@@ -149,7 +150,7 @@ impl Backend for EtcdBackend {
         true
     }
 
-    async fn read(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
+    async fn read_keys(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
         let operations = keys.iter().map(|key| {
             Operation::Range(RangeRequest { key: self.add_prefix(key), ..RangeRequest::default() })
         });
@@ -161,7 +162,7 @@ impl Backend for EtcdBackend {
             .collect())
     }
 
-    async fn scan(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
+    async fn scan_keys(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
         let mut request = RangeRequest {
             key: self.key_prefix.clone(),
             // '0' is the successor of '/'.
@@ -171,7 +172,8 @@ impl Backend for EtcdBackend {
         };
         let mut entries = Vec::new();
         loop {
-            let page: RangeResponse = self.call(RANGE_METHOD, request.clone(), SCAN_HEDGE_DELAY).await?;
+            let page: RangeResponse =
+                self.call_method(RANGE_METHOD, request.clone(), SCAN_HEDGE_DELAY).await?;
             if request.revision == 0 {
                 request.revision = page.header.map_or(0, |header| header.revision);
             }
@@ -188,7 +190,11 @@ impl Backend for EtcdBackend {
         }
     }
 
-    async fn transact(&self, conditions: &[Condition], writes: &[Write]) -> Result<bool, StoreError> {
+    async fn apply_transaction(
+        &self,
+        conditions: &[Condition],
+        writes: &[Write],
+    ) -> Result<bool, StoreError> {
         let compares = conditions.iter().map(|condition| {
             let key = self.add_prefix(&condition.key);
             match &condition.value {
@@ -208,14 +214,14 @@ impl Backend for EtcdBackend {
         Ok(self.run_transaction(compares.collect(), operations).await?.succeeded)
     }
 
-    async fn compact(&self) -> Result<(), StoreError> {
+    async fn compact_history(&self) -> Result<(), StoreError> {
         let latest_revision = self.latest_revision.load(Ordering::Relaxed);
         let revision = self.next_compaction_revision.swap(latest_revision, Ordering::Relaxed);
         if revision == 0 {
             return Ok(());
         }
         let member = &self.members[self.preferred_index.load(Ordering::Relaxed)];
-        let call = member.call(&self.config, COMPACT_METHOD, CompactionRequest { revision });
+        let call = member.call_method(&self.config, COMPACT_METHOD, CompactionRequest { revision });
         match timeout(CALL_TIMEOUT, call).await {
             Ok(Ok(())) => Ok(()),
             // Another client has already compacted further.

@@ -20,7 +20,7 @@ pub const HOST_NQN: &str = "nqn.2014-08.org.example:host-0";
 const CERTIFICATE_VALIDITY: Duration = Duration::from_secs(86_400);
 
 /// Polls `condition` until it yields a value.
-pub async fn wait_for<T>(description: &str, mut condition: impl AsyncFnMut() -> Option<T>) -> T {
+pub async fn wait_until<T>(description: &str, mut condition: impl AsyncFnMut() -> Option<T>) -> T {
     let poll = async {
         loop {
             match condition().await {
@@ -117,7 +117,7 @@ pub async fn start_nodes(
 pub async fn wait_for_online_nodes(client: &Client, node_count: usize) {
     let is_online =
         async || (client.get_cluster().await.ok()?.online_node_count == node_count as u64).then_some(());
-    wait_for("the nodes to be online", is_online).await;
+    wait_until("the nodes to be online", is_online).await;
 }
 
 pub async fn assert_condition(client: &Client, condition: Condition) {

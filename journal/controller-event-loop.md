@@ -1,0 +1,32 @@
+# Controller: one event loop, short reads and paced joins
+
+**Problem.** A failover waits for the controller, so nothing else may hold it up: a listing of 45,000 volumes, a frozen node, a client that does not read. The figures below come from `cargo bench -p voldrain-controller`, on a 32-core machine whose load average was 45 to 220, so differences below a factor of two in time mean little.
+
+## Reading the state
+
+| Option | Outcome |
+|---|---|
+| A read-write lock around the reconciler | A reader holds up the writer for a whole listing. Not built |
+| A copy of all views, updated from changes | Doubles the memory and the work of every change. Not built |
+| Closures sent to the owning thread, 250 items each | Chosen. JSON is produced on another runtime. 45,000 volumes list in 0.54 to 0.68 s |
+
+A filter that matches few volumes still scans them all in one read: 7 ms at 45,000 and 21 ms at 150,000. A dry run takes 14 to 44 ms at 300 nodes. Both delay a failover by that much.
+
+Waiting is a call of its own, not a mode of each command. A command that also waited would be interrupted when the leader changes, and the client could not tell a refusal from a lost wait. A waiter evaluates its condition after each change and then pauses for ten times what that took.
+
+## All nodes joining at once
+
+After an election every node asks for its snapshot, which lists all peers. The first version built all snapshots in one pass, and each connection's write buffer then kept its snapshot's size. Admitting 128 nodes at a time and releasing the buffer were made together and not measured apart.
+
+| Nodes | Peak memory in a cold start, before | After |
+|---|---|---|
+| 300 | 202 MiB | 114 to 133 MiB |
+| 1,000 | 815 to 892 MiB | 296 MiB |
+
+The time did not improve. A cold start takes 1.2 to 1.5 CPU seconds at 300 nodes and 5.8 at 1,000, and a single pass in it can take more than 250 ms. The profile is flat: no function has more than 7%. A takeover at 1,000 nodes therefore takes 7.5 s, above the goal of 5 s that 300 nodes meet. The next step would be to send a reconnecting node only the changes since its revision.
+
+**Wrong guess.** Answering the API as soon as the records were loaded looked best for the cold start: 0.48 s. But for the next half second that leader knew no node as online and listed every volume as unavailable. It now holds requests until the nodes have reported.
+
+## Creating volumes
+
+Creation grows faster than the fleet: 0.7 s, 10 to 20 s and 60 to 104 s for 4,500, 45,000 and 150,000 volumes. The likely cause, not confirmed by a profile, is that each new path of a host changes the discovery log on all its other nodes. It is within the goal of 60 s for 45,000 and was left alone.
