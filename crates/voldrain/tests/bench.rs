@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use voldrain_cluster::{ClusterGuard, ClusterSpec, LocalCluster};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_voldrain");
-const SMALL_CYCLE: &str = "bench patch-cycle --volumes 40 --volume-size 256KiB --hosts 4 --iops 200 --probes 1 \
+const SMALL_CYCLE: &str = "bench patch-cycle --closed-ports --volumes 40 --volume-size 256KiB --hosts 4 --iops 200 --probes 1 \
     --warm-up 200ms --seed 1";
 
 /// Temporary clusters and relative paths are in `directory`.

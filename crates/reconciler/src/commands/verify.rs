@@ -22,8 +22,10 @@ impl Reconciler {
     pub(super) fn start_verify(&mut self, id: CommandId, name: &str) -> Result<(), ApiError> {
         let volume_id = self.find_volume(name)?;
         let volume = &self.volumes[&volume_id];
-        if !self.is_movable(volume) {
-            let cause = self.describe_volume(volume).unwrap_or_else(|| "its target is moving".into());
+        // A target that has not seen the latest roles would skip a replica that is listed as in sync.
+        if !self.is_movable(volume) || volume.get_current_status().is_none() {
+            let cause =
+                self.describe_volume(volume).unwrap_or_else(|| "its target or its roles are changing".into());
             return Err(ApiError::new(
                 ErrorKind::Unavailable,
                 format!("volume {name} cannot be verified now: {cause}"),
