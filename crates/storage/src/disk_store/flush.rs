@@ -3,7 +3,7 @@
 //! A flush freezes the changes of all replicas, waits until their frames are durable, and writes them
 //! to the page cache.
 
-use voldrain_types::ReplicaId;
+use voldrain_types::{BLOCK_SIZE, ReplicaId};
 
 use super::DiskStore;
 use crate::ALL_BLOCKS;
@@ -25,6 +25,8 @@ struct Flush {
 pub struct Flusher {
     /// The sum of `Replica::get_dirty_bytes`.
     pub dirty_bytes: u64,
+    /// Blocks zeroed since the last flush began. They take no memory, but only a flush frees their space.
+    pub zeroed_block_count: u64,
     /// The replicas whose `changes` are not empty, and possibly deleted ones.
     pub dirty_replicas: Vec<ReplicaId>,
     flush: Option<Flush>,
@@ -81,10 +83,12 @@ impl DiskStore {
     fn begin_flush(&mut self) {
         let (config, is_checkpoint_due) = (&self.disk.config, self.is_checkpoint_due());
         if !is_checkpoint_due
+            && self.flusher.zeroed_block_count <= config.flush_bytes / BLOCK_SIZE as u64
             && self.flusher.dirty_bytes <= config.flush_bytes.min(config.max_dirty_bytes / 4)
         {
             return;
         }
+        self.flusher.zeroed_block_count = 0;
         let mut remaining_replicas = std::mem::take(&mut self.flusher.dirty_replicas);
         remaining_replicas.sort_unstable();
         remaining_replicas.dedup();

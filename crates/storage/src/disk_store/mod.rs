@@ -130,7 +130,8 @@ impl DiskStore {
             LogRecord::Apply { replica: id, record } => {
                 let Some(replica) = self.replicas.get_mut(id) else { return };
                 let (was_clean, previous_bytes) = (replica.changes.is_empty(), replica.get_dirty_bytes());
-                replica.apply_record(record);
+                self.flusher.zeroed_block_count =
+                    replica.apply_record(record).saturating_add(self.flusher.zeroed_block_count);
                 self.flusher.dirty_bytes += replica.get_dirty_bytes() - previous_bytes;
                 if was_clean && !replica.changes.is_empty() {
                     self.flusher.dirty_replicas.push(*id);

@@ -63,9 +63,14 @@ impl Replica {
         self.frozen_changes.as_deref().into_iter().chain([&self.changes])
     }
 
-    pub fn apply_record(&mut self, record: &Record) {
+    /// Returns the number of blocks that newly committed entries have zeroed.
+    pub fn apply_record(&mut self, record: &Record) -> u64 {
+        let mut zeroed_block_count = 0;
         self.state.apply(record, |entry| {
             let blocks = entry.operation.get_blocks();
+            if matches!(entry.operation, Operation::Zero { .. }) {
+                zeroed_block_count = (blocks.end - blocks.start).saturating_add(zeroed_block_count);
+            }
             let data = match entry.operation {
                 Operation::Write { data, .. } => Some(data),
                 Operation::StartEpoch | Operation::Zero { .. } => None,
@@ -77,7 +82,7 @@ impl Replica {
                 is_conditional: false,
             });
         });
-        let Record::Install { extents, .. } = record else { return };
+        let Record::Install { extents, .. } = record else { return zeroed_block_count };
         for extent in extents {
             let data = match &extent.content {
                 ExtentContent::Data(data) => Some(data.clone()),
@@ -91,6 +96,7 @@ impl Replica {
                 is_conditional: true,
             });
         }
+        zeroed_block_count
     }
 
     pub fn freeze_changes(&mut self) {

@@ -141,6 +141,18 @@ fn zeroing_a_volume_frees_its_space_and_is_a_change() {
 }
 
 #[test]
+fn zeroing_frees_space_without_a_later_write() {
+    let (disk, mut store) = create_store(1);
+    for block in 0..64 {
+        commit_write(&mut store, REPLICA, block, 7);
+    }
+    write_checkpoint(&mut store);
+    commit_operation(&mut store, REPLICA, Operation::Zero { first_block: 0, block_count: 64 });
+    run_until_idle(&mut store);
+    assert!(disk.get_allocated_bytes("replica-") < 8 * BLOCK_SIZE as u64);
+}
+
+#[test]
 fn one_scan_finds_the_only_change_in_a_large_replica() {
     let (_disk, mut store) = create_store(1);
     for block in (0..BLOCKS_IN_100_GIB).step_by(20_000) {
