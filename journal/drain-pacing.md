@@ -16,6 +16,12 @@ state cannot reach them by mistake. At most 240 planned changes wait in the queu
 A slot that is taken when preparation starts lets one frozen host occupy the window until its deadlines
 expire. Preparation holds no I/O, so it is not limited at all, and a slot covers commit to first service.
 
+## The signal
+
+The window first shrank on any pause above 10 ms. On a disk whose sync takes 5 ms every pause is that long, so
+every drain would run at the minimum window and gain nothing. A pause now also has to be three times the shortest
+recent one.
+
 ## Figures
 
 A model of 300 nodes on simulated time, so these show the control loop and not real pauses
@@ -25,7 +31,7 @@ A model of 300 nodes on simulated time, so these show the control loop and not r
 |---|---|---|---|
 | Default, 15 ms a transaction, 2 ms pauses | 0.42 s | 15 | 119 |
 | 1 ms a transaction | 0.36 s | 15 | 119 |
-| 50 ms pauses | 1.58 s | 59 | 64 |
+| Pauses grow from 2 to 50 ms | 1.58 s | 59 | 65 |
 | 300 ms a transaction | 18.6 s | 62 | 48 |
 | No pacing | 0.34 s | 14 | 119 |
 | No batching, 5 ms a transaction | 7.65 s | 1,502 | 1 |

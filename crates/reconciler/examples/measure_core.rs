@@ -104,8 +104,8 @@ fn measure_pacing() {
         model.config.mechanisms = mechanisms;
         model.restart_controller();
         model.wait_until_healthy();
-        (model.activation_time, model.store_latency) =
-            (Duration::from_millis(pause_ms), Duration::from_millis(store_latency_ms));
+        model.set_pauses(Duration::from_millis(2), Duration::from_millis(pause_ms));
+        model.store_latency = Duration::from_millis(store_latency_ms);
         let (wave, transaction_count) = (Vec::from_iter((0..300).step_by(30)), model.transaction_count);
         model.drain(&wave, "patch", false);
         let elapsed = model.wait_for_state(&wave, NodeState::Drained);

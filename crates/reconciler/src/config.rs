@@ -70,7 +70,7 @@ pub struct PacingConfig {
     pub max_per_source: usize,
     pub max_per_destination: usize,
     pub max_per_host: usize,
-    /// A switchover that holds I/O for longer shrinks the window.
+    /// A switchover that holds I/O for longer, and three times as long as the fastest, shrinks the window.
     #[serde(with = "humantime_serde")]
     pub pause_threshold: Duration,
     /// A transaction that takes longer shrinks the window.

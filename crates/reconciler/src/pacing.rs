@@ -13,6 +13,10 @@ use crate::{Config, PacingConfig};
 
 /// The pauses of one batch arrive together, and count as one signal.
 const DECREASE_INTERVAL: Duration = Duration::from_millis(50);
+/// On slow disks every pause is long, and fewer moves would not shorten it. So a pause signals
+/// congestion only if it also exceeds the shortest recent one by this factor.
+const CONGESTION_FACTOR: u32 = 3;
+const SHORTEST_PAUSE_LIFETIME: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Resource {
@@ -26,6 +30,8 @@ pub(crate) struct Pacer {
     is_enabled: bool,
     window: usize,
     next_change_at: Timestamp,
+    shortest_pause: Duration,
+    shortest_pause_expires_at: Timestamp,
     slots: FxHashMap<VolumeId, SmallVec<[Resource; 3]>>,
     usage: FxHashMap<Resource, usize>,
 }
@@ -37,6 +43,8 @@ impl Pacer {
             window: config.pacing.initial_window,
             config: config.pacing.clone(),
             next_change_at: Timestamp::ZERO,
+            shortest_pause: Duration::ZERO,
+            shortest_pause_expires_at: Timestamp::ZERO,
             slots: FxHashMap::default(),
             usage: FxHashMap::default(),
         }
@@ -85,7 +93,11 @@ impl Pacer {
     }
 
     pub fn record_pause(&mut self, now: Timestamp, pause: Duration) {
-        if pause > self.config.pause_threshold {
+        if pause <= self.shortest_pause || now >= self.shortest_pause_expires_at {
+            self.shortest_pause = pause;
+            self.shortest_pause_expires_at = now + SHORTEST_PAUSE_LIFETIME;
+        }
+        if pause > self.config.pause_threshold.max(CONGESTION_FACTOR * self.shortest_pause) {
             self.shrink_window(now);
         } else if now >= self.next_change_at {
             self.window = (self.window + 1).min(self.config.max_window);

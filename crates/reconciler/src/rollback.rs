@@ -4,10 +4,11 @@
 //! epoch is reused. Nodes keep serving with the state that they have.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use voldrain_api::{ApiError, ErrorKind, RecoverStoreRequest};
 use voldrain_types::control::Hello;
-use voldrain_types::{Epoch, MembershipVersion, NodeId, ReplicaId, StoreRevision, VolumeId};
+use voldrain_types::{Epoch, MembershipVersion, NodeId, ReplicaId, StoreRevision, Timestamp, VolumeId};
 
 use crate::commit::Priority;
 use crate::liveness::FailureDetector;
@@ -19,6 +20,8 @@ const REVISION_MARGIN: u64 = 1 << 20;
 const IDENTIFIERS_PER_REVISION: u64 = 1 << 16;
 const HOST_IDENTIFIER_MARGIN: u32 = 1 << 20;
 const NODE_IDENTIFIER_MARGIN: u32 = 1 << 11;
+/// The time in which a running node is refused and connects again with its inventory.
+const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct RollbackState {
     /// The revision at which this leader started. No node can have seen a later one from another.
@@ -27,6 +30,7 @@ pub(crate) struct RollbackState {
     highest_seen: u64,
     /// The evidence, and what to do next.
     pub description: Option<String>,
+    detected_at: Timestamp,
     loaded_last_replica: ReplicaId,
     /// The latest `Hello` with an inventory from each node name, since the detection.
     reports: BTreeMap<String, Hello>,
@@ -38,6 +42,7 @@ impl RollbackState {
             loaded_revision: cluster.revision,
             loaded_last_replica: cluster.last_replica,
             highest_seen: 0,
+            detected_at: Timestamp::ZERO,
             description: None,
             reports: BTreeMap::new(),
         }
@@ -104,6 +109,7 @@ impl Reconciler {
         );
         tracing::error!("{description}");
         self.rollback.description = Some(description.clone());
+        self.rollback.detected_at = self.now;
         self.change_count += 1;
         // A deposed leader sees the same evidence. This transaction fails in that case.
         self.writes.request_confirmation();
@@ -136,9 +142,18 @@ impl Reconciler {
                 "accept_rollback must be true: changes after the backup that no running node knows of are lost",
             ));
         }
-        if self.rollback.description.take().is_none() {
+        if !self.rollback.is_detected() {
             return Ok(());
         }
+        if self.rollback.reports.len() < self.nodes.len()
+            && self.now < self.rollback.detected_at + INVENTORY_TIMEOUT
+        {
+            return Err(ApiError::new(
+                ErrorKind::Unavailable,
+                "nodes are still reporting their volumes; try again",
+            ));
+        }
+        self.rollback.description = None;
         let cluster = &mut self.cluster;
         let revision = cluster.revision.0.max(self.rollback.highest_seen) + REVISION_MARGIN;
         let identifier_floor = revision * IDENTIFIERS_PER_REVISION;

@@ -182,10 +182,10 @@ fn node_that_is_already_down_drains_and_retires() {
 }
 
 /// Returns the sizes of the batches in which 900 targets move.
-fn measure_batches(config: Config, activation_time: Duration) -> Vec<usize> {
+fn measure_batches(config: Config, unloaded_pause: Duration, activation_time: Duration) -> Vec<usize> {
     let mut model = Model::with_config(30, 3, config);
     model.create_fleet(2700);
-    model.activation_time = activation_time;
+    model.set_pauses(unloaded_pause, activation_time);
     let wave: Vec<usize> = (0..30).step_by(3).collect();
     model.drain(&wave, "patch", false);
     model.wait_for_state(&wave, NodeState::Drained);
@@ -195,17 +195,23 @@ fn measure_batches(config: Config, activation_time: Duration) -> Vec<usize> {
 #[test]
 fn long_pauses_shrink_the_batches() {
     let config = Config::default();
-    let fast = measure_batches(config.clone(), Duration::from_millis(1));
-    let slow = measure_batches(config.clone(), Duration::from_millis(100));
+    let fast = measure_batches(config.clone(), Duration::from_millis(1), Duration::from_millis(1));
+    let slow = measure_batches(config.clone(), Duration::from_millis(1), Duration::from_millis(100));
     assert!(*fast.iter().max().unwrap() > config.pacing.initial_window);
     assert_eq!(slow[slow.len() / 2], config.pacing.min_window);
+}
+
+#[test]
+fn pauses_that_are_long_without_any_load_do_not_shrink_the_batches() {
+    let batches = measure_batches(Config::default(), Duration::from_millis(20), Duration::from_millis(30));
+    assert!(*batches.iter().max().unwrap() > Config::default().pacing.initial_window);
 }
 
 #[test]
 fn without_batching_each_move_takes_a_transaction() {
     let mut config = Config::default();
     config.mechanisms.batching = false;
-    assert!(measure_batches(config, Duration::ZERO).iter().all(|&size| size == 1));
+    assert!(measure_batches(config, Duration::ZERO, Duration::ZERO).iter().all(|&size| size == 1));
 }
 
 #[test]

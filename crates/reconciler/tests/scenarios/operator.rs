@@ -89,6 +89,16 @@ impl Model {
         .unwrap();
     }
 
+    /// Moves one target with a pause of `unloaded`, and makes later switchovers take `loaded`.
+    pub fn set_pauses(&mut self, unloaded: std::time::Duration, loaded: std::time::Duration) {
+        self.activation_time = unloaded;
+        let volume = self.core.get_volume("volume-0").unwrap();
+        let to = volume.replicas.into_iter().find(|replica| replica.node != volume.target_node).unwrap().node;
+        self.execute(Command::Move { volume: volume.name, request: api::MoveRequest { to } }).unwrap();
+        self.wait_until("the move ends", |model| model.core.get_summary().pending_move_count == 0);
+        self.activation_time = loaded;
+    }
+
     pub fn cordon(&mut self, nodes: &[usize], label: &str) {
         self.execute(Command::Cordon(api::LabelRequest { nodes: get_names(nodes), label: label.into() }))
             .unwrap();

@@ -117,6 +117,8 @@ fn recovery_preserves_the_replicas_that_no_node_can_describe() {
     let assignments = model.nodes[3].assignments.clone();
     (0..6).for_each(|index| model.start_node(index));
     model.run_for(Duration::from_secs(1));
+    assert_eq!(model.execute(build_recovery(true)).unwrap_err().kind, ErrorKind::Unavailable);
+    model.run_for(Duration::from_secs(3));
     model.execute(build_recovery(true)).unwrap();
     model.wait_until("the node has a snapshot", |model| model.nodes[3].refusal.is_none());
     let preserved = model.nodes[3].preserved_replicas.clone().unwrap();
