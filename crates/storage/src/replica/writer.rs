@@ -101,7 +101,6 @@ impl Writer<'_> {
             while change.is_conditional && block < change.blocks.end {
                 let (state, end) = cursor.find_state(block, Some(change.stamp));
                 let is_rejected = match state {
-                    BlockState::Zeros(SequenceNumber(0)) => change.stamp.0 == 0 && change.data.is_none(),
                     BlockState::Zeros(stamp) | BlockState::Stored { stamp, .. } => stamp > change.stamp,
                     BlockState::Skipped | BlockState::Unreadable => false,
                 };
