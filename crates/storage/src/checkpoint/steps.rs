@@ -23,10 +23,10 @@ pub enum Step {
     Plan(Vec<(Arc<ReplicaFile>, DirtyRanges)>),
     WriteBack(Vec<(Arc<ReplicaFile>, Range<u64>)>),
     Sync(Arc<ReplicaFile>),
-    /// Runs after all others. Removes the segments from `checkpoint.segment_count` on.
+    /// Runs after all others. `surplus_segment` has the index `checkpoint.segment_count` and is removed.
     Commit {
         checkpoint: Checkpoint,
-        surplus_segments: Vec<Segment>,
+        surplus_segment: Option<Segment>,
     },
 }
 
@@ -44,10 +44,10 @@ impl Step {
                 }
             }
             Self::Sync(file) => use_descriptor(disk, &file, |descriptor| descriptor.sync_data())?,
-            Self::Commit { checkpoint, mut surplus_segments } => {
+            Self::Commit { checkpoint, surplus_segment } => {
                 checkpoint.write_file(&*disk.file_system)?;
-                while surplus_segments.pop().is_some() {
-                    let name = get_segment_name(checkpoint.segment_count + surplus_segments.len());
+                if surplus_segment.is_some() {
+                    let name = get_segment_name(checkpoint.segment_count);
                     let result =
                         disk.file_system.remove_file(&name).and_then(|()| disk.file_system.sync_directory());
                     result.map_err(add_context("remove", &name))?;

@@ -28,8 +28,8 @@ struct RunningCheckpoint {
 
 #[derive(Default)]
 pub struct Checkpointer {
-    /// Whether the checkpoint removes segments, whose names must not be reused meanwhile.
-    pub is_removing_segments: bool,
+    /// Whether the checkpoint removes a segment, whose name must not be reused meanwhile.
+    pub is_removing_segment: bool,
     running: Option<RunningCheckpoint>,
     is_requested: bool,
     start_time: Timestamp,
@@ -111,16 +111,14 @@ impl DiskStore {
             }
         }
         let retained_bytes = 2 * (self.get_log_bytes() + self.disk.config.segment_bytes);
-        let surplus_segments = if self.is_creating_segment {
-            Vec::new()
-        } else {
-            self.log.remove_surplus_segments(retained_bytes)
-        };
-        self.checkpointer.is_removing_segments = !surplus_segments.is_empty();
+        // One segment at a time, because a file system that discards freed blocks stalls the device.
+        let surplus_segment =
+            if self.is_creating_segment { None } else { self.log.remove_surplus_segment(retained_bytes) };
+        self.checkpointer.is_removing_segment = surplus_segment.is_some();
         checkpoint.segment_count = self.log.get_segment_count();
         let running = self.checkpointer.running.as_mut().expect("begin_checkpoint was called");
         running.steps.push_back(Step::Plan(unsynced_files));
-        running.commit_step = Some(Step::Commit { checkpoint, surplus_segments });
+        running.commit_step = Some(Step::Commit { checkpoint, surplus_segment });
     }
 
     /// Returns the next step. They run one at a time until the log approaches its limit.
@@ -149,7 +147,7 @@ impl DiskStore {
             self.statistics.checkpoint_count += 1;
             self.log.release_frames(running.last_frame);
             self.checkpointer.covered_log_bytes = running.total_log_bytes;
-            self.checkpointer.is_removing_segments = false;
+            self.checkpointer.is_removing_segment = false;
             self.checkpointer.running = None;
         }
     }

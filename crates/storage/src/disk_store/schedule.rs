@@ -36,7 +36,7 @@ impl DiskStore {
         if self.is_shutting_down {
             return None;
         }
-        if !self.is_creating_segment && !self.checkpointer.is_removing_segments && self.log.needs_segment() {
+        if !self.is_creating_segment && !self.checkpointer.is_removing_segment && self.log.needs_segment() {
             self.is_creating_segment = true;
             return Some(Task::CreateSegment { index: self.log.get_segment_count() });
         }

@@ -212,17 +212,12 @@ impl LogWriter {
         self.segments.push(segment);
     }
 
-    /// Removes the last segments while they are free and the others have `retained_bytes` of space.
-    pub fn remove_surplus_segments(&mut self, retained_bytes: u64) -> Vec<Segment> {
-        let mut total_length: u64 = self.segments.iter().map(|segment| segment.length).sum();
-        let mut count = self.segments.len();
-        while self.is_segment_free(count - 1)
-            && total_length - self.segments[count - 1].length >= retained_bytes
-        {
-            count -= 1;
-            total_length -= self.segments[count].length;
-        }
-        self.segments.split_off(count)
+    /// Removes the last segment if it is free and the others have `retained_bytes` of space.
+    pub fn remove_surplus_segment(&mut self, retained_bytes: u64) -> Option<Segment> {
+        let last_index = self.segments.len() - 1;
+        let other_bytes: u64 = self.segments[..last_index].iter().map(|segment| segment.length).sum();
+        let is_surplus = self.is_segment_free(last_index) && other_bytes >= retained_bytes;
+        self.segments.pop_if(|_| is_surplus)
     }
 
     pub fn release_frames(&mut self, last_frame: u64) {

@@ -91,7 +91,7 @@ fn log_shrinks_after_a_burst() {
         StoreConfig { min_checkpoint_bytes: u64::MAX, max_log_bytes: u64::MAX, ..StoreConfig::new_small() };
     let mut store = DiskStore::open(Arc::new(disk.clone()), config).unwrap();
     store.create_replica(REPLICA, VolumeId(1));
-    for write_count in [500, 10, 10, 10] {
+    for write_count in [500].into_iter().chain([10; 70]) {
         for pattern in 0..write_count {
             commit_write(&mut store, REPLICA, 0, pattern);
             run_until_idle(&mut store);
