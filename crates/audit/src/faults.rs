@@ -1,0 +1,273 @@
+//! Faults. Each one lasts for a drawn time and is then undone, without any repair of the cluster.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::prelude::*;
+use rustix::process::Signal;
+use serde_json::json;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::api::{get_items, get_text};
+use crate::cluster::{Daemon, NVME_PORT, REPLICATION_PORT};
+use crate::load::HOST_COUNT;
+use crate::network::get_host_number;
+use crate::report;
+use crate::scenario::Fixture;
+use crate::shell::run_command;
+
+/// The dynamic loader expands `$LIB`.
+const FAKETIME_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Fault {
+    KillNode,
+    TerminateNode,
+    FreezeNode,
+    KillController,
+    FreezeController,
+    KillEtcd,
+    FreezeEtcd,
+    KillAll,
+    IsolateNode,
+    IsolateNodeWithHost,
+    IsolateController,
+    IsolateEtcd,
+    RandomPartition,
+    OneWayPartition,
+    BlockDataPorts,
+    BlockHostPath,
+    HoldBytes,
+    HoldBytesAcrossEpochs,
+    OldDisk,
+    EmptyDisk,
+    FullDisk,
+    SkewClock,
+}
+
+impl Fault {
+    /// The system tolerates one such fault for each volume at a time.
+    pub fn loses_data(self) -> bool {
+        matches!(self, Self::OldDisk | Self::EmptyDisk)
+    }
+
+    pub fn needs_etcd(self) -> bool {
+        matches!(self, Self::KillEtcd | Self::FreezeEtcd | Self::IsolateEtcd)
+    }
+}
+
+fn draw_duration(rng: &mut StdRng, range_ms: std::ops::Range<u64>) -> Duration {
+    Duration::from_millis(rng.random_range(range_ms))
+}
+
+pub async fn inject_fault(fixture: &Fixture, fault: Fault, mut rng: StdRng) -> Result<()> {
+    use Fault::*;
+    let cluster = &fixture.cluster;
+    sleep(draw_duration(&mut rng, 0..2000)).await;
+    let range_ms = [10..300, 300..2000, 2000..4500, 2000..4500, 4500..8000].choose(&mut rng).cloned();
+    let duration = draw_duration(&mut rng, range_ms.expect("the array is not empty"));
+    let node_index = rng.random_range(0..cluster.nodes.len());
+    let node = &cluster.nodes[node_index];
+    let controller = &cluster.controllers[fixture.api.get_leader_index()];
+    let etcd_member = cluster.etcd_members.choose(&mut rng).unwrap_or(controller);
+    let host_index = rng.random_range(0..HOST_COUNT);
+    let host_number = get_host_number(host_index);
+    report::log(format!("fault {fault:?} for {duration:?}"));
+    report::add_count("faults", 1);
+    report::add_count(&format!("faults.{fault:?}"), 1);
+
+    let daemon_numbers = cluster.list_daemons().map(|daemon| daemon.number);
+    let all_numbers: Vec<u8> = daemon_numbers.chain((0..HOST_COUNT).map(get_host_number)).collect();
+    let list_links_from = |side: &[u8]| -> Vec<(u8, u8)> {
+        let others = all_numbers.iter().filter(|number| !side.contains(number));
+        others.flat_map(|&other| side.iter().map(move |&number| (number, other))).collect()
+    };
+    let add_reverse_links = |links: Vec<(u8, u8)>| -> Vec<(u8, u8)> {
+        links.into_iter().flat_map(|(sender, receiver)| [(sender, receiver), (receiver, sender)]).collect()
+    };
+    let isolate = async |side: &[u8]| {
+        block_links(fixture, &add_reverse_links(list_links_from(side)), "", duration).await
+    };
+    match fault {
+        KillNode => restart_daemon(node, Signal::KILL, duration).await,
+        TerminateNode => restart_daemon(node, Signal::TERM, duration).await,
+        KillController => restart_daemon(controller, Signal::KILL, duration).await,
+        KillEtcd => restart_daemon(etcd_member, Signal::KILL, duration).await,
+        FreezeNode => freeze_daemon(node, duration).await,
+        FreezeController => freeze_daemon(controller, duration).await,
+        FreezeEtcd => freeze_daemon(etcd_member, duration).await,
+        KillAll => restart_all_daemons(fixture, &mut rng).await,
+        IsolateNode => isolate(&[node.number]).await,
+        IsolateNodeWithHost => isolate(&[node.number, host_number]).await,
+        IsolateController => isolate(&[controller.number]).await,
+        IsolateEtcd => isolate(&[etcd_member.number]).await,
+        RandomPartition => {
+            let side: Vec<u8> = all_numbers.iter().copied().filter(|_| rng.random_bool(0.4)).collect();
+            isolate(&side).await
+        }
+        OneWayPartition => {
+            let mut links =
+                list_links_from(&[if rng.random_bool(0.75) { node.number } else { controller.number }]);
+            let (is_reversed, is_partial) = (rng.random_bool(0.5), rng.random_bool(0.5));
+            links.retain(|_| !is_partial || rng.random_bool(0.5));
+            links.iter_mut().filter(|_| is_reversed).for_each(|link| *link = (link.1, link.0));
+            block_links(fixture, &links, "", duration).await
+        }
+        BlockDataPorts => {
+            let ports = [
+                format!("{REPLICATION_PORT}"),
+                format!("{NVME_PORT}"),
+                format!("{REPLICATION_PORT}, {NVME_PORT}"),
+            ];
+            let filter = format!(
+                "meta l4proto tcp ct original proto-dst {{ {} }}",
+                ports[rng.random_range(0..ports.len())]
+            );
+            block_links(fixture, &add_reverse_links(list_links_from(&[node.number])), &filter, duration).await
+        }
+        BlockHostPath => block_links(fixture, &[(host_number, node.number)], "", duration).await,
+        HoldBytes => {
+            let abandon_after = draw_duration(&mut rng, 20..200);
+            fixture.load.hosts[host_index]
+                .hold_path(node_index, abandon_after + duration, abandon_after, false)
+                .await;
+            sleep(duration).await;
+            Ok(())
+        }
+        HoldBytesAcrossEpochs => hold_bytes_across_epochs(fixture, &mut rng).await,
+        OldDisk => restore_old_disk(node, duration, draw_duration(&mut rng, 0..1500)).await,
+        EmptyDisk => {
+            let _guard = node.lock.lock().await;
+            node.stop(Signal::KILL).await?;
+            run_command(&["rm", "-rf", &node.get_data_directory()]).await?;
+            sleep(duration).await;
+            node.start()
+        }
+        FullDisk => fill_disk(node, duration, rng.random_bool(0.5)).await,
+        SkewClock => {
+            skew_clock(if rng.random_bool(0.6) { node } else { controller }, duration, &mut rng).await
+        }
+    }
+}
+
+async fn block_links(fixture: &Fixture, links: &[(u8, u8)], filter: &str, duration: Duration) -> Result<()> {
+    let name = fixture.network.block_links(links, filter).await?;
+    report::log(format!("{name} blocks {links:?} {filter}"));
+    sleep(duration).await;
+    report::log(format!("{name} ends"));
+    fixture.network.unblock_links(&name).await
+}
+
+pub async fn restart_daemon(daemon: &Daemon, signal: Signal, downtime: Duration) -> Result<()> {
+    let _guard = daemon.lock.lock().await;
+    daemon.stop(signal).await?;
+    sleep(downtime).await;
+    daemon.start()
+}
+
+async fn freeze_daemon(daemon: &Daemon, duration: Duration) -> Result<()> {
+    let _guard = daemon.lock.lock().await;
+    daemon.send_signal(Signal::STOP)?;
+    sleep(duration).await;
+    daemon.send_signal(Signal::CONT)
+}
+
+async fn restart_all_daemons(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
+    // A daemon that another fault holds is left to it: waiting for it could deadlock with a node
+    // that needs the controller to finish its shutdown.
+    let restarts = fixture.cluster.list_daemons().filter(|daemon| daemon.lock.try_lock().is_ok());
+    let restarts = restarts.map(|daemon| restart_daemon(daemon, Signal::KILL, draw_duration(rng, 100..4000)));
+    futures::future::try_join_all(restarts).await.map(drop)
+}
+
+/// Holds a host's writes to a target, lets another target acknowledge their retries, and releases
+/// them after a failover may have returned the volume to the first one.
+async fn hold_bytes_across_epochs(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
+    // The volume with this index is busy, and is written by the host with the same index.
+    let host_index = rng.random_range(0..HOST_COUNT);
+    let path = format!("/v1/volumes/{}", fixture.load.volume_names[host_index]);
+    let volume = fixture.api.get(&path).await?;
+    let find_node_index =
+        |name: &serde_json::Value| fixture.load.node_names.iter().position(|node_name| name == node_name);
+    let mut replica_nodes = get_items(&volume["replicas"]).iter().map(|replica| &replica["node"]);
+    let destination = replica_nodes.find(|&name| *name != volume["target_node"]);
+    let (Some(target_index), Some(destination)) = (find_node_index(&volume["target_node"]), destination)
+    else {
+        return Ok(());
+    };
+    let duration = draw_duration(rng, 1200..2500);
+    let deadline = Instant::now() + duration;
+    fixture.load.hosts[host_index].hold_path(target_index, duration, Duration::from_millis(30), true).await;
+    fixture.api.send(&format!("{path}/move"), Some(&json!({"to": destination}))).await?;
+    sleep(Duration::from_millis(400)).await;
+    restart_daemon(fixture.cluster.get_node(get_text(destination))?, Signal::KILL, Duration::from_secs(1))
+        .await?;
+    sleep_until(deadline).await;
+    Ok(())
+}
+
+/// Restarts the node on a crash-consistent copy of its disk that is `age` old.
+async fn restore_old_disk(node: &Daemon, age: Duration, downtime: Duration) -> Result<()> {
+    let _guard = node.lock.lock().await;
+    let (data_directory, copy_directory) = (node.get_data_directory(), format!("{}/copy", node.mount_point));
+    fs::create_dir_all(&data_directory)?;
+    node.send_signal(Signal::STOP)?;
+    sleep(Duration::from_millis(50)).await;
+    run_command(&["cp", "--archive", &data_directory, &copy_directory]).await?;
+    node.send_signal(Signal::CONT)?;
+    sleep(age).await;
+    node.stop(Signal::KILL).await?;
+    run_command(&["rm", "-rf", &data_directory]).await?;
+    fs::rename(copy_directory, data_directory)?;
+    sleep(downtime).await;
+    node.start()
+}
+
+/// Ends with the documented remedy: free some space and restart the node.
+async fn fill_disk(node: &Daemon, duration: Duration, restarts_while_full: bool) -> Result<()> {
+    let _guard = node.lock.lock().await;
+    let resize =
+        async |size| run_command(&["mount", "-o", &format!("remount,size={size}"), &node.mount_point]).await;
+    // tmpfs refuses a size below its usage, which changes until the node is stopped.
+    node.send_signal(Signal::STOP)?;
+    sleep(Duration::from_millis(50)).await;
+    let usage = rustix::fs::statvfs(&node.mount_point)?;
+    resize((usage.f_blocks - usage.f_bfree).max(1) * usage.f_frsize).await?;
+    if restarts_while_full {
+        node.stop(Signal::KILL).await?;
+        node.start()?;
+    }
+    node.send_signal(Signal::CONT)?;
+    sleep(duration).await;
+    if node.is_running() {
+        node.stop(Signal::KILL).await?;
+    }
+    resize(4 << 30).await?;
+    node.start()
+}
+
+/// Runs the daemon with clocks that are too fast or too slow, or with a wall clock that jumps.
+async fn skew_clock(daemon: &Daemon, duration: Duration, rng: &mut StdRng) -> Result<()> {
+    let _guard = daemon.lock.lock().await;
+    let offset_file = format!("{}/clock", daemon.mount_point);
+    fs::write(&offset_file, "+0")?;
+    let mut environment = vec![("LD_PRELOAD", FAKETIME_LIBRARY)];
+    match ["+0 x0.2", "+0 x5"].get(rng.random_range(0..4)) {
+        Some(rate) => environment.push(("FAKETIME", rate)),
+        None => environment.extend([
+            ("FAKETIME_TIMESTAMP_FILE", offset_file.as_str()),
+            ("FAKETIME_CACHE_DURATION", "1"),
+            ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+        ]),
+    }
+    daemon.stop(Signal::KILL).await?;
+    daemon.start_with_environment(&environment)?;
+    for _ in 0..2 {
+        fs::write(format!("{offset_file}.new"), format!("{:+}", rng.random_range(-200_000..200_000)))?;
+        fs::rename(format!("{offset_file}.new"), &offset_file)?;
+        sleep(Duration::from_secs(1) + duration / 2).await;
+    }
+    daemon.stop(Signal::KILL).await?;
+    daemon.start()
+}

@@ -1,0 +1,62 @@
+//! Packet loss between processes on the loopback interface of a private network namespace.
+//!
+//! Each participant has a number N and the address 127.0.1.N. A connection is marked with the
+//! number of its initiator: a daemon's group ID, or the last byte of a host's source address.
+//! The check's own API calls have no number, so they reach every controller.
+
+use std::cell::Cell;
+use std::net::IpAddr;
+
+use anyhow::Result;
+
+use crate::shell::run_command;
+
+const FIRST_HOST_NUMBER: u8 = 100;
+
+pub fn get_address(number: u8) -> IpAddr {
+    IpAddr::from([127, 0, 1, number])
+}
+
+pub fn get_host_number(host_index: usize) -> u8 {
+    FIRST_HOST_NUMBER + host_index as u8
+}
+
+pub struct Network {
+    table_count: Cell<u32>,
+}
+
+impl Network {
+    pub async fn create() -> Result<Self> {
+        run_command(&["ip", "link", "set", "lo", "up"]).await?;
+        let rules: String = (1..get_host_number(crate::load::HOST_COUNT))
+            .map(|number| match number < FIRST_HOST_NUMBER {
+                true => format!("meta skgid {number} ct mark set {number};"),
+                false => format!("ip saddr {} ct mark set {number};", get_address(number)),
+            })
+            .collect();
+        let rules = format!("ct state != new accept; {rules}");
+        let table =
+            format!("table ip marks {{ chain output {{ type filter hook output priority 0; {rules} }}; }}");
+        run_command(&["nft", &table]).await?;
+        Ok(Self { table_count: Cell::new(0) })
+    }
+
+    /// Drops the packets of each (sender, receiver) pair that also match the nftables expression
+    /// `filter`. Returns the name to pass to `unblock_links`.
+    pub async fn block_links(&self, links: &[(u8, u8)], filter: &str) -> Result<String> {
+        let name = format!("fault{}", self.table_count.replace(self.table_count.get() + 1));
+        let mut rules = String::new();
+        for &(sender, receiver) in links {
+            rules += &format!("ct mark {sender} ip daddr {} {filter} drop;", get_address(receiver));
+            rules += &format!("ct mark {receiver} ip saddr {} {filter} drop;", get_address(sender));
+        }
+        let table =
+            format!("table ip {name} {{ chain input {{ type filter hook input priority 0; {rules} }}; }}");
+        run_command(&["nft", &table]).await?;
+        Ok(name)
+    }
+
+    pub async fn unblock_links(&self, name: &str) -> Result<()> {
+        run_command(&["nft", "delete", "table", "ip", name]).await
+    }
+}

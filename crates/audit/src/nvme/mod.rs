@@ -1,0 +1,16 @@
+//! A minimal multipath NVMe/TCP host that follows the decisions of the Linux driver.
+
+mod association;
+mod host;
+mod queue;
+
+pub use host::{Host, HostConfig};
+pub use queue::Command;
+
+fn read_u16(bytes: &[u8], offset: usize) -> u16 {
+    u16::from_le_bytes([bytes[offset], bytes[offset + 1]])
+}
+
+fn read_u32(bytes: &[u8], offset: usize) -> u32 {
+    u32::from(read_u16(bytes, offset)) | u32::from(read_u16(bytes, offset + 2)) << 16
+}

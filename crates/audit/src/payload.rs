@@ -1,0 +1,43 @@
+//! Block contents that identify the write, the volume and the address in every word.
+
+use crate::history::ZERO_VALUE;
+
+fn generate_words(address: u64, value: u64) -> impl Iterator<Item = u64> {
+    let step = (value ^ address.rotate_left(32)).wrapping_mul(0x9E37_79B9_7F4A_7C15) | 1;
+    [value, address].into_iter().chain((2u64..).map(move |index| step.wrapping_mul(index)))
+}
+
+pub fn encode_block(block: &mut [u8], address: u64, value: u64) {
+    for (bytes, word) in block.as_chunks_mut().0.iter_mut().zip(generate_words(address, value)) {
+        *bytes = word.to_le_bytes();
+    }
+}
+
+/// Returns the value of the write that produced `block`, or an error if no single write did.
+pub fn decode_block(block: &[u8], address: u64) -> Result<u64, String> {
+    let words = block.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes));
+    let value = words.clone().next().unwrap_or_default();
+    let mismatch_index = match value {
+        ZERO_VALUE => words.clone().position(|word| word != 0),
+        _ => words
+            .clone()
+            .zip(generate_words(address, value))
+            .position(|(actual, expected)| actual != expected),
+    };
+    match mismatch_index {
+        None => Ok(value),
+        Some(index) => Err(format!("word {index} does not belong to value {value} at address {address:#x}")),
+    }
+}
+
+#[test]
+fn rejects_torn_and_misplaced_blocks() {
+    let (mut block, mut other_block) = ([0; 512], [0; 512]);
+    assert_eq!(decode_block(&block, 7), Ok(ZERO_VALUE));
+    encode_block(&mut block, 7, 1);
+    encode_block(&mut other_block, 7, 2);
+    assert_eq!(decode_block(&block, 7), Ok(1));
+    assert!(decode_block(&block, 8).is_err());
+    block[504..].copy_from_slice(&other_block[504..]);
+    assert!(decode_block(&block, 7).is_err());
+}
