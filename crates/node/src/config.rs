@@ -8,11 +8,13 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use ipnet::IpNet;
 use serde::Deserialize;
+use voldrain_storage::StoreConfig;
 use voldrain_types::control::Endpoint;
 
 const DEFAULT_REPLICATION_PORT: u16 = 7422;
 const DEFAULT_NVME_PORT: u16 = 4420;
 const DEFAULT_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(60);
+const MIN_LOG_SIZE: ByteSize = ByteSize::mib(32);
 pub(crate) const MAX_SHARD_COUNT: u16 = 64;
 
 /// Runs a storage node.
@@ -94,6 +96,17 @@ pub struct NodeArgs {
     #[serde(default, with = "humantime_serde")]
     pub busy_poll: Option<Duration>,
 
+    /// The most disk space for each shard's write-ahead log. A smaller log restarts faster and
+    /// checkpoints more often [default: 512MiB]
+    #[arg(long, value_name = "SIZE")]
+    pub max_log_size: Option<ByteSize>,
+
+    /// Write the log through the page cache [default: false]
+    // It makes a file system without O_DIRECT usable; turn it on only there. It is off because the log
+    // would displace cached blocks and is no faster. See journal/storage-write-path.md.
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub buffered_log: Option<bool>,
+
     /// Confirm reads by 200 ms leases instead of a round trip. Trusts clock rates [default: false]
     // See `EngineConfig::has_read_leases` and journal/read-lease.md.
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
@@ -117,6 +130,7 @@ pub(crate) struct NodeConfig {
     pub shutdown_timeout: Duration,
     pub busy_poll: Duration,
     pub has_read_leases: bool,
+    pub store: StoreConfig,
 }
 
 #[derive(Clone, Debug)]
@@ -166,7 +180,18 @@ impl NodeConfig {
             .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned());
         let advertised_address = get_setting!(advertise_address);
         let controllers = get_setting!(controllers).unwrap_or_default();
+        let max_log_size =
+            get_setting!(max_log_size).unwrap_or(ByteSize(StoreConfig::default().max_log_bytes));
+        ensure!(
+            max_log_size >= MIN_LOG_SIZE,
+            "max_log_size is {max_log_size}, below the minimum of {MIN_LOG_SIZE}"
+        );
         let config = Self {
+            store: StoreConfig {
+                max_log_bytes: max_log_size.as_u64(),
+                is_log_direct: !get_setting!(buffered_log).unwrap_or(false),
+                ..StoreConfig::default()
+            },
             data_directory: get_setting!(data_dir).context("data_dir is not set: pass --data-dir DIR")?,
             controllers: (controllers.iter().map(|text| parse_endpoint(text)).collect::<Result<_>>())
                 .context("invalid controllers")?,

@@ -189,7 +189,9 @@ pub(crate) fn start_shards(
         let threads: Vec<_> = (0..shard_count)
             .map(|index| directory.get_shard_path(index))
             .map(|path| {
-                scope.spawn(move || open_store(&path).context(format!("cannot open {}", path.display())))
+                scope.spawn(move || {
+                    open_store(&path, &config.store).context(format!("cannot open {}", path.display()))
+                })
             })
             .collect();
         threads.into_iter().map(|thread| convert_panic(thread.join())).collect::<Result<Vec<_>>>()
@@ -210,8 +212,8 @@ pub(crate) fn start_shards(
     Ok((shards, threads))
 }
 
-fn open_store(path: &Path) -> Result<DiskStore> {
-    Ok(DiskStore::open(Arc::new(RealFileSystem::new(path)?), StoreConfig::default())?)
+fn open_store(path: &Path, config: &StoreConfig) -> Result<DiskStore> {
+    Ok(DiskStore::open(Arc::new(RealFileSystem::new(path)?), config.clone())?)
 }
 
 /// Closes all connections and stores.
