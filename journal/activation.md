@@ -31,3 +31,21 @@ longer buys nothing.
 The first draft committed that entry early. Hand tracing showed a member with a higher committed number
 than a later, empty target, which would then have skipped real writes in its resync. Nothing commits before
 initialization now.
+
+## The bolder switchover
+
+The old target answers the handoff at once with its last position, and the new one starts numbering as soon
+as its own replica has that entry. Built in commit fcd50fe and removed again. The simulator accepted it (600
+fault seeds, 300 patch cycles).
+
+`bench patch-cycle --nodes 6 --volumes 60 --iops 8000 --waves 6`, about 80 switchovers a run, four
+alternating runs on an otherwise idle machine (32 EPYC vCPUs, ext4 on virtio, synced write 0.12 to 0.18 ms):
+
+| | Hold at the node, p50 | Hold, worst | Worst pause of a moved volume, at the host |
+|---|---|---|---|
+| Wait for the writes in flight | 1.66 to 2.05 ms | 5.3 to 10.6 ms | 9.5 to 11.6 ms |
+| Do not wait | 1.54 to 1.86 ms | 2.6 to 5.0 ms | 8.3 to 12.7 ms |
+
+The node's own figure improves, mostly in the tail, and the host sees nothing of it. The likely reason is
+that the fence cuts off the old target's acknowledgements, so those writes are sent and logged a second time.
+Not kept. Waiting already costs only 1.0 to 1.4 write latencies (p50 1.5 to 1.7 ms in these runs).

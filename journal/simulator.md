@@ -1,0 +1,45 @@
+# The simulator runs the whole stack
+
+**Problem.** The model of the invariants did not cover the handoff, catch-up, deltas, storage or the host.
+
+| Option | Verdict |
+|---|---|
+| The replication engine on a model store, with a scripted controller | Fast, but the membership policy, log recovery and the ghost-write fence are where the pieces meet |
+| Engine, disk store, NVMe target, client and reconciler, all production code, with NVMe as bytes | **Chosen.** About 0.1 s of CPU for a seed with 60 faults. Only the daemons' socket and thread code is outside it |
+
+Each seed draws its own subset of fault kinds, and its own network, disk and store speeds. Packets behind a
+partition are held and arrive late instead of being dropped, because late delivery is what fencing is for.
+
+**What it found.**
+
+- A checker whose model was wrong: see [at-least-once-writes.md](at-least-once-writes.md).
+- A node whose data ports were blocked while its volumes were idle was never reported. Hosts could not reach
+  it, so no replication request was sent that could time out. Idle shards now probe one link every 500 ms,
+  and all links after an unanswered probe. Pinging every link would cost 180,000 messages a second at 300
+  nodes. A target that no host reaches now also moves.
+- One seed in 20,000 did not heal: a two-replica volume lost all power, and one replica's file header was
+  corrupt. The other had restarted, so it was unverified, and it had nothing to be compared with. Treating a
+  failed replica like an empty one would have healed it, but a full disk beside an old disk would then serve
+  old data. The wait is what I9 asks for. The simulated operator now does what the volume's message says, and
+  replaces that disk.
+
+**How often random faults expose a removed safeguard**, in 200 seeds:
+
+| Removed | Seeds with a wrong result |
+|---|---|
+| Waiting for all members | 200 |
+| Reads of committed entries only | 192 |
+| Catch-up | 188 |
+| One run for each epoch | 55 |
+| Waiting before a promotion | 16 |
+| Source coverage | 14 |
+| Tail truncation | 12 |
+| Fencing | 6 |
+| Verification after a restart | 4 |
+| Read confirmation | 1 |
+| Session revocation | 1 |
+| The fence at start-up | 0 |
+
+The rare ones need five or six faults in order, so they have scripted counterexamples. The script for the
+start-up fence first passed without the fence: the simulated network delivered a revocation from a machine
+that had lost power. Held packets now die with their sender's power.
