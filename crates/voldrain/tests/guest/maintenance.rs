@@ -2,12 +2,13 @@
 
 use serde_json::json;
 
-use crate::fixture::{Fixture, describe_volume};
+use crate::fixture::{CONNECT_OPTIONS, Fixture, describe_volume, wait_until};
 use crate::guest::Kernel;
 
 crate::test_on_both_kernels!(
     fio_and_postgres_survive_a_rollout_and_a_killed_target,
     device_survives_the_replacement_of_all_its_nodes,
+    device_survives_a_move_to_an_unknown_node_while_the_host_is_cut_off,
     io_waits_through_a_restart_of_the_only_node,
 );
 
@@ -56,6 +57,38 @@ fn device_survives_the_replacement_of_all_its_nodes(kernel: Kernel) {
         ));
     }
     fixture.guest.run("has_one_controller() { [ $(ls /sys/class/nvme | wc -l) = 1 ]; }; wait_until has_one_controller; stop_loops");
+    assert_eq!(fixture.find_device("trapped"), device);
+    fixture.assert_consistent();
+}
+
+/// The second volume keeps the host's association with the old node, whose namespace scan would
+/// remove the only path that the kernel knows.
+fn device_survives_a_move_to_an_unknown_node_while_the_host_is_cut_off(kernel: Kernel) {
+    let mut volumes = [describe_volume("trapped", "16MiB"), describe_volume("bystander", "4MiB")];
+    volumes[0]["replica_nodes"] = json!(["node-0"]);
+    volumes[1]["replica_nodes"] = json!(["node-1", "node-0"]);
+    let mut fixture = Fixture::start(kernel, 3, &volumes);
+    fixture.connect_all("");
+    let device = fixture.find_device("trapped");
+    fixture.guest.run(&format!(
+        "start_loop fio verify_device {device}; wait_for_loops; busybox ip link set eth0 down"
+    ));
+    wait_until("the nodes have given up the host", || {
+        let hosts: Vec<voldrain_api::Host> = serde_json::from_str(&fixture.run("voldrain get hosts -o json")).unwrap();
+        hosts[0].connected_nodes.is_empty()
+    });
+    fixture.run("voldrain cordon node-1 --label keep; voldrain drain node-0 --label replace");
+    assert_eq!(fixture.get_volume("trapped").target_node, "node-2");
+
+    fixture.guest.run(
+        "wait_until grep -q connecting /sys/class/nvme/*/state
+         busybox ip link set eth0 up
+         is_live() { ! grep -qv live /sys/class/nvme/*/state; }; wait_until is_live",
+    );
+    let port = fixture.get_discovery_port();
+    fixture.guest.run(&format!("nvme connect-all {CONNECT_OPTIONS} --trsvcid={port}"));
+    wait_until("the old replica is removed", || fixture.get_volume("trapped").replicas.len() == 1);
+    fixture.guest.run("stop_loops");
     assert_eq!(fixture.find_device("trapped"), device);
     fixture.assert_consistent();
 }
