@@ -22,3 +22,8 @@ Discovery is not authenticated, as on the kernel's target. The log gives address
 
 - With data digests, every write above 64 KiB failed: nvmet computes the digest over the command's whole data, so it cannot take a transfer that is split into several PDUs. The library now sends one PDU for each R2T when data digests are on.
 - nvmet in 6.12 refuses a host that offers only the NULL group: its negotiation looks for a group that *differs* from its own (`tmp_dhgid != ctrl->dh_gid`). Offering a group that we do not implement would get past it and break against targets that choose the strongest, so the library cannot authenticate to that nvmet. The response computation is shared with our target, which the kernel's host does check.
+
+**What the kernel's host showed about the cluster.**
+
+- A device was lost when its single replica moved while the host was cut off. The old replica was trimmed at once, since the rule protected only connected hosts. The host came back to the old node first, where it had another volume, and the scan removed the only path it knew. Listing a removed namespace for a while on the old node was rejected: a drained node is rebooted next and would forget it. The controller now keeps the old replica until the host has been connected to the new node for 5 s, or for 10 minutes.
+- Discarding 62 MiB freed nothing on two of three replicas. The first guess was a commit position that never reached the members. In fact a zeroed range takes no memory, so it never started a flush on an idle shard. Zeroed blocks now count toward the flush threshold.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use voldrain_types::VolumeId;
+use voldrain_types::{NodeId, Timestamp, VolumeId};
 
 use crate::HostRecord;
 
@@ -15,6 +15,8 @@ pub const MAX_NSID: u32 = 1 << 16;
 pub(crate) struct Host {
     pub record: HostRecord,
     pub namespaces: BTreeMap<u32, VolumeId>,
+    /// When it last connected to or disconnected from each node, as far as this leader has seen.
+    pub connection_change_times: BTreeMap<NodeId, Timestamp>,
 }
 
 impl Host {

@@ -68,7 +68,10 @@ impl Reconciler {
 
     pub(crate) fn insert_host(&mut self, record: HostRecord) {
         self.host_names.insert(record.host_nqn.clone(), record.id);
-        self.hosts.insert(record.id, Host { record, namespaces: Default::default() });
+        self.hosts.insert(
+            record.id,
+            Host { record, namespaces: Default::default(), connection_change_times: Default::default() },
+        );
     }
 
     pub(crate) fn insert_volume(&mut self, volume: Volume) {

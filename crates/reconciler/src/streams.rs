@@ -2,7 +2,7 @@
 
 use voldrain_api::limits;
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage, NodeStatistics, Report};
-use voldrain_types::{NodeId, ReplicaStatus, TargetPhase, TargetStatus, Timestamp};
+use voldrain_types::{HostId, NodeId, ReplicaStatus, TargetPhase, TargetStatus, Timestamp};
 
 use crate::commands::validate_name;
 use crate::node::{Connection, Liveness};
@@ -114,10 +114,9 @@ impl Reconciler {
 
     /// Discards what was observed about a node's previous process.
     fn forget_run(&mut self, id: NodeId) {
+        self.forget_host_connections(id);
         let node = self.nodes.get_mut(&id).expect("the node is registered");
         node.statistics = NodeStatistics::default();
-        node.connected_hosts.clear();
-
         node.impaired_until = None;
         node.is_shutdown_permitted = false;
         for volume_id in &node.volumes {
@@ -180,14 +179,10 @@ impl Reconciler {
         node.applied_revision = node.applied_revision.max(report.applied_revision);
         let is_first_report = !std::mem::replace(&mut node.has_reported, true);
         if is_first_report {
-            node.connected_hosts.clear();
+            self.forget_host_connections(id);
         }
         for &(host, is_connected) in &report.host_connections {
-            if is_connected {
-                node.connected_hosts.insert(host);
-            } else {
-                node.connected_hosts.remove(&host);
-            }
+            self.set_host_connection(id, host, is_connected);
         }
         if is_first_report {
             self.mark_node_dirty(id);
@@ -202,6 +197,21 @@ impl Reconciler {
         }
         for volume in report.prepared_volumes {
             self.handle_prepared(id, volume);
+        }
+    }
+
+    fn set_host_connection(&mut self, node: NodeId, host: HostId, is_connected: bool) {
+        let connected_hosts = &mut self.get_node_mut(node).connected_hosts;
+        let has_changed =
+            if is_connected { connected_hosts.insert(host) } else { connected_hosts.remove(&host) };
+        if let Some(host) = self.hosts.get_mut(&host).filter(|_| has_changed) {
+            host.connection_change_times.insert(node, self.now);
+        }
+    }
+
+    fn forget_host_connections(&mut self, node: NodeId) {
+        for host in self.nodes[&node].connected_hosts.clone() {
+            self.set_host_connection(node, host, false);
         }
     }
 

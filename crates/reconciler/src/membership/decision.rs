@@ -27,6 +27,10 @@ const MAX_STALLED_BACKOFF: Duration = Duration::from_secs(1);
 /// A rebuild continues elsewhere after this many failures, or after its node is offline this long.
 const MAX_REBUILD_FAILURES: u32 = 3;
 const REBUILD_OFFLINE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a host may take after it connects to add the paths of a node.
+const HOST_SCAN_TIME: Duration = Duration::from_secs(5);
+/// How long the only path that a disconnected host knows is kept for its return.
+const ABSENT_HOST_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The outcome of deciding about one volume.
 #[derive(Default)]
@@ -284,6 +288,24 @@ impl<'a> Decision<'a> {
         (remaining_count >= replica_count && !is_last_path).then_some(surplus)
     }
 
+    /// Returns when the hosts of a single-replica volume no longer depend on the path to `surplus`.
+    /// Linux deletes a device whose only known path is removed, which a host that was away during
+    /// the move learns when it reconnects.
+    fn get_path_removal_time(&self, surplus: &Member) -> Timestamp {
+        let record = self.volume.get_record();
+        let attachments = record.attachments.iter().filter(|_| record.replica_count == 1);
+        let removal_times = attachments.filter_map(|attachment| {
+            let change_times = &self.core.hosts.get(&attachment.host)?.connection_change_times;
+            let (node, delay) =
+                match self.core.nodes[&record.target_node].connected_hosts.contains(&attachment.host) {
+                    true => (record.target_node, HOST_SCAN_TIME),
+                    false => (surplus.node, ABSENT_HOST_TIMEOUT),
+                };
+            Some(*change_times.get(&node)? + delay)
+        });
+        removal_times.max().unwrap_or_default()
+    }
+
     fn reconcile_deltas(&mut self) {
         let deltas: SmallVec<[Member; 2]> =
             self.change.members.iter().filter(|member| !member.is_full()).copied().collect();
@@ -386,7 +408,9 @@ impl<'a> Decision<'a> {
         // Planned drops wait for a move, which may change the replicas that should leave.
         let is_settled = self.phase == TargetPhase::Serving && !self.core.is_move_in_progress(self.volume);
         let surplus = self.find_surplus_member().filter(|_| is_settled);
-        if let Some(surplus) = &surplus {
+        if let Some(surplus) = &surplus
+            && self.is_due(self.get_path_removal_time(surplus))
+        {
             self.remove_member(surplus);
         }
         self.change.rebuild_reason = self.find_rebuild_reason();

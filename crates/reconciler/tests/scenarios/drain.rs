@@ -134,6 +134,22 @@ fn trapped_volume_is_built_moved_and_trimmed() {
 }
 
 #[test]
+fn only_path_that_an_absent_host_knows_is_kept_until_it_returns() {
+    let mut model = Model::new(2, 2);
+    model.create_volume(&[0]);
+    model.run_for(Duration::from_secs(1));
+    (0..2).for_each(|index| model.set_hosts_blocked(index, true));
+    model.drain(&[0], "patch", true);
+    model.wait_for_state(&[0], NodeState::Retired);
+    model.run_for(Duration::from_secs(60));
+    assert_eq!(model.get_volume().replicas.len(), 2);
+    model.set_hosts_blocked(1, false);
+    let elapsed =
+        model.wait_until("the old replica is removed", |model| model.get_volume().replicas.len() == 1);
+    assert!(elapsed >= Duration::from_secs(4), "the host had only {elapsed:?} to add the new path");
+}
+
+#[test]
 fn single_replica_volume_is_copied_and_moved() {
     let mut model = Model::new(2, 2);
     model.create_volume(&[0]);

@@ -74,7 +74,8 @@ fn device_survives_a_move_to_an_unknown_node_while_the_host_is_cut_off(kernel: K
         "start_loop fio verify_device {device}; wait_for_loops; busybox ip link set eth0 down"
     ));
     wait_until("the nodes have given up the host", || {
-        let hosts: Vec<voldrain_api::Host> = serde_json::from_str(&fixture.run("voldrain get hosts -o json")).unwrap();
+        let hosts: Vec<voldrain_api::Host> =
+            serde_json::from_str(&fixture.run("voldrain get hosts -o json")).unwrap();
         hosts[0].connected_nodes.is_empty()
     });
     fixture.run("voldrain cordon node-1 --label keep; voldrain drain node-0 --label replace");
