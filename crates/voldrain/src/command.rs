@@ -123,6 +123,7 @@ impl CommandLine {
             }
             Command::Node(DaemonCommand::Run(arguments)) => {
                 initialize_logging(self.log_format);
+                crate::start_memory_release()?;
                 voldrain_node::run(*arguments)?;
             }
             Command::Demo(arguments) => return voldrain_bench::run_demo(arguments, &invocation),

@@ -31,6 +31,7 @@ use voldrain_api::{ClientError, ErrorKind};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXIT_INCOMPLETE: u8 = 3;
+const MEMORY_RELEASE_INTERVAL: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// An outcome with exit code 3: the operation is not complete, or not safe.
 #[derive(Debug, thiserror::Error)]
@@ -50,6 +51,16 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     })
+}
+
+/// mimalloc returns freed memory to the system only when more is freed, so without this a node would keep
+/// the buffers of its last burst of large writes.
+fn start_memory_release() -> std::io::Result<()> {
+    let release_memory = || loop {
+        std::thread::sleep(MEMORY_RELEASE_INTERVAL);
+        mimalloc::collect(false);
+    };
+    std::thread::Builder::new().name("memory-release".to_owned()).spawn(release_memory).map(drop)
 }
 
 /// The usual soft limit of 1,024 descriptors is below the connection count of a large cluster.

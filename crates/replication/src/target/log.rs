@@ -45,10 +45,13 @@ impl Log {
         entry
     }
 
-    pub fn commit_through(&mut self, sequence: SequenceNumber) {
+    /// Returns the data bytes that became committed.
+    pub fn commit_through(&mut self, sequence: SequenceNumber) -> usize {
+        let previous_bytes = self.data_bytes;
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.position.sequence <= sequence) {
             self.data_bytes -= entry.operation.get_data_length();
             self.committed = entry.position;
         }
+        previous_bytes - self.data_bytes
     }
 }

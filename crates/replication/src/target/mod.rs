@@ -25,6 +25,10 @@ use crate::message::SessionRequest;
 use crate::volume::Scope;
 use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply, Request, Safeguard};
 
+/// Members keep entries in memory until they hear of the commit, so a commit this large does not wait for
+/// `EngineConfig::commit_delay`.
+const MIN_ANNOUNCED_COMMIT_BYTES: usize = 256 << 10;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     AwaitingHandoff(LinkKey),
@@ -247,10 +251,11 @@ impl Target {
     }
 
     fn commit(&mut self, scope: &mut Scope, sequence: SequenceNumber) {
-        self.log.commit_through(sequence);
+        let committed_bytes = self.log.commit_through(sequence);
+        let is_announced = committed_bytes >= MIN_ANNOUNCED_COMMIT_BYTES && self.log.entries.is_empty();
         self.committed_at = scope.context.now;
         // The local replica commits before any acknowledgement, so that later reads see the write.
-        for session in self.sessions.iter_mut().filter(|session| session.link.is_none()) {
+        for session in self.sessions.iter_mut().filter(|session| session.link.is_none() || is_announced) {
             session.send_commit(scope, sequence);
         }
         let copy_count =
