@@ -41,8 +41,16 @@ impl Api {
         self.endpoint_index.set((self.endpoint_index.get() + 1) % self.endpoints.len());
     }
 
-    /// Sends a POST if there is a `body` and a GET otherwise, until a controller answers.
+    /// Sends a POST if there is a `body` and a GET otherwise.
     pub async fn send(&self, path: &str, body: Option<&Value>) -> Result<Response> {
+        self.send_until_answered(if body.is_some() { "POST" } else { "GET" }, path, body).await
+    }
+
+    pub async fn delete(&self, path: &str) -> Result<()> {
+        self.send_until_answered("DELETE", path, None).await?.into_body(path).map(drop)
+    }
+
+    async fn send_until_answered(&self, method: &str, path: &str, body: Option<&Value>) -> Result<Response> {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         let mut has_unanswered_attempt = false;
         let mut index = self.endpoint_index.get();
@@ -58,6 +66,7 @@ impl Api {
                 "--write-out",
                 "\n%{http_code}",
             ]);
+            curl.args(["--request", method]);
             if let Some(directory) = &self.tls_directory {
                 for (flag, file_name) in [("--cacert", "ca.crt"), ("--cert", "tls.crt"), ("--key", "tls.key")]
                 {

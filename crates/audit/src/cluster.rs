@@ -63,6 +63,20 @@ impl Daemon {
         Ok(())
     }
 
+    /// Returns when every thread has stopped.
+    pub async fn freeze(&self) -> Result<()> {
+        self.send_signal(Signal::STOP)?;
+        let Some(pid) = self.process.borrow().as_ref().and_then(Child::id) else { return Ok(()) };
+        let is_active = |thread: fs::DirEntry| {
+            let status = fs::read_to_string(thread.path().join("status"));
+            status.is_ok_and(|status| !status.contains("State:\tT") && !status.contains("State:\tZ"))
+        };
+        while fs::read_dir(format!("/proc/{pid}/task"))?.flatten().any(is_active) {
+            sleep(Duration::from_millis(2)).await;
+        }
+        Ok(())
+    }
+
     pub fn is_running(&self) -> bool {
         self.process.borrow_mut().as_mut().is_some_and(|child| matches!(child.try_wait(), Ok(None)))
     }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::api::{get_items, get_text};
 use crate::cluster::{Daemon, NVME_PORT, REPLICATION_PORT};
-use crate::load::HOST_COUNT;
+use crate::load::{HOST_COUNT, READER_HOST_INDEX, READER_VOLUME_INDEX};
 use crate::network::get_host_number;
 use crate::report;
 use crate::scenario::Fixture;
@@ -32,6 +32,7 @@ pub enum Fault {
     KillAll,
     IsolateNode,
     IsolateNodeWithHost,
+    IsolateTargetWithReader,
     IsolateController,
     IsolateEtcd,
     RandomPartition,
@@ -41,6 +42,7 @@ pub enum Fault {
     HoldBytes,
     HoldBytesAcrossEpochs,
     OldDisk,
+    OldDiskReturnsFirst,
     EmptyDisk,
     FullDisk,
     SkewClock,
@@ -49,7 +51,7 @@ pub enum Fault {
 impl Fault {
     /// The system tolerates one such fault for each volume at a time.
     pub fn loses_data(self) -> bool {
-        matches!(self, Self::OldDisk | Self::EmptyDisk)
+        matches!(self, Self::OldDisk | Self::OldDiskReturnsFirst | Self::EmptyDisk)
     }
 
     pub fn needs_etcd(self) -> bool {
@@ -97,9 +99,19 @@ pub async fn inject_fault(fixture: &Fixture, fault: Fault, mut rng: StdRng) -> R
         FreezeNode => freeze_daemon(node, duration).await,
         FreezeController => freeze_daemon(controller, duration).await,
         FreezeEtcd => freeze_daemon(etcd_member, duration).await,
-        KillAll => restart_all_daemons(fixture, &mut rng).await,
+        KillAll => {
+            restart_unlocked_daemons(cluster.list_daemons(), || draw_duration(&mut rng, 100..4000)).await
+        }
         IsolateNode => isolate(&[node.number]).await,
         IsolateNodeWithHost => isolate(&[node.number, host_number]).await,
+        IsolateTargetWithReader => {
+            let volume = fixture
+                .api
+                .get(&format!("/v1/volumes/{}", fixture.load.volume_names[READER_VOLUME_INDEX]))
+                .await?;
+            let target = cluster.get_node(get_text(&volume["target_node"]))?;
+            isolate(&[target.number, get_host_number(READER_HOST_INDEX)]).await
+        }
         IsolateController => isolate(&[controller.number]).await,
         IsolateEtcd => isolate(&[etcd_member.number]).await,
         RandomPartition => {
@@ -128,15 +140,16 @@ pub async fn inject_fault(fixture: &Fixture, fault: Fault, mut rng: StdRng) -> R
         }
         BlockHostPath => block_links(fixture, &[(host_number, node.number)], "", duration).await,
         HoldBytes => {
-            let abandon_after = draw_duration(&mut rng, 20..200);
-            fixture.load.hosts[host_index]
-                .hold_path(node_index, abandon_after + duration, abandon_after, false)
-                .await;
+            let host = &fixture.load.hosts[host_index];
+            host.hold_path(node_index, duration);
+            sleep(draw_duration(&mut rng, 5..200).min(duration / 2)).await;
+            host.abandon_path(node_index, Duration::ZERO);
             sleep(duration).await;
             Ok(())
         }
         HoldBytesAcrossEpochs => hold_bytes_across_epochs(fixture, &mut rng).await,
-        OldDisk => restore_old_disk(node, duration, draw_duration(&mut rng, 0..1500)).await,
+        OldDisk => restore_old_disk(node, duration, draw_duration(&mut rng, 0..1500), &[]).await,
+        OldDiskReturnsFirst => restore_old_disk(node, duration, Duration::ZERO, &cluster.nodes).await,
         EmptyDisk => {
             let _guard = node.lock.lock().await;
             node.stop(Signal::KILL).await?;
@@ -168,16 +181,18 @@ pub async fn restart_daemon(daemon: &Daemon, signal: Signal, downtime: Duration)
 
 async fn freeze_daemon(daemon: &Daemon, duration: Duration) -> Result<()> {
     let _guard = daemon.lock.lock().await;
-    daemon.send_signal(Signal::STOP)?;
+    daemon.freeze().await?;
     sleep(duration).await;
     daemon.send_signal(Signal::CONT)
 }
 
-async fn restart_all_daemons(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
-    // A daemon that another fault holds is left to it: waiting for it could deadlock with a node
-    // that needs the controller to finish its shutdown.
-    let restarts = fixture.cluster.list_daemons().filter(|daemon| daemon.lock.try_lock().is_ok());
-    let restarts = restarts.map(|daemon| restart_daemon(daemon, Signal::KILL, draw_duration(rng, 100..4000)));
+/// Leaves out the daemons that another fault holds, so that the rest are killed at the same time.
+async fn restart_unlocked_daemons(
+    daemons: impl Iterator<Item = &Daemon>,
+    mut get_downtime: impl FnMut() -> Duration,
+) -> Result<()> {
+    let daemons = daemons.filter(|daemon| daemon.lock.try_lock().is_ok());
+    let restarts = daemons.map(|daemon| restart_daemon(daemon, Signal::KILL, get_downtime()));
     futures::future::try_join_all(restarts).await.map(drop)
 }
 
@@ -198,7 +213,10 @@ async fn hold_bytes_across_epochs(fixture: &Fixture, rng: &mut StdRng) -> Result
     };
     let duration = draw_duration(rng, 1200..2500);
     let deadline = Instant::now() + duration;
-    fixture.load.hosts[host_index].hold_path(target_index, duration, Duration::from_millis(30), true).await;
+    let host = &fixture.load.hosts[host_index];
+    host.hold_path(target_index, duration);
+    sleep(Duration::from_millis(30)).await;
+    host.abandon_path(target_index, duration + Duration::from_millis(300));
     fixture.api.send(&format!("{path}/move"), Some(&json!({"to": destination}))).await?;
     sleep(Duration::from_millis(400)).await;
     restart_daemon(fixture.cluster.get_node(get_text(destination))?, Signal::KILL, Duration::from_secs(1))
@@ -207,21 +225,30 @@ async fn hold_bytes_across_epochs(fixture: &Fixture, rng: &mut StdRng) -> Result
     Ok(())
 }
 
-/// Restarts the node on a crash-consistent copy of its disk that is `age` old.
-async fn restore_old_disk(node: &Daemon, age: Duration, downtime: Duration) -> Result<()> {
+/// Restarts the node on a crash-consistent copy of its disk that is `age` old. `other_nodes` are
+/// killed with it, and return later.
+async fn restore_old_disk(
+    node: &Daemon,
+    age: Duration,
+    downtime: Duration,
+    other_nodes: &[Daemon],
+) -> Result<()> {
     let _guard = node.lock.lock().await;
     let (data_directory, copy_directory) = (node.get_data_directory(), format!("{}/copy", node.mount_point));
     fs::create_dir_all(&data_directory)?;
-    node.send_signal(Signal::STOP)?;
-    sleep(Duration::from_millis(50)).await;
+    node.freeze().await?;
     run_command(&["cp", "--archive", &data_directory, &copy_directory]).await?;
     node.send_signal(Signal::CONT)?;
     sleep(age).await;
-    node.stop(Signal::KILL).await?;
-    run_command(&["rm", "-rf", &data_directory]).await?;
-    fs::rename(copy_directory, data_directory)?;
-    sleep(downtime).await;
-    node.start()
+    let restore = async {
+        node.stop(Signal::KILL).await?;
+        run_command(&["rm", "-rf", &data_directory]).await?;
+        fs::rename(&copy_directory, &data_directory)?;
+        sleep(downtime).await;
+        node.start()
+    };
+    tokio::try_join!(restore, restart_unlocked_daemons(other_nodes.iter(), || Duration::from_secs(4)))
+        .map(drop)
 }
 
 /// Ends with the documented remedy: free some space and restart the node.
@@ -230,8 +257,7 @@ async fn fill_disk(node: &Daemon, duration: Duration, restarts_while_full: bool)
     let resize =
         async |size| run_command(&["mount", "-o", &format!("remount,size={size}"), &node.mount_point]).await;
     // tmpfs refuses a size below its usage, which changes until the node is stopped.
-    node.send_signal(Signal::STOP)?;
-    sleep(Duration::from_millis(50)).await;
+    node.freeze().await?;
     let usage = rustix::fs::statvfs(&node.mount_point)?;
     resize((usage.f_blocks - usage.f_bfree).max(1) * usage.f_frsize).await?;
     if restarts_while_full {

@@ -18,13 +18,16 @@ use crate::payload::{decode_block, encode_block};
 use crate::report;
 
 pub const HOST_COUNT: usize = 3;
+/// A volume that this host only reads, while the host with the shortest timeout writes it.
+pub const READER_VOLUME_INDEX: usize = 4;
+pub const READER_HOST_INDEX: usize = 2;
 const VOLUME_COUNT: usize = 18;
 const HOT_VOLUME_COUNT: usize = 4;
 const BLOCK_COUNT: usize = 2048;
 const HOT_BLOCK_COUNT: usize = 8;
 const SWEEP_BLOCK_COUNT: usize = 32;
-const WRITE: u8 = 0x01;
-const READ: u8 = 0x02;
+pub const WRITE: u8 = 0x01;
+pub const READ: u8 = 0x02;
 const WRITE_ZEROES: u8 = 0x08;
 
 /// Returns a unique, increasing timestamp. It starts at the Unix time in microseconds.
@@ -59,6 +62,7 @@ struct Worker {
     nsid: u32,
     /// When the last completed request was submitted.
     last_submission: Cell<Instant>,
+    last_write_submission: Cell<Instant>,
     max_latency: Cell<Duration>,
 }
 
@@ -69,7 +73,7 @@ pub struct Load {
     workers: Vec<Rc<Worker>>,
 }
 
-fn get_host_nqn(host_index: usize) -> String {
+pub fn get_host_nqn(host_index: usize) -> String {
     format!("nqn.2014-08.org.example:audit-{host_index}")
 }
 
@@ -139,8 +143,7 @@ impl Load {
     fn start_workers(&mut self, volume: &Rc<Volume>, record: &Value, rng: &mut StdRng) -> Result<()> {
         let is_hot = volume.index < HOT_VOLUME_COUNT;
         for (position, host_index) in get_host_indexes(volume.index).into_iter().enumerate() {
-            let nsid =
-                find_attachment(record, host_index)?["nsid"].as_u64().context("the nsid is missing")? as u32;
+            let nsid = find_nsid(record, host_index)?;
             // Readers continue while writes stall, and a host that only reads never learns from a
             // refused write that its target was replaced. Both expose stale reads.
             let is_read_only_host = position == 1 && volume.index.is_multiple_of(2);
@@ -152,6 +155,7 @@ impl Load {
                     host_index,
                     nsid,
                     last_submission: Cell::new(Instant::now()),
+                    last_write_submission: Cell::new(Instant::now()),
                     max_latency: Cell::default(),
                 });
                 let max_delay_ms = if is_hot { 2 } else { 2 * volume.index as u64 };
@@ -182,6 +186,13 @@ impl Load {
         Ok(())
     }
 
+    /// Whether a write that was submitted after `time` has completed.
+    pub fn has_written_since(&self, volume_name: &str, time: Instant) -> bool {
+        self.workers
+            .iter()
+            .any(|worker| worker.volume.name == volume_name && worker.last_write_submission.get() > time)
+    }
+
     /// Returns the longest latency since the last call, and its volume.
     pub fn take_max_latency(&self) -> (Duration, &str) {
         let latencies =
@@ -209,6 +220,10 @@ fn find_attachment(volume: &Value, host_index: usize) -> Result<&Value> {
         .with_context(|| format!("{host_nqn} is not attached"))
 }
 
+pub fn find_nsid(volume: &Value, host_index: usize) -> Result<u32> {
+    Ok(find_attachment(volume, host_index)?["nsid"].as_u64().context("the nsid is missing")? as u32)
+}
+
 impl Worker {
     async fn run(self: Rc<Self>, mut rng: SmallRng, write_probability: f64, max_delay_ms: u64) {
         loop {
@@ -222,6 +237,7 @@ impl Worker {
             let submitted_at = Instant::now();
             if rng.random_bool(write_probability) {
                 self.write_blocks(start..start + length, rng.random_bool(0.02)).await;
+                self.last_write_submission.set(submitted_at);
             } else {
                 self.read_blocks(start..start + length).await;
             }

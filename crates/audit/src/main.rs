@@ -4,6 +4,7 @@
 mod api;
 mod cluster;
 mod faults;
+mod fencing;
 mod history;
 mod load;
 mod maintenance;

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::api::{get_items, get_text};
 use crate::faults::restart_daemon;
+use crate::fencing::{check_acknowledgements, check_forced_detach};
 use crate::operator::LabelKind;
 use crate::report;
 use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
@@ -18,7 +19,8 @@ use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
 const MAX_PLANNED_PAUSE: Duration = Duration::from_secs(5);
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(240);
 
-/// Runs one procedure without faults. No request may take longer than `MAX_PLANNED_PAUSE`.
+/// Runs one procedure without random faults. During a drain or a rollout, no request may take longer
+/// than `MAX_PLANNED_PAUSE`.
 pub async fn check_planned_procedure(
     fixture: &Fixture,
     procedure_index: u64,
@@ -27,11 +29,13 @@ pub async fn check_planned_procedure(
     let node_count = rng.random_range(1..=3);
     let nodes: Vec<_> = fixture.load.node_names.choose_multiple(rng, node_count).cloned().collect();
     fixture.load.take_max_latency();
-    let name = match procedure_index % 4 {
+    let name = match procedure_index % 6 {
         0 => check_retirement(fixture, &nodes).await.map(|()| "retirement")?,
         1 => check_blockers(fixture, rng).await.map(|()| "blockers")?,
         2 => run_rollout(fixture, rng.random()).await.map(|()| "rollout")?,
-        _ => return check_ok_to_stop(fixture, rng).await,
+        3 => return check_ok_to_stop(fixture, rng).await,
+        4 => return check_acknowledgements(fixture, rng).await,
+        _ => return check_forced_detach(fixture, rng).await,
     };
     fixture.operator.remove_all_labels(&fixture.api).await?;
     ensure!(

@@ -22,7 +22,7 @@ use crate::report;
 
 /// How long the cluster may take to become healthy once no fault is in effect.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
-const EPISODES_PER_PLANNED_PROCEDURE: u64 = 5;
+const EPISODES_PER_PLANNED_PROCEDURE: u64 = 4;
 
 pub struct Fixture {
     pub api: Api,

@@ -114,7 +114,16 @@ impl Association {
         // Reading the changed-namespace log unmasks its notice.
         self.read_log(0x04, 4096).await?;
         let list = self.admin_queue.execute_checked(build_command(IDENTIFY, 0, [2, 0, 0], 4096)).await?.data;
-        Ok(list.chunks(4).map(|nsid| read_u32(nsid, 0)).take_while(|&nsid| nsid != 0).collect())
+        let mut namespaces = HashSet::new();
+        for nsid in list.chunks(4).map(|nsid| read_u32(nsid, 0)).take_while(|&nsid| nsid != 0) {
+            // Linux reads the descriptors and the namespace, and has no path if NCAP is 0.
+            self.admin_queue.0.execute(build_command(IDENTIFY, nsid, [3, 0, 0], 4096)).await?;
+            let identity = self.admin_queue.0.execute(build_command(IDENTIFY, nsid, [0, 0, 0], 4096)).await?;
+            if identity.status == 0 && identity.data[8..16] != [0; 8] {
+                namespaces.insert(nsid);
+            }
+        }
+        Ok(namespaces)
     }
 
     /// Returns the identifier of the log page that changed.

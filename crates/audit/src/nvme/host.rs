@@ -49,6 +49,7 @@ pub struct Host {
     paths: Vec<Path>,
     current_path_indexes: RefCell<HashMap<u32, usize>>,
     paths_changed: Notify,
+    detached_nsids: RefCell<HashSet<u32>>,
 }
 
 impl Host {
@@ -60,6 +61,7 @@ impl Host {
             paths,
             current_path_indexes: RefCell::default(),
             paths_changed: Notify::new(),
+            detached_nsids: RefCell::default(),
         });
         for (path_index, &endpoint) in endpoints.iter().enumerate() {
             tokio::task::spawn_local(host.clone().maintain_path(path_index, endpoint));
@@ -97,24 +99,25 @@ impl Host {
         }
     }
 
-    /// Holds the path's output for `duration`, and abandons its association after `abandon_after`.
-    /// With `blocks_reconnection`, no new association reaches the node before the held bytes do.
-    pub async fn hold_path(
-        &self,
-        path_index: usize,
-        duration: Duration,
-        abandon_after: Duration,
-        blocks_reconnection: bool,
-    ) {
-        let path = &self.paths[path_index];
-        let Some(association) = path.association.borrow().clone() else { return };
-        let deadline = Instant::now() + duration;
-        association.hold_output(deadline);
-        if blocks_reconnection {
-            path.unreachable_until.set(Some(deadline + Duration::from_millis(300)));
+    /// Delays the output of the path's current association for `duration`.
+    pub fn hold_path(&self, path_index: usize, duration: Duration) {
+        if let Some(association) = &*self.paths[path_index].association.borrow() {
+            association.hold_output(Instant::now() + duration);
         }
-        sleep(abandon_after).await;
-        association.close();
+    }
+
+    /// Ends the path's association as a timeout does, and does not reconnect for `outage`.
+    pub fn abandon_path(&self, path_index: usize, outage: Duration) {
+        let path = &self.paths[path_index];
+        if let Some(association) = &*path.association.borrow() {
+            path.unreachable_until.set(Some(Instant::now() + outage));
+            association.close();
+        }
+    }
+
+    /// Allows `nsid` to lose its last path, because it is about to be detached.
+    pub fn expect_removal(&self, nsid: u32) {
+        self.detached_nsids.borrow_mut().insert(nsid);
     }
 
     pub fn is_connected(&self, path_index: usize) -> bool {
@@ -222,7 +225,9 @@ impl Host {
     async fn scan_namespaces(&self, path: &Path, association: &Association) -> Result<()> {
         let previous_namespaces = path.namespaces.replace(association.list_namespaces().await?);
         for nsid in previous_namespaces {
-            if !self.paths.iter().any(|path| path.namespaces.borrow().contains(&nsid)) {
+            if !self.paths.iter().any(|path| path.namespaces.borrow().contains(&nsid))
+                && !self.detached_nsids.borrow_mut().remove(&nsid)
+            {
                 let message = format!("NSID {nsid} of host-{} lost its last path", self.config.index);
                 report::add_violation("device-removed", message);
             }
