@@ -49,7 +49,7 @@ impl FrameReader {
 pub struct RecoveredLog {
     pub(super) segments: Vec<Segment>,
     pub(super) start: LogStart,
-    /// The valid frames after `start`, in order.
+    /// The frames after `start`, in order.
     pub(super) frames: Vec<FrameLocation>,
     /// The highest run and durable frame number in any header.
     pub(super) last_run: u64,
@@ -69,9 +69,11 @@ impl RecoveredLog {
         let candidates = log.find_headers(disk, &mut reader.storage)?;
         let mut run = start.run;
         let mut number = start.last_frame + 1;
+        // Only a frame that may be torn is read here. Replay checks the others.
         while let Some((&(_, frame_run), location)) =
             candidates.range((number, run)..=(number, u64::MAX)).next_back()
-            && location.header.extract_payload(reader.read_frame(&log.segments, location)?).is_some()
+            && (number <= log.durable_number
+                || location.header.extract_payload(reader.read_frame(&log.segments, location)?).is_some())
         {
             log.frames.push(*location);
             (number, run) = (number + 1, frame_run);
@@ -151,7 +153,7 @@ impl RecoveredLog {
         for location in &self.frames {
             let payload = location.header.extract_payload(reader.read_frame(&self.segments, location)?);
             payload
-                .ok_or_else(|| "its checksum changed between two reads".to_owned())
+                .ok_or_else(|| "its checksum does not match".to_owned())
                 .and_then(|payload| decode_records(payload).map_err(|error| error.to_string()))
                 .and_then(|records| records.into_iter().try_for_each(&mut apply_record))
                 .map_err(|reason| {
