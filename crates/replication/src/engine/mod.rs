@@ -1,0 +1,107 @@
+//! The targets and replicas of one shard.
+
+mod assignments;
+mod process;
+mod routing;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use voldrain_storage::ReplicaStore;
+use voldrain_types::{NodeId, ReplicaId, Timestamp, VolumeId};
+
+use crate::context::Context;
+use crate::copy_scheduler::CopyScheduler;
+use crate::volume::Volume;
+use crate::{EngineConfig, EngineStatistics, Output};
+
+/// Replication for one shard of a node.
+///
+/// With read leases, `now` must have been read after the event that it accompanies was received.
+///
+/// Pass in a batch of events with the `handle_*` methods, call [`Engine::process`], and drain
+/// [`Engine::poll_output`]. Call `process` also after the store has made progress, and at
+/// [`Engine::get_next_deadline`]. Until its first snapshot the engine has no volumes (I9).
+pub struct Engine<Store> {
+    volumes: FxHashMap<VolumeId, Volume>,
+    /// Volumes with events that `process` has yet to act on.
+    woken_volumes: Vec<VolumeId>,
+    /// Volumes that may have a timeout running.
+    ticking_volumes: Vec<VolumeId>,
+    next_tick: Option<Timestamp>,
+    next_probe: Timestamp,
+    copy_scheduler: CopyScheduler,
+    /// Replicas that failed before they were assigned.
+    failed_replicas: FxHashSet<ReplicaId>,
+    /// Set while a snapshot is applied. See `Update::preserved_replicas`.
+    preserved_replicas: Option<std::ops::RangeInclusive<ReplicaId>>,
+    /// Whether the set of live links may have to change, at the next tick.
+    are_links_outdated: bool,
+    context: Context<Store>,
+}
+
+impl<Store: ReplicaStore + 'static> Engine<Store> {
+    pub fn new(config: EngineConfig, store: Store) -> Self {
+        Self {
+            volumes: FxHashMap::default(),
+            woken_volumes: Vec::new(),
+            ticking_volumes: Vec::new(),
+            next_tick: None,
+            next_probe: Timestamp::ZERO,
+            copy_scheduler: CopyScheduler::default(),
+            failed_replicas: FxHashSet::default(),
+            preserved_replicas: None,
+            are_links_outdated: false,
+            context: Context::new(config, store),
+        }
+    }
+
+    pub fn get_store(&self) -> &Store {
+        &self.context.store
+    }
+
+    pub fn get_store_mut(&mut self) -> &mut Store {
+        &mut self.context.store
+    }
+
+    pub fn into_store(self) -> Store {
+        self.context.store
+    }
+
+    pub fn get_statistics(&self) -> EngineStatistics {
+        self.context.statistics
+    }
+
+    /// Returns the host requests that each volume with a target here has admitted since the last call.
+    pub fn take_request_counts(&mut self) -> impl Iterator<Item = (VolumeId, u64)> {
+        let targets = self.volumes.iter_mut().filter(|(_, volume)| volume.get_target_epoch().is_some());
+        targets.map(|(id, volume)| (*id, std::mem::take(&mut volume.host_request_count)))
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.context.outputs.pop_front()
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        self.next_tick
+    }
+
+    /// Calls `action` with the volume, if it is here, and has `process` act on the result.
+    fn with_volume<T>(
+        &mut self,
+        id: VolumeId,
+        action: impl FnOnce(&mut Volume, &mut Context) -> T,
+    ) -> Option<T> {
+        let volume = self.volumes.get_mut(&id)?;
+        if !std::mem::replace(&mut volume.is_woken, true) {
+            self.woken_volumes.push(id);
+        }
+        Some(action(volume, &mut self.context))
+    }
+
+    /// Calls `action` with each volume that has a member on `node`.
+    fn with_shared_volumes(&mut self, node: NodeId, mut action: impl FnMut(&mut Volume, &mut Context)) {
+        let shared_volumes = self.volumes.iter().filter(|(_, volume)| volume.uses_node(node));
+        for id in shared_volumes.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.with_volume(id, &mut action);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Acts on a batch of events, on the store's events and on timeouts.
+
+use std::time::Duration;
+
+use voldrain_storage::{ReplicaStore, StoreEvent};
+use voldrain_types::Timestamp;
+
+use super::Engine;
+use crate::context::Context;
+use crate::message::{Revocation, ScanReply};
+use crate::{ConnectionId, Output, Reply};
+
+/// The interval between link probes, which is all that an idle engine does.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// The resolution of timeouts.
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A tick that is this late means that the process was paused.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(300);
+/// A scan that is unanswered for this many link timeouts ends its link.
+const SCAN_TIMEOUT_FACTOR: u32 = 3;
+
+impl<Store: ReplicaStore + 'static> Engine<Store> {
+    /// Acts on the events since the last call, on the store's events and on expired timeouts.
+    pub fn process(&mut self, now: Timestamp) {
+        self.context.now = now;
+        self.process_store_events();
+        self.retry_lease_waiters();
+        self.process_local_messages();
+        if let Some(due_at) = self.next_tick.take_if(|due_at| *due_at <= now) {
+            if now - due_at > PAUSE_THRESHOLD {
+                self.context.resumed_at = now;
+            }
+            self.handle_tick();
+        }
+        loop {
+            self.advance_woken_volumes();
+            for id in self.copy_scheduler.start_copies(&mut self.context, &mut self.volumes) {
+                self.with_volume(id, |_, _| ());
+            }
+            self.process_store_events();
+            self.process_local_messages();
+            if self.woken_volumes.is_empty() {
+                break;
+            }
+        }
+        self.context.links.send_barriers(now, &mut self.context.outputs);
+        let has_timeouts = !self.ticking_volumes.is_empty()
+            || self.are_links_outdated
+            || !self.context.lease_waiters.is_empty()
+            || self.context.links.has_deadlines()
+            || self.copy_scheduler.has_queued_volumes();
+        if has_timeouts {
+            self.schedule_tick(now + TICK_INTERVAL);
+        } else if !self.volumes.is_empty() {
+            self.schedule_tick(self.next_probe.max(now + TICK_INTERVAL));
+        }
+    }
+
+    fn retry_lease_waiters(&mut self) {
+        let durable = self.context.durable_index;
+        for id in std::mem::take(&mut self.context.lease_waiters) {
+            if let Some(volume) = self.volumes.get_mut(&id) {
+                volume.replica.handle_durable(&mut self.context, durable);
+            }
+        }
+    }
+
+    fn schedule_tick(&mut self, deadline: Timestamp) {
+        self.next_tick = Some(self.next_tick.map_or(deadline, |scheduled| scheduled.min(deadline)));
+    }
+
+    fn advance_woken_volumes(&mut self) {
+        for index in 0..self.woken_volumes.len() {
+            let id = self.woken_volumes[index];
+            let Some(volume) = self.volumes.get_mut(&id) else { continue };
+            volume.is_woken = false;
+            let deadline = volume.advance(&mut self.context);
+            if std::mem::take(&mut volume.replica.has_status_change) {
+                volume.report_replica_status(&mut self.context);
+                self.copy_scheduler.enqueue(&self.context, volume);
+            }
+            if volume.get_target_epoch().is_some() && !std::mem::replace(&mut volume.is_ticking, true) {
+                self.ticking_volumes.push(id);
+            }
+            if let Some(deadline) = deadline {
+                self.schedule_tick(deadline);
+            }
+        }
+        self.woken_volumes.clear();
+    }
+
+    fn process_local_messages(&mut self) {
+        while let Some(request) = self.context.local_requests.pop_front() {
+            self.handle_request(self.context.now, ConnectionId::LOCAL, request);
+        }
+        while let Some(reply) = self.context.local_replies.pop_front() {
+            self.dispatch_reply(None, reply);
+        }
+    }
+
+    pub(super) fn process_store_events(&mut self) {
+        while let Some(event) = self.context.store.poll_event() {
+            match event {
+                StoreEvent::Durable(durable) => {
+                    self.context.durable_index = durable;
+                    self.copy_scheduler.handle_durable(durable);
+                    while let Some((_, id)) =
+                        self.context.durability_waiters.pop_front_if(|(index, _)| *index <= durable)
+                    {
+                        if let Some(volume) = self.volumes.get_mut(&id) {
+                            volume.replica.handle_durable(&mut self.context, durable);
+                        }
+                    }
+                }
+                StoreEvent::ReadFinished { tag, result } => {
+                    if let Some(id) = self.context.reads.remove(&tag) {
+                        self.with_target(id, |target, scope| target.handle_read_result(scope, tag, result));
+                    }
+                }
+                StoreEvent::ScanFinished { tag, result } => {
+                    let Some(scan) = self.context.served_scans.remove(&tag) else { continue };
+                    let reply = ScanReply { result, covered_through: scan.covered_through };
+                    self.with_volume(scan.volume, |volume, _| volume.note_corrupt_blocks(&reply));
+                    self.context.send_reply(
+                        scan.connection,
+                        Reply::Scan { tag: scan.request_tag, result: Some(reply) },
+                    );
+                }
+                StoreEvent::Failed { replica, reason } => {
+                    tracing::error!(%replica, reason, "replica failed");
+                    match self
+                        .volumes
+                        .values()
+                        .find(|volume| volume.replica.id == replica)
+                        .map(|volume| volume.record.id)
+                    {
+                        Some(id) => {
+                            _ = self.with_volume(id, |volume, context| {
+                                volume.shut_down(context, Revocation::StorageFailed)
+                            })
+                        }
+                        None => _ = self.failed_replicas.insert(replica),
+                    }
+                }
+            }
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        for id in std::mem::take(&mut self.ticking_volumes) {
+            let Some(volume) = self.volumes.get_mut(&id) else { continue };
+            volume.is_ticking = volume.handle_tick(&mut self.context);
+            if volume.is_ticking || volume.needs_advance() {
+                // `advance_woken_volumes` lists it for the next tick.
+                volume.is_ticking = false;
+                self.with_volume(id, |_, _| ());
+            }
+        }
+        let Context { now, resumed_at, .. } = self.context;
+        if now >= self.next_probe {
+            self.next_probe = now + PROBE_INTERVAL;
+            self.context.links.probe_links();
+        }
+        let timeout = self.context.config.link_timeout;
+        let is_overdue = |sent_at: Timestamp, timeout| now > sent_at.max(resumed_at) + timeout;
+        let mut expired_links = self.context.links.handle_tick(
+            now,
+            |sent_at| is_overdue(sent_at, timeout),
+            &mut self.context.outputs,
+        );
+        let overdue_scans = self
+            .context
+            .requested_scans
+            .values()
+            .filter(|scan| is_overdue(scan.sent_at, timeout * SCAN_TIMEOUT_FACTOR));
+        expired_links.extend(overdue_scans.filter_map(|scan| scan.link));
+        for key in expired_links {
+            self.context.outputs.push_back(Output::Disconnect(key));
+            self.handle_link_down(now, key);
+        }
+        if std::mem::take(&mut self.are_links_outdated) {
+            let context: &Context = &self.context;
+            let keys = self
+                .volumes
+                .values()
+                .flat_map(|volume| volume.iter_links(context).map(|(_, key)| key))
+                .collect();
+            for key in self.context.links.open_standing_links(&keys, &mut self.context.outputs) {
+                self.close_link(key);
+            }
+        }
+    }
+}

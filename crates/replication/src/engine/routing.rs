@@ -1,0 +1,177 @@
+//! Routes host requests, link events and messages to their volumes.
+
+use voldrain_storage::ReplicaStore;
+use voldrain_types::{HostError, HostRequest, Timestamp, VolumeId};
+
+use super::Engine;
+use crate::lease::HONOURED_DURATION;
+use crate::message::{Revocation, ScanReply, SessionReply, SessionRequest};
+use crate::target::Target;
+use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply, Request};
+
+impl<Store: ReplicaStore + 'static> Engine<Store> {
+    pub fn handle_host_request(&mut self, now: Timestamp, request: HostRequest) {
+        self.context.now = now;
+        self.context.last_foreground_at = now;
+        let tag = request.tag;
+        if self
+            .with_volume(request.volume, |volume, context| volume.handle_host_request(context, request))
+            .is_none()
+        {
+            self.context.respond_to_host(tag, Err(HostError::Inaccessible));
+        }
+    }
+
+    /// Compares the in-sync replicas of a volume whose target is here. `Output::VerifyFinished` follows.
+    pub fn start_verify(&mut self, now: Timestamp, request_id: u64, volume: VolumeId) {
+        self.context.now = now;
+        let result =
+            self.with_volume(volume, |volume, context| volume.start_verification(context, request_id));
+        if let Err(reason) =
+            result.unwrap_or_else(|| Err("this node has no replica of the volume".to_owned()))
+        {
+            self.context.outputs.push_back(Output::VerifyFinished { request_id, result: Err(reason) });
+        }
+    }
+
+    pub fn handle_link_up(&mut self, now: Timestamp, key: LinkKey) {
+        self.context.now = now;
+        self.context.links.handle_up(key, &mut self.context.outputs);
+        if key.class == LinkClass::Live {
+            self.with_shared_volumes(key.node, |volume, context| {
+                volume.with_target(context, Target::open_sessions);
+            });
+        }
+    }
+
+    /// The link closed, or could not be opened.
+    pub fn handle_link_down(&mut self, now: Timestamp, key: LinkKey) {
+        self.context.now = now;
+        self.context.links.handle_down(now, key);
+        self.fail_link_users(key);
+    }
+
+    pub(super) fn close_link(&mut self, key: LinkKey) {
+        self.context.links.close(key, &mut self.context.outputs);
+        self.fail_link_users(key);
+    }
+
+    fn fail_link_users(&mut self, key: LinkKey) {
+        if key.class == LinkClass::Live {
+            return self.with_shared_volumes(key.node, |volume, context| {
+                volume.with_target(context, |target, scope| target.handle_link_down(scope, key));
+            });
+        }
+        let failed_scans = self.context.requested_scans.iter().filter(|(_, scan)| scan.link == Some(key));
+        for tag in failed_scans.map(|(tag, _)| *tag).collect::<Vec<_>>() {
+            self.handle_scan_reply(tag, None);
+        }
+    }
+
+    pub fn handle_connection_closed(&mut self, connection: ConnectionId) {
+        for volume in self.volumes.values_mut() {
+            volume.replica.handle_connection_closed(&self.context, connection);
+        }
+        self.context.granted_leases.remove(&connection);
+    }
+
+    pub fn handle_request(&mut self, now: Timestamp, connection: ConnectionId, request: Request) {
+        self.context.now = now;
+        let refusal = match request {
+            Request::Barrier(barrier) if self.context.config.has_read_leases => {
+                self.context.granted_leases.insert(connection, now + HONOURED_DURATION);
+                Some(Reply::LeasedBarrier(barrier))
+            }
+            Request::Barrier(barrier) => Some(Reply::Barrier(barrier)),
+            Request::Session { address, session, body } => {
+                let is_open = matches!(body, SessionRequest::Open(_));
+                let is_known = self.with_volume(address.volume, |volume, context| {
+                    let is_known = volume.replica.id == address.replica;
+                    if is_known {
+                        volume.replica.handle_request(context, connection, address.epoch, session, body);
+                    }
+                    is_known
+                });
+                let body = SessionReply::Revoked(Revocation::UnknownReplica);
+                (is_open && is_known != Some(true)).then_some(Reply::Session {
+                    volume: address.volume,
+                    session,
+                    body,
+                })
+            }
+            Request::Handoff { volume, epoch } => {
+                let is_pending = self.with_volume(volume, |volume, context| {
+                    volume.get_target_epoch().filter(|target_epoch| *target_epoch < epoch)?;
+                    volume
+                        .with_target(context, |target, scope| target.handle_handoff(scope, connection, epoch))
+                });
+                is_pending.flatten().is_none().then_some(Reply::HandoffFinished { volume, epoch })
+            }
+            Request::Scan { address, tag, scan } => {
+                let is_started = self.with_volume(address.volume, |volume, context| {
+                    volume.replica.id == address.replica
+                        && volume.replica.serve_scan(context, connection, address.epoch, tag, scan)
+                });
+                (is_started != Some(true)).then_some(Reply::Scan { tag, result: None })
+            }
+        };
+        if let Some(reply) = refusal {
+            self.context.send_reply(connection, reply);
+        }
+    }
+
+    pub fn handle_reply(&mut self, now: Timestamp, key: LinkKey, reply: Reply) {
+        self.context.now = now;
+        self.dispatch_reply(Some(key), reply);
+    }
+
+    pub(super) fn dispatch_reply(&mut self, link: Option<LinkKey>, reply: Reply) {
+        match reply {
+            Reply::Barrier(barrier) | Reply::LeasedBarrier(barrier) => {
+                let Some(key) = link else { return };
+                self.context.links.handle_barrier_reply(
+                    key,
+                    barrier,
+                    matches!(reply, Reply::LeasedBarrier(_)),
+                    |id| {
+                        if self
+                            .volumes
+                            .get_mut(&id)
+                            .is_some_and(|volume| !std::mem::replace(&mut volume.is_woken, true))
+                        {
+                            self.woken_volumes.push(id);
+                        }
+                    },
+                );
+            }
+            Reply::Session { volume, session, body } => {
+                self.with_target(volume, |target, scope| target.handle_session_reply(scope, session, body));
+            }
+            Reply::HandoffFinished { volume, epoch } => {
+                self.with_target(volume, |target, scope| target.handle_handoff_finished(scope, epoch));
+            }
+            Reply::Scan { tag, result } => self.handle_scan_reply(tag, result),
+        }
+    }
+
+    pub(super) fn with_target(
+        &mut self,
+        id: VolumeId,
+        action: impl FnOnce(&mut Target, &mut crate::volume::Scope),
+    ) {
+        self.with_volume(id, |volume, context| volume.with_target(context, action));
+    }
+
+    fn handle_scan_reply(&mut self, tag: u64, reply: Option<ScanReply>) {
+        let Some(scan) = self.context.requested_scans.remove(&tag) else { return };
+        let installed_index = self.with_volume(scan.volume, |volume, context| {
+            if !volume.catch_up.is_awaiting(tag) {
+                volume.handle_verification_reply(context, tag, reply);
+                return None;
+            }
+            volume.replica.has_status_change = true;
+            volume.catch_up.handle_reply(context, &mut volume.replica, reply)
+        });
+        self.copy_scheduler.finish_request(tag, installed_index.flatten());
+    }
+}
