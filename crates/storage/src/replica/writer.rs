@@ -19,7 +19,7 @@ use crate::disk::{Disk, compute_checksum};
 use crate::error::add_context;
 
 /// Linux sizes a page cache folio by the write that creates it, and on ext4 every later write to the
-/// folio visits all its blocks. See journal/storage-tuning.md.
+/// folio visits all its blocks. See journal/storage-write-path.md.
 const MAX_WRITE_BYTES: u64 = 64 << 10;
 
 /// The byte ranges of a file that were written since its last sync, in any order.

@@ -1,0 +1,30 @@
+# Checkpoints that do not pause writes
+
+**Problem.** The log can be reused only after the replica files are synced: up to 450 files and hundreds of MiB, on the device that every acknowledgement waits for. No volume may pause for more than 50 ms.
+
+Figures are from `storage_bench` on the shared machine of storage-write-path.md.
+
+**Rejected without a run.** `syncfs` is one call, but it writes everything on the file system at once, other processes' data included. One container file for all replicas needs one sync, but 450 replicas of 100 GiB exceed ext4's largest file, so it needs an allocator. `sync_file_range` and a single cache flush do not persist new extents.
+
+## Steps
+
+| Design | Load | Worst write latency |
+|---|---|---|
+| 1. One job for the whole checkpoint. Acknowledgements stop while the log is full | Saturated, 1 and 3 stores | 423 ms and 1,455 ms |
+| 2. Short steps, and a log limit that rises with each finished step | The same | 51 ms and 72 ms, at the same rate for one store (73,000 IOPS) and 17% less for three |
+| 2, with steps of 1 MiB | 20,000 IOPS open loop, 450 replicas, 256 MiB log | 3,283, 15, 12 ms |
+| 3. Steps of 256 KiB, up to 16 at once as the log nears its limit | The same, alternating | 19, 8, 16 ms |
+
+Design 2 assumed that the amount of data bounds a checkpoint. On a contended disk the number of serial waits does: 450 syncs of several milliseconds each. Running them concurrently lets the block layer merge their cache flushes. Doing so only under pressure keeps the usual checkpoint gentle.
+
+Step size by itself, in design 2, at the least contended of three runs each: p99 was 3.2 ms with 256 KiB, 8.1 ms with 1 MiB, and 397 ms with unpaced writeback.
+
+Flushes are sliced in the same way, so a writer that outruns them waits for one job of 2 MiB.
+
+## Removing segments
+
+Timing every job in a patch cycle showed log syncs of up to 70 ms during a checkpoint's last step, which took 223 ms to remove 23 surplus segments. The file system was mounted with `discard`. A checkpoint now removes one segment at most.
+
+## Open
+
+On ext4 with a journal, on a loop device whose syncs took about 10 ms while all cores were busy, 5,000 IOPS over 450 replicas outran a 64 MiB log and waited up to 1.5 s. A checkpoint has to finish while half of the log fills, so a slow disk needs a large log. A journaling file system on a quiet, fast disk has not been measured.
