@@ -138,6 +138,19 @@ fn linux_6_12_connects_only_with_the_secret() {
     fixture.run(&format!("{set_secret} --generate"));
     fixture.start_agent("--secret-file /share/secret --digests");
     let device = fixture.find_device("private");
-    fixture.guest.run(&format!("verify_device {device} 2"));
+    fixture.guest.run(&format!("start_loop fio verify_device {device}; wait_for_loops"));
+
+    // Rotation under load: working queues authenticate again, and a restarted node takes only the new secret.
+    std::fs::remove_file(&secret_file).unwrap();
+    fixture.run(&format!("{set_secret} --generate"));
+    fixture.guest.run("kill $(busybox pidof voldrain)");
+    fixture.start_agent("--secret-file /share/secret --digests");
+    fixture.run(&format!(
+        "voldrain cluster stop --dir $DIR {0}; voldrain cluster start --dir $DIR {0}",
+        volume.target_node
+    ));
+    fixture.wait_until_healthy();
+    fixture.run(&format!("voldrain move private --to {}", volume.target_node));
+    fixture.guest.run("wait_until are_controllers_live; stop_loops");
     fixture.assert_consistent();
 }

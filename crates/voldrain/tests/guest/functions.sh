@@ -24,6 +24,10 @@ has_device() {
     find_device "$1" >/dev/null
 }
 
+are_controllers_live() {
+    ! grep -qv live /sys/class/nvme/*/state
+}
+
 has_size() {
     [ "$(blockdev --getsize64 "$1")" = "$2" ]
 }
@@ -61,7 +65,7 @@ stop_loops() {
     for name in $(</tmp/loops); do
         wait_until test -s "/tmp/$name.status"
         echo "$name: $(<"/tmp/$name.count") iterations"
-        [ "$(<"/tmp/$name.status")" = 0 ] || { tail -n 40 "/tmp/$name.log"; return 1; }
+        [ "$(<"/tmp/$name.status")" = 0 ] || { grep -i 'err[=o]' "/tmp/$name.log" | tail -n 5; tail -n 40 "/tmp/$name.log"; return 1; }
     done
     rm /tmp/stop /tmp/loops /tmp/*.count /tmp/*.status
 }

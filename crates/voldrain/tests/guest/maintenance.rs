@@ -84,7 +84,7 @@ fn device_survives_a_move_to_an_unknown_node_while_the_host_is_cut_off(kernel: K
     fixture.guest.run(
         "wait_until grep -q connecting /sys/class/nvme/*/state
          busybox ip link set eth0 up
-         is_live() { ! grep -qv live /sys/class/nvme/*/state; }; wait_until is_live",
+         wait_until are_controllers_live",
     );
     let port = fixture.get_discovery_port();
     fixture.guest.run(&format!("nvme connect-all {CONNECT_OPTIONS} --trsvcid={port}"));

@@ -138,7 +138,7 @@ fn target_failure_is_measured(kernel: Kernel) {
             "voldrain cluster kill --dir $DIR {node}; voldrain cluster start --dir $DIR {node}"
         ));
         fixture.wait_until_healthy();
-        fixture.guest.run("is_live() { ! grep -qv live /sys/class/nvme/*/state; }; wait_until is_live");
+        fixture.guest.run("wait_until are_controllers_live");
     }
     probe.finish(&mut fixture, &format!("{kernel:?}"));
     fixture.assert_consistent();
