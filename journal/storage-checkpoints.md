@@ -17,7 +17,7 @@ Figures are from `storage_bench` on the shared machine of storage-write-path.md.
 
 Design 2 assumed that the amount of data bounds a checkpoint. On a contended disk the number of serial waits does: 450 syncs of several milliseconds each. Running them concurrently lets the block layer merge their cache flushes. Doing so only under pressure keeps the usual checkpoint gentle.
 
-Step size by itself, in design 2, at the least contended of three runs each: p99 was 3.2 ms with 256 KiB, 8.1 ms with 1 MiB, and 397 ms with unpaced writeback.
+Step size by itself, in design 2, as p99 of three runs: 3.2, 1,449 and 3,783 ms with 256 KiB; 8.1, 731 and 2,550 ms with 1 MiB; 397, 1,342 and 2,507 ms with unpaced writeback. The bad runs with small steps are what led to design 3.
 
 Flushes are sliced in the same way, so a writer that outruns them waits for one job of 2 MiB.
 
