@@ -29,3 +29,5 @@ The test runs random histories with reordered jobs, disk faults and crashes, als
 | 86 | A replica was deleted during a checkpoint, which listed it but no longer synced its file. The deletion was lost in a crash, and the replica came back with a torn block | The checkpoint waits until the deletion is durable |
 | 2,368 | A scan overlapped a flush that failed between a block and its leaf, and reported corruption | Such a result is discarded |
 | 23,071 | Installing zeros with stamp 0 over a never-written range was skipped as a no-op. In replay that left a leaf from before the crash | No write is skipped |
+
+With these fixes, 60,000 seeds of eight crashes each passed.
