@@ -60,35 +60,6 @@ fn measure_network() -> Result<()> {
     })
 }
 
-/// Compares a system call for each socket with one io_uring submission for all.
-#[allow(unsafe_code)]
-fn measure_batch(socket_count: usize) -> Result<()> {
-    use io_uring::{IoUring, opcode, types::Fd};
-    use std::os::fd::AsRawFd;
-    let mut pairs = (0..socket_count).map(|_| connect_pair()).collect::<Result<Vec<_>>>()?;
-    let mut buffer = [1; 4096];
-    measure_operation(&format!("{socket_count} x 4 KiB send and receive, system calls"), || {
-        pairs.iter_mut().try_for_each(|pair| pair.0.write_all(&buffer))?;
-        pairs.iter_mut().try_for_each(|pair| pair.1.read_exact(&mut buffer))
-    })?;
-    let mut ring: IoUring = IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(256)?;
-    measure_operation(&format!("{socket_count} x 4 KiB send and receive, io_uring"), || {
-        for is_send in [true, false] {
-            for (near, far) in &pairs {
-                let entry = match is_send {
-                    true => opcode::Send::new(Fd(near.as_raw_fd()), buffer.as_ptr(), 4096).build(),
-                    false => opcode::Recv::new(Fd(far.as_raw_fd()), buffer.as_mut_ptr(), 4096).build(),
-                };
-                // SAFETY: the buffer and the sockets outlive the wait for all completions below.
-                unsafe { ring.submission().push(&entry) }.map_err(std::io::Error::other)?;
-            }
-            ring.submit_and_wait(socket_count)?;
-            assert!(ring.completion().all(|completion| completion.result() == 4096));
-        }
-        Ok(())
-    })
-}
-
 fn measure_file(file: &File) -> Result<()> {
     let (mut block, batch) = ([1; 4096], vec![1; 32 * 4096]);
     (0..FILE_BLOCK_COUNT).try_for_each(|index| file.write_all_at(&block, index * 4096))?;
@@ -115,6 +86,5 @@ fn measure_file(file: &File) -> Result<()> {
 fn main() -> Result<()> {
     let directory = std::env::args_os().nth(1).context("usage: roofline DIRECTORY")?;
     measure_network()?;
-    [1, 4, 32].into_iter().try_for_each(measure_batch)?;
     measure_file(&tempfile::tempfile_in(directory)?)
 }
