@@ -17,6 +17,8 @@ use super::report::{Report, Settings, Setup, WaveReport};
 use crate::load::{Load, PhasePlan, VolumePhasePlan, Workload};
 use crate::testbed::{DaemonUsage, Testbed, log_progress};
 
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// What a wave does to each volume.
 #[derive(Debug, Default)]
 pub struct WaveImpact {
@@ -161,8 +163,12 @@ impl<'a> Run<'a> {
     /// Repeats the current wave's phases, with the same load, probes and lengths, on a quiet cluster.
     pub async fn run_control(&mut self) -> Result<()> {
         self.end_phase().await?;
-        self.testbed.wait_until(Condition::VolumesHealthy).await?;
         self.testbed.wait_until(Condition::MovesFinished).await?;
+        // The wave's own replicas are in sync. Others may have been dropped as slow, on any node.
+        let health = self.testbed.client.wait_until(&Condition::VolumesHealthy, HEALTH_TIMEOUT).await?;
+        if !health.satisfied {
+            log_progress(format_args!("{} volumes are still degraded", health.remaining_count));
+        }
         if self.args.no_control {
             return Ok(());
         }

@@ -27,7 +27,7 @@ use crate::machine::Machine;
 
 /// The longest wait for one step of a scenario.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(300);
-const CLEANUP_CONCURRENCY: usize = 64;
+const CLEANUP_CONCURRENCY: usize = 256;
 
 /// How to start a temporary cluster.
 #[derive(Clone, Debug, clap::Args)]
