@@ -244,6 +244,11 @@ impl Reconciler {
             let MemberHealth::Failed(reason) = volume.get_member_health(member) else { continue };
             let known = previous.iter().find(|(replica, _)| *replica == member.replica);
             volume.failed_since.push(known.copied().unwrap_or((member.replica, now)));
+            if known.is_none() {
+                let (target, node) =
+                    (self.get_node_name(record.target_node), self.get_node_name(member.node));
+                tracing::debug!(volume = record.name, target, node, role = ?member.role, ?reason, "a member failed");
+            }
             let target = &self.nodes[&record.target_node];
             if !matches!(reason, FailureReason::Unreachable | FailureReason::Timeout)
                 || member.node == record.target_node
@@ -251,7 +256,11 @@ impl Reconciler {
             {
                 continue;
             }
-            if is_settled(target, now) && is_settled(&self.nodes[&member.node], now) {
+            // A syncing member stalls nothing, and its node may just be busy with its own catch-up.
+            if member.role.is_required()
+                && is_settled(target, now)
+                && is_settled(&self.nodes[&member.node], now)
+            {
                 self.detector.failed_links.entry((record.target_node, member.node)).or_insert(now);
             }
             self.get_node_mut(member.node).reported_unreachable_at = Some(now);

@@ -286,6 +286,7 @@ impl Reconciler {
         self.moves.is_queue_dirty = false;
         self.moves.has_operator_move = false;
         let mut waiting = Vec::new();
+        self.pacer.set_node_count(self.nodes.len());
         while !self.pacer.is_full()
             && let Some(id) = self.moves.queue.pop_front()
         {

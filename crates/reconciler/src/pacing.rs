@@ -13,6 +13,8 @@ use crate::{Config, PacingConfig};
 
 /// The pauses of one batch arrive together, and count as one signal.
 const DECREASE_INTERVAL: Duration = Duration::from_millis(50);
+/// See journal/patch-cycle-at-scale.md.
+const NODES_PER_MIN_SLOT: usize = 4;
 /// On slow disks every pause is long, and fewer moves would not shorten it. So a pause signals
 /// congestion only if it also exceeds the shortest recent one by this factor.
 const CONGESTION_FACTOR: u32 = 3;
@@ -29,6 +31,7 @@ pub(crate) struct Pacer {
     config: PacingConfig,
     is_enabled: bool,
     window: usize,
+    min_window: usize,
     next_change_at: Timestamp,
     shortest_pause: Duration,
     shortest_pause_expires_at: Timestamp,
@@ -41,6 +44,7 @@ impl Pacer {
         Self {
             is_enabled: config.mechanisms.pacing,
             window: config.pacing.initial_window,
+            min_window: config.pacing.min_window,
             config: config.pacing.clone(),
             next_change_at: Timestamp::ZERO,
             shortest_pause: Duration::ZERO,
@@ -48,6 +52,14 @@ impl Pacer {
             slots: FxHashMap::default(),
             usage: FxHashMap::default(),
         }
+    }
+
+    /// Raises the smallest window with the fleet. Moves between different nodes do not slow each other,
+    /// so in a large fleet a long pause is more often a slow network than too many moves.
+    pub fn set_node_count(&mut self, node_count: usize) {
+        let min_window = (node_count / NODES_PER_MIN_SLOT).min(self.config.max_window);
+        self.min_window = min_window.max(self.config.min_window);
+        self.window = self.window.max(self.min_window);
     }
 
     pub fn is_full(&self) -> bool {
@@ -112,7 +124,7 @@ impl Pacer {
 
     fn shrink_window(&mut self, now: Timestamp) {
         if now >= self.next_change_at {
-            self.window = (self.window * 3 / 4).max(self.config.min_window);
+            self.window = (self.window * 3 / 4).max(self.min_window);
             self.next_change_at = now + DECREASE_INTERVAL;
         }
     }

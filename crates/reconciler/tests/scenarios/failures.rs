@@ -298,3 +298,16 @@ fn long_outage_of_the_whole_cluster_starts_no_rebuild() {
     model.wait_until_healthy();
     assert_eq!(model.get_counters().rebuild_count, 0);
 }
+
+#[test]
+fn returning_node_whose_links_connect_slowly_is_not_impaired() {
+    let mut model = create_cluster();
+    model.kill_node(0);
+    wait_until_replaced(&mut model, 0);
+    model.start_node(0);
+    model.change_node(0, |node| node.blocks_inbound_links = true);
+    model.run_for(Duration::from_secs(3));
+    model.change_node(0, |node| node.blocks_inbound_links = false);
+    model.wait_until_healthy();
+    assert!(!model.events.iter().any(|event| event.kind == "node-impaired"));
+}
