@@ -131,6 +131,8 @@ async fn openapi_document_defines_every_schema_that_it_references() {
     let (_, body) = TestCluster::start(0).await.send_raw("GET /v1/openapi.json", &[], "").await;
     let document: serde_json::Value = serde_json::from_str(&body).unwrap();
     assert!(document["paths"]["/v1/drains"]["post"]["requestBody"].is_object());
+    let states = voldrain_api::NodeState::ALL;
+    assert_eq!(document["components"]["schemas"]["NodeState"]["enum"], serde_json::json!(states));
     for reference in body.split("\"$ref\":\"#").skip(1) {
         let pointer = reference.split('"').next().unwrap();
         assert!(document.pointer(pointer).is_some(), "{pointer} is undefined");
