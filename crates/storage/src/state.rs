@@ -69,7 +69,7 @@ pub enum ExtentContent {
     Zeros,
     /// The CRC-32C of each block, recomputed from its data.
     Checksums(Vec<u32>),
-    /// The data or the metadata failed its checksum. The stamp is meaningless.
+    /// The data or the metadata failed its checksum. The stamp is 0 if it is unreadable too.
     Corrupt,
 }
 
@@ -96,7 +96,8 @@ pub enum Record {
     /// An empty replica becomes a delta if `delta_start` is set.
     Skip { to: Position, delta_start: Option<Position> },
     /// Stores copied blocks (`Data` and `Zeros`), each only if its stamp is at least the block's
-    /// current stamp or that stamp is unreadable. Then raises `after` of the gaps within `progress`.
+    /// current stamp or that stamp is unreadable. A `Corrupt` extent has one block, replaces only a
+    /// lower stamp, and makes the block fail its checksum. Then raises `after` of the gaps within `progress`.
     Install { extents: Vec<Extent>, progress: Option<Gap> },
 }
 

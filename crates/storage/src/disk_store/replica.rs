@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use voldrain_types::{BLOCK_SIZE, ReplicaId};
 
 use crate::disk::Disk;
@@ -80,6 +81,7 @@ impl Replica {
                 stamp: entry.position.sequence,
                 data,
                 is_conditional: false,
+                is_corrupt: false,
             });
         });
         let Record::Install { extents, .. } = record else { return zeroed_block_count };
@@ -87,13 +89,15 @@ impl Replica {
             let data = match &extent.content {
                 ExtentContent::Data(data) => Some(data.clone()),
                 ExtentContent::Zeros => None,
-                ExtentContent::Checksums(_) | ExtentContent::Corrupt => continue,
+                ExtentContent::Corrupt => Some(Bytes::from_static(&[0; BLOCK_SIZE])),
+                ExtentContent::Checksums(_) => continue,
             };
             self.changes.insert_change(Change {
                 blocks: extent.blocks.clone(),
                 stamp: extent.stamp,
                 data,
                 is_conditional: true,
+                is_corrupt: extent.content == ExtentContent::Corrupt,
             });
         }
         zeroed_block_count
@@ -189,7 +193,12 @@ pub fn validate_record(state: &ReplicaState, record: &Record) -> Result<(), Stri
                 extent.blocks.end.saturating_sub(extent.blocks.start),
                 Some(data.len()),
             ),
-            _ => Ok(()),
+            ExtentContent::Corrupt => check_blocks(
+                extent.blocks.start,
+                extent.blocks.end.saturating_sub(extent.blocks.start),
+                Some(BLOCK_SIZE),
+            ),
+            ExtentContent::Zeros | ExtentContent::Checksums(_) => Ok(()),
         }),
         Record::Fence(_) | Record::Commit(_) | Record::Truncate(_) | Record::Skip { .. } => Ok(()),
     }

@@ -18,11 +18,19 @@ pub struct Change {
     pub data: Option<Bytes>,
     /// Whether the change skips blocks that have a higher stamp.
     pub is_conditional: bool,
+    /// Whether `data` is a placeholder that must fail its checksum, because the source's block did.
+    pub is_corrupt: bool,
 }
 
 impl Change {
     pub fn get_size_bytes(&self) -> u64 {
         CHANGE_OVERHEAD_BYTES + self.data.as_ref().map_or(0, |data| data.len() as u64)
+    }
+
+    /// Returns the highest stamp that a conditional change replaces. A corrupt block never replaces
+    /// another copy of the same write.
+    pub fn get_max_replaced_stamp(&self) -> SequenceNumber {
+        SequenceNumber(self.stamp.0.saturating_sub(self.is_corrupt.into()))
     }
 
     /// Returns the part of the change within `blocks`, which must intersect it.
@@ -73,7 +81,7 @@ impl ChangeMap {
             if next_block < existing.blocks.start {
                 parts.push(change.slice_blocks(next_block..existing.blocks.start));
             }
-            if existing.stamp <= change.stamp {
+            if existing.stamp <= change.get_max_replaced_stamp() {
                 let part = change.slice_blocks(existing.blocks.clone());
                 parts.push(Change { is_conditional: existing.is_conditional, ..part });
             }

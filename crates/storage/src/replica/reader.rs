@@ -145,8 +145,10 @@ impl Snapshot {
             && pieces.len() < MAX_SCAN_PIECES
         {
             let (piece, mut end) = self.find_piece(&mut cursor, next_block, after);
-            let is_selected =
-                |piece: &Piece| piece.is_corrupt || (Some(piece.stamp) > after && piece.stamp <= through);
+            let is_selected = |piece: &Piece| {
+                (piece.is_corrupt && piece.stamp.0 == 0)
+                    || (Some(piece.stamp) > after && piece.stamp <= through)
+            };
             if let Some(mut piece) = piece.filter(is_selected) {
                 let remaining_length = max_length - length;
                 if piece.get_data_length() > remaining_length {
@@ -180,7 +182,7 @@ impl Snapshot {
         };
         let (state, end) = match change {
             Some(change) if !change.is_conditional => (BlockState::Skipped, limit),
-            Some(change) => cursor.find_state(block, Some(change.stamp)),
+            Some(change) => cursor.find_state(block, Some(change.get_max_replaced_stamp())),
             None => cursor.find_state(block, skipped_through),
         };
         let end = end.min(limit);
@@ -197,10 +199,16 @@ impl Snapshot {
             {
                 stored
             }
-            Some(change) if stored.as_ref().is_none_or(|(stamp, _)| *stamp <= change.stamp) => Some((
-                change.stamp,
-                change.slice_blocks(block..end).data.map_or(Source::Zeros, Source::Memory),
-            )),
+            Some(change)
+                if stored.as_ref().is_none_or(|(stamp, _)| *stamp <= change.get_max_replaced_stamp()) =>
+            {
+                let source = match change.slice_blocks(block..end).data {
+                    _ if change.is_corrupt => Source::Unreadable,
+                    Some(data) => Source::Memory(data),
+                    None => Source::Zeros,
+                };
+                Some((change.stamp, source))
+            }
             _ => stored,
         };
         let build_piece = |(stamp, source)| Piece {

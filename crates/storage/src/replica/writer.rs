@@ -99,9 +99,11 @@ impl Writer<'_> {
         for change in changes {
             let (mut run_start, mut block) = (change.blocks.start, change.blocks.start);
             while change.is_conditional && block < change.blocks.end {
-                let (state, end) = cursor.find_state(block, Some(change.stamp));
+                let (state, end) = cursor.find_state(block, Some(change.get_max_replaced_stamp()));
                 let is_rejected = match state {
-                    BlockState::Zeros(stamp) | BlockState::Stored { stamp, .. } => stamp > change.stamp,
+                    BlockState::Zeros(stamp) | BlockState::Stored { stamp, .. } => {
+                        stamp > change.get_max_replaced_stamp()
+                    }
                     BlockState::Skipped | BlockState::Unreadable => false,
                 };
                 if is_rejected {
@@ -195,6 +197,8 @@ impl Writer<'_> {
         let data_checksum = change.data.as_ref().map(|data| {
             compute_checksum(&data[(block - change.blocks.start) as usize * BLOCK_SIZE..][..BLOCK_SIZE])
         });
+        let data_checksum =
+            data_checksum.map(|checksum| if change.is_corrupt { !checksum } else { checksum });
         Leaf::new(self.key, block, change.stamp, data_checksum)
     }
 

@@ -64,6 +64,44 @@ fn zeroed_data_or_metadata_is_corrupt_until_it_is_repaired() {
     }
 }
 
+fn install_block(store: &mut DiskStore, stamp: u64, content: ExtentContent) {
+    let extents = vec![Extent { blocks: 0..1, stamp: SequenceNumber(stamp), content }];
+    store.submit_record(REPLICA, Record::Install { extents, progress: None });
+}
+
+#[test]
+fn block_installed_as_corrupt_keeps_its_stamp_and_fails_until_it_is_repaired() {
+    let (disk, mut store) = create_checkpointed_store();
+    install_block(&mut store, 5, ExtentContent::Corrupt);
+    for is_flushed in [false, true] {
+        if is_flushed {
+            write_checkpoint(&mut store);
+        }
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Err(vec![0]));
+        store = reopen_after_power_loss(&disk, store);
+        let expected = Extent { blocks: 0..1, stamp: SequenceNumber(5), content: ExtentContent::Corrupt };
+        assert_eq!(scan_all_blocks(&mut store, REPLICA, select_changes_after(4)), [expected]);
+        assert_eq!(scan_all_blocks(&mut store, REPLICA, select_changes_after(5)), []);
+    }
+    install_block(&mut store, 5, ExtentContent::Data(build_data(8, 1)));
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(8, 1)));
+}
+
+#[test]
+fn block_installed_as_corrupt_does_not_replace_an_intact_copy_of_the_same_write() {
+    for is_flushed in [false, true] {
+        let (_, mut store) = create_store(1);
+        commit_write(&mut store, REPLICA, 0, 7);
+        if is_flushed {
+            write_checkpoint(&mut store);
+        }
+        install_block(&mut store, 1, ExtentContent::Corrupt);
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(7, 1)));
+        write_checkpoint(&mut store);
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(7, 1)));
+    }
+}
+
 #[test]
 fn write_does_not_hide_the_lost_metadata_of_a_neighbour() {
     let (disk, mut store) = create_checkpointed_store();
