@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use voldrain_storage::{Extent, ExtentContent, Gap, LogIndex, Record, ScanMode};
-use voldrain_types::{Member, ReplicaId, Role, Timestamp, VolumeRecord};
+use voldrain_types::{Member, ReplicaId, Role, SequenceNumber, Timestamp, VolumeRecord};
 
 use crate::context::Context;
 use crate::message::{ScanReply, ScanRequest};
@@ -33,8 +33,8 @@ pub(crate) struct CatchUp {
     repairs: VecDeque<Range<u64>>,
     /// The sources that have failed since the last progress.
     failed_sources: Vec<ReplicaId>,
-    /// The sources whose own copy of the first block to repair is corrupt.
-    corrupt_sources: Vec<ReplicaId>,
+    /// The sources that have reported a corrupt block since the last progress, each with that block.
+    corrupt_sources: Vec<(ReplicaId, u64)>,
     retry_delay: Duration,
     pub retry_at: Timestamp,
 }
@@ -86,7 +86,7 @@ impl CatchUp {
         } else {
             let blocks = self.repairs.front()?.clone();
             let mut full_members = other_members.clone().filter(|member| member.is_full());
-            if full_members.all(|member| self.corrupt_sources.contains(&member.replica)) {
+            if full_members.all(|member| self.corrupt_sources.contains(&(member.replica, blocks.start))) {
                 tracing::error!(volume = %record.name, block = blocks.start, "block is corrupt on every replica");
                 self.finish_repair(blocks.start + 1);
                 return None;
@@ -119,24 +119,45 @@ impl CatchUp {
     pub fn handle_reply(
         &mut self,
         context: &mut Context,
+        record: &VolumeRecord,
         replica: &mut Replica,
         reply: Option<ScanReply>,
     ) -> Option<LogIndex> {
         let copy = self.copy.take()?;
-        let Some(ScanReply { mut result, covered_through }) = reply else {
+        let Some(ScanReply { mut result, mut covered_through }) = reply else {
             self.failed_sources.push(copy.source);
             return None;
         };
         if let Some(index) = result.extents.iter().position(|extent| extent.content == ExtentContent::Corrupt)
         {
-            result.next_block = result.extents[index].blocks.start;
+            let Extent { blocks: Range { start: block, .. }, stamp, .. } = result.extents[index];
+            result.next_block = block;
             result.extents.truncate(index);
+            if block == copy.blocks.start && !self.corrupt_sources.contains(&(copy.source, block)) {
+                self.corrupt_sources.push((copy.source, block));
+            }
+            // Without its stamp, the block may be older than an intact copy that this replica has.
+            if let ScanMode::Changes { after, .. } = copy.mode
+                && block == copy.blocks.start
+                && stamp > after
+            {
+                if stamp > after.next() {
+                    // Older writes of the block are obsolete, so a delta may cover the rest of its gap.
+                    result.next_block = block + 1;
+                    covered_through = SequenceNumber(stamp.0 - 1);
+                } else if self.is_write_lost(record, replica.id, block, stamp) {
+                    tracing::error!(volume = %record.name, block, "copying a block as corrupt: no member has an intact copy");
+                    result.next_block = block + 1;
+                    result.extents.push(Extent {
+                        blocks: block..block + 1,
+                        stamp,
+                        content: ExtentContent::Corrupt,
+                    });
+                }
+            }
         }
         if result.next_block <= copy.blocks.start {
             self.failed_sources.push(copy.source);
-            if copy.mode == ScanMode::Contents && !self.corrupt_sources.contains(&copy.source) {
-                self.corrupt_sources.push(copy.source);
-            }
             return None;
         }
         let progress = if let ScanMode::Changes { through, .. } = copy.mode {
@@ -148,11 +169,28 @@ impl CatchUp {
             None
         };
         self.failed_sources.clear();
+        self.corrupt_sources.clear();
         self.retry_delay = Duration::ZERO;
         let index = replica.submit(context, Record::Install { extents: result.extents, progress });
         replica.has_status_change = true;
         replica.check_completion(context);
         Some(index)
+    }
+
+    /// Whether every member other than `replica` has reported `block` corrupt, or is a delta that starts
+    /// after the write `stamp`. An absent member may have the last intact copy, and would be removed
+    /// once this replica is in sync.
+    fn is_write_lost(
+        &self,
+        record: &VolumeRecord,
+        replica: ReplicaId,
+        block: u64,
+        stamp: SequenceNumber,
+    ) -> bool {
+        record.members.iter().filter(|member| member.replica != replica).all(|member| {
+            self.corrupt_sources.contains(&(member.replica, block))
+                || member.get_delta_start().is_some_and(|start| start.sequence >= stamp)
+        })
     }
 
     pub fn is_awaiting(&self, tag: u64) -> bool {

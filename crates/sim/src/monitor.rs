@@ -84,7 +84,9 @@ impl Monitor {
         });
         let required_count = record.iter_required_members().count();
         let has_full_member = record.iter_required_members().any(|member| member.is_full());
-        self.require(required_count >= usize::from(record.min_copies) && has_full_member, || {
+        // An override starts from one member, and takes no I/O until the record is initialized again.
+        let min_required_count = if record.is_initialized { usize::from(record.min_copies) } else { 1 };
+        self.require(required_count >= min_required_count && has_full_member, || {
             format!("I3: too few required members in {record:?}")
         });
         let is_new_epoch = record.epoch > previous.epoch;

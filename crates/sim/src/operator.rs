@@ -225,6 +225,13 @@ impl World {
         self.wait_for_volume(|volume| volume.target_node == get_node_name(node) && volume.ready)
     }
 
+    /// Applies the operator's override: the first volume continues from its replica on `node`.
+    pub fn recover_volume(&mut self, node: usize) -> Result<(), Failure> {
+        let request = api::RecoverRequest { from_node: get_node_name(node), accept_data_loss: true };
+        let command = Command::Recover { volume: get_volume_name(0), request };
+        self.run_command(|world| world.submit_command(command.clone())).map(drop)
+    }
+
     fn submit_label_command(
         &mut self,
         nodes: &[usize],

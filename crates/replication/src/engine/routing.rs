@@ -170,7 +170,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
                 return None;
             }
             volume.replica.has_status_change = true;
-            volume.catch_up.handle_reply(context, &mut volume.replica, reply)
+            volume.catch_up.handle_reply(context, &volume.record, &mut volume.replica, reply)
         });
         self.copy_scheduler.finish_request(tag, installed_index.flatten());
     }

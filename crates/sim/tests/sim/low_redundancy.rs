@@ -1,0 +1,139 @@
+//! Volumes that depend on one full replica, which the random runs do not create or do not corrupt.
+
+use voldrain_api::{NodeState, Role};
+use voldrain_history::Operation;
+use voldrain_sim::World;
+use voldrain_storage::{FileSystem, OpenOptions};
+
+use crate::script::*;
+
+const BLOCK_COUNT: u64 = 32;
+const CORRUPT_BLOCK: u64 = 1;
+/// The offset of block 0 in a replica file.
+const DATA_OFFSET: u64 = 3 * 4096 + (512 << 10);
+
+/// Runs `script` on a fully written volume on `replica_nodes`, and then requires it to heal.
+fn check_volume_script(replica_nodes: &[usize], script: impl Fn(&mut World) -> Outcome) {
+    for seed in 0..5 {
+        let run_seed = || {
+            let mut world = World::new(create_settings(seed));
+            world.create_volumes(&[create_shape(replica_nodes)])?;
+            write_blocks(&mut world, 0..BLOCK_COUNT)?;
+            script(&mut world)?;
+            world.check_recovery()
+        };
+        run_seed().unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
+
+fn write_blocks(world: &mut World, blocks: std::ops::Range<u64>) -> Outcome {
+    blocks.into_iter().try_for_each(|block| {
+        world.submit_request(0, 0, Operation::Write, block);
+        world.wait_for_idle_hosts()
+    })
+}
+
+fn corrupt_block(world: &mut World, node: usize) {
+    world.damage_disk(node, |disk| {
+        let names = disk.list_files().unwrap();
+        let name = names.iter().find(|name| name.starts_with("replica-")).expect("the replica was flushed");
+        let file = disk.open_file(name, OpenOptions::default()).unwrap();
+        file.write_at(b"corrupt", DATA_OFFSET + CORRUPT_BLOCK * 4096).unwrap();
+    });
+}
+
+#[test]
+fn a_corrupt_block_does_not_block_the_drain_of_a_single_replica() {
+    check_volume_script(&[0], |world| {
+        corrupt_block(world, 0);
+        world.drain(&[0], false)?;
+        world.wait_for_node_state(&[0], NodeState::Drained)?;
+        write_blocks(world, CORRUPT_BLOCK..CORRUPT_BLOCK + 1)
+    });
+}
+
+#[test]
+fn a_corrupt_block_on_the_last_in_sync_replica_does_not_block_a_rebuild() {
+    check_volume_script(&[0, 1], |world| {
+        corrupt_block(world, 0);
+        world.cut_power(1);
+        world.erase_disk(1);
+        wait_for_role(world, 1, Role::Stale)?;
+        world.start_node(1);
+        world.wait_for_healthy_volumes()?;
+        write_blocks(world, CORRUPT_BLOCK..CORRUPT_BLOCK + 1)
+    });
+}
+
+#[test]
+fn a_rebuild_takes_a_corrupt_block_from_a_delta() {
+    check_volume_script(&[0, 1], |world| {
+        world.kill_node(1);
+        world.erase_disk(1);
+        wait_for_role(world, 1, Role::Stale)?;
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        corrupt_block(world, 0);
+        world.start_node(1);
+        world.wait_for_healthy_volumes()
+    });
+}
+
+#[test]
+fn a_rebuild_waits_for_an_absent_replica_that_has_the_last_intact_copy() {
+    check_volume_script(&[0, 1, 2], |world| {
+        corrupt_block(world, 0);
+        for node in 1..3 {
+            world.kill_node(node);
+            wait_for_role(world, node, Role::Stale)?;
+        }
+        world.erase_disk(1);
+        world.start_node(1);
+        world.run_for(seconds(30))?;
+        assert_eq!(world.get_volume(0).unwrap().replicas[1].role, Role::Syncing);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_single_replica_volume_survives_moves_and_power_losses() {
+    check_volume_script(&[0], |world| {
+        world.set_loading(true);
+        for round in 0..12 {
+            let target = world.get_volume(0).unwrap().target_node;
+            let node = target.trim_start_matches("node-").parse().unwrap();
+            world.drain(&[node], false)?;
+            world.run_for(seconds(round) / 100)?;
+            (0..6).for_each(|node| world.cut_power(node));
+            (0..6).for_each(|node| world.start_node(node));
+            world.wait_for_node_state(&[node], NodeState::Drained)?;
+            world.uncordon(&[node])?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn an_override_continues_from_an_unverified_replica() {
+    check_volume_script(&[0, 1], |world| {
+        (0..2).for_each(|node| world.cut_power(node));
+        world.start_node(1);
+        check_stall(world, 0, Operation::Read)?;
+        world.recover_volume(1)?;
+        world.wait_for_healthy_volumes()
+    });
+}
+
+#[test]
+fn an_override_survives_a_power_loss_at_any_step() {
+    for step in 0..12 {
+        check_volume_script(&[0, 1], |world| {
+            (0..2).for_each(|node| world.cut_power(node));
+            world.start_node(1);
+            world.run_for(seconds(8))?;
+            world.recover_volume(1)?;
+            world.run_for(seconds(step * step) / 500)?;
+            world.cut_power(1);
+            world.run_for(seconds(60))
+        });
+    }
+}
