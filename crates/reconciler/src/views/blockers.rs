@@ -222,7 +222,8 @@ impl Reconciler {
             }
             _ if !absent.is_empty() && !failed.is_empty() => format!(
                 "needs the replica on {absent}; the storage on {failed} has failed: repair it and restart the node, \
-                 restart the node with an empty data directory, or {override_hint}"
+                 restart the node with an empty data directory (which destroys all its replicas and trusts \
+                 the remaining disks), or {override_hint}"
             ),
             _ if !absent.is_empty() => {
                 format!("needs the replica on {absent}; start that node, or {override_hint}")
