@@ -15,3 +15,5 @@ The checker stays exact for the new model: it agrees with an exhaustive search o
 After a write's acknowledgement nothing has changed. Its value may not return once a later value is known.
 
 **Review by the checker's author.** The new rule matches the oracle in both directions, and a value still cannot return after its write has ended and a later value was seen. It gives up two things: an unanswered write may now reappear more than once, and only the last 64 reads of an unacknowledged write constrain other reads. The first cannot hide a fault in a benchmark that passes, because an unanswered write is an I/O error there.
+
+**Independent review.** Legitimate: the rule relaxes only what happens before a write has ended. Lost acknowledged writes, stale reads and a write that lands after its acknowledgement are still violations.

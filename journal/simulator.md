@@ -21,7 +21,9 @@ partition are held and arrive late instead of being dropped, because late delive
   corrupt. The other had restarted, so it was unverified, and it had nothing to be compared with. Treating a
   failed replica like an empty one would have healed it, but a full disk beside an old disk would then serve
   old data. The wait is what I9 asks for. The simulated operator now does what the volume's message says, and
-  replaces that disk.
+  replaces that disk. *Independent review:* legitimate, because I9 requires the wait and the history is still
+  checked afterwards. The step now applies only to a volume with two required members, so that it cannot hide
+  a needless wait with three.
 
 **How often random faults expose a removed safeguard**, in 200 seeds:
 

@@ -172,7 +172,13 @@ impl World {
         let complaint = format!("needs the replica on {}", get_node_name(index));
         let mut volumes =
             (0..self.environment.monitor.records.len()).filter_map(|index| self.get_volume(index));
-        if volumes.any(|volume| volume.message.is_some_and(|message| message.contains(&complaint))) {
+        let is_waiting = |volume: api::Volume| {
+            // With three required members the other two can be compared, so a wait would be a bug.
+            let required_replicas = volume.replicas.iter().filter(|replica| replica.role.is_required());
+            required_replicas.count() == 2
+                && volume.message.is_some_and(|message| message.contains(&complaint))
+        };
+        if volumes.any(is_waiting) {
             self.kill_node(index);
             self.erase_disk(index);
             self.start_node(index);
