@@ -35,6 +35,8 @@ pub(crate) struct CatchUp {
     failed_sources: Vec<ReplicaId>,
     /// The sources that have reported a corrupt block since the last progress, each with that block.
     corrupt_sources: Vec<(ReplicaId, u64)>,
+    /// Gaps are filled from this block on, so that a corrupt block does not delay the later ones.
+    first_block: u64,
     retry_delay: Duration,
     pub retry_at: Timestamp,
 }
@@ -79,10 +81,14 @@ impl CatchUp {
     ) -> Option<u64> {
         let state = replica.get_state(context)?;
         let other_members = record.members.iter().filter(|member| member.replica != replica.id);
+        if state.gaps.last().is_none_or(|gap| gap.blocks.end <= self.first_block) {
+            self.first_block = 0;
+        }
+        let next_gap = state.gaps.iter().find(|gap| gap.blocks.end > self.first_block);
         // A repair needs a complete source, which may not exist until the gaps here are filled.
-        let (blocks, mode, known_committed) = if let Some(gap) = state.gaps.first() {
+        let (blocks, mode, known_committed) = if let Some(gap) = next_gap {
             let mode = ScanMode::Changes { after: gap.after, through: state.gap_end.sequence };
-            (gap.blocks.clone(), mode, state.gap_end)
+            (gap.blocks.start.max(self.first_block)..gap.blocks.end, mode, state.gap_end)
         } else {
             let blocks = self.repairs.front()?.clone();
             let mut full_members = other_members.clone().filter(|member| member.is_full());
@@ -103,6 +109,8 @@ impl CatchUp {
         };
         let untried_members = other_members.filter(|member| !self.failed_sources.contains(&member.replica));
         let Some(source) = untried_members.min_by_key(get_rank) else {
+            let is_corrupt = self.corrupt_sources.iter().any(|(_, block)| *block == blocks.start);
+            self.first_block = if is_corrupt { blocks.start + 1 } else { 0 };
             self.failed_sources.clear();
             self.retry_delay = (self.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
             self.retry_at = context.now + self.retry_delay;

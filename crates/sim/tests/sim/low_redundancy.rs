@@ -90,6 +90,11 @@ fn a_rebuild_waits_for_an_absent_replica_that_has_the_last_intact_copy() {
         world.start_node(1);
         world.run_for(seconds(30))?;
         assert_eq!(world.get_volume(0).unwrap().replicas[1].role, Role::Syncing);
+        assert_eq!(
+            world.get_coverage().catch_up_bytes,
+            (BLOCK_COUNT - 1) * 4096,
+            "all other blocks are copied"
+        );
         Ok(())
     });
 }
