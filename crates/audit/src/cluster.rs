@@ -103,6 +103,13 @@ impl Daemon {
     }
 }
 
+pub struct Layout {
+    /// Three controllers and three etcd members instead of one controller with the embedded store.
+    pub uses_etcd: bool,
+    pub shard_count: u64,
+    pub rebuild_after: &'static str,
+}
+
 pub struct Cluster {
     pub nodes: Vec<Daemon>,
     pub controllers: Vec<Daemon>,
@@ -115,12 +122,8 @@ fn join_endpoints(numbers: std::ops::Range<u8>, format_endpoint: impl Fn(u8) -> 
 
 impl Cluster {
     /// Must run in private mount and network namespaces.
-    pub async fn start(
-        binary: &Path,
-        log_directory: &Path,
-        uses_etcd: bool,
-        shard_count: u64,
-    ) -> Result<Self> {
+    pub async fn start(binary: &Path, log_directory: &Path, layout: &Layout) -> Result<Self> {
+        let &Layout { uses_etcd, shard_count, rebuild_after } = layout;
         let create_daemon = |name: String, number, program: &Path, arguments| Daemon {
             mount_point: format!("/dev/shm/{name}"),
             log_file: log_directory.join(format!("{name}.log")),
@@ -149,7 +152,8 @@ impl Cluster {
         let controllers = controller_numbers.clone().map(|number| {
             let address = get_address(number);
             let arguments = format!(
-                "controller run --api-listen {address}:7400 --node-listen {address}:7401 --store {store}"
+                "controller run --api-listen {address}:7400 --node-listen {address}:7401 --store {store} \
+                 --rebuild-after {rebuild_after}"
             );
             create_daemon(format!("controller-{}", number - 20), number, binary, arguments)
         });

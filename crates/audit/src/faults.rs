@@ -1,6 +1,7 @@
 //! Faults. Each one lasts for a drawn time and is then undone, without any repair of the cluster.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -45,13 +46,14 @@ pub enum Fault {
     OldDiskReturnsFirst,
     EmptyDisk,
     FullDisk,
+    CorruptBlocks,
     SkewClock,
 }
 
 impl Fault {
     /// The system tolerates one such fault for each volume at a time.
     pub fn loses_data(self) -> bool {
-        matches!(self, Self::OldDisk | Self::OldDiskReturnsFirst | Self::EmptyDisk)
+        matches!(self, Self::OldDisk | Self::OldDiskReturnsFirst | Self::EmptyDisk | Self::CorruptBlocks)
     }
 
     pub fn needs_etcd(self) -> bool {
@@ -158,6 +160,7 @@ pub async fn inject_fault(fixture: &Fixture, fault: Fault, mut rng: StdRng) -> R
             node.start()
         }
         FullDisk => fill_disk(node, duration, rng.random_bool(0.5)).await,
+        CorruptBlocks => corrupt_blocks(node, duration, &mut rng).await,
         SkewClock => {
             skew_clock(if rng.random_bool(0.6) { node } else { controller }, duration, &mut rng).await
         }
@@ -249,6 +252,31 @@ async fn restore_old_disk(
     };
     tokio::try_join!(restore, restart_unlocked_daemons(other_nodes.iter(), || Duration::from_secs(4)))
         .map(drop)
+}
+
+/// Flips bits in the data blocks of the node's replica files, as docs/storage.md lays them out.
+async fn corrupt_blocks(node: &Daemon, duration: Duration, rng: &mut StdRng) -> Result<()> {
+    const FIRST_DATA_OFFSET: u64 = 4096 + 128 * 64 + 32_768 * 16;
+    let _guard = node.lock.lock().await;
+    node.freeze().await?;
+    let shard_directories = fs::read_dir(node.get_data_directory()).into_iter().flatten().flatten();
+    for entry in
+        shard_directories.flat_map(|shard| fs::read_dir(shard.path()).into_iter().flatten().flatten())
+    {
+        let length = entry.metadata()?.len();
+        if entry.file_name().to_string_lossy().starts_with("replica-") && length > FIRST_DATA_OFFSET {
+            let file = File::options().read(true).write(true).open(entry.path())?;
+            for _ in 0..20 {
+                let (offset, mut byte) = (rng.random_range(FIRST_DATA_OFFSET..length), [0]);
+                file.read_exact_at(&mut byte, offset)?;
+                file.write_all_at(&[byte[0] ^ 1], offset)?;
+                report::add_count("flipped_bits", 1);
+            }
+        }
+    }
+    node.send_signal(Signal::CONT)?;
+    sleep(duration).await;
+    Ok(())
 }
 
 /// Ends with the documented remedy: free some space and restart the node.

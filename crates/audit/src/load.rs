@@ -147,7 +147,7 @@ impl Load {
             // Readers continue while writes stall, and a host that only reads never learns from a
             // refused write that its target was replaced. Both expose stale reads.
             let is_read_only_host = position == 1 && volume.index.is_multiple_of(2);
-            for worker_index in 0..if is_hot { 10 } else { 2 } {
+            for worker_index in 0..if is_hot { 24 } else { 2 } {
                 let write_probability = if is_read_only_host || worker_index % 2 == 1 { 0.0 } else { 0.6 };
                 let worker = Rc::new(Worker {
                     volume: volume.clone(),

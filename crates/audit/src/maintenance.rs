@@ -108,7 +108,11 @@ async fn check_retirement(fixture: &Fixture, nodes: &[String]) -> Result<()> {
     check_nodes_unused(fixture, nodes, true).await?;
     let answer = api.post("/v1/ok-to-stop", json!({"nodes": nodes})).await?;
     ensure!(answer["ok"] == true, "{nodes:?} are retired, but ok-to-stop answered {answer}");
-    check_service_without(fixture, nodes, MAX_PLANNED_PAUSE, "retired").await
+    // With the controllers frozen, a volume that still needs a retired node cannot recover.
+    let controllers = &fixture.cluster.controllers;
+    try_join_all(controllers.iter().map(|controller| controller.freeze())).await?;
+    check_service_without(fixture, nodes, MAX_PLANNED_PAUSE, "retired").await?;
+    controllers.iter().try_for_each(|controller| controller.send_signal(Signal::CONT))
 }
 
 /// With every other node cordoned, the drain must name each volume whose target cannot leave.

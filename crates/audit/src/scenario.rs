@@ -12,7 +12,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::api::{Api, get_items};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Layout};
 use crate::faults::{Fault, inject_fault};
 use crate::load::Load;
 use crate::maintenance::{check_planned_procedure, run_rollout};
@@ -33,7 +33,7 @@ pub struct Fixture {
 }
 
 /// Starts a cluster and injects `faults` for `duration`, or until the first violation. The seed
-/// also selects the store and the shard count.
+/// also selects the `Layout`.
 pub async fn check_local_cluster(
     binary: &Path,
     directory: &Path,
@@ -41,11 +41,16 @@ pub async fn check_local_cluster(
     duration: Duration,
     faults: &[Fault],
 ) -> Result<()> {
-    let uses_etcd = seed.is_multiple_of(2);
-    let faults: Vec<_> = faults.iter().copied().filter(|fault| uses_etcd || !fault.needs_etcd()).collect();
+    let layout = Layout {
+        uses_etcd: seed.is_multiple_of(2),
+        shard_count: 1 + seed / 2 % 2,
+        rebuild_after: if seed % 3 == 2 { "3s" } else { "30m" },
+    };
+    let faults: Vec<_> =
+        faults.iter().copied().filter(|fault| layout.uses_etcd || !fault.needs_etcd()).collect();
     ensure!(!faults.is_empty(), "--faults needs etcd, which only an even seed uses");
     let network = Network::create().await?;
-    let cluster = Cluster::start(binary, directory, uses_etcd, 1 + seed / 2 % 2).await?;
+    let cluster = Cluster::start(binary, directory, &layout).await?;
     let api = Api::new(cluster.get_api_endpoints(), None);
     let deadline = Instant::now() + RECOVERY_TIMEOUT;
     while api.get("/v1/cluster").await?["online_node_count"] != cluster.nodes.len() {
@@ -194,10 +199,11 @@ async fn find_incomplete_recovery(api: &Api, load: &Load, operator: &Operator) -
     let comparisons = load.volume_names.iter().map(async |name| {
         let response = api.send(&format!("/v1/volumes/{name}/verify"), Some(&json!({}))).await?;
         let result = &response.body;
-        if response.status == 200 && result["identical"] != true {
+        if response.status == 200 && result["mismatched_block_count"] != 0 {
             report::add_violation("replicas-differ", result.to_string());
         }
-        let is_complete = response.status == 200 && get_items(&result["compared_nodes"]).len() >= 3;
+        // Corrupt blocks are repaired after a comparison finds them, so the next one must be clean.
+        let is_complete = result["identical"] == true && get_items(&result["compared_nodes"]).len() >= 3;
         report::add_count("replica_comparisons", u64::from(is_complete));
         anyhow::Ok((!is_complete).then(|| format!("verify of {name} answered {result}")))
     });
