@@ -237,6 +237,8 @@ impl Layout {
             .args(["--name", &daemon.name, "--initial-cluster", &members.join(",")])
             .args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url])
             .args(["--listen-peer-urls", &peer_url, "--initial-advertise-peer-urls", &peer_url])
+            // etcd keeps its log in memory until a snapshot, and a batch of records is a large entry.
+            .args(["--snapshot-count", "5000"])
             .args(["--auto-compaction-retention", "5m", "--data-dir"])
             .arg(daemon.get_data_directory());
         command

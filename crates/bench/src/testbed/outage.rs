@@ -219,6 +219,7 @@ mod tests {
     use super::*;
 
     #[test]
+    #[ignore = "needs CAP_NET_ADMIN on some kernels"]
     fn a_silent_socket_neither_accepts_nor_refuses() {
         let socket = bind_silent_socket(([127, 0, 0, 1], 0).into()).unwrap();
         let address = socket.local_addr().unwrap().as_socket().unwrap();
