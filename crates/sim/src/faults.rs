@@ -155,6 +155,9 @@ impl World {
                 }
             }
             Fault::FillDisk => self.damage_disk(unreliable_node, |disk| disk.set_full(true)),
+            Fault::FailSync if flag => {
+                self.damage_disk(unreliable_node, |disk| disk.fail_writeback("replica"))
+            }
             Fault::FailSync => self.damage_disk(unreliable_node, |disk| disk.fail_next_sync()),
             Fault::CorruptBlock => {
                 self.damage_disk(unreliable_node, |disk| _ = disk.corrupt_random_bit("replica"))

@@ -2,7 +2,8 @@
 
 use std::any::Any;
 use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
+use std::io;
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 
@@ -20,8 +21,32 @@ pub(crate) struct Disk {
     pub salt: u64,
     /// The replica files that have a descriptor, oldest first.
     pub open_files: Mutex<VecDeque<Weak<ReplicaFile>>>,
+    /// A failed writeback of a replica file. Linux reports it once, to whichever call asks first.
+    pub writeback_error: OnceLock<String>,
+    /// Held from asking for that error until it is recorded.
+    pub writeback_lock: Mutex<()>,
     /// Held until the last job has finished.
     pub _directory_lock: Box<dyn Any + Send + Sync>,
+}
+
+impl Disk {
+    /// Records a writeback error of `file`, after it has been read. A page whose writeback failed
+    /// reverts when it is evicted, and an old block with its old checksum would pass as current.
+    pub fn record_writeback_error(&self, file: &ReplicaFile) {
+        /// No page is this far out, so the call reports errors and waits for nothing.
+        const UNUSED_OFFSET: u64 = 1 << 62;
+        let Some(descriptor) = file.get_open_descriptor() else { return };
+        let _lock = self.writeback_lock.lock();
+        if let Err(error) = descriptor.wait_for_writeback(UNUSED_OFFSET..UNUSED_OFFSET + 1) {
+            self.writeback_error.get_or_init(|| format!("cannot write back {}: {error}", file.name));
+        }
+    }
+
+    /// Fails if a read has taken an error that a sync would otherwise have reported.
+    pub fn check_writeback(&self) -> io::Result<()> {
+        let _lock = self.writeback_lock.lock();
+        self.writeback_error.get().map_or(Ok(()), |message| Err(io::Error::other(message.clone())))
+    }
 }
 
 pub(crate) fn compute_checksum(data: &[u8]) -> u32 {

@@ -45,6 +45,7 @@ impl Step {
             }
             Self::Sync(file) => use_descriptor(disk, &file, |descriptor| descriptor.sync_data())?,
             Self::Commit { checkpoint, surplus_segment } => {
+                disk.check_writeback()?;
                 checkpoint.write_file(&*disk.file_system)?;
                 if surplus_segment.is_some() {
                     let name = get_segment_name(checkpoint.segment_count);
@@ -109,7 +110,11 @@ fn use_descriptor(
     match file.open_descriptor(disk, false) {
         Err(_) if file.is_removed() => Ok(()),
         result => {
-            result.and_then(|descriptor| operation(&*descriptor)).map_err(add_context("sync", &file.name))
+            result
+                .and_then(|descriptor| operation(&*descriptor))
+                .map_err(add_context("sync", &file.name))
+                // This may have taken the error that a read would otherwise find.
+                .inspect_err(|error| _ = disk.writeback_error.get_or_init(|| error.to_string()))
         }
     }
 }

@@ -239,6 +239,7 @@ impl ReplicaStore for DiskStore {
         };
         match snapshot.read_cached_blocks() {
             Some(data) => {
+                self.disk.record_writeback_error(&snapshot.file);
                 self.statistics.cached_read_count += 1;
                 self.events.push_back(StoreEvent::ReadFinished { tag, result: Ok(data) });
             }
@@ -268,6 +269,13 @@ impl ReplicaStore for DiskStore {
     }
 
     fn poll_event(&mut self) -> Option<StoreEvent> {
+        if let Some(message) = self.disk.writeback_error.get() {
+            let error = std::io::Error::other(message.clone());
+            self.events.retain(|event| matches!(event, StoreEvent::Durable(_) | StoreEvent::Failed { .. }));
+            if self.failure.is_none() {
+                self.fail_store(&error);
+            }
+        }
         self.events.pop_front()
     }
 }

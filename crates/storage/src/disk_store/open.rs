@@ -29,6 +29,8 @@ impl DiskStore {
             config,
             salt: checkpoint.salt,
             open_files: Default::default(),
+            writeback_error: Default::default(),
+            writeback_lock: Default::default(),
             _directory_lock: directory_lock,
         };
         let segments = open_segments(&disk, &mut checkpoint, &names)?;

@@ -30,6 +30,8 @@ struct Inode {
     current: SparseContent,
     durable: SparseContent,
     unsynced: Vec<FileOperation>,
+    /// Reported once, by the next sync or wait for writeback.
+    has_writeback_error: bool,
 }
 
 /// Atomically removes one name and links another to an inode number.
@@ -166,6 +168,17 @@ impl MemoryFileSystem {
         self.0.lock().should_fail_sync = true;
     }
 
+    /// Fails a background writeback of the files whose names start with `prefix`, and evicts their
+    /// pages, so that their unsynced writes are gone.
+    pub fn fail_writeback(&self, prefix: &str) {
+        let state = &mut *self.0.lock();
+        for (_, number) in state.names.iter().filter(|(name, _)| name.starts_with(prefix)) {
+            let inode = state.inodes.get_mut(number).expect("a name refers to an inode");
+            inode.has_writeback_error |= !std::mem::take(&mut inode.unsynced).is_empty();
+            inode.current = inode.durable.clone();
+        }
+    }
+
     /// Undoes `fail_next_sync` if no sync has failed yet.
     pub fn cancel_sync_failure(&self) {
         self.0.lock().should_fail_sync = false;
@@ -297,7 +310,7 @@ impl MemoryFile {
         let should_fail = std::mem::take(&mut state.should_fail_sync);
         let inode = self.get_inode(&mut state);
         let operations: Vec<_> = inode.unsynced.extract_if(.., |operation| is_selected(operation)).collect();
-        if should_fail {
+        if should_fail || std::mem::take(&mut inode.has_writeback_error) {
             return Err(io::Error::from_raw_os_error(libc::EIO));
         }
         operations.iter().for_each(|operation| operation.apply_to(&mut inode.durable));
@@ -364,7 +377,11 @@ impl File for MemoryFile {
     }
 
     fn wait_for_writeback(&self, _range: Range<u64>) -> io::Result<()> {
-        Ok(())
+        let Ok(mut state) = self.lock_state() else { return Ok(()) };
+        match std::mem::take(&mut self.get_inode(&mut state).has_writeback_error) {
+            true => Err(io::Error::from_raw_os_error(libc::EIO)),
+            false => Ok(()),
+        }
     }
 
     fn sync_data(&self) -> io::Result<()> {

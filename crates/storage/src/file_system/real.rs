@@ -156,7 +156,7 @@ impl File for RealFile {
     }
 
     fn wait_for_writeback(&self, range: Range<u64>) -> io::Result<()> {
-        self.sync_range(range, libc::SYNC_FILE_RANGE_WAIT_BEFORE)
+        if self.is_tmpfs { Ok(()) } else { self.sync_range(range, libc::SYNC_FILE_RANGE_WAIT_BEFORE) }
     }
 
     fn sync_data(&self) -> io::Result<()> {

@@ -55,7 +55,7 @@ impl ReplicaFile {
         self.has_write_failed.store(true, Ordering::SeqCst);
     }
 
-    pub(super) fn get_open_descriptor(&self) -> Option<Arc<dyn File>> {
+    pub fn get_open_descriptor(&self) -> Option<Arc<dyn File>> {
         self.descriptor.lock().clone()
     }
 

@@ -96,11 +96,13 @@ impl Snapshot {
             attempt(FileReader { descriptor: descriptor.as_deref(), key: self.file.key, access }, index)
         };
         let result = run_attempt(&self.index, Access::Concurrent);
-        if is_valid(&result) {
+        let result = if is_valid(&result) {
             result
         } else {
             run_attempt(&self.file.latest_index.lock(), Access::Exclusive)
-        }
+        };
+        disk.record_writeback_error(&self.file);
+        result
     }
 
     fn read_once(&self, reader: FileReader, index: &FileIndex) -> Result<Bytes, Vec<u64>> {

@@ -275,6 +275,27 @@ fn restart_after_a_failed_sync_does_not_trust_the_page_cache() {
 }
 
 #[test]
+fn block_reverted_by_a_failed_writeback_is_never_read_and_is_recovered_from_the_log() {
+    let (disk, mut store) = create_store(1);
+    let write_blocks = |store: &mut DiskStore, pattern| {
+        commit_operation(store, REPLICA, Operation::Write { first_block: 0, data: build_data(pattern, 8) });
+        run_until_idle(store);
+    };
+    write_blocks(&mut store, 1);
+    write_checkpoint(&mut store);
+    write_blocks(&mut store, 2);
+    disk.fail_writeback("replica-");
+    store.start_read(0, REPLICA, 0..8);
+    let events = write_checkpoint(&mut store);
+    assert!(
+        !events.iter().any(|event| matches!(event, StoreEvent::ReadFinished { .. })),
+        "the read finished"
+    );
+    assert_eq!(list_failed_replicas(&events), [REPLICA]);
+    assert_eq!(read_blocks(&mut reopen_after_power_loss(&disk, store), REPLICA, 0..8), Ok(build_data(2, 8)));
+}
+
+#[test]
 fn malformed_record_fails_its_replica_and_is_not_logged() {
     let (disk, mut store) = create_store(1);
     commit_operation(&mut store, REPLICA, Operation::Write { first_block: 0, data: vec![1; 5000].into() });
