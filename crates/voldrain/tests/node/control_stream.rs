@@ -1,11 +1,12 @@
 //! How a node finds, follows and leaves controllers.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustix::process::Signal;
 use tempfile::tempdir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, UnixDatagram};
+use tokio::net::{TcpSocket, TcpStream, UnixDatagram};
 use uuid::Uuid;
 use voldrain_types::StoreRevision;
 use voldrain_types::control::{ControllerMessage, NodeMessage};
@@ -117,4 +118,30 @@ async fn service_manager_is_told_that_the_node_is_ready() {
     let mut message = Vec::with_capacity(256);
     run_with_timeout(socket.recv_buf(&mut message)).await.unwrap();
     assert!(message.starts_with(b"READY=1\n"));
+}
+
+async fn fetch_page(address: SocketAddr, path: &str) -> String {
+    let (mut socket, mut response) = (TcpStream::connect(address).await.unwrap(), String::new());
+    socket.write_all(format!("GET {path} HTTP/1.1\r\nHost: node\r\n\r\n").as_bytes()).await.unwrap();
+    run_with_timeout(socket.read_to_string(&mut response)).await.unwrap();
+    response
+}
+
+#[tokio::test]
+async fn node_is_healthy_before_its_first_snapshot_and_ready_after_it() {
+    let (controller, directory) = (ScriptedController::bind().await, tempdir().unwrap());
+    // A bound socket that does not listen keeps the port from other tests, and lets the node bind it.
+    let reservation = TcpSocket::new_v4().unwrap();
+    reservation.set_reuseaddr(true).unwrap();
+    reservation.bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+    let address = reservation.local_addr().unwrap();
+    let mut command = NodeProcess::build_command("node-1", directory.path(), &[&controller]);
+    let _node = NodeProcess::spawn(command.args(["--metrics-listen", &address.to_string()]));
+    let mut stream = controller.accept_stream().await;
+    assert!(fetch_page(address, "/healthz").await.starts_with("HTTP/1.1 200"));
+    assert!(fetch_page(address, "/readyz").await.starts_with("HTTP/1.1 503"));
+    stream.send_empty_snapshot(CLUSTER, 1).await;
+    stream.wait_for_revision(1).await;
+    assert!(fetch_page(address, "/readyz").await.starts_with("HTTP/1.1 200"));
+    assert!(fetch_page(address, "/metrics").await.contains("\nvoldrain_node_controller_connected 1\n"));
 }
