@@ -27,3 +27,11 @@ Discovery is not authenticated, as on the kernel's target. The log gives address
 
 - A device was lost when its single replica moved while the host was cut off. The old replica was trimmed at once, since the rule protected only connected hosts. The host came back to the old node first, where it had another volume, and the scan removed the only path it knew. Listing a removed namespace for a while on the old node was rejected: a drained node is rebooted next and would forget it. The controller now keeps the old replica until the host has been connected to the new node for 5 s, or for 10 minutes.
 - Discarding 62 MiB freed nothing on two of three replicas. The first guess was a commit position that never reached the members. In fact a zeroed range takes no memory, so it never started a flush on an idle shard. Zeroed blocks now count toward the flush threshold.
+
+**Switchover gap in the guest**, median of 12 windows against its control, in ms at queue depth 1 and 16. Every run shared the machine, so the ratio is the result. The control grows with the load, which flatters the ratio: the least loaded run has the highest.
+
+| Run | 6.1 | 6.12 |
+|---|---|---|
+| Debug build, load about 40 (6.1) and 160 (6.12) | 7 : 4, 10 : 7 | 29 : 18, 46 : 29 |
+| Release build, load about 110 | 13 : 10, 23 : 17 | 21 : 16, 31 : 30 |
+| Release build, load about 100 | 11 : 9, 12 : 12 | 21 : 16, 15 : 10 |

@@ -20,4 +20,4 @@ The older association ends only after the new one has authenticated, so a peer w
 
 **A host that posts no event request** and writes in the capsule offers no round trip. Options: fail the write with a path error (the retry cannot be told from a delayed original); wait for the next Keep Alive (nothing says it was sent after the previous answer arrived); wait for the reuse of a command identifier (Linux rotates them, other hosts may never). Chosen: end the association after 2 s. The reconnect is the round trip.
 
-**Evidence.** `random_input.rs` checks both rules against a model over 400 seeds. The guest tests capture a kernel's write in a proxy and deliver it after the retry and an overwrite. Their control shows that the same bytes do land when nothing has superseded them.
+**Evidence.** `random_input.rs` checks both rules against a model over 400 seeds. The guest tests capture a kernel's write in a proxy and deliver it after the retry and an overwrite. Their control shows that the same bytes do land when nothing has superseded them. With the ending of the older association removed, the same-node test reads the delayed write and fails.
