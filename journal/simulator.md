@@ -23,7 +23,8 @@ partition are held and arrive late instead of being dropped, because late delive
   old data. The wait is what I9 asks for. The simulated operator now does what the volume's message says, and
   replaces that disk. *Independent review:* legitimate, because I9 requires the wait and the history is still
   checked afterwards. The step now applies only to a volume with two required members, so that it cannot hide
-  a needless wait with three.
+  a needless wait with three. It also applies during the full comparison after a store rollback, when any two
+  members may have been the required ones: 41 of 6,000 seeds waited there for a failed replica, and named it.
 
 **How often random faults expose a removed safeguard**, in 200 seeds:
 

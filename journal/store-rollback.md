@@ -20,5 +20,21 @@ lost transactions form a range, and snapshots tell nodes to keep the files in it
 which would lose the adopted records that were not yet written. It now treats an incomplete recovery as a rollback
 and collects the reports again.
 
-**Not solved.** Nodes keep records only in memory. If all nodes of a volume restart before the recovery, its newer
-replicas are kept but not adopted.
+**Restarted nodes.** Nodes keep records only in memory. If the nodes of a volume's current replicas restarted,
+the backup's record was used, and an old replica on a node that had been down served old data.
+
+| Option | Outcome |
+|---|---|
+| Nodes save their records to disk | A write on every node for every change, host secrets on every node's disk, and the saved copy can still lag. Not built |
+| Wait for all nodes but `min_copies` - 1 | Safe only if no disk was also erased. Rejected |
+| Quarantine every volume until all nodes report | One dead node stops the whole cluster. Rejected |
+| Quarantine a volume unless all its full members are running and confirm its record | Chosen. Nodes report their unassigned replicas after the snapshot, and those become members |
+
+The quarantine is stored as an epoch with a run that no process has, so it fences the members and survives a
+change of leader. The simulator's rollbacks found two more faults: a target did not choose its log when the only
+member that had not answered was removed, and adopting a delta could leave too few required members.
+
+**Not solved.** A leader that hears only from nodes which saw nothing after the backup cannot detect the
+rollback, so the simulator pauses those nodes until it is detected. A node that joined after the backup is not
+waited for if it is down and no running node lists it. A volume created after the backup has no record once all
+its nodes have restarted, so its replicas are kept and not adopted.

@@ -50,9 +50,26 @@ rebalance adds at least 4/27, which gives 1.48. Uneven layouts, with totals incl
 | Patched first, else the last wave | 1.59, 1.58 (waves 1.46, 1.43) | 1.53 (waves 1.44) |
 | Also start with nodes that have few targets for their replicas | 1.57, 1.57 (waves 1.29, 1.29) | 1.53 (waves 1.26) |
 | Also prefer the latest patched node below the mean | 1.57, 1.57 | 1.53 |
-| The second, but any unpatched node instead of the last wave (kept) | 1.60, 1.60 (waves 1.30, 1.29) | 1.56 (waves 1.26) |
+| The second, but any unpatched node instead of the last wave | 1.60, 1.60 (waves 1.30, 1.29) | 1.56 (waves 1.26) |
 
 The order of waves shifts work from the waves to the rebalance, and barely changes the total. The third variant
 was a wrong guess: the planner already prefers the emptier node, which is the later one. Preferring the last wave saved
-0.03 moves a volume, but on 300 real nodes it doubled the targets of the last nodes, so we removed it. The waves stay under
-1.5 moves a volume, and the total with an exact rebalance does not. Three waves of 10 need 1.76 in total.
+0.03 moves a volume, but on 300 real nodes it doubled the targets of the last nodes.
+
+## Bringing the total under 1.5
+
+The final rebalance now accepts a tolerance, and first makes the direct moves to nodes below it. In five of six
+layouts its moves equalled the sum of those nodes' deficits, which is the lower bound, and in the sixth it made 3 more.
+
+| Variant | 30 nodes, waves of 3 | 300 nodes, waves of 10 | Most targets on a node, of 300 |
+|---|---|---|---|
+| Tolerance 10%, any unpatched node | 1.54, 1.55 | 1.504, 1.500 | 277, 278 |
+| Tolerance 10%, the latest unpatched node | 1.51 to 1.53 | 1.475, 1.482 | 332, 310 |
+| The same only if all candidates are after 30% of the waves (kept for 20 waves or more) | | 1.475, 1.482 | 313, 279 |
+| The same with tolerance 20% (kept for fewer waves) | 1.468 to 1.491, ten layouts | | |
+| Tolerance 10% above the mean and 20% below, the latest unpatched node | 1.50 to 1.53 | | |
+| Tolerance 10%, and a local search that swaps nodes between waves | 1.50 to 1.55 | | |
+
+The local search was a wrong guess. It lowered the deficits from about 1,050 targets to 750, but the empty nodes
+then had to take targets from nodes with none to spare, so the rebalance needed as many moves. It also blocked the
+core for over 100 ms. No variant reached 1.5 at 30 nodes with a tolerance of 10%. Three waves of 10 need 1.69.

@@ -82,9 +82,20 @@ fn measure_fleet_sizes() {
             model.uncordon(&wave, "patch");
             model.wait_until_healthy();
         });
-        measure("plan a rebalance", &|model| {
-            _ = model.execute(Command::Rebalance(voldrain_api::RebalanceRequest { dry_run: true }))
-        });
+        let id = model.submit(Command::Rebalance(voldrain_api::RebalanceRequest { dry_run: true }));
+        let mut step_times = Vec::new();
+        while !model.results.contains_key(&id) {
+            let start = Instant::now();
+            model.step();
+            step_times.push(start.elapsed());
+        }
+        step_times.sort();
+        println!(
+            "{node_count} nodes, plan a rebalance: {} steps, median {:?}, longest {:?}",
+            step_times.len(),
+            step_times[step_times.len() / 2],
+            step_times[step_times.len() - 1]
+        );
     }
 }
 
@@ -118,7 +129,9 @@ fn measure_pacing() {
 }
 
 fn measure_rollout() {
-    for (node_count, wave_size, seed) in [(30, 3, 11), (30, 3, 12), (30, 10, 13), (300, 10, 14)] {
+    for (node_count, wave_size, seed) in
+        (11..21).map(|seed| (30, 3, seed)).chain([(30, 10, 13), (100, 5, 13), (300, 10, 14), (300, 10, 15)])
+    {
         let mut model = Model::new(node_count, node_count);
         model.create_uneven_fleet(node_count * 150, seed);
         model.start_rollout(wave_size);
@@ -126,7 +139,7 @@ fn measure_rollout() {
         let counters = model.get_counters();
         let counts = (0..node_count).map(|index| model.get_node(index).target_count);
         println!(
-            "{node_count} nodes, waves of {wave_size}: {:.3} moves a volume ({} in the rebalance), {} deltas, {} copies, targets from {:?} to {:?}",
+            "{node_count} nodes, waves of {wave_size}: {:.3} moves a volume ({} in the rebalance), {} deltas, {} copies, targets from {:?} to {:?}, peak {}",
             counters.switchover_count as f64 / (node_count * 150) as f64,
             model
                 .events
@@ -136,7 +149,8 @@ fn measure_rollout() {
             counters.delta_count,
             counters.rebuild_count,
             counts.clone().min(),
-            counts.max()
+            counts.max(),
+            model.peak_target_count
         );
     }
 }

@@ -3,37 +3,62 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use voldrain_types::control::{Hello, HostEntry};
-use voldrain_types::{Role, VolumeId, VolumeRecord};
+use voldrain_types::control::{Hello, HostEntry, Peer};
+use voldrain_types::{NodeId, Role, VolumeId, VolumeRecord};
 
 use crate::commit::Priority;
 use crate::volume::Volume;
 use crate::{HostRecord, NodeRecord, Reconciler, RecordKey, StoredVolume};
 
 impl Reconciler {
+    /// Registers the nodes that joined after the backup, whether they are running or not.
+    pub(crate) fn adopt_nodes(&mut self, peers: BTreeMap<NodeId, Peer>, reports: &[Hello]) {
+        // Of two peers with one name, the higher identifier is the later registration.
+        for Peer { id, name, run, shard_count, replication_endpoint, nvme_endpoint, .. } in
+            peers.into_values().rev()
+        {
+            if !self.nodes.contains_key(&id) && !self.node_names.contains_key(&name) {
+                let defaults = NodeRecord::default();
+                self.insert_node(NodeRecord {
+                    id,
+                    name,
+                    run,
+                    shard_count,
+                    replication_endpoint,
+                    nvme_endpoint,
+                    ..defaults
+                });
+                self.writes.enqueue(RecordKey::Node(id), Priority::Metadata);
+            }
+        }
+        for hello in reports {
+            if !self.node_names.contains_key(&hello.name) {
+                self.cluster.last_node = self.cluster.last_node.next();
+                let mut record = NodeRecord { id: self.cluster.last_node, ..NodeRecord::default() };
+                record.apply_hello(hello.clone());
+                self.writes.enqueue(RecordKey::Node(record.id), Priority::Metadata);
+                self.insert_node(record);
+            }
+        }
+    }
+
     /// Returns the number of volume records that it took from `reports`. The caller writes all volumes.
-    pub(crate) fn adopt_inventories(&mut self, mut reports: Vec<Hello>) -> usize {
+    pub(crate) fn adopt_inventories(&mut self, reports: &mut [Hello]) -> usize {
         // A later report replaces an earlier one.
         reports.sort_by_key(|hello| hello.seen_revision);
-        let (mut hosts, mut volumes) = (BTreeMap::new(), BTreeMap::<VolumeId, Arc<VolumeRecord>>::new());
-        for mut hello in reports {
-            let Some(inventory) = hello.inventory.take() else { continue };
-            if !self.nodes.contains_key(&inventory.node) && !self.node_names.contains_key(&hello.name) {
-                let mut record = NodeRecord { id: inventory.node, ..NodeRecord::default() };
-                record.apply_hello(hello);
-                self.insert_node(record);
-                self.writes.enqueue(RecordKey::Node(inventory.node), Priority::Metadata);
-            }
-            hosts.extend(inventory.hosts);
-            for (id, record) in inventory.volumes {
+        let (mut hosts, mut volumes) =
+            (BTreeMap::<_, &HostEntry>::new(), BTreeMap::<VolumeId, Arc<VolumeRecord>>::new());
+        for inventory in reports.iter().filter_map(|hello| hello.inventory.as_ref()) {
+            hosts.extend(&inventory.hosts);
+            for (&id, record) in &inventory.volumes {
                 let known = volumes.get(&id).or(self.volumes.get(&id).map(|volume| &volume.stored.record));
                 let get_version = |record: &VolumeRecord| (record.epoch, record.membership_version);
-                if known.is_none_or(|known| get_version(known) <= get_version(&record)) {
-                    volumes.insert(id, record);
+                if known.is_none_or(|known| get_version(known) <= get_version(record)) {
+                    volumes.insert(id, record.clone());
                 }
             }
         }
-        hosts.into_values().for_each(|host| self.adopt_host(host));
+        hosts.into_values().for_each(|host| self.adopt_host(host.clone()));
         volumes.into_values().map(|record| usize::from(self.adopt_volume(Arc::unwrap_or_clone(record)))).sum()
     }
 

@@ -78,6 +78,12 @@ impl WriteQueue {
         self.pending.contains_key(&key)
     }
 
+    /// Whether a put of `key` is queued or in the transaction in flight.
+    pub fn is_uncommitted(&self, key: RecordKey) -> bool {
+        let mut puts = self.in_flight.iter().flat_map(|(transaction, _)| &transaction.puts);
+        self.is_pending(key) || puts.any(|record| record.get_key() == key)
+    }
+
     pub fn list_pending(&self, predicate: impl Fn(RecordKey) -> bool) -> Vec<RecordKey> {
         self.pending.keys().copied().filter(|&key| predicate(key)).collect()
     }

@@ -29,6 +29,8 @@ mod pacing;
 mod placement;
 pub mod planner;
 mod publisher;
+mod quarantine;
+mod rebalance;
 mod reconcile;
 mod records;
 mod rollback;
@@ -100,6 +102,7 @@ pub struct Reconciler {
 
     work: reconcile::WorkQueues,
     moves: moves::MoveQueues,
+    rebalances: rebalance::RebalanceQueue,
     pacer: pacing::Pacer,
     detector: liveness::FailureDetector,
     rollout_progress: rollout::RolloutProgress,
@@ -109,6 +112,8 @@ pub struct Reconciler {
     streams: FxHashMap<StreamId, NodeId>,
     /// Nodes whose snapshot waits for a transaction.
     joining_nodes: BTreeSet<NodeId>,
+    /// Set while confirmed nodes remain in `joining_nodes`.
+    next_admission_at: Option<Timestamp>,
     commands: commands::PendingCommands,
     outputs: VecDeque<Output>,
 
@@ -123,6 +128,10 @@ impl Reconciler {
     pub fn process(&mut self, now: Timestamp) {
         self.advance_time(now);
         self.run_periodic_checks();
+        if self.next_admission_at.is_some_and(|time| time <= self.now) {
+            self.admit_joining_nodes();
+        }
+        self.advance_rebalance();
         self.reconcile_all();
         self.publisher.flush(&mut self.outputs);
     }
@@ -133,11 +142,17 @@ impl Reconciler {
 
     /// Returns the latest time at which to call `process` and `poll_transaction` again.
     pub fn get_next_deadline(&self) -> Timestamp {
-        [self.work.get_next_timer(), Some(self.moves.wave_deadline), Some(self.writes.next_batch_at)]
-            .into_iter()
-            .flatten()
-            .filter(|&deadline| deadline > self.now)
-            .fold(self.detector.next_check_at, Timestamp::min)
+        [
+            self.work.get_next_timer(),
+            self.rebalances.get_next_deadline(),
+            self.next_admission_at,
+            Some(self.moves.wave_deadline),
+            Some(self.writes.next_batch_at),
+        ]
+        .into_iter()
+        .flatten()
+        .filter(|&deadline| deadline > self.now)
+        .fold(self.detector.next_check_at, Timestamp::min)
     }
 
     /// Returns a counter that increases whenever a view may have changed, statistics excepted.

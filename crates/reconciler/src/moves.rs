@@ -12,7 +12,7 @@ use voldrain_types::{HostId, Member, NodeId, Role, TargetPhase, Timestamp, Volum
 
 use crate::Reconciler;
 use crate::commit::Priority;
-use crate::planner::{Demand, NodeLoad, PlannerKind, plan_targets};
+use crate::planner::{Demand, NodeLoad, plan_targets};
 use crate::volume::Volume;
 
 /// After this many missed deadlines a drain proceeds unprepared, and another move is abandoned.
@@ -23,6 +23,8 @@ const SWITCHOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_WAVE_DELAY: Duration = Duration::from_secs(1);
 /// A target follows its hosts after they have been unable to reach it for this long.
 const HOST_PATH_TIMEOUT: Duration = Duration::from_secs(3);
+/// Nodes that a rollout drains after this share of its waves may end with fewer targets than the mean.
+const LATE_ROLLOUT_PERCENT: u32 = 30;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum MoveReason {
@@ -370,7 +372,7 @@ impl Reconciler {
             })
             .filter(|(_, destinations)| !destinations.is_empty())
             .collect();
-        for (id, destination) in self.plan_destinations(&candidates, false) {
+        for (id, destination) in self.plan_destinations(&candidates) {
             if self.volumes[&id]
                 .planned_move
                 .as_ref()
@@ -388,70 +390,73 @@ impl Reconciler {
         volume: &Volume,
         mut destinations: SmallVec<[NodeId; 4]>,
     ) -> SmallVec<[NodeId; 4]> {
-        let rank =
-            |node: &NodeId| (Some(*node) != volume.unprepared_destination, !self.nodes[node].awaits_rollout);
+        let get_progress = |node: &NodeId| self.nodes[node].pending_rollout_percent;
+        // Moving to the later of two late nodes lets the target end on the earlier, which lacks targets.
+        let are_all_late = destinations.iter().all(|node| get_progress(node) > Some(LATE_ROLLOUT_PERCENT));
+        let rank = |node: &NodeId| {
+            let progress = get_progress(node);
+            (
+                Some(*node) != volume.unprepared_destination,
+                progress.is_none(),
+                progress.filter(|_| are_all_late),
+            )
+        };
         let best = destinations.iter().map(rank).max();
         destinations.retain(|node| Some(rank(node)) == best);
         destinations
     }
 
-    /// Runs the planner. With `may_stay`, each volume's own node is among its candidates.
-    pub(crate) fn plan_destinations(
-        &self,
-        candidates: &[Candidates],
-        may_stay: bool,
-    ) -> Vec<(VolumeId, NodeId)> {
-        let mut indexes: FxHashMap<NodeId, usize> = FxHashMap::default();
-        let (mut node_ids, mut loads, mut demands) = (Vec::new(), Vec::new(), Vec::new());
+    pub(crate) fn plan_destinations(&self, candidates: &[Candidates]) -> Vec<(VolumeId, NodeId)> {
+        let mut input = PlannerInput::default();
         for (id, destinations) in candidates {
-            let mut get_index = |node_id: NodeId| {
-                *indexes.entry(node_id).or_insert_with(|| {
-                    let node = &self.nodes[&node_id];
-                    loads.push(NodeLoad {
-                        target_count: node.get_projected_target_count(),
-                        load_iops: node.get_projected_load(),
-                    });
-                    node_ids.push(node_id);
-                    node_ids.len() - 1
-                })
-            };
-            let volume = &self.volumes[id];
-            let projected_node = volume
-                .planned_move
-                .as_ref()
-                .map_or(volume.get_record().target_node, |planned| planned.destination);
-            let projected_index = get_index(projected_node);
-            let candidates = destinations.iter().map(|&node| get_index(node)).collect();
-            let load = &mut loads[projected_index];
-            load.target_count = load.target_count.saturating_sub(1);
-            load.load_iops = load.load_iops.saturating_sub(volume.load_iops);
-            demands.push(Demand {
-                load_iops: volume.load_iops,
-                candidates,
-                current: may_stay.then_some(projected_index),
-            });
+            input.add_volume(self, &self.volumes[id], destinations, false);
         }
-        let kind = if may_stay { PlannerKind::Flow } else { self.config.planner };
-        let assignments = plan_targets(kind, &mut loads, &demands);
-        candidates.iter().zip(assignments).map(|((id, _), index)| (*id, node_ids[index])).collect()
+        let assignments = plan_targets(self.config.planner, &mut input.loads, &input.demands);
+        candidates.iter().zip(assignments).map(|((id, _), index)| (*id, input.node_ids[index])).collect()
+    }
+}
+
+/// Volumes and their nodes in the planner's terms.
+#[derive(Default)]
+pub(crate) struct PlannerInput {
+    node_indexes: FxHashMap<NodeId, usize>,
+    pub node_ids: Vec<NodeId>,
+    pub loads: Vec<NodeLoad>,
+    pub demands: Vec<Demand>,
+}
+
+impl PlannerInput {
+    fn index_node(&mut self, core: &Reconciler, id: NodeId) -> usize {
+        *self.node_indexes.entry(id).or_insert_with(|| {
+            let node = &core.nodes[&id];
+            self.loads.push(NodeLoad {
+                target_count: node.get_projected_target_count(),
+                load_iops: node.get_projected_load(),
+            });
+            self.node_ids.push(id);
+            self.node_ids.len() - 1
+        })
     }
 
-    /// Returns the switchovers that even out the targets of the schedulable nodes.
-    pub(crate) fn plan_rebalance(&self) -> Vec<(VolumeId, NodeId)> {
-        let mut candidates = Vec::new();
-        for (&id, volume) in &self.volumes {
-            let source = volume.get_record().target_node;
-            if volume.planned_move.is_none()
-                && self.is_movable(volume)
-                && self.nodes[&source].is_schedulable()
-            {
-                let mut destinations = self.list_destinations(volume);
-                destinations.push(source);
-                candidates.push((id, destinations));
-            }
-        }
-        let mut moves = self.plan_destinations(&candidates, true);
-        moves.retain(|(id, destination)| self.volumes[id].get_record().target_node != *destination);
-        moves
+    /// With `may_stay`, the volume's own node is a candidate beside `destinations`.
+    pub fn add_volume(
+        &mut self,
+        core: &Reconciler,
+        volume: &Volume,
+        destinations: &[NodeId],
+        may_stay: bool,
+    ) {
+        let projected_node = volume
+            .planned_move
+            .as_ref()
+            .map_or(volume.get_record().target_node, |planned| planned.destination);
+        let projected_index = self.index_node(core, projected_node);
+        let current = may_stay.then_some(projected_index);
+        let candidates =
+            destinations.iter().map(|&node| self.index_node(core, node)).chain(current).collect();
+        let load = &mut self.loads[projected_index];
+        load.target_count = load.target_count.saturating_sub(1);
+        load.load_iops = load.load_iops.saturating_sub(volume.load_iops);
+        self.demands.push(Demand { load_iops: volume.load_iops, candidates, current });
     }
 }

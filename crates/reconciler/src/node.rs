@@ -84,8 +84,8 @@ pub(crate) struct Node {
     pub waiting_resyncs: BTreeSet<(usize, VolumeId)>,
     /// The last state that was recorded in the event log.
     pub logged_state: Option<NodeState>,
-    /// The active rollout has yet to drain it.
-    pub awaits_rollout: bool,
+    /// If the active rollout has yet to drain it: its wave, as a percentage of the last wave.
+    pub pending_rollout_percent: Option<u32>,
 }
 
 impl Node {

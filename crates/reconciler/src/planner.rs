@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::ops::RangeInclusive;
 
 use smallvec::SmallVec;
 
@@ -39,43 +40,100 @@ pub struct Demand {
 
 /// Returns the node index for each demand, and adds the demands to `nodes`.
 pub fn plan_targets(kind: PlannerKind, nodes: &mut [NodeLoad], demands: &[Demand]) -> Vec<usize> {
-    let total_load: u64 = demands.iter().map(|demand| demand.load_iops).sum();
-    let hot_threshold = HOT_LOAD_FACTOR * total_load / demands.len().max(1) as u64;
-    let mut plan =
-        Plan { assignments: vec![0; demands.len()], assigned: vec![Vec::new(); nodes.len()], nodes, demands };
-    let mut order: Vec<usize> = (0..demands.len()).collect();
-    order.sort_by_key(|&index| {
-        let demand = &demands[index];
-        (demand.current.is_none(), demand.candidates.len() > 1, Reverse(demand.load_iops))
-    });
-    for index in order {
-        let demand = &demands[index];
-        let best = demand.candidates.iter().copied().min_by_key(|&node| {
-            let NodeLoad { target_count, load_iops } = plan.nodes[node];
-            if demand.load_iops > hot_threshold {
-                (load_iops, target_count)
-            } else {
-                (target_count, load_iops)
-            }
-        });
-        plan.assign(index, demand.current.or(best).expect("a demand has a candidate"));
-    }
+    let mut plan = Plan::new(nodes.to_vec(), demands.to_vec());
     if kind == PlannerKind::Flow {
-        plan.balance_counts(hot_threshold, false);
-        plan.balance_counts(u64::MAX, true);
+        plan.start_balancing(None);
+        plan.advance(usize::MAX);
     }
+    nodes.copy_from_slice(&plan.nodes);
     plan.assignments
 }
 
-struct Plan<'a> {
-    nodes: &'a mut [NodeLoad],
-    demands: &'a [Demand],
-    assignments: Vec<usize>,
-    /// The demands on each node.
-    assigned: Vec<Vec<usize>>,
+/// One pass of shifts away from the busiest nodes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Round {
+    /// Single moves to nodes below the accepted counts, which no plan can avoid.
+    DirectMoves,
+    /// Paths that move no hot volume.
+    ColdPaths,
+    /// Any paths. Without accepted counts, only while they lower the maximum.
+    AllPaths,
 }
 
-impl Plan<'_> {
+/// An assignment that is improved in bounded steps.
+pub(crate) struct Plan {
+    nodes: Vec<NodeLoad>,
+    demands: Vec<Demand>,
+    pub assignments: Vec<usize>,
+    /// The demands on each node.
+    assigned: Vec<Vec<usize>>,
+    hot_threshold: u64,
+    /// No shift is made between two nodes whose counts are in this range.
+    accepted_counts: Option<RangeInclusive<u64>>,
+    /// The current round is the last.
+    rounds: Vec<Round>,
+    busiest: BinaryHeap<(u64, usize)>,
+    is_final: Vec<bool>,
+    visited_demand_count: usize,
+}
+
+impl Plan {
+    /// Places each demand on its current node, or else greedily.
+    pub fn new(nodes: Vec<NodeLoad>, demands: Vec<Demand>) -> Self {
+        let total_load: u64 = demands.iter().map(|demand| demand.load_iops).sum();
+        let mut plan = Self {
+            assignments: vec![0; demands.len()],
+            assigned: vec![Vec::new(); nodes.len()],
+            hot_threshold: HOT_LOAD_FACTOR * total_load / demands.len().max(1) as u64,
+            accepted_counts: None,
+            rounds: Vec::new(),
+            busiest: BinaryHeap::new(),
+            is_final: vec![false; nodes.len()],
+            visited_demand_count: 0,
+            nodes,
+            demands,
+        };
+        let mut unplaced = Vec::new();
+        for index in 0..plan.demands.len() {
+            match plan.demands[index].current {
+                Some(node) => plan.assign(index, node),
+                None => unplaced.push(index),
+            }
+        }
+        unplaced.sort_by_key(|&index| {
+            (plan.demands[index].candidates.len() > 1, Reverse(plan.demands[index].load_iops))
+        });
+        for index in unplaced {
+            let demand = &plan.demands[index];
+            let best = demand.candidates.iter().copied().min_by_key(|&node| {
+                let NodeLoad { target_count, load_iops } = plan.nodes[node];
+                if demand.load_iops > plan.hot_threshold {
+                    (load_iops, target_count)
+                } else {
+                    (target_count, load_iops)
+                }
+            });
+            plan.assign(index, best.expect("a demand has a candidate"));
+        }
+        plan
+    }
+
+    /// With `tolerance_percent`, counts that close to the mean are left as they are.
+    pub fn start_balancing(&mut self, tolerance_percent: Option<u64>) {
+        let total_count: u64 = self.nodes.iter().map(|node| node.target_count).sum();
+        let divisor = 100 * self.nodes.len().max(1) as u64;
+        self.accepted_counts = tolerance_percent.map(|percent| {
+            (total_count * (100 - percent)).div_ceil(divisor)..=total_count * (100 + percent) / divisor
+        });
+        self.rounds = vec![Round::AllPaths, Round::ColdPaths];
+        self.rounds.extend(tolerance_percent.map(|_| Round::DirectMoves));
+        self.start_round();
+    }
+
+    pub fn get_current_node(&self, demand: usize) -> Option<usize> {
+        self.demands[demand].current
+    }
+
     fn assign(&mut self, demand: usize, node: usize) {
         self.assignments[demand] = node;
         self.assigned[node].push(demand);
@@ -91,32 +149,56 @@ impl Plan<'_> {
         self.assign(demand, node);
     }
 
-    /// Shifts demands of at most `max_load` away from the busiest nodes. With `only_maximum` it stops
-    /// at the first node that cannot be relieved, because that node's count is then the optimum.
-    fn balance_counts(&mut self, max_load: u64, only_maximum: bool) {
-        let mut is_final = vec![false; self.nodes.len()];
-        let mut busiest: BinaryHeap<_> =
+    fn start_round(&mut self) {
+        self.is_final.fill(false);
+        self.busiest =
             self.nodes.iter().enumerate().map(|(index, node)| (node.target_count, index)).collect();
-        while let Some((count, source)) = busiest.pop() {
-            if is_final[source]
+    }
+
+    /// Shifts demands until it has visited about `max_visit_count`. Returns whether the plan is complete.
+    pub fn advance(&mut self, max_visit_count: usize) -> bool {
+        self.visited_demand_count = 0;
+        while let Some(&round) = self.rounds.last() {
+            if self.visited_demand_count >= max_visit_count {
+                return false;
+            }
+            let Some((count, source)) = self.busiest.pop() else {
+                self.rounds.pop();
+                self.start_round();
+                continue;
+            };
+            if self.is_final[source]
                 || count != self.nodes[source].target_count
                 || self.assigned[source].is_empty()
             {
                 continue;
             }
-            match self.shift_one(source, max_load, &mut is_final) {
+            match self.shift_one(source, round) {
                 Some(sink) => {
-                    busiest.extend([source, sink].map(|node| (self.nodes[node].target_count, node)))
+                    self.busiest.extend([source, sink].map(|node| (self.nodes[node].target_count, node)))
                 }
-                None if only_maximum => return,
+                // The count of the first node that cannot be relieved is the optimum.
+                None if round == Round::AllPaths && self.accepted_counts.is_none() => self.busiest.clear(),
                 None => {}
             }
         }
+        true
+    }
+
+    fn is_improvement(&self, source_count: u64, sink_count: u64, round: Round) -> bool {
+        sink_count + 2 <= source_count
+            && self.accepted_counts.as_ref().is_none_or(|accepted| {
+                (sink_count < *accepted.start() && source_count > *accepted.start())
+                    || (source_count > *accepted.end()
+                        && sink_count < *accepted.end()
+                        && round != Round::DirectMoves)
+            })
     }
 
     /// Finds the shortest augmenting path from `source`, applies it and returns its last node. If
     /// there is none, no node that the search reached has one either, and they become final.
-    fn shift_one(&mut self, source: usize, max_load: u64, is_final: &mut [bool]) -> Option<usize> {
+    fn shift_one(&mut self, source: usize, round: Round) -> Option<usize> {
+        let max_load = if round == Round::AllPaths { u64::MAX } else { self.hot_threshold };
         let source_count = self.nodes[source].target_count;
         // The demand that would move onto each reached node.
         let mut arrivals: Vec<Option<usize>> = vec![None; self.nodes.len()];
@@ -124,16 +206,19 @@ impl Plan<'_> {
         let mut queue = VecDeque::from([source]);
         while let Some(node) = queue.pop_front() {
             let mut best = None;
+            self.visited_demand_count += self.assigned[node].len();
             for &index in &self.assigned[node] {
                 let demand = &self.demands[index];
                 let candidates = demand.candidates.iter().filter(|_| demand.load_iops <= max_load);
-                for &next in candidates.filter(|&&next| next != source && next != node && !is_final[next]) {
+                for &next in
+                    candidates.filter(|&&next| next != source && next != node && !self.is_final[next])
+                {
                     let count = self.nodes[next].target_count;
-                    if count + 2 <= source_count {
+                    if self.is_improvement(source_count, count, round) {
                         // Redirecting a volume that moves anyway adds no switchover.
                         let option = (count, demand.current == Some(node), demand.load_iops, index, next);
                         best = Some(best.map_or(option, |best| option.min(best)));
-                    } else if arrivals[next].is_none() {
+                    } else if arrivals[next].is_none() && round != Round::DirectMoves {
                         arrivals[next] = Some(index);
                         reached.push(next);
                         queue.push_back(next);
@@ -150,8 +235,9 @@ impl Plan<'_> {
                 return Some(sink);
             }
         }
-        for node in reached {
-            is_final[node] = true;
+        // A source without a direct move stays available as a sink.
+        for node in reached.into_iter().filter(|_| round != Round::DirectMoves) {
+            self.is_final[node] = true;
         }
         None
     }

@@ -86,6 +86,7 @@ impl Reconciler {
                 self.work.changed_nodes.insert(id);
             }
         }
+        self.release_quarantined_volumes();
         self.expire_verifications();
         self.rollout_progress.is_dirty = true;
     }
@@ -138,7 +139,7 @@ impl Reconciler {
 
     fn reconcile_volume(&mut self, id: VolumeId) {
         self.change_count += 1;
-        if self.volumes[&id].is_in_store {
+        if self.volumes[&id].is_in_store && !self.volumes[&id].is_quarantined() {
             self.record_member_failures(id);
             self.reconcile_target(id);
             self.reconcile_move(id);

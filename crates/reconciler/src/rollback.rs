@@ -7,11 +7,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use voldrain_api::{ApiError, ErrorKind, RecoverStoreRequest};
-use voldrain_types::control::Hello;
-use voldrain_types::{Epoch, MembershipVersion, NodeId, ReplicaId, StoreRevision, Timestamp, VolumeId};
+use voldrain_types::control::{Hello, Peer};
+use voldrain_types::{
+    Epoch, Member, MembershipVersion, NodeId, ReplicaId, StoreRevision, Timestamp, VolumeId,
+};
 
 use crate::commit::Priority;
 use crate::liveness::FailureDetector;
+use crate::quarantine::QUARANTINE_RUN;
 use crate::{ClusterRecord, Reconciler, RecordKey, StoreRecovery};
 
 /// Exceeds the number of lost transactions that no connected node has seen.
@@ -32,8 +35,12 @@ pub(crate) struct RollbackState {
     pub description: Option<String>,
     detected_at: Timestamp,
     loaded_last_replica: ReplicaId,
-    /// The latest `Hello` with an inventory from each node name, since the detection.
+    /// The latest `Hello` from each node name since the detection, preferring one with an inventory.
     reports: BTreeMap<String, Hello>,
+    /// The peers in those inventories, merged because each lists the whole fleet.
+    peers: BTreeMap<NodeId, Peer>,
+    /// The quarantined volumes, with the unassigned replicas that nodes have reported for them.
+    pub quarantined_volumes: BTreeMap<VolumeId, Vec<Member>>,
 }
 
 impl RollbackState {
@@ -45,11 +52,26 @@ impl RollbackState {
             detected_at: Timestamp::ZERO,
             description: None,
             reports: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            quarantined_volumes: BTreeMap::new(),
         }
     }
 
     pub fn is_detected(&self) -> bool {
         self.description.is_some()
+    }
+
+    fn record_hello(&mut self, mut hello: Hello) {
+        if let Some(inventory) = &mut hello.inventory {
+            self.peers.append(&mut inventory.peers);
+        }
+        if hello.inventory.is_some() || !self.has_inventory(&hello.name) {
+            self.reports.insert(hello.name.clone(), hello);
+        }
+    }
+
+    fn has_inventory(&self, name: &str) -> bool {
+        self.reports.get(name).is_some_and(|hello| hello.inventory.is_some())
     }
 }
 
@@ -72,13 +94,16 @@ impl Reconciler {
             let (name, revision) = (&hello.name, hello.seen_revision);
             self.stop_committing(format!("{name} has seen revision {revision}, but the store had {limit}"));
         }
-        if let Some(description) = &self.rollback.description {
-            if hello.inventory.is_some() {
-                self.rollback.reports.insert(hello.name.clone(), hello.clone());
-            }
-            return Err(description.clone());
+        if let Some(description) = self.rollback.description.clone() {
+            self.rollback.record_hello(hello.clone());
+            return Err(description);
         }
-        if id.is_none() && hello.cluster.is_some() {
+        // A node that joined in a lost transaction may hold the latest replicas of some volumes.
+        let has_seen_lost_revision = self.cluster.recovery.as_ref().is_some_and(|recovery| {
+            let recovery_revision = recovery.preserved_replicas.end().0 / IDENTIFIERS_PER_REVISION;
+            hello.seen_revision > recovery.backup_revision && hello.seen_revision.0 <= recovery_revision
+        });
+        if id.is_none() && hello.cluster.is_some() && !has_seen_lost_revision {
             return Err(format!(
                 "the data directory belongs to this cluster, but no node is named {}; start it with its \
                  original name, or with an empty data directory if it was removed",
@@ -110,6 +135,7 @@ impl Reconciler {
         tracing::error!("{description}");
         self.rollback.description = Some(description.clone());
         self.rollback.detected_at = self.now;
+        self.next_admission_at = None;
         self.change_count += 1;
         // A deposed leader sees the same evidence. This transaction fails in that case.
         self.writes.request_confirmation();
@@ -126,7 +152,8 @@ impl Reconciler {
     }
 
     pub(crate) fn describe_rollback(&self) -> Option<String> {
-        let (description, count) = (self.rollback.description.as_ref()?, self.rollback.reports.len());
+        let description = self.rollback.description.as_ref()?;
+        let count = self.rollback.reports.values().filter(|hello| hello.inventory.is_some()).count();
         Some(format!("{description}. {count} nodes have reported their volumes"))
     }
 
@@ -145,7 +172,7 @@ impl Reconciler {
         if !self.rollback.is_detected() {
             return Ok(());
         }
-        if self.rollback.reports.len() < self.nodes.len()
+        if !self.node_names.keys().all(|name| self.rollback.has_inventory(name))
             && self.now < self.rollback.detected_at + INVENTORY_TIMEOUT
         {
             return Err(ApiError::new(
@@ -174,9 +201,14 @@ impl Reconciler {
         self.rollback.loaded_revision = cluster.revision;
         self.detector = FailureDetector::new(self.now, self.config.election_grace);
 
-        let reports = std::mem::take(&mut self.rollback.reports).into_values();
-        let adopted_count =
-            self.adopt_inventories(reports.filter(|hello| hello.seen_revision > backup_revision).collect());
+        let mut reports = Vec::from_iter(std::mem::take(&mut self.rollback.reports).into_values());
+        reports.retain(|hello| hello.seen_revision > backup_revision);
+        let peers = std::mem::take(&mut self.rollback.peers);
+        self.adopt_nodes(peers, &reports);
+        let adopted_count = self.adopt_inventories(&mut reports);
+        let confirmed_volumes = self.find_confirmed_volumes(&reports);
+        self.rollback.quarantined_volumes.clear();
+        self.nodes.values_mut().for_each(|node| node.has_reported = false);
         for id in self.volumes.keys().copied().collect::<Vec<_>>() {
             self.cancel_move(id);
             self.get_volume_mut(id).status = None;
@@ -186,7 +218,11 @@ impl Reconciler {
                 record.membership_version = MembershipVersion(record.membership_version.0.max(2 * revision));
                 record.handoff_node = None;
                 record.requires_full_comparison = true;
+                if !confirmed_volumes.contains(&id) {
+                    record.target_run = QUARANTINE_RUN;
+                }
             });
+            self.index_quarantine(id);
         }
         self.writes.enqueue_last(RecordKey::Cluster, Priority::Command);
         let message =

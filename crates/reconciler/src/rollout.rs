@@ -3,7 +3,7 @@
 //!
 //! At most one rollout is unfinished. Its next wave starts only when the previous one is complete.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use voldrain_api::{
@@ -13,8 +13,8 @@ use voldrain_types::{NodeId, RunId, Timestamp};
 
 use crate::commands::{Accepted, PendingReply, quote_text, reject_argument};
 use crate::commit::Priority;
-use crate::moves::MoveReason;
 use crate::node::Node;
+use crate::rebalance::Requester;
 use crate::{Reconciler, RecordKey, RolloutEntry, RolloutRecord};
 
 const MAX_ROLLOUT_COUNT: usize = 16;
@@ -22,6 +22,11 @@ const MAX_MESSAGE_BYTES: usize = 512;
 /// How long a node that has caught up waits for its hosts to reconnect, so that it is a destination
 /// in the next wave.
 const HOST_RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How close to the mean the final rebalance brings each node's target count. Fewer waves leave a larger
+/// share of the nodes empty, and the lower tolerance would then exceed 1.5 moves a volume.
+const LONG_ROLLOUT_TOLERANCE_PERCENT: u64 = 10;
+const SHORT_ROLLOUT_TOLERANCE_PERCENT: u64 = 20;
+const MIN_LONG_ROLLOUT_WAVE_COUNT: u32 = 20;
 const ACTOR: &str = "rollout";
 
 /// The part of a rollout's progress that a new leader starts again.
@@ -97,13 +102,16 @@ impl Reconciler {
         }
     }
 
-    /// Tells the planner which nodes the active rollout has yet to drain.
+    /// Tells the planner when the active rollout drains each node.
     pub(crate) fn index_rollout_waves(&mut self) {
         let entries = self.find_active_rollout().into_iter().flat_map(|rollout| &rollout.entries);
-        let pending: BTreeSet<_> =
-            entries.filter(|entry| entry.phase == Phase::Pending).map(|entry| entry.node).collect();
+        let last_wave = entries.clone().map(|entry| entry.wave).max().unwrap_or(1);
+        let pending: BTreeMap<_, _> = entries
+            .filter(|entry| entry.phase == Phase::Pending)
+            .map(|entry| (entry.node, entry.wave))
+            .collect();
         for (id, node) in &mut self.nodes {
-            node.awaits_rollout = pending.contains(id);
+            node.pending_rollout_percent = pending.get(id).map(|wave| 100 * wave / last_wave);
         }
     }
 
@@ -447,12 +455,15 @@ impl Reconciler {
             if self.nodes.values().any(Node::is_undecided) {
                 return;
             }
-            self.rollout_progress.is_rebalance_started = true;
-            for (id, destination) in self.plan_rebalance() {
-                self.start_move(id, destination, MoveReason::Rebalance);
-            }
-        }
-        if self.count_pending_moves() == 0 {
+            let tolerance_percent = if rollout.wave >= MIN_LONG_ROLLOUT_WAVE_COUNT {
+                LONG_ROLLOUT_TOLERANCE_PERCENT
+            } else {
+                SHORT_ROLLOUT_TOLERANCE_PERCENT
+            };
+            self.rollout_progress.is_rebalance_started =
+                self.rebalances.enqueue(Requester::Rollout { tolerance_percent }).is_ok();
+            self.advance_rebalance();
+        } else if !self.rebalances.has_rollout_job() && self.count_pending_moves() == 0 {
             self.set_rollout_state(None, rollout, RolloutState::Completed, None);
         }
     }

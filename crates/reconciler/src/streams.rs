@@ -1,5 +1,7 @@
 //! The streams from nodes: admission, and the reports that become observed state.
 
+use std::time::Duration;
+
 use voldrain_api::limits;
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage, NodeStatistics, Report};
 use voldrain_types::{HostId, NodeId, ReplicaStatus, TargetPhase, TargetStatus, Timestamp};
@@ -10,6 +12,9 @@ use crate::{NodeRecord, Output, Pause, Reconciler, RecordKey, StreamId};
 
 /// Bounds the pauses that are kept for a driver that does not take them.
 const MAX_BUFFERED_PAUSES: usize = limits::MAX_EVENT_COUNT;
+/// Bounds the snapshots that one call builds, when all nodes join after an election.
+const MAX_SNAPSHOTS_PER_STEP: usize = 8;
+const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);
 
 impl Reconciler {
     /// Handles a message on `stream`. `Hello` opens the stream.
@@ -128,6 +133,7 @@ impl Reconciler {
 
     /// Sends snapshots to the nodes for which a transaction has confirmed leadership (I9).
     pub(crate) fn admit_joining_nodes(&mut self) {
+        self.next_admission_at = None;
         if self.writes.is_pending(RecordKey::Cluster) {
             // A snapshot would contain epochs from the backup.
             return;
@@ -136,8 +142,12 @@ impl Reconciler {
         for &id in &self.joining_nodes {
             if let Connection::Joining { stream, transaction_index } = self.nodes[&id].connection
                 && transaction_index <= self.writes.committed_count
-                && !self.writes.is_pending(RecordKey::Node(id))
+                && !self.writes.is_uncommitted(RecordKey::Node(id))
             {
+                if admitted.len() == MAX_SNAPSHOTS_PER_STEP {
+                    self.next_admission_at = Some(self.now + ADMISSION_INTERVAL);
+                    break;
+                }
                 admitted.push((id, stream));
             }
         }
@@ -191,6 +201,9 @@ impl Reconciler {
         }
         for status in report.replicas {
             self.handle_replica_status(id, status);
+        }
+        for replica in report.unassigned_replicas {
+            self.handle_unassigned_replica(id, replica);
         }
         for status in report.targets {
             self.handle_target_status(id, status);

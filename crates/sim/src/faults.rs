@@ -40,10 +40,14 @@ enum Fault {
     MoveVolume,
     DrainNodes,
     UncordonNode,
+    CreateVolume,
+    DeleteVolume,
+    AttachVolume,
+    DetachVolume,
 }
 
 /// Each fault with its usual weight. Those that end another fault come first.
-const WEIGHTS: [(Fault, u32); 26] = [
+const WEIGHTS: [(Fault, u32); 30] = [
     (Fault::StartNode, 16),
     (Fault::ResumeAll, 4),
     (Fault::HealNetwork, 5),
@@ -70,6 +74,10 @@ const WEIGHTS: [(Fault, u32); 26] = [
     (Fault::CorruptBlock, 2),
     (Fault::MoveVolume, 6),
     (Fault::DrainNodes, 3),
+    (Fault::CreateVolume, 3),
+    (Fault::DeleteVolume, 2),
+    (Fault::AttachVolume, 3),
+    (Fault::DetachVolume, 3),
 ];
 const RECOVERY_FAULT_COUNT: usize = 5;
 
@@ -108,6 +116,7 @@ impl World {
         let (node, other_node) =
             (random.random_range(0..settings.node_count), random.random_range(0..settings.node_count));
         let controller = random.random_range(0..settings.controller_count);
+        let host = random.random_range(0..settings.host_count);
         let group_size = random.random_range(1..=machines.len() / 2);
         let group: Vec<Machine> = machines.choose_multiple(random, group_size.max(2)).copied().collect();
         let duration = Duration::from_millis(random.random_range(0..5000));
@@ -167,6 +176,25 @@ impl World {
                 _ = self.submit_drain(&[node, other_node][..1 + usize::from(group_size > 2)], flag)
             }
             Fault::UncordonNode => _ = self.submit_uncordon(&[node]),
+            // A rollback may undo these commands, so the history could not be checked across it.
+            Fault::CreateVolume | Fault::DeleteVolume | Fault::AttachVolume | Fault::DetachVolume
+                if self.store_backup.is_some() => {}
+            Fault::CreateVolume => {
+                let volume = self.choose_temporary_volume();
+                self.submit_create(volume, if flag { vec![host] } else { vec![0, 1] });
+            }
+            Fault::DeleteVolume => {
+                let volume = self.choose_temporary_volume();
+                self.submit_delete(volume);
+            }
+            Fault::AttachVolume => {
+                let volume = self.choose_volume();
+                self.submit_attach(volume, host);
+            }
+            Fault::DetachVolume => {
+                let volume = self.choose_volume();
+                self.submit_detach(volume, host, flag);
+            }
         }
     }
 

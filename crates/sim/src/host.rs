@@ -1,24 +1,36 @@
 //! A simulated host: the production client state machine under a random, recorded workload.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::IoSlice;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use uuid::Uuid;
 use voldrain_client::machine::{ConnectionId, Event, HostMachine, Operation as HostOperation, VolumeKey};
 use voldrain_client::{Error, HostConfig, VolumeInfo};
 use voldrain_history::{Operation, Request, WriteOutcome, fill_blocks, observe_blocks};
 use voldrain_types::Timestamp;
 
+use crate::monitor::Monitor;
 use crate::network::{Machine, Message, Packet, Port, Socket};
 use crate::process::{Environment, Process, get_node_endpoint, resolve_endpoint};
 
 const MAX_REQUESTS_IN_FLIGHT: usize = 24;
+const MAX_REVOKED_REQUESTS_IN_FLIGHT: usize = 3;
 
 pub fn get_host_nqn(index: usize) -> String {
     format!("nqn.2014-08.org.example:host-{index}")
+}
+
+struct PendingRequest {
+    request: Request,
+    volume: Uuid,
+    block_size: usize,
+    started_at: Timestamp,
+    /// Set if a forced detach has decided the outcome of this write in the history.
+    imposed_outcome: Option<WriteOutcome>,
 }
 
 pub struct HostProcess {
@@ -27,8 +39,9 @@ pub struct HostProcess {
     sockets: BTreeMap<ConnectionId, Socket>,
     connections: BTreeMap<Socket, ConnectionId>,
     pub volumes: BTreeMap<VolumeKey, VolumeInfo>,
-    /// Each request in flight, with its block size and its start time.
-    requests: BTreeMap<u64, (Request, usize, Timestamp)>,
+    requests: BTreeMap<u64, PendingRequest>,
+    /// The volumes whose forced detach from this host has returned. The host is not told.
+    displaced_volumes: BTreeSet<Uuid>,
     pub is_loading: bool,
     next_request_at: Timestamp,
 }
@@ -45,6 +58,7 @@ impl HostProcess {
             connections: BTreeMap::new(),
             volumes: BTreeMap::new(),
             requests: BTreeMap::new(),
+            displaced_volumes: BTreeSet::new(),
             is_loading: false,
             next_request_at: environment.now,
         }
@@ -54,9 +68,36 @@ impl HostProcess {
         self.requests.len()
     }
 
-    /// Reads every block of every volume.
-    pub fn read_back(&mut self, environment: &mut Environment) {
-        for (key, info) in self.volumes.clone() {
+    /// From now on, no write of this host may take effect on `volume`.
+    pub fn displace(&mut self, monitor: &mut Monitor, volume: Uuid) {
+        self.displaced_volumes.insert(volume);
+        for pending in self.requests.values_mut().filter(|pending| pending.volume == volume) {
+            if !pending.request.operation.is_read() && pending.imposed_outcome.is_none() {
+                pending.imposed_outcome = Some(WriteOutcome::Failed);
+                monitor.checker.complete_write(
+                    pending.request.volume,
+                    pending.request.id,
+                    WriteOutcome::Failed,
+                );
+            }
+        }
+    }
+
+    /// Ends the displacement from `volume`. Returns false while a displaced write could still be retried.
+    pub fn try_end_displacement(&mut self, volume: Uuid) -> bool {
+        let is_idle = self
+            .requests
+            .values()
+            .all(|pending| pending.volume != volume || pending.imposed_outcome.is_none());
+        if is_idle {
+            self.displaced_volumes.remove(&volume);
+        }
+        is_idle
+    }
+
+    /// Reads every block of the volumes with the namespace identifiers `nsids`.
+    pub fn read_back(&mut self, environment: &mut Environment, nsids: &BTreeSet<u32>) {
+        for (key, info) in self.volumes.clone().into_iter().filter(|(_, info)| nsids.contains(&info.nsid)) {
             let block_count = (info.size_bytes / u64::from(info.block_size)) as u32;
             self.submit(environment, key, Operation::ReadBack, 0, block_count);
         }
@@ -65,6 +106,13 @@ impl HostProcess {
     fn submit_random_request(&mut self, environment: &mut Environment) {
         let random = &mut environment.random;
         let Some((key, info)) = self.volumes.iter().choose(random) else { return };
+        // Requests for a detached volume wait for their timeout, and must not take every slot.
+        let count_pending = || self.requests.values().filter(|pending| pending.volume == info.uuid).count();
+        if environment.monitor.revoked_attachments.contains(&(self.index, info.uuid))
+            && count_pending() >= MAX_REVOKED_REQUESTS_IN_FLIGHT
+        {
+            return;
+        }
         let volume_block_count = info.size_bytes / u64::from(info.block_size);
         // A few blocks are hot, so that reads, retries and overwrites meet.
         let first_block = (volume_block_count as f64 * random.random::<f64>().powi(4)) as u64;
@@ -95,7 +143,17 @@ impl HostProcess {
         let request = Request { volume, id, operation, first_block, block_count };
         tracing::trace!(?request);
         environment.monitor.checker.begin(request);
-        self.requests.insert(id, (request, block_size, environment.now));
+        let is_displaced_write = !operation.is_read() && self.displaced_volumes.contains(&info.uuid);
+        let imposed_outcome = is_displaced_write.then_some(WriteOutcome::Rejected);
+        if let Some(outcome) = imposed_outcome {
+            environment.monitor.coverage.displaced_write_count += 1;
+            environment.monitor.checker.complete_write(volume, id, outcome);
+        }
+        let started_at = environment.now;
+        self.requests.insert(
+            id,
+            PendingRequest { request, volume: info.uuid, block_size, started_at, imposed_outcome },
+        );
         let offset_bytes = first_block * block_size as u64;
         let length_bytes = u64::from(block_count) * block_size as u64;
         let operation = match operation {
@@ -111,14 +169,22 @@ impl HostProcess {
     }
 
     fn complete_request(&mut self, environment: &mut Environment, id: u64, result: Result<Bytes, Error>) {
-        let (request, block_size, started_at) =
+        let PendingRequest { request, volume, block_size, started_at, imposed_outcome } =
             self.requests.remove(&id).expect("each request completes once");
         tracing::trace!(id, error = ?result.as_ref().err(), "completed");
         let monitor = &mut environment.monitor;
         monitor.max_latency = monitor.max_latency.max(environment.now - started_at);
         monitor.failed_request_count += u64::from(result.is_err());
         let is_retryable = matches!(result, Ok(_) | Err(Error::Timeout(_)));
-        monitor.require(is_retryable, || format!("P4: {request:?} ended with {:?}", result.as_ref().err()));
+        let is_revoked = monitor.revoked_attachments.contains(&(self.index, volume));
+        monitor.require(is_retryable || is_revoked, || {
+            format!("P4: {request:?} ended with {:?}", result.as_ref().err())
+        });
+        if let Some(outcome) = imposed_outcome {
+            return monitor.require(outcome != WriteOutcome::Rejected || result.is_err(), || {
+                format!("{request:?} was acknowledged after a forced detach")
+            });
+        }
         match (request.operation.is_read(), result) {
             (true, Ok(data)) => {
                 let observations = observe_blocks(&data, block_size, request.volume, request.first_block);

@@ -6,6 +6,7 @@
 mod controller;
 mod faults;
 mod host;
+mod lifecycle;
 mod monitor;
 mod network;
 mod node;
@@ -13,6 +14,7 @@ mod operator;
 mod process;
 mod scenario;
 mod settings;
+mod store_rollback;
 mod world;
 
 pub use monitor::Coverage;

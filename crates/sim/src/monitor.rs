@@ -1,9 +1,10 @@
 //! Checks the promises and invariants as the simulation runs, with a view that no process has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use uuid::Uuid;
 use voldrain_history::Checker;
 use voldrain_storage::ReplicaState;
 use voldrain_types::{
@@ -21,6 +22,12 @@ pub struct Coverage {
     pub restore_count: u64,
     pub catch_up_bytes: u64,
     pub repaired_block_count: u64,
+    pub store_rollback_count: u64,
+    pub unassigned_replica_count: u64,
+    pub created_volume_count: u64,
+    pub deleted_volume_count: u64,
+    pub forced_detach_count: u64,
+    pub displaced_write_count: u64,
 }
 
 impl std::ops::AddAssign for Coverage {
@@ -33,6 +40,12 @@ impl std::ops::AddAssign for Coverage {
         self.restore_count += other.restore_count;
         self.catch_up_bytes += other.catch_up_bytes;
         self.repaired_block_count += other.repaired_block_count;
+        self.store_rollback_count += other.store_rollback_count;
+        self.unassigned_replica_count += other.unassigned_replica_count;
+        self.created_volume_count += other.created_volume_count;
+        self.deleted_volume_count += other.deleted_volume_count;
+        self.forced_detach_count += other.forced_detach_count;
+        self.displaced_write_count += other.displaced_write_count;
     }
 }
 
@@ -41,11 +54,15 @@ pub struct Monitor {
     /// The hosts' history (P1, P2, I5, I6, I8).
     pub checker: Checker,
     pub coverage: Coverage,
-    /// The latest committed record of each volume.
+    /// The latest committed record of each volume, also after a store rollback.
     pub records: BTreeMap<VolumeId, Arc<VolumeRecord>>,
+    /// The (host index, volume) pairs that a detach or a deletion was submitted for. Their requests may fail.
+    pub revoked_attachments: BTreeSet<(usize, Uuid)>,
     pub max_latency: Duration,
     pub failed_request_count: u64,
     violation: Option<String>,
+    /// Outlives the volume's deletion, which its target sees later.
+    latest_epochs: BTreeMap<VolumeId, Epoch>,
     epoch_runs: BTreeMap<(VolumeId, Epoch), RunId>,
     /// The newest epoch that each replica has answered in, whatever became of its disk.
     answered_epochs: BTreeMap<ReplicaId, Epoch>,
@@ -69,11 +86,19 @@ impl Monitor {
     }
 
     pub fn observe_record(&mut self, record: Arc<VolumeRecord>) {
+        self.latest_epochs.insert(record.id, record.epoch);
         let Some(previous) =
             self.records.insert(record.id, record.clone()).filter(|previous| *previous != record)
         else {
             return;
         };
+        let is_same_target =
+            (previous.target_node, previous.target_run) == (record.target_node, record.target_run);
+        // No process serves a quarantined volume's epoch, whichever node it names.
+        let is_quarantined = (previous.target_run, record.target_run) == (RunId(0), RunId(0));
+        self.require(record.epoch > previous.epoch || is_same_target || is_quarantined, || {
+            format!("I1: the epoch of {previous:?} was handed out again in {record:?}")
+        });
         tracing::debug!(volume = %record.id, epoch = %record.epoch, target = %record.target_node, version = %record.membership_version,
             members = ?record.members.iter().map(|member| (member.node.0, member.role, member.kind)).collect::<Vec<_>>(), "record");
         let get_version = |record: &VolumeRecord| -> (Epoch, MembershipVersion) {
@@ -99,7 +124,7 @@ impl Monitor {
     pub fn observe_serving(&mut self, volume: VolumeId, epoch: Epoch, run: RunId) {
         let first_run = *self.epoch_runs.entry((volume, epoch)).or_insert(run);
         self.require(first_run == run, || format!("I1: two runs served epoch {epoch} of volume {volume}"));
-        let is_committed = self.records.get(&volume).is_some_and(|record| record.epoch >= epoch);
+        let is_committed = self.latest_epochs.get(&volume).is_some_and(|latest| *latest >= epoch);
         self.require(is_committed, || {
             format!("I1: epoch {epoch} of volume {volume} was used before its commit")
         });

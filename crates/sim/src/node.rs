@@ -13,7 +13,7 @@ use voldrain_replication::message::{Address, SessionId, SessionReply, SessionReq
 use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkKey, Output, Reply, Request, Safeguard};
 use voldrain_storage::{DiskStore, Job, JobResult, MemoryFileSystem, ReplicaStore, StoreConfig, StoreError};
 use voldrain_types::control::{
-    ControllerMessage, HEARTBEAT_INTERVAL, Hello, NodeMessage, NodeStatistics, Report, Update,
+    ControllerMessage, HEARTBEAT_INTERVAL, Hello, Inventory, NodeMessage, NodeStatistics, Report, Update,
 };
 use voldrain_types::{
     HostOperation, NodeId, PathState, RunId, StoreRevision, TargetPhase, Timestamp, VolumeId,
@@ -77,6 +77,8 @@ pub struct NodeProcess {
     /// When to give up on the controller, or to try the next one.
     control_deadline: Timestamp,
     has_snapshot: bool,
+    inventory: Option<Box<Inventory>>,
+    was_refused: bool,
     heartbeat_at: Timestamp,
     report: Report,
     reported_revision: StoreRevision,
@@ -118,6 +120,8 @@ impl NodeProcess {
             controller_index: environment.random.random_range(0..environment.settings.controller_count),
             control_deadline: environment.now,
             has_snapshot: false,
+            inventory: None,
+            was_refused: false,
             heartbeat_at: environment.now,
             report: Report::default(),
             reported_revision: StoreRevision::default(),
@@ -182,7 +186,7 @@ impl NodeProcess {
             replication_endpoint: get_node_endpoint(self.index),
             nvme_endpoint: get_node_endpoint(self.index),
             software_version: String::new(),
-            inventory: None,
+            inventory: self.inventory.clone().filter(|_| self.was_refused),
         }
     }
 
@@ -195,6 +199,8 @@ impl NodeProcess {
             {
                 self.disk.cluster = Some(cluster);
                 self.has_snapshot = true;
+                self.was_refused = false;
+                self.inventory = Some(Box::new(Inventory::new(node)));
                 self.record_update(&update);
                 let config = nvme::TargetConfig { node, random_seed: [0; 32] };
                 let target = self.target.get_or_insert_with(|| nvme::Target::new(config));
@@ -228,6 +234,7 @@ impl NodeProcess {
                 self.engine.handle_update(now, &update);
             }
             ControllerMessage::Snapshot { .. } | ControllerMessage::Refused { .. } => {
+                self.was_refused = matches!(message, ControllerMessage::Refused { .. });
                 self.close_control_socket(environment)
             }
             ControllerMessage::Heartbeat => {}
@@ -239,6 +246,7 @@ impl NodeProcess {
     }
 
     fn record_update(&mut self, update: &Update) {
+        self.inventory.iter_mut().for_each(|inventory| inventory.apply_update(update));
         self.disk.seen_revision = self.disk.seen_revision.max(update.revision);
         self.peers
             .extend(update.peers.iter().map(|peer| (peer.id, resolve_endpoint(&peer.replication_endpoint))));
@@ -344,6 +352,10 @@ impl NodeProcess {
                     tracing::debug!(?status);
                     self.has_failed_replica |= status.is_failed;
                     self.report.replicas.push(status);
+                }
+                Output::UnassignedReplica(replica) => {
+                    environment.monitor.coverage.unassigned_replica_count += 1;
+                    self.report.unassigned_replicas.push(replica);
                 }
                 Output::SwitchoverFinished { .. } => {}
                 Output::VerifyFinished { request_id, result } => {

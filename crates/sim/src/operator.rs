@@ -14,7 +14,7 @@ use crate::{Failure, Machine, World};
 const LABEL: &str = "patch";
 const VOLUME_BYTES: u64 = 128 << 10;
 /// Long enough for every backoff and quarantine to end.
-const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
+pub(crate) const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Debug)]
 pub struct VolumeShape {
@@ -25,7 +25,22 @@ pub struct VolumeShape {
     pub replica_nodes: Vec<usize>,
 }
 
-fn get_volume_name(index: usize) -> String {
+impl VolumeShape {
+    pub(crate) fn build_spec(&self, index: usize) -> api::VolumeSpec {
+        api::VolumeSpec {
+            name: get_volume_name(index),
+            size: api::Size(VOLUME_BYTES),
+            replicas: Some(self.replica_count),
+            replica_nodes: get_node_names(&self.replica_nodes),
+            target_node: self.replica_nodes.first().copied().map(get_node_name),
+            min_copies: None,
+            logical_block_size: Some(self.logical_block_size),
+            hosts: self.hosts.iter().copied().map(get_host_nqn).collect(),
+        }
+    }
+}
+
+pub(crate) fn get_volume_name(index: usize) -> String {
     format!("volume-{index}")
 }
 
@@ -41,11 +56,11 @@ impl World {
         leaders.next().map(|(index, _)| *index).filter(|index| is_available(*index))
     }
 
-    fn get_core(&self) -> Option<&Reconciler> {
+    pub(crate) fn get_core(&self) -> Option<&Reconciler> {
         self.controllers[&self.find_leader()?].core.as_ref()
     }
 
-    fn submit_command(&mut self, command: Command) -> Option<CommandId> {
+    pub(crate) fn submit_command(&mut self, command: Command) -> Option<CommandId> {
         let index = self.find_leader()?;
         self.command_count += 1;
         let id = CommandId(self.command_count);
@@ -61,7 +76,7 @@ impl World {
     }
 
     /// Submits a command until one attempt succeeds.
-    fn run_command(
+    pub(crate) fn run_command(
         &mut self,
         mut submit: impl FnMut(&mut Self) -> Option<CommandId>,
     ) -> Result<Reply, Failure> {
@@ -83,7 +98,10 @@ impl World {
     }
 
     /// Waits until the leader gives no reason to wait.
-    fn wait_for_core(&mut self, check: impl Fn(&Reconciler) -> Option<String>) -> Result<(), Failure> {
+    pub(crate) fn wait_for_core(
+        &mut self,
+        check: impl Fn(&Reconciler) -> Option<String>,
+    ) -> Result<(), Failure> {
         self.run_until(SETTLE_TIMEOUT, |world| {
             world.get_core().map_or(Some("there is no leader".to_owned()), &check)
         })
@@ -92,18 +110,8 @@ impl World {
     /// Creates `volume-0`, `volume-1` and so on, and waits until their hosts have found them.
     pub fn create_volumes(&mut self, shapes: &[VolumeShape]) -> Result<(), Failure> {
         self.wait_for_online_nodes()?;
-        let create_spec = |(index, shape): (usize, &VolumeShape)| api::VolumeSpec {
-            name: get_volume_name(index),
-            size: api::Size(VOLUME_BYTES),
-            replicas: Some(shape.replica_count),
-            replica_nodes: get_node_names(&shape.replica_nodes),
-            target_node: shape.replica_nodes.first().copied().map(get_node_name),
-            min_copies: None,
-            logical_block_size: Some(shape.logical_block_size),
-            hosts: shape.hosts.iter().copied().map(get_host_nqn).collect(),
-        };
         let request = api::ApplyRequest {
-            volumes: shapes.iter().enumerate().map(create_spec).collect(),
+            volumes: shapes.iter().enumerate().map(|(index, shape)| shape.build_spec(index)).collect(),
             dry_run: false,
         };
         self.run_command(|world| world.submit_command(Command::Apply(request.clone())))?;
@@ -130,6 +138,13 @@ impl World {
 
     pub fn get_volume(&self, index: usize) -> Option<api::Volume> {
         self.get_core()?.get_volume(&get_volume_name(index)).ok()
+    }
+
+    pub(crate) fn list_volumes(&self) -> Vec<api::Volume> {
+        let query = api::VolumeQuery::default();
+        let list =
+            |core: &Reconciler| core.iter_volumes(&query).expect("the default query is valid").collect();
+        self.get_core().map(list).unwrap_or_default()
     }
 
     /// Waits until the leader's view of the first volume satisfies `is_expected`.
@@ -170,15 +185,17 @@ impl World {
     pub(crate) fn replace_needed_failed_disk(&mut self) {
         let Some((&index, _)) = self.nodes.iter().find(|(_, node)| node.has_failed_replica) else { return };
         let complaint = format!("needs the replica on {}", get_node_name(index));
-        let mut volumes =
-            (0..self.environment.monitor.records.len()).filter_map(|index| self.get_volume(index));
         let is_waiting = |volume: api::Volume| {
             // With three required members the other two can be compared, so a wait would be a bug.
             let required_replicas = volume.replicas.iter().filter(|replica| replica.role.is_required());
-            required_replicas.count() == 2
+            // After a store rollback the roles are unknown, and any two members may be the required ones.
+            let mut records = self.environment.monitor.records.values();
+            let is_comparing =
+                records.any(|record| record.uuid == volume.uuid && record.requires_full_comparison);
+            (required_replicas.count() == 2 || is_comparing)
                 && volume.message.is_some_and(|message| message.contains(&complaint))
         };
-        if volumes.any(is_waiting) {
+        if self.list_volumes().into_iter().any(is_waiting) {
             self.kill_node(index);
             self.erase_disk(index);
             self.start_node(index);
@@ -261,6 +278,11 @@ impl World {
 
     pub fn drain(&mut self, nodes: &[usize], retire: bool) -> Result<(), Failure> {
         self.run_command(|world| world.submit_drain(nodes, retire)).map(drop)
+    }
+
+    pub fn evacuate(&mut self, nodes: &[usize]) -> Result<(), Failure> {
+        let request = api::EvacuateRequest { nodes: get_node_names(nodes), cancel: false };
+        self.run_command(|world| world.submit_command(Command::Evacuate(request.clone()))).map(drop)
     }
 
     pub fn uncordon(&mut self, nodes: &[usize]) -> Result<(), Failure> {

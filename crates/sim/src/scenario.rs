@@ -7,11 +7,12 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use voldrain_api::NodeState;
 use voldrain_history::Operation;
 
-use crate::operator::VolumeShape;
+use crate::operator::{SETTLE_TIMEOUT, VolumeShape};
 use crate::{Coverage, Failure, Machine, Settings, World};
 
 const PHASE_COUNT: usize = 2;
 const FAULTS_PER_PHASE: usize = 30;
+const STORE_ROLLBACK_PROBABILITY: f64 = 0.25;
 /// P4.
 const MAX_PLANNED_PAUSE: Duration = Duration::from_secs(5);
 
@@ -21,10 +22,36 @@ pub fn run_random_faults(settings: Settings) -> Result<Coverage, Failure> {
     let unreliable_node = world.environment.random.random_range(0..settings.node_count);
     for _ in 0..PHASE_COUNT {
         world.set_loading(true);
-        world.inject_faults(FAULTS_PER_PHASE, unreliable_node)?;
+        let has_rollback = world.environment.random.random_bool(STORE_ROLLBACK_PROBABILITY);
+        if has_rollback {
+            inject_store_rollback(&mut world, unreliable_node)?;
+        } else {
+            world.inject_faults(FAULTS_PER_PHASE, unreliable_node)?;
+        }
         world.check_recovery()?;
     }
     Ok(world.get_coverage())
+}
+
+/// Loses the transactions of some faults, restarts none, some or all nodes, and recovers the store.
+fn inject_store_rollback(world: &mut World, unreliable_node: usize) -> Result<(), Failure> {
+    // The first backup only keeps volume commands out of the faults before the second.
+    world.back_up_store();
+    world.inject_faults(FAULTS_PER_PHASE / 6, unreliable_node)?;
+    world.back_up_store();
+    world.inject_faults(FAULTS_PER_PHASE * 2 / 3, unreliable_node)?;
+    let restart_probability = *[0.0, 0.5, 1.0].choose(&mut world.environment.random).expect("not empty");
+    for index in 0..world.environment.settings.node_count {
+        if world.environment.random.random_bool(restart_probability) {
+            world.cut_power(index);
+            world.start_node(index);
+        }
+    }
+    if world.restore_store()? {
+        world.recover_store()?;
+    }
+    world.store_backup = None;
+    world.inject_faults(FAULTS_PER_PHASE / 3, unreliable_node)
 }
 
 /// Patches every node, in random waves whose nodes lose power together as soon as they are retired.
@@ -126,8 +153,19 @@ impl World {
         self.check_identical_replicas()?;
         self.set_loading(false);
         self.wait_for_idle_hosts()?;
+        self.attach_detached_volumes()?;
+        self.wait_for_healthy_volumes()?;
         let failed_count = self.environment.monitor.failed_request_count;
-        self.hosts.values_mut().for_each(|host| host.read_back(&mut self.environment));
+        for index in 0..self.hosts.len() {
+            let nsids = self.list_attached_nsids(index);
+            self.run_until(SETTLE_TIMEOUT, |world| {
+                let is_found = |nsid| world.hosts[&index].volumes.values().any(|info| info.nsid == nsid);
+                let missing = nsids.iter().find(|&&nsid| !is_found(nsid));
+                missing.map(|nsid| format!("host {index} does not find namespace {nsid}"))
+            })?;
+            self.hosts.get_mut(&index).expect("the host exists").read_back(&mut self.environment, &nsids);
+            self.wake(Machine::Host(index));
+        }
         self.set_loading(false);
         self.wait_for_idle_hosts()?;
         if self.environment.monitor.failed_request_count > failed_count {

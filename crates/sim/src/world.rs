@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use voldrain_reconciler::CommandId;
+use voldrain_reconciler::{CommandId, RecordKey};
 use voldrain_storage::StoreError;
 use voldrain_types::Timestamp;
 
 use crate::controller::{ControllerProcess, Store};
 use crate::host::HostProcess;
+use crate::lifecycle::ForcedDetach;
 use crate::monitor::Monitor;
 use crate::network::{Machine, Network, Packet, Socket};
 use crate::node::{NodeDisk, NodeProcess};
@@ -56,6 +57,8 @@ pub struct World {
     pub(crate) command_count: u64,
     /// For each node, the last command that set (`true`) or removed its label.
     pub(crate) label_commands: BTreeMap<usize, (CommandId, bool)>,
+    pub(crate) forced_detaches: Vec<ForcedDetach>,
+    pub(crate) store_backup: Option<BTreeMap<RecordKey, Vec<u8>>>,
 }
 
 impl World {
@@ -82,6 +85,8 @@ impl World {
             schedules: BTreeMap::new(),
             command_count: 0,
             label_commands: BTreeMap::new(),
+            forced_detaches: Vec::new(),
+            store_backup: None,
         };
         (0..settings.controller_count).for_each(|index| world.start_controller(index));
         for index in 0..settings.node_count {
@@ -138,6 +143,7 @@ impl World {
                 Some((_, None)) => self.deliver_packet(),
                 Some((_, Some(machine))) => self.run_process(machine),
             }
+            self.observe_forced_detaches();
             if let Some(violation) = self.environment.monitor.get_violation() {
                 return Err(self.fail(true, violation));
             } else if step_count > MAX_STEPS_PER_INSTANT {

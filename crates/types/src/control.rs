@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::{
-    HostId, NodeId, ReplicaId, ReplicaStatus, RunId, StoreRevision, TargetStatus, VerifyReport, VolumeId,
-    VolumeRecord,
+    HostId, NodeId, Position, ReplicaId, ReplicaStatus, RunId, StoreRevision, TargetStatus, VerifyReport,
+    VolumeId, VolumeRecord,
 };
 
 /// The interval between a node's heartbeats.
@@ -49,6 +49,7 @@ pub struct Hello {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
     pub node: NodeId,
+    pub peers: BTreeMap<NodeId, Peer>,
     pub hosts: BTreeMap<HostId, HostEntry>,
     pub volumes: BTreeMap<VolumeId, Arc<VolumeRecord>>,
 }
@@ -59,6 +60,10 @@ impl Inventory {
     }
 
     pub fn apply_update(&mut self, update: &Update) {
+        self.peers.extend(update.peers.iter().map(|peer| (peer.id, peer.clone())));
+        for id in &update.removed_peers {
+            self.peers.remove(id);
+        }
         // Paths follow from the volumes, and would take most of the space.
         self.hosts.extend(
             update.hosts.iter().map(|host| (host.id, HostEntry { path_nodes: Vec::new(), ..host.clone() })),
@@ -75,11 +80,22 @@ impl Inventory {
     }
 }
 
+/// A non-empty replica in `Update::preserved_replicas` that the snapshot did not assign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnassignedReplica {
+    pub volume: VolumeId,
+    pub replica: ReplicaId,
+    /// `None` for a full replica.
+    pub delta_start: Option<Position>,
+}
+
 /// Changes in a node's observed state. The first report on a stream is complete.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub targets: Vec<TargetStatus>,
     pub replicas: Vec<ReplicaStatus>,
+    /// Only in the first report on a stream.
+    pub unassigned_replicas: Vec<UnassignedReplica>,
     /// Volumes whose requested preparation is complete: the links are up, and every attached host
     /// that is connected here has read the non-optimized state.
     pub prepared_volumes: Vec<VolumeId>,

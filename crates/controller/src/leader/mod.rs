@@ -1,7 +1,7 @@
 //! One tenure as the leader: the event loop that owns the reconciler.
 //!
-//! The loop never waits for a socket or the store. Each pass takes all node messages first and then
-//! API requests for a bounded time, so a failover waits for at most one request.
+//! The loop never waits for a socket or the store. Each pass takes node messages first and then
+//! API requests, each for a bounded time, so a failover waits for at most one request.
 
 mod distribution;
 mod event_log;
@@ -32,10 +32,11 @@ use crate::store::{Leadership, Records, StoreError, Write};
 pub const SOFTWARE_VERSION: &str = env!("CARGO_PKG_VERSION");
 
 const NODE_EVENT_QUEUE_LENGTH: usize = 4096;
-/// Bounds the snapshots that are in memory, and that one pass builds, when all nodes join at once.
+/// Bounds the snapshots that are in memory when all nodes join at once.
 const MAX_JOINING_NODE_COUNT: usize = 128;
 const REQUEST_QUEUE_LENGTH: usize = 1024;
 const MAX_PENDING_COMMAND_COUNT: usize = 1024;
+const NODE_EVENT_TIME_PER_PASS: Duration = Duration::from_millis(10);
 const REQUEST_TIME_PER_PASS: Duration = Duration::from_millis(1);
 
 /// What API requests read.
@@ -149,12 +150,12 @@ impl Leader {
             if let Some(result) = commit {
                 self.finish_commit(result.map_err(|error| StoreError::Fatal(error.to_string()))??);
             }
-            for _ in 0..NODE_EVENT_QUEUE_LENGTH {
-                let Some((stream, event)) = node_event.take().or_else(|| self.node_events.try_recv().ok())
-                else {
-                    break;
-                };
+            let events_start_time = Instant::now();
+            while let Some((stream, event)) = node_event.take().or_else(|| self.node_events.try_recv().ok()) {
                 self.handle_node_event(stream, event);
+                if events_start_time.elapsed() >= NODE_EVENT_TIME_PER_PASS {
+                    break;
+                }
             }
             self.advance_reconciler();
             warm_up.take_if(|warm_up| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use voldrain_types::control::{NodeMessage, Report};
+use voldrain_types::control::{NodeMessage, Report, UnassignedReplica};
 use voldrain_types::{HostId, ReplicaStatus, StoreRevision, TargetStatus, VolumeId};
 
 use crate::shard::ShardReport;
@@ -12,6 +12,7 @@ use crate::shard::ShardReport;
 struct Changes {
     targets: BTreeMap<VolumeId, TargetStatus>,
     replicas: BTreeMap<VolumeId, ReplicaStatus>,
+    unassigned_replicas: Vec<UnassignedReplica>,
     prepared_volumes: BTreeSet<VolumeId>,
     host_connections: BTreeMap<HostId, bool>,
     volume_loads: BTreeMap<VolumeId, u32>,
@@ -54,6 +55,7 @@ impl Outbox {
         let changes = &mut self.changes;
         changes.targets.extend(report.targets.into_iter().map(|status| (status.volume, status)));
         changes.replicas.extend(report.replicas.into_iter().map(|status| (status.volume, status)));
+        changes.unassigned_replicas.extend(report.unassigned_replicas);
         changes.prepared_volumes.extend(report.prepared_volumes);
         changes.host_connections.extend(report.host_connections);
         changes.volume_loads.extend(volume_loads);
@@ -71,6 +73,7 @@ impl Outbox {
         let report = Report {
             targets: take(&mut changes.targets).into_values().collect(),
             replicas: take(&mut changes.replicas).into_values().collect(),
+            unassigned_replicas: take(&mut changes.unassigned_replicas),
             prepared_volumes: take(&mut changes.prepared_volumes).into_iter().collect(),
             host_connections: take(&mut changes.host_connections).into_iter().collect(),
             applied_revision,

@@ -86,6 +86,9 @@ impl Shard {
                 Output::Disconnect(key) => self.connections.remove_link(key),
                 Output::TargetStatus(status) => self.reporter.get_pending().report.targets.push(status),
                 Output::ReplicaStatus(status) => self.reporter.get_pending().report.replicas.push(status),
+                Output::UnassignedReplica(replica) => {
+                    self.reporter.get_pending().report.unassigned_replicas.push(replica)
+                }
                 Output::SwitchoverFinished { volume, hold_time } => {
                     self.shards.get_metrics().switchover_hold_seconds.observe(hold_time.as_secs_f64());
                     tracing::debug!(%volume, hold_microseconds = hold_time.as_micros(), "switchover finished");

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::{HostId, NodeId, Timestamp};
 
+use crate::rebalance::Requester;
 use crate::{CommandId, Output, Reconciler, RecordKey};
 pub(crate) use validation::*;
 
@@ -106,13 +107,20 @@ impl Reconciler {
     pub fn submit_command(&mut self, now: Timestamp, id: CommandId, actor: &str, command: Command) {
         self.advance_time(now);
         match self.run_command(id, actor, command) {
-            Ok(Some(accepted)) => {
-                let transaction_index = self.writes.request_confirmation();
-                self.commands.uncommitted.push((id, transaction_index, accepted));
-            }
+            Ok(Some(accepted)) => self.accept_command(id, accepted),
             Ok(None) => {}
             Err(error) => self.finish_command(id, Err(error)),
         }
+    }
+
+    fn accept_command(&mut self, id: CommandId, accepted: Accepted) {
+        let transaction_index = self.writes.request_confirmation();
+        self.commands.uncommitted.push((id, transaction_index, accepted));
+    }
+
+    /// Sends `reply` once a transaction has confirmed leadership.
+    pub(crate) fn confirm_reply(&mut self, id: CommandId, reply: Reply) {
+        self.accept_command(id, Accepted { reply: PendingReply::Fixed(reply), keys: Vec::new() });
     }
 
     fn run_command(
@@ -146,7 +154,9 @@ impl Reconciler {
             Command::Evacuate(request) => self.evacuate_nodes(actor, &request),
             Command::RemoveNode { node, force } => self.remove_node(actor, &node, force),
             Command::Rebalance(request) => {
-                self.check_nodes_decided().map(|()| self.rebalance_targets(actor, &request))
+                self.check_nodes_decided()?;
+                let requester = Requester::Command { id, actor: actor.to_owned(), dry_run: request.dry_run };
+                return self.rebalances.enqueue(requester).map(|()| None);
             }
             Command::RecoverStore(request) => self.recover_store(actor, &request).map(|()| Accepted {
                 reply: PendingReply::Fixed(Reply::Done),
@@ -181,7 +191,8 @@ impl Reconciler {
     }
 
     pub(crate) fn fail_pending_commands(&mut self, error: &ApiError) {
-        for (id, ..) in std::mem::take(&mut self.commands.uncommitted) {
+        let uncommitted = std::mem::take(&mut self.commands.uncommitted).into_iter().map(|(id, ..)| id);
+        for id in uncommitted.chain(self.rebalances.cancel_jobs()) {
             self.finish_command(id, Err(error.clone()));
         }
     }

@@ -5,7 +5,6 @@ use voldrain_types::{NodeId, Role};
 
 use super::{Accepted, PendingReply, Reply, check_limit, validate_label};
 use crate::commit::Priority;
-use crate::moves::MoveReason;
 use crate::{Reconciler, RecordKey};
 
 fn accept_nodes(
@@ -122,7 +121,12 @@ impl Reconciler {
             self.check_removable(id, force)?;
             for volume in self.nodes[&id].volumes.clone() {
                 self.update_volume(volume, Priority::Command, |record| {
-                    record.members.retain(|member| member.node != id)
+                    record.members.retain(|member| member.node != id);
+                    // Only a quarantined volume can have its target here.
+                    if record.target_node == id {
+                        let in_sync = record.members.iter().find(|member| member.role == Role::InSync);
+                        record.target_node = in_sync.expect("check_removable found another replica").node;
+                    }
                 });
             }
             // Every record that refers to the node is written before its deletion.
@@ -154,7 +158,16 @@ impl Reconciler {
         let node = &self.nodes[&id];
         let name = &node.record.name;
         let is_needed = |volume: &&crate::volume::Volume| {
-            let member = volume.get_record().find_member(id);
+            let record = volume.get_record();
+            // A full comparison waits for every member, so no target can drop this one.
+            let in_sync = record.members.iter().filter(|member| member.role == Role::InSync);
+            if record.requires_full_comparison
+                && in_sync.filter(|member| member.node != id).count() >= usize::from(record.min_copies.max(2))
+                && (volume.is_quarantined() || record.target_node != id)
+            {
+                return false;
+            }
+            let member = record.find_member(id);
             member.is_some_and(|member| member.role != Role::Stale) || volume.is_restoring()
         };
         let message = if !force && !node.volumes.is_empty() {
@@ -173,17 +186,5 @@ impl Reconciler {
             return Ok(());
         };
         Err(ApiError::new(ErrorKind::Unsafe, message))
-    }
-
-    pub(super) fn rebalance_targets(&mut self, actor: &str, request: &api::RebalanceRequest) -> Accepted {
-        let moves = self.plan_rebalance();
-        let plan = self.describe_moves(&moves);
-        if !request.dry_run && !moves.is_empty() {
-            self.log_event("rebalance", Some(actor), None, None, format!("moving {} targets", moves.len()));
-            for (id, destination) in moves {
-                self.start_move(id, destination, MoveReason::Rebalance);
-            }
-        }
-        Accepted { reply: PendingReply::Fixed(Reply::Plan(plan)), keys: Vec::new() }
     }
 }

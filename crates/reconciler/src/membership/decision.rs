@@ -320,13 +320,15 @@ impl<'a> Decision<'a> {
         let mut needed_count = self.min_copies.saturating_sub(full_count);
         let are_deltas_obsolete =
             self.phase == TargetPhase::Serving && self.count_ready_full() >= self.min_copies;
+        // After a store rollback, a delta that the record shows as unused may hold acknowledged writes.
+        let are_roles_trusted = !self.volume.get_record().requires_full_comparison;
         let mut by_preference = deltas;
         by_preference.sort_by_key(|member| !member.role.is_required());
         for member in by_preference {
             if member.role != Role::Stale && needed_count > 0 && is_staying(self, &member) {
                 needed_count -= 1;
             } else if member.role == Role::Stale
-                && (are_deltas_obsolete || member.get_delta_start().is_none())
+                && (are_deltas_obsolete || (member.get_delta_start().is_none() && are_roles_trusted))
             {
                 self.remove_member(&member);
             } else if is_staying(self, &member) && self.phase == TargetPhase::Serving {

@@ -183,7 +183,12 @@ impl Reconciler {
         };
         if volume.health == VolumeHealth::Degraded {
             let nodes = list_nodes(&|member| member.is_full() && member.role != Role::InSync);
+            let delta_nodes = list_nodes(&|member| !member.is_full());
             return Some(match (volume.lacks_node_for_replica, nodes.is_empty()) {
+                (true, _) if !delta_nodes.is_empty() => format!(
+                    "a replica must be rebuilt, and no node is eligible: the delta on {delta_nodes} excludes \
+                     that node; uncordon, start or add a node"
+                ),
                 (true, _) => {
                     "a replica must be rebuilt, and no node is eligible; uncordon, start or add a node".into()
                 }
@@ -196,9 +201,14 @@ impl Reconciler {
                 || volume.has_storage_failed(member)
                 || matches!(volume.get_member_health(member), voldrain_types::MemberHealth::Failed(_))
         };
-        let absent =
-            list_nodes(&|member| is_absent(member) && (member.role.is_required() || volume.is_restoring()));
-        let failed = list_nodes(&|member| member.role.is_required() && volume.has_storage_failed(member));
+        let absent = list_nodes(&|member| {
+            is_absent(member)
+                && (member.role.is_required() || volume.is_restoring() || record.requires_full_comparison)
+        });
+        let failed = list_nodes(&|member| {
+            (member.role.is_required() || record.requires_full_comparison)
+                && volume.has_storage_failed(member)
+        });
         let target = self.get_node_name(record.target_node);
         let phase =
             volume.get_epoch_status().filter(|_| self.is_target_running(volume)).map(|status| status.phase);
@@ -207,6 +217,7 @@ impl Reconciler {
         let has_no_source =
             volume.find_replica_status(volume.get_target_member()).is_some_and(|status| status.has_no_source);
         Some(match phase {
+            _ if volume.is_quarantined() => self.describe_quarantine(override_hint),
             _ if volume.lacks_node_for_delta || (!record.is_initialized && volume.lacks_node_for_replica) => {
                 format!(
                     "fewer than {} copies are available, and no node can hold another; start, uncordon or add a node{}",

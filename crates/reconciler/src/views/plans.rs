@@ -77,7 +77,7 @@ impl Reconciler {
             }
             blockers.extend(obstacle.map(|obstacle| self.build_blocker(volume, obstacle)));
         }
-        let plan = self.describe_moves(&self.plan_destinations(&candidates, false));
+        let plan = self.describe_moves(&self.plan_destinations(&candidates));
         Ok(api::DrainPlan { copy_volumes: copies, delta_volumes: deltas, blockers, ..plan })
     }
 

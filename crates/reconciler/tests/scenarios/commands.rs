@@ -262,3 +262,33 @@ fn new_leader_asks_for_a_retry_until_nodes_have_connected() {
     model.restart_controller();
     assert_eq!(model.apply(vec![build_spec("volume", &[])]).unwrap_err().kind, ErrorKind::Unavailable);
 }
+
+#[test]
+fn rebuild_that_only_a_delta_node_could_take_names_that_node() {
+    let mut model = Model::new(4, 4);
+    model.create_volume(&[0, 1, 2]);
+    (1..3).for_each(|index| model.kill_node(index));
+    model.wait_until("the delta is required", |model| model.get_role(3) == Some(Role::Delta));
+    model.execute(Command::RemoveNode { node: get_name(1), force: true }).unwrap();
+    model.wait_until("the volume names the delta's node", |model| {
+        model.get_volume().message.is_some_and(|message| message.contains("the delta on node-3"))
+    });
+    // A second full replica makes the delta obsolete, which frees its node for the rebuild.
+    model.start_node(2);
+    model.wait_until_healthy();
+    assert_eq!(model.get_role(3), Some(Role::InSync));
+}
+
+#[test]
+fn failover_is_committed_while_a_rebalance_is_planned() {
+    let mut model = Model::new(100, 100);
+    model.create_fleet(45_000);
+    let id = model.submit(Command::Rebalance(api::RebalanceRequest { dry_run: false }));
+    model.step();
+    model.kill_node(0);
+    model.wait_until("a failover is committed", |model| {
+        model.events.iter().any(|event| event.kind == "failover")
+    });
+    assert!(!model.results.contains_key(&id));
+    model.wait_until("the rebalance is planned", |model| model.results.get(&id).is_some_and(Result::is_ok));
+}

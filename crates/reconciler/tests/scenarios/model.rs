@@ -62,6 +62,8 @@ pub struct Model {
     pub is_copying_stalled: bool,
     /// Its volumes are never reported prepared.
     pub frozen_host: Option<HostId>,
+    /// The highest target count of a node while a wave of a rollout was retired.
+    pub peak_target_count: u64,
     pub transaction_count: usize,
     /// The number of switchovers in each transaction that has any.
     pub switchover_batches: Vec<usize>,
@@ -95,6 +97,7 @@ impl Model {
             activation_time: Duration::from_millis(2),
             is_copying_stalled: false,
             frozen_host: None,
+            peak_target_count: 0,
             transaction_count: 0,
             switchover_batches: Vec::new(),
             events: Vec::new(),

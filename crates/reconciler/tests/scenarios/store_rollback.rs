@@ -125,3 +125,38 @@ fn recovery_preserves_the_replicas_that_no_node_can_describe() {
     let mut members = assignments.values().flat_map(|assignment| &assignment.record.members);
     assert!(assignments.len() == 3 && members.all(|member| preserved.contains(&member.replica)));
 }
+
+/// Recovers the store after all nodes have restarted, except `dead_node`.
+fn recover_with_dead_node(dead_node: usize) -> Model {
+    let mut model = Model::new(5, 5);
+    model.create_volume(&[0, 1, 2]);
+    let backup = model.store.clone();
+    model.create_volumes(vec![build_spec("newer", &[1, 2, 3])]);
+    model.store = backup;
+    model.restart_controller();
+    (0..5).for_each(|index| model.start_node(index));
+    model.kill_node(dead_node);
+    model.run_for(Duration::from_secs(4));
+    model.execute(build_recovery(true)).unwrap();
+    model.run_for(Duration::from_secs(10));
+    let message = model.get_volume().message.unwrap();
+    assert!(message.contains(&format!("a newer replica may be on {};", get_name(dead_node))), "{message}");
+    model
+}
+
+#[test]
+fn forced_removal_of_the_dead_node_ends_the_quarantine() {
+    for dead_node in [0, 4] {
+        let mut model = recover_with_dead_node(dead_node);
+        model.execute(Command::RemoveNode { node: get_name(dead_node), force: true }).unwrap();
+        model.wait_until_healthy();
+    }
+}
+
+#[test]
+fn volume_override_ends_the_quarantine() {
+    let mut model = recover_with_dead_node(4);
+    let request = api::RecoverRequest { from_node: get_name(1), accept_data_loss: true };
+    model.execute(Command::Recover { volume: "volume".into(), request }).unwrap();
+    model.wait_until_healthy();
+}

@@ -2,11 +2,12 @@
 
 use rustc_hash::FxHashSet;
 use voldrain_storage::ReplicaStore;
-use voldrain_types::control::{Assignment, Update};
+use voldrain_types::control::{Assignment, UnassignedReplica, Update};
 use voldrain_types::{NodeId, ReplicaId, Timestamp, VolumeId};
 
 use super::Engine;
 use crate::EngineConfig;
+use crate::Output;
 use crate::message::Revocation;
 use crate::volume::Volume;
 
@@ -31,14 +32,29 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             self.volumes.values().map(|volume| volume.replica.id).collect();
         for replica in self.context.store.list_replicas() {
             if !assigned_replicas.contains(&replica) {
+                self.report_unassigned_replica(replica);
                 self.delete_replica(replica);
             }
         }
         self.preserved_replicas = None;
     }
 
+    fn is_preserved(&self, replica: ReplicaId) -> bool {
+        self.preserved_replicas.as_ref().is_some_and(|range| range.contains(&replica))
+    }
+
+    fn report_unassigned_replica(&mut self, replica: ReplicaId) {
+        if self.is_preserved(replica)
+            && let Some(state) = self.context.store.get_state(replica)
+            && state.get_last_position().sequence.0 > 0
+        {
+            let report = UnassignedReplica { volume: state.volume, replica, delta_start: state.delta_start };
+            self.context.outputs.push_back(Output::UnassignedReplica(report));
+        }
+    }
+
     fn delete_replica(&mut self, replica: ReplicaId) {
-        if self.preserved_replicas.as_ref().is_some_and(|range| range.contains(&replica)) {
+        if self.is_preserved(replica) {
             tracing::warn!(%replica, "keeping an unassigned replica that is newer than the store's backup");
         } else {
             self.context.store.delete_replica(replica);

@@ -51,6 +51,10 @@ impl Target {
         self.record = record;
         self.has_status_change = true;
         self.open_sessions(scope);
+        // The record may have removed the only member that had not answered.
+        if matches!(self.stage, Stage::Choosing) && self.record.requires_full_comparison {
+            self.try_choose_log(scope);
+        }
     }
 
     pub fn open_sessions(&mut self, scope: &mut Scope) {

@@ -5,3 +5,4 @@ mod random;
 mod safeguards;
 mod scenarios;
 mod script;
+mod store_rollback;

@@ -20,6 +20,12 @@ fn every_promise_holds_under_random_faults_and_volumes_heal() {
         coverage.delta_count,
         coverage.restore_count,
         coverage.repaired_block_count,
+        coverage.store_rollback_count,
+        coverage.unassigned_replica_count,
+        coverage.created_volume_count,
+        coverage.deleted_volume_count,
+        coverage.forced_detach_count,
+        coverage.displaced_write_count,
     ];
     assert!(counts.iter().all(|count| *count >= 10), "{coverage:?}");
 }

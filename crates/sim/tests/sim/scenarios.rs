@@ -283,3 +283,20 @@ fn a_volume_resumes_when_its_survivor_returns() {
         world.check_no_error_within(seconds(10))
     });
 }
+
+#[test]
+fn writes_of_a_displaced_host_never_take_effect() {
+    check_each_step(20, Duration::from_millis(3), |world, delay| {
+        run_load(world, delay)?;
+        // The old target never hears of the detach, and still reaches the host and one replica.
+        world.isolate(&[Node(0), Host(0)]);
+        world.unblock(Node(0), Node(2));
+        world.force_detach(0)?;
+        world.submit_request(0, 0, Operation::Write, 0);
+        world.run_for(seconds(2))?;
+        world.heal_network();
+        world.run_for(seconds(5))?;
+        assert!(world.get_coverage().displaced_write_count > 0);
+        Ok(())
+    });
+}

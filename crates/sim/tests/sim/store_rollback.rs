@@ -1,0 +1,61 @@
+//! A control store that is restored from a backup after the volume has left the backup's replicas.
+
+use voldrain_history::Operation;
+use voldrain_sim::World;
+
+use crate::script::*;
+
+/// Rebuilds the volume from nodes 0 to 2 on nodes 3 to 5, after a backup. Node 2 is down meanwhile, so
+/// it keeps a replica that lacks the last write.
+fn replace_replicas_after_backup(world: &mut World) -> Outcome {
+    world.run_for(seconds(2))?;
+    world.back_up_store();
+    world.cut_power(2);
+    world.evacuate(&[0, 1, 2])?;
+    world.wait_for_volume(|volume| {
+        volume.ready && volume.replicas.iter().all(|replica| replica.node.as_str() > "node-2")
+    })?;
+    write_block(world, 0)
+}
+
+fn restore_and_recover(world: &mut World) -> Outcome {
+    assert!(world.restore_store()?);
+    world.recover_store()
+}
+
+#[test]
+fn recovery_adopts_the_record_of_running_nodes_without_waiting_for_other_nodes() {
+    check_script(|world| {
+        replace_replicas_after_backup(world)?;
+        restore_and_recover(world)?;
+        read_block(world, 1)
+    });
+}
+
+#[test]
+fn recovery_adopts_the_newer_replicas_of_restarted_nodes() {
+    check_script(|world| {
+        replace_replicas_after_backup(world)?;
+        (0..6).for_each(|index| world.cut_power(index));
+        (0..6).for_each(|index| world.start_node(index));
+        restore_and_recover(world)?;
+        world.wait_for_healthy_volumes()?;
+        read_block(world, 1)
+    });
+}
+
+#[test]
+fn volume_waits_for_the_nodes_that_may_hold_newer_replicas_across_a_leader_change() {
+    check_script(|world| {
+        replace_replicas_after_backup(world)?;
+        (3..6).for_each(|index| world.cut_power(index));
+        world.start_node(2);
+        restore_and_recover(world)?;
+        world.kill_controller(0);
+        world.start_controller(0);
+        check_stall(world, 1, Operation::Read)?;
+        let message = world.get_volume(0).unwrap().message.unwrap();
+        assert!(message.contains("a newer replica may be on node-3, node-4, node-5"), "{message}");
+        Ok(())
+    });
+}
