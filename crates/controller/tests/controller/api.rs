@@ -143,6 +143,9 @@ async fn openapi_document_defines_every_schema_that_it_references() {
 async fn metrics_describe_the_cluster_without_a_series_per_volume() {
     let cluster = TestCluster::start(4).await;
     create_volumes(&cluster.client, 8).await;
+    // Placement is random, so the node does not always get exactly a quarter of the targets.
+    let target_count = cluster.client.get_node("node-0").await.unwrap().target_count;
+    assert!(target_count > 0);
     cluster.client.drain(&build_drain_request("node-0")).await.unwrap();
     assert_condition(&cluster.client, build_drained_condition("node-0")).await;
     let (_, metrics) = cluster.send_raw("GET /metrics", &[], "").await;
@@ -152,7 +155,7 @@ async fn metrics_describe_the_cluster_without_a_series_per_volume() {
         "voldrain_volumes_by_redundancy{in_sync=\"3+\"} 8\n",
         "voldrain_nodes{state=\"drained\"} 1\n",
         "voldrain_drain_remaining{node=\"node-0\"} 0\n",
-        "voldrain_switchover_pause_seconds_bucket{le=\"+Inf\"} 2\n",
+        &format!("voldrain_switchover_pause_seconds_bucket{{le=\"+Inf\"}} {target_count}\n"),
     ] {
         assert!(metrics.contains(expected), "{expected:?} is not in {metrics}");
     }
