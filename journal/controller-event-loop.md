@@ -27,6 +27,21 @@ The time did not improve. A cold start takes 1.2 to 1.5 CPU seconds at 300 nodes
 
 **Wrong guess.** Answering the API as soon as the records were loaded looked best for the cold start: 0.48 s. But for the next half second that leader knew no node as online and listed every volume as unavailable. It now holds requests until the nodes have reported.
 
+## Bounding each pass
+
+Planning a rebalance blocked the core for 133 ms at 300 nodes and 435 ms at 1,000. It now runs in 30 and 85 steps. With the model's nodes included, the median step took 2 to 3 ms and 4 to 8 ms in two runs, and the longest 11 to 24 ms and 33 to 162 ms.
+
+A pass now handles node messages for 10 ms, and one step builds 8 snapshots. Cold starts at 300 nodes, with a load average of 75 to 130:
+
+| Variant | Longest pass, as a histogram bound | CPU seconds |
+|---|---|---|
+| Unbounded, 5 runs | 0.25 or 0.5 s | 1.4 to 1.8 |
+| 10 ms and 8 snapshots (kept), 6 runs | 0.1 or 0.25 s | 1.8 to 2.1 |
+| 25 ms and 32 snapshots, 2 runs | 0.5 s | 1.8, 2.0 |
+| The second, without reconciling a node's volumes at its admission, 2 runs | 0.25 s | 1.7, 1.8 |
+
+Smaller batches cost about a quarter more CPU. The last variant was expected to halve the work, and was dropped because it barely changed it. At 1,000 nodes the longest pass is now below 0.25 s, but a takeover took 8.8 s, so the goal of 5 s is still missed there.
+
 ## Creating volumes
 
 Creation grows faster than the fleet: 0.7 s, 10 to 20 s and 60 to 104 s for 4,500, 45,000 and 150,000 volumes. The likely cause, not confirmed by a profile, is that each new path of a host changes the discovery log on all its other nodes. It is within the goal of 60 s for 45,000 and was left alone.
