@@ -46,3 +46,12 @@ partition are held and arrive late instead of being dropped, because late delive
 The rare ones need five or six faults in order, so they have scripted counterexamples. The script for the
 start-up fence first passed without the fence: the simulated network delivered a revocation from a machine
 that had lost power. Held packets now die with their sender's power.
+
+**The first million seeds** (commit d5174b4) had no wrong result, and 126 did not heal. In each, a disk was
+still failed after the faults had "stopped":
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 70 | The wait described above, but the volume's message asked for another node, which would not have helped | The message names the failed replica |
+| 11 | The same wait, which began after the simulated operator had looked | The operator looks after the volume has had its time to heal |
+| 45 | Four nodes: the survivor, the failed replica and two deltas. A node holds one member of a volume, so none could take the rebuild. The volume served on two copies and said so | The operator repairs the disk. Letting a delta become a full replica would remove the case, and was not built |

@@ -192,8 +192,13 @@ impl World {
             let mut records = self.environment.monitor.records.values();
             let is_comparing =
                 records.any(|record| record.uuid == volume.uuid && record.requires_full_comparison);
-            (required_replicas.count() == 2 || is_comparing)
-                && volume.message.is_some_and(|message| message.contains(&complaint))
+            let has_message =
+                |text: &str| volume.message.as_ref().is_some_and(|message| message.contains(text));
+            // A rebuild needs a node without a member, unless the failed one is repaired.
+            let has_no_spare_node = volume.replicas.len() == self.environment.settings.node_count
+                && volume.replicas.iter().any(|replica| replica.node == get_node_name(index));
+            ((required_replicas.count() == 2 || is_comparing) && has_message(&complaint))
+                || (has_no_spare_node && has_message("no node is eligible"))
         };
         if self.list_volumes().into_iter().any(is_waiting) {
             self.kill_node(index);

@@ -147,8 +147,9 @@ impl World {
         self.stop_faults();
         self.check_drains()?;
         self.uncordon(&Vec::from_iter(0..self.environment.settings.node_count))?;
-        self.run_for(Duration::from_secs(1))?;
-        self.replace_needed_failed_disk();
+        if self.wait_for_healthy_volumes().is_err_and(|failure| !failure.is_safety_violation) {
+            self.replace_needed_failed_disk();
+        }
         self.wait_for_healthy_volumes()?;
         self.check_identical_replicas()?;
         self.set_loading(false);

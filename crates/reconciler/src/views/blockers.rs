@@ -216,9 +216,14 @@ impl Reconciler {
             "run `voldrain recover volume` to continue from one replica and accept the loss of data";
         let has_no_source =
             volume.find_replica_status(volume.get_target_member()).is_some_and(|status| status.has_no_source);
+        // Without a chosen log a further node is of no use.
+        let has_log =
+            matches!(phase, Some(TargetPhase::Restoring | TargetPhase::Converging | TargetPhase::Serving));
         Some(match phase {
             _ if volume.is_quarantined() => self.describe_quarantine(override_hint),
-            _ if volume.lacks_node_for_delta || (!record.is_initialized && volume.lacks_node_for_replica) => {
+            _ if (volume.lacks_node_for_delta && has_log)
+                || (!record.is_initialized && volume.lacks_node_for_replica) =>
+            {
                 format!(
                     "fewer than {} copies are available, and no node can hold another; start, uncordon or add a node{}",
                     record.min_copies,
