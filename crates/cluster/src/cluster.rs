@@ -153,10 +153,6 @@ impl LocalCluster {
         &self.layout.daemons
     }
 
-    pub fn get_daemon_names(&self, kind: DaemonKind) -> Vec<String> {
-        self.layout.get_daemons_of_kind(kind).map(|daemon| daemon.name.clone()).collect()
-    }
-
     pub fn get_daemon(&self, name: &str) -> Result<&Daemon> {
         let daemon = self.layout.daemons.iter().find(|daemon| daemon.name == name);
         daemon.with_context(|| {

@@ -47,7 +47,6 @@ pub mod identify_kind {
 /// Log page identifiers.
 pub mod log_id {
     pub const ERROR: u8 = 0x01;
-    pub const SMART: u8 = 0x02;
     pub const CHANGED_NAMESPACES: u8 = 0x04;
     pub const ANA: u8 = 0x0C;
     pub const DISCOVERY: u8 = 0x70;

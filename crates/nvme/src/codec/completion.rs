@@ -16,15 +16,12 @@ impl Status {
     pub const INVALID_DATA_LENGTH: Self = Self(0x0F);
     pub const LBA_OUT_OF_RANGE: Self = Self(0x80);
     pub const EVENT_REQUEST_LIMIT_EXCEEDED: Self = Self(0x105);
-    pub const CONNECT_INCOMPATIBLE_FORMAT: Self = Self(0x180);
     pub const CONNECT_CONTROLLER_BUSY: Self = Self(0x181);
     pub const CONNECT_INVALID_PARAMETERS: Self = Self(0x182);
     pub const CONNECT_INVALID_HOST: Self = Self(0x184);
     pub const AUTHENTICATION_REQUIRED: Self = Self(0x191);
     pub const UNRECOVERED_READ_ERROR: Self = Self(0x281);
-    pub const ANA_PERSISTENT_LOSS: Self = Self(0x301);
     pub const ANA_INACCESSIBLE: Self = Self(0x302);
-    pub const ANA_TRANSITION: Self = Self(0x303);
 
     const DO_NOT_RETRY: u16 = 0x4000;
 
@@ -49,10 +46,6 @@ impl Status {
     /// Whether the command may succeed on another path. Includes the ANA statuses.
     pub const fn is_path_error(self) -> bool {
         self.0 & 0x700 == 0x300
-    }
-
-    pub const fn is_ana_error(self) -> bool {
-        matches!(self.get_code(), Self::ANA_PERSISTENT_LOSS | Self::ANA_INACCESSIBLE | Self::ANA_TRANSITION)
     }
 }
 

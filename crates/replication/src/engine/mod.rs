@@ -62,10 +62,6 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         &mut self.context.store
     }
 
-    pub fn into_store(self) -> Store {
-        self.context.store
-    }
-
     pub fn get_statistics(&self) -> EngineStatistics {
         self.context.statistics
     }

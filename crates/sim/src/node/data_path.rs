@@ -1,0 +1,169 @@
+//! Routes the outputs of a simulated node's engine and NVMe target, and reports them to the monitor.
+
+use bytes::Buf;
+use voldrain_nvme::target as nvme;
+use voldrain_replication::message::{SessionReply, SessionRequest};
+use voldrain_replication::{ConnectionId, Engine, Output, Reply, Request};
+use voldrain_storage::{DiskStore, ReplicaStore};
+use voldrain_types::control::NodeMessage;
+use voldrain_types::{HostOperation, PathState, TargetPhase, VolumeId};
+
+use super::{NodeProcess, SocketRole};
+use crate::network::{Machine, Message, Port, Socket};
+use crate::process::Environment;
+
+impl NodeProcess {
+    pub(super) fn handle_request(&mut self, environment: &mut Environment, socket: Socket, request: Request) {
+        let mut append_address = None;
+        match &request {
+            Request::Session { address, session, body: SessionRequest::Open(_) } => {
+                self.session_addresses.insert((socket, *session), *address);
+            }
+            Request::Session { address, body: SessionRequest::Append { .. }, .. } => {
+                append_address = Some(*address)
+            }
+            _ => {}
+        }
+        let get_last = |engine: &Engine<DiskStore>| {
+            Some(engine.get_store().get_state(append_address?.replica)?.get_last_position())
+        };
+        let last_before = get_last(&self.engine);
+        self.engine.handle_request(environment.now, ConnectionId(socket.0), request);
+        if let Some(address) = append_address.filter(|_| get_last(&self.engine) != last_before) {
+            environment.monitor.observe_accepted_entry(address.replica, address.epoch);
+        }
+    }
+
+    pub(super) fn drain_engine(&mut self, environment: &mut Environment) {
+        let (now, machine) = (environment.now, Machine::Node(self.index));
+        while let Some(output) = self.engine.poll_output() {
+            match output {
+                Output::Connect(key) => {
+                    let socket =
+                        environment.network.connect(machine, self.peers[&key.node], Port::Replication);
+                    self.sockets.insert(socket, SocketRole::Link(key));
+                    let previous = self.link_sockets.insert(key, socket);
+                    environment.monitor.require(previous.is_none(), || format!("{key:?} was opened twice"));
+                }
+                Output::Disconnect(key) => {
+                    if let Some(socket) = self.link_sockets.remove(&key) {
+                        environment.network.close(socket);
+                        self.sockets.remove(&socket);
+                    }
+                }
+                Output::SendRequest(key, request) => {
+                    if let Some(socket) = self.link_sockets.get(&key) {
+                        environment.network.send(*socket, Message::Request(request));
+                    }
+                }
+                Output::SendReply(connection, reply) => {
+                    let socket = Socket(connection.0);
+                    if let Reply::Session { session, body: SessionReply::Opened(_), .. } = &reply
+                        && let Some(address) = self.session_addresses.remove(&(socket, *session))
+                    {
+                        environment.monitor.observe_answer(address.replica, address.epoch);
+                    }
+                    environment.network.send(socket, Message::Reply(reply));
+                }
+                Output::HostResponse(response) => {
+                    if let Some(volume) =
+                        self.write_volumes.remove(&response.tag).filter(|_| response.result.is_ok())
+                    {
+                        self.observe_acknowledgement(environment, volume);
+                    }
+                    if let Some(target) = &mut self.target {
+                        target.handle_host_response(now, response);
+                    }
+                }
+                Output::PathState { volume, state } => {
+                    if let PathState::Optimized { epoch } = state {
+                        environment.monitor.observe_serving(volume, epoch, self.run);
+                    }
+                    tracing::debug!(%volume, ?state);
+                    if let Some(target) = &mut self.target {
+                        target.handle_path_state(now, volume, state);
+                    }
+                }
+                Output::TargetStatus(status) => {
+                    tracing::debug!(volume = %status.volume, epoch = %status.epoch, version = %status.membership_version, phase = ?status.phase,
+                        members = ?status.members.iter().map(|member| (member.replica.0, member.health, member.is_provisional)).collect::<Vec<_>>());
+                    environment.monitor.coverage.restore_count +=
+                        u64::from(status.phase == TargetPhase::Restoring);
+                    self.report.targets.push(status);
+                }
+                Output::ReplicaStatus(status) => {
+                    tracing::debug!(?status);
+                    self.has_failed_replica |= status.is_failed;
+                    self.report.replicas.push(status);
+                }
+                Output::UnassignedReplica(replica) => {
+                    environment.monitor.coverage.unassigned_replica_count += 1;
+                    self.report.unassigned_replicas.push(replica);
+                }
+                Output::SwitchoverFinished { .. } => {}
+                Output::VerifyFinished { request_id, result } => {
+                    self.send_to_controller(environment, NodeMessage::VerifyFinished { request_id, result });
+                }
+            }
+        }
+    }
+
+    pub(super) fn observe_replicas(&self, environment: &mut Environment) {
+        let store = self.engine.get_store();
+        for replica in store.list_replicas() {
+            if let Some(state) = store.get_state(replica) {
+                environment.monitor.observe_replica(replica, state);
+            }
+        }
+    }
+
+    fn observe_acknowledgement(&self, environment: &mut Environment, volume: VolumeId) {
+        self.observe_replicas(environment);
+        let store = self.engine.get_store();
+        let mut states = store.list_replicas().into_iter().filter_map(|replica| store.get_state(replica));
+        if let Some(state) = states.find(|state| state.volume == volume) {
+            environment.monitor.observe_acknowledgement(volume, state.committed);
+        }
+        let count = self.engine.get_statistics().single_copy_write_count;
+        environment
+            .monitor
+            .require(count == 0, || format!("I3: volume {volume} acknowledged a write on one copy"));
+    }
+
+    /// Returns whether there was any output.
+    pub(super) fn drain_target(&mut self, environment: &mut Environment) -> bool {
+        let Some(target) = &mut self.target else { return false };
+        target.process(environment.now);
+        let mut has_output = false;
+        while let Some(output) = target.poll_output() {
+            has_output = true;
+            match output {
+                nvme::Output::Request(request) => {
+                    if !matches!(request.operation, HostOperation::Read { .. }) {
+                        self.write_volumes.insert(request.tag, request.volume);
+                    }
+                    self.engine.handle_host_request(environment.now, request);
+                }
+                nvme::Output::Transmit(key) | nvme::Output::Close(key) => {
+                    let Some(socket) = self.nvme_sockets.get(&key).copied() else { continue };
+                    if let Some(queue) = target.get_transmit_queue(key).filter(|queue| !queue.is_empty()) {
+                        environment
+                            .network
+                            .send(socket, Message::Nvme(queue.copy_to_bytes(queue.remaining())));
+                    }
+                    if output == nvme::Output::Close(key) {
+                        environment.network.close(socket);
+                        self.sockets.remove(&socket);
+                        self.nvme_sockets.remove(&key);
+                        target.handle_connection_closed(environment.now, key);
+                    }
+                }
+                nvme::Output::HostConnection { host, is_connected } => {
+                    self.report.host_connections.push((host, is_connected))
+                }
+                nvme::Output::VolumePrepared(volume) => self.report.prepared_volumes.push(volume),
+            }
+        }
+        has_output
+    }
+}

@@ -1,0 +1,203 @@
+//! A simulated node: the production engine, store and NVMe target on a simulated disk and network.
+
+mod control;
+mod data_path;
+mod disk;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use rand::Rng;
+use voldrain_nvme::target as nvme;
+use voldrain_replication::message::{Address, SessionId};
+use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkKey};
+use voldrain_storage::{DiskStore, StoreConfig, StoreError};
+use voldrain_types::control::{Inventory, NodeMessage, Report};
+use voldrain_types::{NodeId, RunId, StoreRevision, Timestamp, VolumeId};
+
+use self::disk::DiskWork;
+pub use self::disk::NodeDisk;
+use crate::network::{Machine, Message, Packet, Port, Socket};
+use crate::process::{Environment, Process};
+
+enum SocketRole {
+    Control,
+    Link(LinkKey),
+    Inbound,
+    Nvme(nvme::ConnectionKey, BytesMut),
+}
+
+pub struct NodeProcess {
+    index: usize,
+    run: RunId,
+    pub disk: NodeDisk,
+    pub engine: Engine<DiskStore>,
+    /// Exists from the first snapshot, which gives the node its identifier.
+    target: Option<nvme::Target>,
+    pub disk_delay: Range<Duration>,
+    disk_work: BTreeMap<(Timestamp, u64), DiskWork>,
+    disk_work_count: u64,
+    sockets: BTreeMap<Socket, SocketRole>,
+    link_sockets: BTreeMap<LinkKey, Socket>,
+    nvme_sockets: BTreeMap<nvme::ConnectionKey, Socket>,
+    peers: BTreeMap<NodeId, Machine>,
+    control_socket: Option<Socket>,
+    controller_index: usize,
+    /// When to give up on the controller, or to try the next one.
+    control_deadline: Timestamp,
+    has_snapshot: bool,
+    inventory: Option<Box<Inventory>>,
+    was_refused: bool,
+    heartbeat_at: Timestamp,
+    report: Report,
+    reported_revision: StoreRevision,
+    pub is_shutdown_requested: bool,
+    pub is_shutdown_permitted: bool,
+    pub has_failed_replica: bool,
+    /// For the monitor: the volume of each write in progress, and the address of each session.
+    write_volumes: BTreeMap<u64, VolumeId>,
+    session_addresses: BTreeMap<(Socket, SessionId), Address>,
+}
+
+impl NodeProcess {
+    pub fn start(environment: &mut Environment, index: usize, disk: NodeDisk) -> Result<Self, StoreError> {
+        let store = DiskStore::open(Arc::new(disk.file_system.clone()), StoreConfig::new_small())?;
+        let run = RunId(environment.random.random());
+        let config = EngineConfig {
+            window_entry_count: environment.settings.window_entry_count,
+            copy_bytes: 16 << 10,
+            slow_duration: Duration::from_secs(2),
+            has_read_leases: environment.settings.has_read_leases,
+            removed_safeguard: environment.settings.removed_safeguard,
+            ..EngineConfig::new(run, 0, 1)
+        };
+        environment.network.listening_machines.insert(Machine::Node(index));
+        Ok(Self {
+            index,
+            run,
+            disk,
+            engine: Engine::new(config, store),
+            target: None,
+            disk_delay: Duration::ZERO..environment.settings.max_disk_delay,
+            disk_work: BTreeMap::new(),
+            disk_work_count: 0,
+            sockets: BTreeMap::new(),
+            link_sockets: BTreeMap::new(),
+            nvme_sockets: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            control_socket: None,
+            controller_index: environment.random.random_range(0..environment.settings.controller_count),
+            control_deadline: environment.now,
+            has_snapshot: false,
+            inventory: None,
+            was_refused: false,
+            heartbeat_at: environment.now,
+            report: Report::default(),
+            reported_revision: StoreRevision::default(),
+            is_shutdown_requested: false,
+            is_shutdown_permitted: false,
+            has_failed_replica: false,
+            write_volumes: BTreeMap::new(),
+            session_addresses: BTreeMap::new(),
+        })
+    }
+
+    /// Ends the process in the middle of its queued disk work.
+    pub fn crash(self, environment: &mut Environment, has_power: bool) -> NodeDisk {
+        let statistics = self.engine.get_statistics();
+        environment.monitor.coverage.catch_up_bytes += statistics.catch_up_bytes;
+        environment.monitor.coverage.repaired_block_count += statistics.repaired_block_count;
+        let file_system = &self.disk.file_system;
+        file_system.set_operation_limit(Some(environment.random.random_range(0..4)));
+        for work in self.disk_work.into_values() {
+            if let DiskWork::Queued(job) = work {
+                drop(job.run());
+            }
+        }
+        drop(self.engine);
+        file_system.set_operation_limit(None);
+        if !has_power {
+            file_system.lose_power();
+        }
+        environment.network.close_all(Machine::Node(self.index), has_power);
+        self.disk
+    }
+}
+
+impl Process for NodeProcess {
+    fn handle_packet(&mut self, environment: &mut Environment, socket: Socket, packet: Packet) {
+        let now = environment.now;
+        match (packet, self.sockets.get_mut(&socket), &mut self.target) {
+            (Packet::Accept(Port::Nvme), _, Some(target)) => {
+                let options = nvme::ConnectionOptions { allows_unauthenticated_host: true };
+                let key = target.accept_connection(now, nvme::Handshake::new(), options);
+                self.sockets.insert(socket, SocketRole::Nvme(key, BytesMut::new()));
+                self.nvme_sockets.insert(key, socket);
+            }
+            (Packet::Accept(Port::Replication), _, Some(_)) => {
+                _ = self.sockets.insert(socket, SocketRole::Inbound)
+            }
+            (Packet::Accept(_), ..) => environment.network.close(socket),
+            (Packet::Connected, Some(SocketRole::Control), _) => {
+                environment
+                    .network
+                    .send(socket, Message::FromNode(NodeMessage::Hello(self.create_hello(environment))));
+            }
+            (Packet::Connected, Some(SocketRole::Link(key)), _) => self.engine.handle_link_up(now, *key),
+            (Packet::Data(Message::FromController(message)), Some(_), _) => {
+                self.handle_controller_message(environment, message)
+            }
+            (Packet::Data(Message::Request(request)), Some(_), _) => {
+                self.handle_request(environment, socket, request)
+            }
+            (Packet::Data(Message::Reply(reply)), Some(SocketRole::Link(key)), _) => {
+                self.engine.handle_reply(now, *key, reply)
+            }
+            (Packet::Data(Message::Nvme(bytes)), Some(SocketRole::Nvme(key, buffer)), Some(target)) => {
+                buffer.extend_from_slice(&bytes);
+                target.handle_received(now, *key, buffer);
+            }
+            (Packet::Closed, Some(_), target) => match (self.sockets.remove(&socket), target) {
+                (Some(SocketRole::Link(key)), _) => {
+                    self.link_sockets.remove(&key);
+                    self.engine.handle_link_down(now, key);
+                }
+                (Some(SocketRole::Nvme(key, _)), Some(target)) => {
+                    self.nvme_sockets.remove(&key);
+                    target.handle_connection_closed(now, key);
+                }
+                (Some(SocketRole::Control), _) => self.close_control_socket(environment),
+                _ => self.engine.handle_connection_closed(ConnectionId(socket.0)),
+            },
+            _ => {}
+        }
+        self.drain_engine(environment);
+    }
+
+    fn run(&mut self, environment: &mut Environment) -> Option<Timestamp> {
+        self.engine.get_store_mut().set_time(environment.now);
+        self.run_disk_work(environment);
+        loop {
+            self.engine.process(environment.now);
+            self.drain_engine(environment);
+            if !self.drain_target(environment) {
+                break;
+            }
+        }
+        while let Some(job) = self.engine.get_store_mut().poll_job() {
+            self.queue_disk_work(environment, DiskWork::Queued(job));
+        }
+        self.observe_replicas(environment);
+        self.maintain_control_stream(environment);
+        let deadlines = [
+            self.engine.get_next_deadline(),
+            self.target.as_ref().and_then(nvme::Target::get_next_deadline),
+            self.disk_work.keys().next().map(|(due_at, _)| *due_at),
+            Some(self.control_deadline.min(self.heartbeat_at)),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+}
