@@ -14,8 +14,8 @@ modelled each write as one atomic instant, so it reported the second execution.
 The checker stays exact for the new model: it agrees with an exhaustive search on 50,000 random histories.
 After a write's acknowledgement nothing has changed. Its value may not return once a later value is known.
 
-**Review by the checker's author.** The new rule matches the oracle in both directions, and a value still cannot return after its write has ended and a later value was seen. It gives up two things: an unanswered write may now reappear more than once, and only the last 64 reads of an unacknowledged write constrain other reads. The first cannot hide a fault in a benchmark that passes, because an unanswered write is an I/O error there.
+**Comparison with the oracle.** The new rule matches the oracle in both directions, and a value still cannot return after its write has ended and a later value was seen. It gives up two things: an unanswered write may now reappear more than once, and only the last 64 reads of an unacknowledged write constrain other reads. The first cannot hide a fault in a benchmark that passes, because an unanswered write is an I/O error there.
 
-**Independent review.** Legitimate: the rule relaxes only what happens before a write has ended. Lost acknowledged writes, stale reads and a write that lands after its acknowledgement are still violations.
+**Independent review, by a model.** Legitimate: the rule relaxes only what happens before a write has ended. Lost acknowledged writes, stale reads and a write that lands after its acknowledgement are still violations.
 
 **Verdict of the independent check.** The model is fair, and as strict as P1 and P2 allow, because a write never takes effect after its acknowledgement; the 64-read limit is a weakness of that checker and not of the model, and `crates/audit`, which derives the same model from the promises, has no such limit.

@@ -21,7 +21,7 @@ partition are held and arrive late instead of being dropped, because late delive
   corrupt. The other had restarted, so it was unverified, and it had nothing to be compared with. Treating a
   failed replica like an empty one would have healed it, but a full disk beside an old disk would then serve
   old data. The wait is what I9 asks for. The simulated operator now does what the volume's message says, and
-  replaces that disk. *Independent review:* legitimate, because I9 requires the wait and the history is still
+  replaces that disk. *Independent review, by a model:* legitimate, because I9 requires the wait and the history is still
   checked afterwards. The step now applies only to a volume with two required members, so that it cannot hide
   a needless wait with three. It also applies during the full comparison after a store rollback, when any two
   members may have been the required ones: 41 of 6,000 seeds waited there for a failed replica, and named it.
@@ -55,3 +55,5 @@ still failed after the faults had "stopped":
 | 70 | The wait described above, but the volume's message asked for another node, which would not have helped | The message names the failed replica |
 | 11 | The same wait, which began after the simulated operator had looked | The operator looks after the volume has had its time to heal |
 | 45 | Four nodes: the survivor, the failed replica and two deltas. A node holds one member of a volume, so none could take the rebuild. The volume served on two copies and said so | The operator repairs the disk. Letting a delta become a full replica would remove the case, and was not built |
+
+*Independent review, by a model, of these changes and the one for store rollbacks:* they cannot hide a wrong result, because violations persist and every block is still read back, but they can hide a failure to heal: the first wait's error (a busy loop too) is discarded even if no disk is replaced, which doubles the timeout to 600 s; "no node is eligible" is accepted without checking that the members that fill the nodes are needed; a comparison after a rollback may wait for the failed replica needlessly; and the replacement can also release another volume that is stuck.
