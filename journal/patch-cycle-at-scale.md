@@ -1,0 +1,43 @@
+# What bounds the patch cycle
+
+**Problem.** Run 300 nodes and 45,000 volumes, find what bounds the worst pause, and fix it. Current figures are in docs/benchmarks.md. This entry has the runs that led there. None had an I/O error or a violation.
+
+## Where a pause can be measured
+
+| Machine | Result | Lesson |
+|---|---|---|
+| 32 cores shared with compilers (load average 180), 300 nodes | Worst pause 5.5 s, which **failed** the 5 s check. The generator itself ran 3.4 s late | Without the generator's own delay this would have looked like a catch-up bug |
+| The same under `nice -15`, 30 nodes | 481 ms, control 179 ms | No help |
+| 8 cores, 30 nodes, 26,000 IOPS | 82 to 712 ms, control 45 to 212 ms | The nodes took 5.9 cores, 230 µs a request. Thirty processes at under 1,000 requests a second each batch nothing, and the profile is flat kernel wake-ups and TCP |
+| 8 cores, 7,800 IOPS | 23 and 58 ms on two machines, control 7 and 40 ms | Usable for comparing mechanisms |
+| Separate 2-core machines | The control's slowest request is 40 to 100 ms in every 100 ms | Good for time, transactions and faults. Cannot resolve 50 ms |
+
+So the 10 ms and 50 ms goals at 300 nodes are still open. They need dedicated machines.
+
+## Three faults found, none in the switchover
+
+**Two spikes made a replica "persistently slow".** In 5 of 8 runs the cluster needed about 47 s to become healthy after a catch-up of under 1 s. The rule was "slow samples, consecutively, for 10 s". On a quiet volume, two samples 10 s apart are consecutive. The replica was dropped and quarantined for 60 s. Now it also takes 8 samples. The wait has not recurred on one machine.
+
+**Every returning node was declared impaired.** At 300 nodes on separate machines, the catch-up took 15.1 s, of which 10 s were that penalty. Wrong guesses: the copies saturating the disk; connection attempts left over from the silent period. Logging each member's failure showed all 64 first resyncs of each node as `Unreachable` a second after its return, and a few for 2 to 3 s. The node sets up about 580 TLS links and 940 host connections on 2 cores. The 30-node runs hid this, because their catch-up ended inside the 2 s settling time. A syncing member stalls nothing, so it is no longer evidence against a node: 7.3 and 8.3 s, with more data to copy.
+
+**The pacer sat at its minimum.** It shrinks the window on any hold over 10 ms. With a write latency of 8 ms most holds are longer, whatever the window. 1,431 moves took 3.0 s and 112 transactions, and 1,659 took about 6 s at twice the load.
+
+| Option | Verdict |
+|---|---|
+| A threshold relative to the shortest recent hold | Not built. The network's tail (p99 of 6 times the median) would still shrink the window in every interval, and an overloaded first batch would become the reference |
+| A larger fixed minimum | Not built. It would also apply to 30 nodes on one machine, where the median hold follows the window: 1 ms at 8, 3 to 4 ms by default, 9 to 19 ms unpaced |
+| A minimum of a quarter of the node count | **Chosen**. 1.3 to 1.7 s and 48 to 61 transactions. The limits for each source, destination and host still apply |
+
+The median hold rose from 10.3 to 15.1 ms between those runs, and the write latency from 7.9 to 10.2 ms, because the load also rose by a third.
+
+## Not settled
+
+- **Pauses of 230 to 250 ms**, on moved volumes in the run and in the control, looked like Linux's 200 ms minimum retransmission timeout. The later runs set `net.ipv4.tcp_rto_min_us=20000`, but the load changed too, so its gain alone is unknown. The sockets do not set it.
+- **A returning node still loses some first resyncs.** At 306,000 IOPS, 161 replicas were dropped and retried 2 to 4 s after their nodes returned. The likely cause is link setup outlasting the 2 s grace of a syncing member. It costs catch-up time, and may explain part of the 42 s at 1,000 nodes.
+- **Stopping and starting ten of 300 nodes on one machine** pauses every volume for about 200 ms. Hosts and peers reconnect without any limit on their total rate. On separate machines that work lands on the returning node, which serves nothing yet.
+- **Just after the 1,000-node run ended**, one status call showed only 501 nodes online, while 5,000 hosts disconnected and the cleanup began. All were online again within a minute, and no volume was degraded.
+- The benchmark first waited for the whole cluster to be healthy before its control. One overloaded node among 300 blocks that forever, so it now waits 10 s and says how many volumes are degraded.
+
+## Mechanisms on a second machine
+
+The table in docs/benchmarks.md is from the quieter of two 8-core machines. On the other, the worst pause of moved volumes in the move was 9 to 16 ms by default, 27 to 28 without pacing, 13 to 50 with a window of 8, 7 to 19 without batching, 15 to 24 without preparation and 17 to 25 without the handoff. In the shutdown it was 21 to 28 ms by default and 76 to 101 without retirement. Turning batching off shortens the hold because it paces moves one at a time; on etcd, at 16 ms a transaction, 1,500 moves would take 24 s.
