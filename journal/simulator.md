@@ -57,3 +57,6 @@ still failed after the faults had "stopped":
 | 45 | Four nodes: the survivor, the failed replica and two deltas. A node holds one member of a volume, so none could take the rebuild. The volume served on two copies and said so | The operator repairs the disk. Letting a delta become a full replica would remove the case, and was not built |
 
 *Independent review, by a model, of these changes and the one for store rollbacks:* they cannot hide a wrong result, because violations persist and every block is still read back, but they can hide a failure to heal: the first wait's error (a busy loop too) is discarded even if no disk is replaced, which doubles the timeout to 600 s; "no node is eligible" is accepted without checking that the members that fill the nodes are needed; a comparison after a rollback may wait for the failed replica needlessly; and the replacement can also release another volume that is stuck.
+
+The first wait's error is now returned unless a disk is replaced. The other three points stand: they apply only
+while a replica is still failed and the volume's message gives a cause.

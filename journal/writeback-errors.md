@@ -13,5 +13,6 @@ checkpoint for a long time.
 
 Linux reports the error once for each descriptor, so a read can take the error that a checkpoint's sync needed
 to see. The store therefore records it, and the checkpoint looks there before it releases the log. The first
-version forgot the opposite order, and its test failed: a sync took the error and a read then passed. A read that
-finishes between that sync's return and the recording can still miss it.
+version forgot the opposite order, and its test failed: a sync took the error and a read then passed. Recording the
+error after the sync still left a short window, so checkpoints now sync through descriptors of their own, and a
+read's descriptor always gets the error too.

@@ -182,8 +182,10 @@ impl World {
 
     /// A restarted replica waits to be compared with the only other one (I9). If that one is still
     /// failed after its restart, the volume names it, and the operator replaces the disk.
-    pub(crate) fn replace_needed_failed_disk(&mut self) {
-        let Some((&index, _)) = self.nodes.iter().find(|(_, node)| node.has_failed_replica) else { return };
+    pub(crate) fn replace_needed_failed_disk(&mut self) -> bool {
+        let Some((&index, _)) = self.nodes.iter().find(|(_, node)| node.has_failed_replica) else {
+            return false;
+        };
         let complaint = format!("needs the replica on {}", get_node_name(index));
         let is_waiting = |volume: api::Volume| {
             // With three required members the other two can be compared, so a wait would be a bug.
@@ -200,11 +202,13 @@ impl World {
             ((required_replicas.count() == 2 || is_comparing) && has_message(&complaint))
                 || (has_no_spare_node && has_message("no node is eligible"))
         };
-        if self.list_volumes().into_iter().any(is_waiting) {
+        let is_needed = self.list_volumes().into_iter().any(is_waiting);
+        if is_needed {
             self.kill_node(index);
             self.erase_disk(index);
             self.start_node(index);
         }
+        is_needed
     }
 
     /// Compares the replicas of every volume until no corrupt block is left to repair.

@@ -41,10 +41,6 @@ pub struct LoadOutcome {
 }
 
 impl LoadOutcome {
-    pub fn get_max_pause(&self) -> Duration {
-        self.pauses.iter().copied().max().unwrap_or_default()
-    }
-
     /// Fails if there was an I/O error or a violation, or if no read was checked.
     pub fn ensure_success(&self) -> Result<()> {
         ensure!(self.failures.is_empty(), "{}", self.failures.join("; "));

@@ -107,13 +107,16 @@ fn use_descriptor(
     file: &Arc<ReplicaFile>,
     operation: impl FnOnce(&dyn File) -> io::Result<()>,
 ) -> io::Result<()> {
-    match file.open_descriptor(disk, false) {
+    // Linux reports a writeback error once to each descriptor, and reads need theirs to get it.
+    let descriptor = disk.file_system.open_file(&file.name, crate::OpenOptions::default());
+    disk.record_writeback_error(file);
+    match descriptor {
         Err(_) if file.is_removed() => Ok(()),
         result => {
             result
                 .and_then(|descriptor| operation(&*descriptor))
                 .map_err(add_context("sync", &file.name))
-                // This may have taken the error that a read would otherwise find.
+                // A descriptor that a read opens from now on does not get this error.
                 .inspect_err(|error| _ = disk.writeback_error.get_or_init(|| error.to_string()))
         }
     }
