@@ -15,7 +15,8 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-const AUTOMATIC_PORTS: Range<usize> = 10_000..32_768;
+/// Browsers refuse port 10080, so the web page could not be opened there.
+const AUTOMATIC_PORTS: Range<usize> = 10_100..32_768;
 
 #[derive(Serialize, Deserialize)]
 struct Reservation {
