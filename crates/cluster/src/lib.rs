@@ -19,6 +19,7 @@ mod spec;
 
 pub use cluster::{ClusterGuard, DaemonStatus, LocalCluster};
 pub use layout::{Daemon, DaemonKind};
+pub use ports::reserve_address;
 pub use spec::{ClusterSpec, StoreKind};
 /// Keys and values of a daemon's configuration file.
 pub use toml::Table as Settings;

@@ -1,4 +1,4 @@
-//! Port ranges for local clusters.
+//! Port ranges for local clusters, and single ports for the daemons that tests start.
 //!
 //! A free port is not enough, because a stopped daemon's ports are free and it needs them again. So
 //! each cluster's range is recorded in a per-user registry for as long as its directory exists. Ranges
@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Seek, Write};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpSocket;
 
 /// Browsers refuse port 10080, so the web page could not be opened there.
 const AUTOMATIC_PORTS: Range<usize> = 10_100..32_768;
@@ -25,10 +26,22 @@ struct Reservation {
     ports: Range<usize>,
 }
 
+/// Reserves a loopback port until this process exits, at the cost of one descriptor.
+///
+/// The port stays bound to a socket that does not listen, so Linux assigns it to no other socket and
+/// refuses connections to it. A daemon that sets `SO_REUSEADDR` can listen on it, also after a restart.
+pub fn reserve_address() -> std::io::Result<SocketAddr> {
+    let socket = bind_port(0)?;
+    let address = socket.local_addr()?;
+    std::mem::forget(socket);
+    Ok(address)
+}
+
 /// Reserves `port_count` contiguous ports until `owner_file` is deleted, and returns the first.
 pub(crate) fn reserve_ports(owner_file: &Path, base_port: Option<u16>, port_count: usize) -> Result<u16> {
     let user_id = rustix::process::getuid().as_raw();
-    let registry_path = std::env::temp_dir().join(format!("voldrain-ports-{user_id}.json"));
+    // Not `TMPDIR`: processes with different values of it still share the ports.
+    let registry_path = PathBuf::from(format!("/tmp/voldrain-ports-{user_id}.json"));
     let mut registry = File::options()
         .read(true)
         .write(true)
@@ -99,10 +112,11 @@ fn find_free_range(reservations: &[Reservation], port_count: usize) -> Option<us
 
 /// Binds without listening: a child that another thread forks meanwhile holds a copy of the socket
 /// until its exec, and only a listening copy would block the daemon.
-fn bind_port(port: usize) -> std::io::Result<()> {
-    let socket = tokio::net::TcpSocket::new_v4()?;
+fn bind_port(port: usize) -> std::io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
     socket.set_reuseaddr(true)?;
-    socket.bind((Ipv4Addr::LOCALHOST, port as u16).into())
+    socket.bind((Ipv4Addr::LOCALHOST, port as u16).into())?;
+    Ok(socket)
 }
 
 #[cfg(test)]
@@ -120,6 +134,23 @@ mod tests {
         });
         first_ports.sort_unstable();
         assert!(first_ports.windows(2).all(|pair| pair[0] + 100 <= pair[1]), "{first_ports:?}");
+    }
+
+    #[test]
+    fn reserved_address_is_assigned_to_no_other_socket() {
+        let addresses: Vec<_> = (0..100).map(|_| reserve_address().unwrap()).collect();
+        for _ in 0..5_000 {
+            assert!(!addresses.contains(&bind_port(0).unwrap().local_addr().unwrap()));
+        }
+    }
+
+    #[test]
+    fn reserved_address_refuses_connections_until_a_daemon_listens() {
+        let address = reserve_address().unwrap();
+        let error = std::net::TcpStream::connect(address).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionRefused);
+        let _listener = std::net::TcpListener::bind(address).unwrap();
+        std::net::TcpStream::connect(address).unwrap();
     }
 
     #[test]

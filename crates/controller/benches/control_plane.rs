@@ -15,10 +15,11 @@ use rand::{Rng, SeedableRng};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use voldrain_api::*;
+use voldrain_cluster::reserve_address;
 use voldrain_controller::{RunArgs, StoreKind};
 
 use self::support::emulated_node::EmulatedNode;
-use self::support::etcd::{EtcdCluster, Process, find_free_port};
+use self::support::etcd::{EtcdCluster, Process};
 use self::support::*;
 
 const VOLUMES_PER_NODE: usize = 150;
@@ -138,7 +139,7 @@ async fn run_benchmark(options: &Options) -> anyhow::Result<()> {
     let etcd = (options.backend == StoreKind::Etcd).then(|| EtcdCluster::start(3));
     let controller_count = if etcd.is_some() { 2 } else { 1 };
     let [api_addresses, node_addresses]: [Vec<SocketAddr>; 2] =
-        [(); 2].map(|()| (0..controller_count).map(|_| ([127, 0, 0, 1], find_free_port()).into()).collect());
+        [(); 2].map(|()| (0..controller_count).map(|_| reserve_address().unwrap()).collect());
     let client = build_client(&api_addresses, None);
     let controllers = (0..controller_count).map(|_| None).collect();
     let directory = TempDir::new()?;

@@ -1,7 +1,5 @@
 //! The client library against the kernel's own NVMe/TCP target.
 
-use std::net::TcpListener;
-
 use bytes::Bytes;
 use rand::prelude::*;
 use voldrain_client::{Endpoint, Host, HostConfig};
@@ -13,7 +11,7 @@ crate::test_on_both_kernels!(client_library_exchanges_data_with_nvmet);
 const DISK_BYTES: usize = 4 << 20;
 
 fn client_library_exchanges_data_with_nvmet(kernel: Kernel) {
-    let port = TcpListener::bind((GUEST_ADDRESS, 0)).unwrap().local_addr().unwrap().port();
+    let port = voldrain_cluster::reserve_address().unwrap().port();
     let mut guest = Guest::boot(kernel, Some(port));
     guest.run(&format!("start_kernel_target {port} {HOST_NQN}"));
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use tempfile::tempdir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream, UnixDatagram};
+use tokio::net::{TcpStream, UnixDatagram};
 use uuid::Uuid;
 use voldrain_types::StoreRevision;
 use voldrain_types::control::{ControllerMessage, NodeMessage};
@@ -130,11 +130,7 @@ async fn fetch_page(address: SocketAddr, path: &str) -> String {
 #[tokio::test]
 async fn node_is_healthy_before_its_first_snapshot_and_ready_after_it() {
     let (controller, directory) = (ScriptedController::bind().await, tempdir().unwrap());
-    // A bound socket that does not listen keeps the port from other tests, and lets the node bind it.
-    let reservation = TcpSocket::new_v4().unwrap();
-    reservation.set_reuseaddr(true).unwrap();
-    reservation.bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
-    let address = reservation.local_addr().unwrap();
+    let address = voldrain_cluster::reserve_address().unwrap();
     let mut command = NodeProcess::build_command("node-1", directory.path(), &[&controller]);
     let _node = NodeProcess::spawn(command.args(["--metrics-listen", &address.to_string()]));
     let mut stream = controller.accept_stream().await;

@@ -10,6 +10,7 @@ use rustix::process::{Pid, Signal};
 use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
 use uuid::Uuid;
+use voldrain_cluster::reserve_address;
 use voldrain_transport::{Credentials, MessageStream, Preamble};
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage, Peer, Report, Update};
 use voldrain_types::{NodeId, StoreRevision};
@@ -24,11 +25,13 @@ pub async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
 pub struct NodeProcess(Child);
 
 impl NodeProcess {
-    /// Returns a command for a node whose listeners use free loopback ports.
+    /// Returns a command for a node whose listeners use reserved loopback ports.
     pub fn build_command(name: &str, data_directory: &Path, controllers: &[&ScriptedController]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_voldrain"));
         command.args(["node", "run", "--name", name, "--data-dir"]).arg(data_directory);
-        command.args(["--replication-listen", "127.0.0.1:0", "--nvme-listen", "127.0.0.1:0"]);
+        for flag in ["--replication-listen", "--nvme-listen"] {
+            command.args([flag, &reserve_address().unwrap().to_string()]);
+        }
         for controller in controllers {
             command.args(["--controllers", &controller.get_address().to_string()]);
         }
@@ -60,7 +63,7 @@ pub struct ScriptedController {
 
 impl ScriptedController {
     pub async fn bind() -> Self {
-        Self { listener: TcpListener::bind("127.0.0.1:0").await.unwrap(), credentials: None }
+        Self { listener: TcpListener::bind(reserve_address().unwrap()).await.unwrap(), credentials: None }
     }
 
     pub fn get_address(&self) -> SocketAddr {

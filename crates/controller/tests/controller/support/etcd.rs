@@ -1,11 +1,11 @@
 //! An etcd cluster of real processes on loopback.
 
-use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use voldrain_cluster::reserve_address;
 use voldrain_controller::store::EtcdConfig;
 
 /// Dropping it kills the process.
@@ -24,12 +24,6 @@ impl Drop for Process {
     }
 }
 
-/// Returns a free port below the ephemeral range, where no outgoing connection can take it meanwhile.
-pub fn find_free_port() -> u16 {
-    let mut candidates = std::iter::repeat_with(|| rand::random_range(2_000..10_000)).take(1000);
-    candidates.find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok()).expect("a port is free")
-}
-
 pub struct EtcdCluster {
     pub members: Vec<Process>,
     pub endpoints: Vec<String>,
@@ -46,7 +40,7 @@ impl EtcdCluster {
     pub fn start_with(member_count: usize, tls_directory: Option<&Path>, flags: &[&str]) -> Self {
         let directory = TempDir::new().unwrap();
         let build_urls = |scheme| -> Vec<_> {
-            (0..member_count).map(|_| format!("{scheme}://127.0.0.1:{}", find_free_port())).collect()
+            (0..member_count).map(|_| format!("{scheme}://{}", reserve_address().unwrap())).collect()
         };
         let endpoints = build_urls(if tls_directory.is_some() { "https" } else { "http" });
         let peer_urls = build_urls("http");

@@ -3,13 +3,15 @@
 pub mod emulated_node;
 pub mod etcd;
 
-use std::net::SocketAddr;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use voldrain_api::*;
+use voldrain_cluster::reserve_address;
 use voldrain_controller::{Controller, Settings};
 use voldrain_transport::{CertificateAuthority, Identity};
 
@@ -35,10 +37,9 @@ pub async fn wait_until<T>(description: &str, mut condition: impl AsyncFnMut() -
 }
 
 pub fn build_settings(data_directory: &Path) -> Settings {
-    let any_port = Some("127.0.0.1:0".parse().unwrap());
     Settings {
-        api_listen: any_port,
-        node_listen: any_port,
+        api_listen: Some(reserve_address().unwrap()),
+        node_listen: Some(reserve_address().unwrap()),
         data_dir: Some(data_directory.into()),
         ..Settings::default()
     }
@@ -89,6 +90,17 @@ impl Drop for TestController {
     fn drop(&mut self) {
         let controller = self.controller.take();
         run_outside_runtime(|| drop(controller));
+        [self.api_address, self.node_address].into_iter().for_each(wait_until_closed);
+    }
+}
+
+/// A child process that another test is spawning holds a copy of every listener until its exec.
+fn wait_until_closed(address: SocketAddr) {
+    let start_time = Instant::now();
+    let is_refused = |error: std::io::Error| error.kind() == ErrorKind::ConnectionRefused;
+    while !TcpStream::connect(address).is_err_and(is_refused) {
+        assert!(start_time.elapsed() < TEST_TIMEOUT, "{address} still accepts connections");
+        std::thread::sleep(Duration::from_millis(5));
     }
 }
 
@@ -148,12 +160,7 @@ pub struct TestCluster {
 impl TestCluster {
     pub async fn start(node_count: usize) -> Self {
         let directory = TempDir::new().unwrap();
-        // A restart binds the same ports, which must therefore not be ephemeral.
-        let [api_listen, node_listen] =
-            [(); 2].map(|()| Some(([127, 0, 0, 1], etcd::find_free_port()).into()));
-        let controller =
-            TestController::start(Settings { api_listen, node_listen, ..build_settings(directory.path()) })
-                .unwrap();
+        let controller = TestController::start(build_settings(directory.path())).unwrap();
         let client = build_client(&[controller.api_address], None);
         let nodes = start_nodes(&client, &[controller.node_address], node_count).await;
         Self { nodes, controller, client, directory }
