@@ -73,3 +73,18 @@ layouts its moves equalled the sum of those nodes' deficits, which is the lower 
 The local search was a wrong guess. It lowered the deficits from about 1,050 targets to 750, but the empty nodes
 then had to take targets from nodes with none to spare, so the rebalance needed as many moves. It also blocked the
 core for over 100 ms. No variant reached 1.5 at 30 nodes with a tolerance of 10%. Three waves of 10 need 1.69.
+
+## The lower bound
+
+An independent review asked whether a better planner could reach 1.5 moves at 10%. For a fixed order of waves, each
+volume has a least number of moves for each replica on which it may end. Choosing those replicas within the
+tolerance is a transportation problem, so a linear program gives the exact minimum for a planner that knows the
+future and ignores the balance between waves. Five layouts of 30 nodes, drawn as in the test, in waves of 3:
+
+| Order of waves | Exact balance | Within 10% | Within 20% |
+|---|---|---|---|
+| Most replicas first, which approximates ours | 1.56 to 1.58 | 1.506 to 1.526 | 1.466 to 1.480 |
+| By name | 1.57 to 1.60 | 1.53 to 1.56 | 1.49 to 1.53 |
+| Fewest replicas first | 1.61 to 1.64 | 1.59 to 1.62 | 1.57 to 1.60 |
+
+With this order no planner reaches 1.5 at 10%, and ours (1.468 to 1.491) is within about 0.01 of the minimum at 20%.

@@ -199,10 +199,17 @@ fn node_that_is_already_down_drains_and_retires() {
 
 /// Returns the sizes of the batches in which 900 targets move.
 fn measure_batches(config: Config, unloaded_pause: Duration, activation_time: Duration) -> Vec<usize> {
-    let mut model = Model::with_config(30, 3, config);
+    measure_fleet_batches(Model::with_config(30, 3, config), unloaded_pause, activation_time)
+}
+
+fn measure_fleet_batches(
+    mut model: Model,
+    unloaded_pause: Duration,
+    activation_time: Duration,
+) -> Vec<usize> {
     model.create_fleet(2700);
     model.set_pauses(unloaded_pause, activation_time);
-    let wave: Vec<usize> = (0..30).step_by(3).collect();
+    let wave: Vec<usize> = (0..model.nodes.len()).step_by(3).collect();
     model.drain(&wave, "patch", false);
     model.wait_for_state(&wave, NodeState::Drained);
     model.switchover_batches
@@ -215,6 +222,13 @@ fn long_pauses_shrink_the_batches() {
     let slow = measure_batches(config.clone(), Duration::from_millis(1), Duration::from_millis(100));
     assert!(*fast.iter().max().unwrap() > config.pacing.initial_window);
     assert_eq!(slow[slow.len() / 2], config.pacing.min_window);
+}
+
+#[test]
+fn long_pauses_leave_a_large_fleet_one_move_for_every_four_nodes() {
+    let batches =
+        measure_fleet_batches(Model::new(180, 3), Duration::from_millis(1), Duration::from_millis(100));
+    assert_eq!(batches[batches.len() / 2], 180 / 4, "{batches:?}");
 }
 
 #[test]

@@ -234,6 +234,21 @@ fn a_persistently_slow_replica_is_dropped() {
     });
 }
 
+#[test]
+fn rare_latency_spikes_on_a_quiet_volume_drop_no_replica() {
+    check_script(|world| {
+        for _ in 0..3 {
+            world.set_disk_delay(2, Duration::from_millis(150)..Duration::from_millis(200));
+            write_block(world, 0)?;
+            world.set_disk_delay(2, Duration::from_micros(100)..Duration::from_millis(2));
+            world.run_for(seconds(12))?;
+            let volume = world.get_volume(0).unwrap();
+            assert!(volume.replicas.iter().all(|replica| replica.role == Role::InSync), "{volume:?}");
+        }
+        Ok(())
+    });
+}
+
 /// Runs the volume on node 0 and a delta, with nodes 1 and 2 off. Returns the delta's node.
 fn start_delta(world: &mut World) -> Result<usize, voldrain_sim::Failure> {
     run_load(world, seconds(1))?;
