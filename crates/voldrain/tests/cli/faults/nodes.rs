@@ -116,6 +116,9 @@ async fn resync_copies_only_changed_blocks_through_crashes_and_a_failover() {
     fixture.check_recovery().await;
     assert_eq!(get_catch_up_bytes(&fixture).await, 0);
 
+    // A write syncs the commit of the earlier ones. A replica that loses that commit in a crash cannot
+    // prove its tail to the target of a later epoch, and copies those blocks too.
+    fixture.host.write(100..101).await;
     fixture.control("kill", "node-2").await;
     for _ in 0..10 {
         fixture.host.write(100..200).await;
@@ -129,7 +132,8 @@ async fn resync_copies_only_changed_blocks_through_crashes_and_a_failover() {
         get_catch_up_bytes(&fixture).await >= 100 * BLOCK_BYTES
     })
     .await;
-    assert!(get_catch_up_bytes(&fixture).await <= 300 * BLOCK_BYTES);
+    let copied_block_count = get_catch_up_bytes(&fixture).await / BLOCK_BYTES;
+    assert!(copied_block_count <= 300, "{copied_block_count} blocks were copied for 200 changed ones");
 }
 
 #[tokio::test]
