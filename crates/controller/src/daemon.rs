@@ -163,6 +163,7 @@ impl Supervisor {
             let result = tokio::select! {
                 result = self.run_event_loop(leadership.clone(), records) => result,
                 error = leadership.renew_until_lost() => Err(error),
+                error = leadership.flush_until_lost() => Err(error),
                 () = self.compact_periodically() => unreachable!("compaction never ends"),
                 () = self.wait_for_stop() => Ok(()),
             };

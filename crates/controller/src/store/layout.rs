@@ -6,8 +6,11 @@
 //! | `leader` | The leader's term and name, in text |
 //! | `heartbeat` | The term and a counter that the leader increments, in text |
 //! | `head` | The term and sequence number of the last transaction, in text |
-//! | `log/N` | Transaction N modulo `LOG_LENGTH`, for standbys |
-//! | `records/KEY` | A record of the reconciler, which versions its encoding |
+//! | `log/N` | Transaction N modulo `LOG_LENGTH` |
+//! | `checkpoint` | The term, the last transaction that is not needed from the log, and a counter, in text |
+//! | `records/KEY` | A record of the reconciler, which versions its encoding. A later log entry may replace it |
+
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,6 +21,7 @@ pub const FORMAT_KEY: &str = "format";
 pub const LEADER_KEY: &str = "leader";
 pub const HEARTBEAT_KEY: &str = "heartbeat";
 pub const HEAD_KEY: &str = "head";
+pub const CHECKPOINT_KEY: &str = "checkpoint";
 pub const RECORD_PREFIX: &str = "records/";
 pub const FORMAT_VERSION: &str = "1";
 pub const LOG_LENGTH: u64 = 128;
@@ -50,6 +54,31 @@ pub struct LogEntry {
     pub head: Head,
     /// The keys lack `RECORD_PREFIX`.
     pub writes: Vec<Write>,
+}
+
+impl LogEntry {
+    /// Returns `None` unless `value` is the entry of transaction `sequence`.
+    pub fn decode(value: Option<&[u8]>, sequence: u64) -> Option<Self> {
+        postcard::from_bytes::<Self>(value?).ok().filter(|entry| entry.head.sequence == sequence)
+    }
+}
+
+/// `flush_count` makes the value of each flush in `term` unique.
+pub fn encode_checkpoint(term: u64, sequence: u64, flush_count: u64) -> Bytes {
+    encode_term_value(term, format_args!("{sequence} {flush_count}"))
+}
+
+/// Returns the transactions up to `head` that only the log may hold. Without a checkpoint there are none.
+pub fn list_unflushed_sequences(
+    checkpoint: Option<&[u8]>,
+    head: Head,
+) -> Result<RangeInclusive<u64>, StoreError> {
+    let decode_sequence = |value| decode_term_value(value)?.1.split_once(' ')?.0.parse::<u64>().ok();
+    let sequence = checkpoint
+        .map_or(Some(head.sequence), decode_sequence)
+        .filter(|sequence| head.sequence.checked_sub(*sequence).is_some_and(|count| count <= LOG_LENGTH))
+        .ok_or_else(|| StoreError::Fatal(format!("the store's key {CHECKPOINT_KEY:?} is corrupt")))?;
+    Ok(sequence + 1..=head.sequence)
 }
 
 pub fn get_log_key(sequence: u64) -> String {

@@ -4,27 +4,45 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::backend::{Backend, Condition, MAX_OPERATION_COUNT, StoreError, Write};
+use super::backend::{Backend, Condition, StoreError, Write};
+use super::backlog::Backlog;
 use super::layout::*;
 
-/// A transaction also writes the head and a log entry.
-pub const MAX_WRITE_COUNT: usize = MAX_OPERATION_COUNT - 2;
-
+/// Flushes start this long after the last commit, so that they delay no commit of the same burst.
+const FLUSH_DELAY: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEATS_PER_TIMEOUT: u32 = 5;
 /// A leader that cannot renew for this many timeouts releases its nodes, so that they find its successor.
 const TIMEOUTS_BEFORE_STEPPING_DOWN: u32 = 3;
+
+/// The store as this leader last wrote it.
+struct LogState {
+    head: Head,
+    checkpoint: Bytes,
+    flush_count: u64,
+    backlog: Backlog,
+    commit_time: Instant,
+}
+
+impl LogState {
+    fn build_conditions(&self) -> Vec<Condition> {
+        [(HEAD_KEY, self.head.encode()), (CHECKPOINT_KEY, Some(self.checkpoint.clone()))]
+            .map(|(key, value)| Condition { key: key.to_owned(), value })
+            .into()
+    }
+}
 
 pub struct Leadership {
     backend: Arc<dyn Backend>,
     term: u64,
     leader_value: Bytes,
     leader_timeout: Duration,
-    /// Locked for the duration of a commit, which serializes commits.
-    head: Mutex<Head>,
+    /// Locked for the duration of a commit or a flush, which serializes them.
+    log: Mutex<LogState>,
+    has_committed: Notify,
     /// When the latest write that proved the leadership was sent.
     renewal_time: watch::Sender<Instant>,
 }
@@ -35,11 +53,15 @@ impl Leadership {
         term: u64,
         leader_value: Bytes,
         head: Head,
+        backlog: Backlog,
         renewal_time: Instant,
         leader_timeout: Duration,
     ) -> Self {
+        let checkpoint = encode_checkpoint(term, head.sequence - backlog.count_entries(), 0);
+        let log =
+            Mutex::new(LogState { head, checkpoint, flush_count: 0, backlog, commit_time: renewal_time });
         let renewal_time = watch::Sender::new(renewal_time);
-        Self { backend, term, leader_value, leader_timeout, head: Mutex::new(head), renewal_time }
+        Self { backend, term, leader_value, leader_timeout, log, has_committed: Notify::new(), renewal_time }
     }
 
     /// Whether no standby can have taken over yet. Guards reads only: commits trust no clock.
@@ -47,28 +69,57 @@ impl Leadership {
         !self.backend.is_shared() || self.renewal_time.borrow().elapsed() < self.leader_timeout
     }
 
-    /// Commits `writes` to the records, atomically and exactly once. Retries while the store is
-    /// unavailable, so the caller bounds it with [`Self::renew_until_lost`].
+    /// Commits `writes`, which name distinct records, atomically and exactly once. Retries while the
+    /// store is unavailable, so the caller bounds it with [`Self::renew_until_lost`].
     pub async fn commit_writes(&self, writes: Vec<Write>) -> Result<(), StoreError> {
-        if writes.len() > MAX_WRITE_COUNT {
-            let message =
-                format!("a transaction has {} writes, the limit is {MAX_WRITE_COUNT}", writes.len());
-            return Err(StoreError::Fatal(message));
+        let mut log = self.log.lock().await;
+        while log.backlog.count_entries() == LOG_LENGTH {
+            self.flush_backlog(&mut log).await?;
         }
-        let mut current_head = self.head.lock().await;
-        let head = Head { term: self.term, sequence: current_head.sequence + 1 };
-        let mut backend_writes: Vec<_> = writes
-            .iter()
-            .map(|write| Write { key: [RECORD_PREFIX, &write.key].concat(), value: write.value.clone() })
-            .collect();
-        if self.backend.is_shared() {
-            let entry = postcard::to_stdvec(&LogEntry { previous: *current_head, head, writes })
-                .map_err(|error| StoreError::Fatal(format!("cannot encode a log entry: {error}")))?;
-            backend_writes.push(Write { key: get_log_key(head.sequence), value: Some(entry.into()) });
-        }
-        self.advance_key(HEAD_KEY, current_head.encode(), head.encode(), backend_writes).await?;
-        *current_head = head;
+        let head = Head { term: self.term, sequence: log.head.sequence + 1 };
+        let entry = LogEntry { previous: log.head, head, writes };
+        let value = postcard::to_stdvec(&entry)
+            .map_err(|error| StoreError::Fatal(format!("cannot encode a log entry: {error}")))?;
+        let write = Write { key: get_log_key(head.sequence), value: Some(value.into()) };
+        self.advance_key(HEAD_KEY, head.encode(), log.build_conditions(), vec![write]).await?;
+        log.head = head;
+        log.commit_time = Instant::now();
+        log.backlog.push_entry(entry);
+        self.has_committed.notify_one();
         Ok(())
+    }
+
+    /// Copies the log to the records' keys until the leadership is lost, and returns the cause. Without
+    /// it, commits do that work once the log is full.
+    pub async fn flush_until_lost(&self) -> StoreError {
+        loop {
+            let mut log = self.log.lock().await;
+            let (entry_count, due_time) = (log.backlog.count_entries(), log.commit_time + FLUSH_DELAY);
+            if entry_count > LOG_LENGTH / 2 || (entry_count > 0 && Instant::now() >= due_time) {
+                if let Err(error) = self.flush_backlog(&mut log).await {
+                    return error;
+                }
+                continue;
+            }
+            drop(log);
+            tokio::select! {
+                () = self.has_committed.notified() => {}
+                () = sleep_until(due_time), if entry_count > 0 => {}
+            }
+        }
+    }
+
+    /// Writes the oldest records of the backlog, in one transaction.
+    async fn flush_backlog(&self, log: &mut LogState) -> Result<(), StoreError> {
+        let writes = log.backlog.take_flush();
+        log.flush_count += 1;
+        let sequence = log.head.sequence - log.backlog.count_entries();
+        let checkpoint = encode_checkpoint(self.term, sequence, log.flush_count);
+        // A flush that fails or is cancelled has lost its writes. Every later transaction then fails
+        // on this value, unless the flush was applied.
+        let conditions = log.build_conditions();
+        log.checkpoint = checkpoint.clone();
+        self.advance_key(CHECKPOINT_KEY, Some(checkpoint), conditions, writes).await
     }
 
     /// Renews the leadership until it is lost, and returns the cause.
@@ -83,7 +134,8 @@ impl Leadership {
             sleep_until(renewal_time + self.leader_timeout / HEARTBEATS_PER_TIMEOUT).await;
             let [previous, next] =
                 [counter, counter + 1].map(|value| Some(encode_term_value(self.term, value)));
-            let renewal = self.advance_key(HEARTBEAT_KEY, previous, next, Vec::new());
+            let condition = Condition { key: HEARTBEAT_KEY.to_owned(), value: previous };
+            let renewal = self.advance_key(HEARTBEAT_KEY, next, vec![condition], Vec::new());
             match timeout_at(Instant::now() + step_down_timeout, renewal).await {
                 Ok(Ok(())) => counter += 1,
                 Ok(Err(error)) => return error,
@@ -102,16 +154,17 @@ impl Leadership {
         Condition { key: LEADER_KEY.to_owned(), value: Some(self.leader_value.clone()) }
     }
 
-    /// Changes `key` from `previous` to `next` together with `writes`, as the leader. `next` is unique
-    /// to this call, so its presence shows that a submission with an unknown outcome was applied.
+    /// Sets `key` to `next` together with `writes`, as the leader. `conditions` include the previous
+    /// value of `key`. `next` is unique to this call, so its presence shows that a submission with an
+    /// unknown outcome was applied.
     async fn advance_key(
         &self,
         key: &str,
-        previous: Option<Bytes>,
         next: Option<Bytes>,
+        mut conditions: Vec<Condition>,
         mut writes: Vec<Write>,
     ) -> Result<(), StoreError> {
-        let conditions = [self.build_leader_condition(), Condition { key: key.to_owned(), value: previous }];
+        conditions.push(self.build_leader_condition());
         writes.push(Write { key: key.to_owned(), value: next.clone() });
         let start_time = Instant::now();
         let mut has_warned = false;

@@ -1,6 +1,7 @@
 //! A controller that is not the leader: it mirrors the records and watches the leader's heartbeat.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use bytes::Bytes;
 use tokio::time::Instant;
 
 use super::backend::{Backend, Condition, StoreError, Write};
+use super::backlog::Backlog;
 use super::layout::*;
 use super::leadership::Leadership;
 
@@ -30,6 +32,7 @@ struct Observation {
     format: Option<Bytes>,
     leader: Option<Bytes>,
     heartbeat: Option<Bytes>,
+    checkpoint: Option<Bytes>,
     head: Head,
 }
 
@@ -95,13 +98,13 @@ impl Standby {
     }
 
     async fn read_election_keys(&self) -> Result<Observation, StoreError> {
-        let keys = [FORMAT_KEY, LEADER_KEY, HEARTBEAT_KEY, HEAD_KEY].map(str::to_owned);
-        let [format, leader, heartbeat, head] = <[_; 4]>::try_from(self.backend.read_keys(&keys).await?)
-            .map_err(|values| {
-                StoreError::Unavailable(format!("read 4 keys and got {} values", values.len()))
-            })?;
+        let keys = [FORMAT_KEY, LEADER_KEY, HEARTBEAT_KEY, CHECKPOINT_KEY, HEAD_KEY].map(str::to_owned);
+        let values = self.backend.read_keys(&keys).await?;
+        let [format, leader, heartbeat, checkpoint, head] = <[_; 5]>::try_from(values).map_err(|values| {
+            StoreError::Unavailable(format!("read 5 keys and got {} values", values.len()))
+        })?;
         check_format(format.as_deref())?;
-        Ok(Observation { format, leader, heartbeat, head: Head::decode(head.as_deref())? })
+        Ok(Observation { format, leader, heartbeat, checkpoint, head: Head::decode(head.as_deref())? })
     }
 
     /// Succeeds only if the store is still as observed and the mirror is exactly current.
@@ -113,12 +116,17 @@ impl Standby {
         if self.mirror.as_ref().is_none_or(|(mirror_head, _)| *mirror_head != head) {
             return Ok(None);
         }
+        let sequences = list_unflushed_sequences(observation.checkpoint.as_deref(), head)?;
+        let Some(entries) = self.read_log(sequences).await? else { return Ok(None) };
+        let mut backlog = Backlog::default();
+        entries.into_iter().for_each(|entry| backlog.push_entry(entry));
         let term = *self.own_term.insert(rand::random());
         let leader_value = encode_term_value(term, &self.name);
         let conditions = [
             (FORMAT_KEY, observation.format.clone()),
             (LEADER_KEY, observation.leader.clone()),
             (HEARTBEAT_KEY, observation.heartbeat.clone()),
+            (CHECKPOINT_KEY, observation.checkpoint.clone()),
             (HEAD_KEY, head.encode()),
         ]
         .map(|(key, value)| Condition { key: key.to_owned(), value });
@@ -126,6 +134,7 @@ impl Standby {
             (FORMAT_KEY, Bytes::from_static(FORMAT_VERSION.as_bytes())),
             (LEADER_KEY, leader_value.clone()),
             (HEARTBEAT_KEY, encode_term_value(term, 0)),
+            (CHECKPOINT_KEY, encode_checkpoint(term, head.sequence - backlog.count_entries(), 0)),
         ]
         .map(|(key, value)| Write { key: key.to_owned(), value: Some(value) });
         let start_time = Instant::now();
@@ -134,8 +143,15 @@ impl Standby {
         {
             return Ok(None);
         }
-        let leadership =
-            Leadership::new(self.backend.clone(), term, leader_value, head, start_time, self.leader_timeout);
+        let leadership = Leadership::new(
+            self.backend.clone(),
+            term,
+            leader_value,
+            head,
+            backlog,
+            start_time,
+            self.leader_timeout,
+        );
         Ok(self.mirror.take().map(|(_, records)| (leadership, records)))
     }
 
@@ -144,35 +160,59 @@ impl Standby {
             return Ok(());
         }
         self.mirror = None;
-        let entries = self.backend.scan_keys().await?;
-        let head = entries.iter().find(|(key, _)| key == HEAD_KEY).map(|(_, value)| value.as_ref());
-        let head = Head::decode(head)?;
+        let values: BTreeMap<_, _> = self.backend.scan_keys().await?.into_iter().collect();
+        let get_value = |key: &str| values.get(key).map(Bytes::as_ref);
+        let head = Head::decode(get_value(HEAD_KEY))?;
         // Copying releases the large response buffers, which one surviving value would pin.
-        let records = entries.into_iter().filter_map(|(key, value)| {
-            Some((key.strip_prefix(RECORD_PREFIX)?.to_owned(), Bytes::copy_from_slice(&value)))
+        let records = values.iter().filter_map(|(key, value)| {
+            Some((key.strip_prefix(RECORD_PREFIX)?.to_owned(), Bytes::copy_from_slice(value)))
         });
-        self.mirror = Some((head, records.collect()));
+        let mut records = records.collect();
+        for sequence in list_unflushed_sequences(get_value(CHECKPOINT_KEY), head)? {
+            let key = get_log_key(sequence);
+            let entry = LogEntry::decode(get_value(&key), sequence)
+                .ok_or_else(|| StoreError::Fatal(format!("the store's key {key:?} is corrupt")))?;
+            apply_writes(&mut records, entry.writes);
+        }
+        self.mirror = Some((head, records));
         Ok(())
     }
 
     /// Returns false if the log does not lead from the mirror to `store_head`.
     async fn replay_log(&mut self, store_head: Head) -> Result<bool, StoreError> {
-        let Some((head, records)) = &mut self.mirror else { return Ok(false) };
-        while head.sequence < store_head.sequence {
-            let last_sequence = store_head.sequence.min(head.sequence + LOG_ENTRIES_PER_READ);
-            let keys: Vec<_> = (head.sequence + 1..=last_sequence).map(get_log_key).collect();
-            for value in self.backend.read_keys(&keys).await? {
-                let entry = value.and_then(|value| postcard::from_bytes::<LogEntry>(&value).ok());
-                let Some(entry) = entry.filter(|entry| entry.previous == *head) else { return Ok(false) };
-                for write in entry.writes {
-                    match write.value {
-                        Some(value) => records.insert(write.key, value),
-                        None => records.remove(&write.key),
-                    };
-                }
-                *head = entry.head;
+        let Some((mirror_head, _)) = self.mirror else { return Ok(false) };
+        let entries = self.read_log(mirror_head.sequence + 1..=store_head.sequence).await?;
+        let (Some(entries), Some((head, records))) = (entries, &mut self.mirror) else { return Ok(false) };
+        for entry in entries {
+            if entry.previous != *head {
+                return Ok(false);
             }
+            apply_writes(records, entry.writes);
+            *head = entry.head;
         }
         Ok(*head == store_head)
+    }
+
+    /// Returns `None` if the log no longer holds all of `sequences`.
+    async fn read_log(&self, sequences: RangeInclusive<u64>) -> Result<Option<Vec<LogEntry>>, StoreError> {
+        let mut entries = Vec::new();
+        for first in sequences.clone().step_by(LOG_ENTRIES_PER_READ as usize) {
+            let chunk = first..=(first + LOG_ENTRIES_PER_READ - 1).min(*sequences.end());
+            let keys: Vec<_> = chunk.clone().map(get_log_key).collect();
+            for (sequence, value) in chunk.zip(self.backend.read_keys(&keys).await?) {
+                let Some(entry) = LogEntry::decode(value.as_deref(), sequence) else { return Ok(None) };
+                entries.push(entry);
+            }
+        }
+        Ok(Some(entries))
+    }
+}
+
+fn apply_writes(records: &mut Records, writes: Vec<Write>) {
+    for write in writes {
+        match write.value {
+            Some(value) => records.insert(write.key, value),
+            None => records.remove(&write.key),
+        };
     }
 }

@@ -1,7 +1,7 @@
 //! Behaviour that both backends share. Each scenario runs once on each.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -39,7 +39,12 @@ test_both_backends! {
     deposed_leader_commits_nothing
     leader_commits_nothing_after_the_store_is_rolled_back
     commit_with_a_lost_reply_is_applied_once
-    largest_transaction_commits_and_a_larger_one_is_refused
+    commit_of_thousands_of_records_is_one_transaction
+    flush_writes_each_record_once_with_its_last_value
+    next_leader_continues_an_interrupted_flush
+    flush_writes_nothing_after_the_store_is_rolled_back
+    large_records_are_flushed_within_the_request_limit
+    missing_log_entry_is_refused
     standby_that_missed_many_transactions_loads_all_records
     unknown_format_is_refused
 }
@@ -135,14 +140,32 @@ async fn leader_commits_nothing_after_the_store_is_rolled_back(backend: Arc<dyn 
     assert!(matches!(leader.commit_writes(vec![build_put("a", "3")]).await, Err(StoreError::Deposed)));
 }
 
-/// Applies the next transaction and reports it as failed, when armed.
-struct LossyBackend {
+/// Records transactions and injects faults into them.
+struct ObservedBackend {
     inner: Arc<dyn Backend>,
+    /// Applies the next transaction and reports it as failed.
     should_lose_reply: AtomicBool,
+    /// The size of each transaction since the election.
+    write_counts: Mutex<Vec<usize>>,
+    /// Further transactions fail without effect.
+    max_transaction_count: AtomicUsize,
+}
+
+async fn start_observed_leader(backend: &Arc<dyn Backend>) -> (Arc<ObservedBackend>, Leadership) {
+    let observed = Arc::new(ObservedBackend {
+        inner: backend.clone(),
+        should_lose_reply: AtomicBool::new(false),
+        write_counts: Mutex::default(),
+        max_transaction_count: AtomicUsize::new(usize::MAX),
+    });
+    let (leader, _) =
+        win_election(&mut Standby::new(observed.clone(), "first".to_owned(), LEADER_TIMEOUT)).await;
+    observed.write_counts.lock().unwrap().clear();
+    (observed, leader)
 }
 
 #[async_trait]
-impl Backend for LossyBackend {
+impl Backend for ObservedBackend {
     fn is_shared(&self) -> bool {
         self.inner.is_shared()
     }
@@ -160,6 +183,10 @@ impl Backend for LossyBackend {
         conditions: &[Condition],
         writes: &[Write],
     ) -> Result<bool, StoreError> {
+        if self.write_counts.lock().unwrap().len() == self.max_transaction_count.load(Ordering::Relaxed) {
+            return Err(StoreError::Fatal("the controller crashed".to_owned()));
+        }
+        self.write_counts.lock().unwrap().push(writes.len());
         let result = self.inner.apply_transaction(conditions, writes).await;
         if self.should_lose_reply.swap(false, Ordering::Relaxed) {
             return Err(StoreError::Unavailable("the reply was lost".to_owned()));
@@ -173,25 +200,96 @@ impl Backend for LossyBackend {
 }
 
 async fn commit_with_a_lost_reply_is_applied_once(backend: Arc<dyn Backend>) {
-    let lossy = Arc::new(LossyBackend { inner: backend.clone(), should_lose_reply: AtomicBool::new(false) });
-    let (leader, _) =
-        win_election(&mut Standby::new(lossy.clone(), "first".to_owned(), LEADER_TIMEOUT)).await;
-    lossy.should_lose_reply.store(true, Ordering::Relaxed);
+    let (observed, leader) = start_observed_leader(&backend).await;
+    observed.should_lose_reply.store(true, Ordering::Relaxed);
     leader.commit_writes(vec![build_put("a", "1")]).await.unwrap();
     leader.commit_writes(vec![build_put("b", "2")]).await.unwrap();
     let head = backend.read_keys(&["head".to_owned()]).await.unwrap().remove(0).unwrap();
     assert!(head.ends_with(b" 2"), "{head:?}");
 }
 
-async fn largest_transaction_commits_and_a_larger_one_is_refused(backend: Arc<dyn Backend>) {
+fn build_puts(count: usize, value: &str) -> Vec<Write> {
+    (0..count).map(|index| build_put(&format!("key-{index}"), value)).collect()
+}
+
+async fn scan_flushed_records(backend: &Arc<dyn Backend>) -> Records {
+    let entries = backend.scan_keys().await.unwrap().into_iter();
+    entries.filter_map(|(key, value)| Some((key.strip_prefix("records/")?.to_owned(), value))).collect()
+}
+
+async fn flush_until_stored(leader: &Leadership, backend: &Arc<dyn Backend>, expected: &[Write]) {
+    let is_flushed =
+        async || (scan_flushed_records(backend).await == convert_to_records(expected)).then_some(());
+    tokio::select! {
+        error = leader.flush_until_lost() => panic!("{error}"),
+        () = wait_until("the flush", is_flushed) => {}
+    }
+}
+
+fn convert_to_records(puts: &[Write]) -> Records {
+    puts.iter().map(|write| (write.key.clone(), write.value.clone().unwrap())).collect()
+}
+
+async fn commit_of_thousands_of_records_is_one_transaction(backend: Arc<dyn Backend>) {
+    let (observed, leader) = start_observed_leader(&backend).await;
+    leader.commit_writes(build_puts(4096, "value")).await.unwrap();
+    assert_eq!(*observed.write_counts.lock().unwrap(), [2]);
+    let (_, records) = win_election(&mut build_standby(&backend, "second")).await;
+    assert_eq!(records, convert_to_records(&build_puts(4096, "value")));
+}
+
+async fn flush_writes_each_record_once_with_its_last_value(backend: Arc<dyn Backend>) {
+    let (observed, leader) = start_observed_leader(&backend).await;
+    leader.commit_writes(build_puts(300, "old")).await.unwrap();
+    leader.commit_writes(build_puts(300, "new")).await.unwrap();
+    leader.commit_writes(vec![Write { key: "key-299".to_owned(), value: None }]).await.unwrap();
+    flush_until_stored(&leader, &backend, &build_puts(299, "new")).await;
+    // Three commits, and then the 300 records with a checkpoint in each flush.
+    assert_eq!(*observed.write_counts.lock().unwrap(), [2, 2, 2, 128, 128, 47]);
+}
+
+async fn next_leader_continues_an_interrupted_flush(backend: Arc<dyn Backend>) {
+    let (observed, leader) = start_observed_leader(&backend).await;
+    leader.commit_writes(build_puts(300, "old")).await.unwrap();
+    leader.commit_writes(build_puts(200, "new")).await.unwrap();
+    observed.max_transaction_count.store(3, Ordering::Relaxed);
+    assert!(matches!(leader.flush_until_lost().await, StoreError::Fatal(_)));
+    assert_eq!(scan_flushed_records(&backend).await.len(), MAX_OPERATION_COUNT - 1);
+
+    let expected = [build_puts(300, "old"), build_puts(200, "new")].concat();
+    let (leader, records) = win_election(&mut build_standby(&backend, "second")).await;
+    assert_eq!(records, convert_to_records(&expected));
+    flush_until_stored(&leader, &backend, &expected).await;
+}
+
+async fn flush_writes_nothing_after_the_store_is_rolled_back(backend: Arc<dyn Backend>) {
     let (leader, _) = win_election(&mut build_standby(&backend, "first")).await;
-    let build_writes = |count| (0..count).map(|index| build_put(&format!("key-{index}"), "value")).collect();
-    assert!(matches!(
-        leader.commit_writes(build_writes(MAX_WRITE_COUNT + 1)).await,
-        Err(StoreError::Fatal(_))
-    ));
-    leader.commit_writes(build_writes(MAX_WRITE_COUNT)).await.unwrap();
-    assert_eq!(win_election(&mut build_standby(&backend, "second")).await.1.len(), MAX_WRITE_COUNT);
+    leader.commit_writes(vec![build_put("a", "1")]).await.unwrap();
+    let old_head = backend.read_keys(&["head".to_owned()]).await.unwrap().remove(0);
+    leader.commit_writes(vec![build_put("a", "2")]).await.unwrap();
+    overwrite_key(&backend, "head", old_head).await;
+    assert!(matches!(leader.flush_until_lost().await, StoreError::Deposed));
+    let (_, records) = win_election(&mut build_standby(&backend, "second")).await;
+    assert_eq!(records, Records::from([("a".to_owned(), "1".into())]));
+}
+
+async fn large_records_are_flushed_within_the_request_limit(backend: Arc<dyn Backend>) {
+    let (leader, _) = win_election(&mut build_standby(&backend, "first")).await;
+    let puts = build_puts(40, &"x".repeat(64 << 10));
+    for chunk in puts.chunks(10) {
+        leader.commit_writes(chunk.to_vec()).await.unwrap();
+    }
+    flush_until_stored(&leader, &backend, &puts).await;
+}
+
+async fn missing_log_entry_is_refused(backend: Arc<dyn Backend>) {
+    let (leader, _) = win_election(&mut build_standby(&backend, "first")).await;
+    leader.commit_writes(vec![build_put("a", "1")]).await.unwrap();
+    overwrite_key(&backend, "log/1", None).await;
+    let Err(StoreError::Fatal(message)) = build_standby(&backend, "second").poll_election().await else {
+        panic!("the standby accepted a store without log/1");
+    };
+    assert!(message.contains("\"log/1\" is corrupt"), "{message}");
 }
 
 async fn standby_that_missed_many_transactions_loads_all_records(backend: Arc<dyn Backend>) {
