@@ -11,11 +11,15 @@ use voldrain_types::{NodeId, StoreRevision, Timestamp, VolumeId};
 
 use crate::{Reconciler, Record, RecordKey};
 
-/// Below etcd's default limit of 128, which leaves the driver room for its own operations.
-pub const MAX_TRANSACTION_OPERATIONS: usize = 120;
+/// Only writes that I/O waits for fill a transaction to this size.
+pub const MAX_TRANSACTION_OPERATIONS: usize = 4096;
+/// The size of a transaction of other writes, in a small fleet.
+const MIN_BATCH_SIZE: usize = 120;
+const MAX_BATCH_SIZE: usize = 1024;
+/// A transaction ends with the record or event that exceeds these. etcd's limit is 1.5 MiB by default.
+const MAX_RECORD_BYTES: usize = 512 << 10;
+const MAX_EVENT_MESSAGE_BYTES: usize = 128 << 10;
 const MAX_TRANSACTION_EVENTS: usize = 256;
-/// Bounds the age of a planned decision when it is committed.
-const MAX_PLANNED_WRITES: usize = 2 * MAX_TRANSACTION_OPERATIONS;
 
 #[derive(Clone, Debug)]
 pub struct Transaction {
@@ -92,10 +96,6 @@ impl WriteQueue {
         self.counts[priority as usize]
     }
 
-    pub fn get_planned_capacity(&self) -> usize {
-        MAX_PLANNED_WRITES.saturating_sub(self.count_pending(Priority::Planned))
-    }
-
     /// Requests a transaction that begins after this call, and returns its index.
     pub fn request_confirmation(&mut self) -> u64 {
         self.is_confirmation_requested = true;
@@ -122,6 +122,17 @@ impl WriteQueue {
 }
 
 impl Reconciler {
+    /// Returns the size of a transaction that no I/O waits for. It grows with the fleet, so that one
+    /// transaction gives each node about the same work, and a wave takes about the same number of them.
+    fn get_batch_size(&self) -> usize {
+        self.nodes.len().clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE)
+    }
+
+    /// The limit bounds the age of a planned decision when it is committed.
+    pub(crate) fn has_planned_capacity(&self) -> bool {
+        self.writes.count_pending(Priority::Planned) < 2 * self.get_batch_size()
+    }
+
     /// Returns the next transaction, unless one is in flight or nothing is due.
     pub fn poll_transaction(&mut self, now: Timestamp) -> Option<Transaction> {
         if self.writes.in_flight.is_some() {
@@ -138,7 +149,7 @@ impl Reconciler {
         }
         let planned_count = self.writes.count_pending(Priority::Planned);
         let has_due_writes = self.writes.pending.len() > planned_count
-            || planned_count >= MAX_TRANSACTION_OPERATIONS - 1
+            || planned_count >= self.get_batch_size() - 1
             || (is_batch_due && planned_count + self.writes.events.len() > 0);
         if !(std::mem::take(&mut self.writes.is_confirmation_requested) || is_writable && has_due_writes) {
             return None;
@@ -187,10 +198,15 @@ impl Reconciler {
     }
 
     fn fill_transaction(&mut self, transaction: &mut Transaction) {
+        let mut record_bytes = 0;
         while let Some(key) = self.writes.peek() {
+            let is_urgent = self.writes.pending[&key] <= Priority::Urgent;
+            let limit = if is_urgent { MAX_TRANSACTION_OPERATIONS } else { self.get_batch_size() };
             let mut keys = self.list_unwritten_hosts(key);
             keys.push(key);
-            if transaction.puts.len() + transaction.deletes.len() + keys.len() >= MAX_TRANSACTION_OPERATIONS {
+            if transaction.puts.len() + transaction.deletes.len() + keys.len() >= limit
+                || record_bytes > MAX_RECORD_BYTES
+            {
                 break;
             }
             for key in keys {
@@ -198,7 +214,10 @@ impl Reconciler {
                 match self.take_record(key) {
                     // Every transaction ends with it.
                     Some(Record::Cluster(_)) => {}
-                    Some(record) => transaction.puts.push(record),
+                    Some(record) => {
+                        record_bytes += record.get_encoded_size();
+                        transaction.puts.push(record);
+                    }
                     None => transaction.deletes.push(key),
                 }
             }
@@ -206,8 +225,14 @@ impl Reconciler {
                 break;
             }
         }
-        let event_count = self.writes.events.len().min(MAX_TRANSACTION_EVENTS);
-        transaction.events.extend(self.writes.events.drain(..event_count));
+        let mut message_bytes = 0;
+        while transaction.events.len() < MAX_TRANSACTION_EVENTS
+            && message_bytes <= MAX_EVENT_MESSAGE_BYTES
+            && let Some(event) = self.writes.events.pop_front()
+        {
+            message_bytes += event.message.len();
+            transaction.events.push(event);
+        }
     }
 
     fn list_unwritten_hosts(&self, key: RecordKey) -> Vec<RecordKey> {

@@ -58,9 +58,37 @@ impl Reconciler {
         let now = self.now;
         self.cancel_move(id);
         self.get_volume_mut(id).epoch_backoff.record_failure(now);
+        let should_drop = fault == TargetFault::Offline && self.can_drop_target(&self.volumes[&id]);
         self.start_epoch(id, target.node, None, Priority::Urgent);
+        if should_drop {
+            self.get_volume_mut(id).record_member_failure(source, now);
+            self.update_volume(id, Priority::Urgent, |record| {
+                let dropped = record.members.iter_mut().filter(|member| member.node == source);
+                dropped.for_each(|member| member.role = Role::Stale);
+            });
+        }
         self.counters.failover_count += 1;
         self.log_event(kind, None, Some(source), Some(id), message);
+    }
+
+    /// Whether the failover may also drop the old target's replica, which saves the new target from
+    /// reporting it and waiting for a second commit. The old target's last report must allow the drop,
+    /// and no other member may be in doubt. Otherwise the new target's report decides.
+    fn can_drop_target(&self, volume: &Volume) -> bool {
+        let record = volume.get_record();
+        let mut others = record.iter_required_members().filter(|member| member.node != record.target_node);
+        record.is_initialized
+            && !record.requires_full_comparison
+            && volume.get_current_status().is_some_and(|status| status.phase == TargetPhase::Serving)
+            && record.iter_required_members().count() > usize::from(record.min_copies)
+            && others.all(|member| {
+                member.role == Role::InSync
+                    && self.nodes[&member.node].is_healthy()
+                    && !self.nodes[&member.node].is_shutdown_permitted
+                    && volume.is_member_ready(member)
+                    && !volume.has_storage_failed(member)
+                    && self.is_replica_trusted(volume, member)
+            })
     }
 
     fn find_target_fault(&self, volume: &Volume) -> Option<TargetFault> {

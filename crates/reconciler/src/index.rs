@@ -143,8 +143,13 @@ impl Reconciler {
         let record = Arc::new(record);
         volume.stored.record = record.clone();
         let load_iops = volume.load_iops;
-        self.remove_from_indexes(&before, load_iops);
-        self.add_to_indexes(&record, load_iops);
+        if record.has_same_placement(&before) {
+            self.adjust_counters(&before, load_iops, |counter, amount| *counter -= amount);
+            self.adjust_counters(&record, load_iops, |counter, amount| *counter += amount);
+        } else {
+            self.remove_from_indexes(&before, load_iops);
+            self.add_to_indexes(&record, load_iops);
+        }
         for member in before.members.iter().filter(|member| record.find_member(member.node).is_none()) {
             self.release_member(id, member);
         }

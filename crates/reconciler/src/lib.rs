@@ -136,6 +136,12 @@ impl Reconciler {
         self.publisher.flush(&mut self.outputs);
     }
 
+    /// Whether `process` has left some of a failed node's volumes to its next call, which is due at once.
+    /// Until then views may describe those volumes as they were before the failure.
+    pub fn has_unfinished_work(&self) -> bool {
+        self.work.has_node_failure && !self.rollback.is_detected()
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
     }
@@ -143,6 +149,7 @@ impl Reconciler {
     /// Returns the latest time at which to call `process` and `poll_transaction` again.
     pub fn get_next_deadline(&self) -> Timestamp {
         [
+            self.has_unfinished_work().then(|| self.now + Duration::from_micros(1)),
             self.work.get_next_timer(),
             self.rebalances.get_next_deadline(),
             self.next_admission_at,

@@ -108,6 +108,9 @@ impl Reconciler {
         }
         self.publisher.set_online(id, liveness != Liveness::Offline);
         self.mark_node_dirty(id);
+        if matches!(liveness, Liveness::Suspect | Liveness::Offline) {
+            self.work.record_node_failure();
+        }
         if previous == Liveness::Offline {
             self.log_node_event("node-online", id, "heartbeats resumed".into());
         }

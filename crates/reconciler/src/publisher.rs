@@ -146,9 +146,12 @@ impl Publisher {
             if self.preparations.get(&id) == Some(&record.target_node) {
                 self.preparations.remove(&id);
             }
+            record.members.iter().for_each(|member| self.mark_volume_changed(member.node, id));
+            if previous.as_ref().is_some_and(|previous| previous.has_same_placement(record)) {
+                return;
+            }
             for member in &record.members {
                 self.contents.entry(member.node).or_default().volumes.insert(id);
-                self.mark_volume_changed(member.node, id);
             }
             // Adding before removing keeps the count of an unchanged path above zero.
             for (host, node) in list_paths(record) {

@@ -1,5 +1,6 @@
 //! The level-triggered loop: dirty volumes, timers, and the state that is derived from each volume.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -14,10 +15,16 @@ use crate::{Reconciler, RecordKey};
 /// A resync that takes longer stops counting against its node's limit, so that a stuck volume
 /// cannot keep the others out.
 const RESYNC_SLOT_TIMEOUT: Duration = Duration::from_secs(10);
+/// After a node's failure, one call reconciles this many volumes. The store and the nodes then work on
+/// the first decisions while the others are still being made.
+const VOLUMES_PER_FAILURE_STEP: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct WorkQueues {
     dirty_volumes: VecDeque<VolumeId>,
+    /// A node has failed since `dirty_volumes` was last empty.
+    pub has_node_failure: bool,
+    is_sort_needed: bool,
     timers: BTreeSet<(Timestamp, VolumeId)>,
     /// Hosts that gained or lost an association.
     pub changed_hosts: BTreeSet<HostId>,
@@ -35,6 +42,11 @@ pub(crate) struct WorkQueues {
 impl WorkQueues {
     pub fn get_next_timer(&self) -> Option<Timestamp> {
         self.timers.first().map(|&(time, _)| time)
+    }
+
+    /// Has the dirty volumes reconciled in steps, in the order in which I/O is likely to wait for them.
+    pub fn record_node_failure(&mut self) {
+        (self.has_node_failure, self.is_sort_needed) = (true, true);
     }
 
     fn mark_dirty(&mut self, volume: &mut Volume) {
@@ -110,11 +122,8 @@ impl Reconciler {
             }
         }
         loop {
-            while let Some(id) = self.work.dirty_volumes.pop_front() {
-                if let Some(volume) = self.volumes.get_mut(&id) {
-                    volume.is_dirty = false;
-                    self.reconcile_volume(id);
-                }
+            if !self.reconcile_dirty_volumes() {
+                return;
             }
             self.plan_drain_moves();
             self.admit_resyncs();
@@ -133,8 +142,37 @@ impl Reconciler {
         }
     }
 
+    /// Returns false if some are left for the next call.
+    fn reconcile_dirty_volumes(&mut self) -> bool {
+        let mut count = 0;
+        while !self.work.dirty_volumes.is_empty() {
+            if self.work.has_node_failure && count >= VOLUMES_PER_FAILURE_STEP {
+                return false;
+            }
+            if std::mem::take(&mut self.work.is_sort_needed) {
+                self.sort_dirty_volumes();
+            }
+            let id = self.work.dirty_volumes.pop_front().expect("the queue is not empty");
+            if let Some(volume) = self.volumes.get_mut(&id) {
+                volume.is_dirty = false;
+                self.reconcile_volume(id);
+            }
+            count += 1;
+        }
+        self.work.has_node_failure = false;
+        true
+    }
+
+    /// Puts the busiest volumes first, and then failovers, which leave the nodes more to do than drops.
+    fn sort_dirty_volumes(&mut self) {
+        self.work.dirty_volumes.make_contiguous().sort_by_cached_key(|id| {
+            let volume = self.volumes.get(id)?;
+            Some((Reverse(volume.load_iops), !self.nodes[&volume.get_record().target_node].is_offline()))
+        });
+    }
+
     pub(crate) fn can_write_planned_change(&self) -> bool {
-        self.writes.get_planned_capacity() > 0 && self.is_wave_complete()
+        self.has_planned_capacity() && self.is_wave_complete()
     }
 
     fn reconcile_volume(&mut self, id: VolumeId) {

@@ -185,6 +185,11 @@ impl Record {
         postcard::to_extend(self, vec![FORMAT_VERSION]).expect("records contain only serializable types")
     }
 
+    pub(crate) fn get_encoded_size(&self) -> usize {
+        let counter = postcard::ser_flavors::Size::default();
+        1 + postcard::serialize_with_flavor(self, counter).expect("records contain only serializable types")
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, LoadError> {
         match bytes.split_first() {
             Some((&FORMAT_VERSION, payload)) => Ok(postcard::from_bytes(payload)?),

@@ -100,6 +100,13 @@ pub struct VolumeRecord {
 }
 
 impl VolumeRecord {
+    /// Whether both have the same attachments, and full replicas and deltas on the same nodes.
+    pub fn has_same_placement(&self, other: &Self) -> bool {
+        let get_placement = |member: &Member| (member.node, member.is_full());
+        self.attachments == other.attachments
+            && self.members.iter().map(get_placement).eq(other.members.iter().map(get_placement))
+    }
+
     pub fn find_member(&self, node: NodeId) -> Option<&Member> {
         self.members.iter().find(|member| member.node == node)
     }

@@ -135,15 +135,18 @@ impl Leader {
     /// Runs until a commit fails or the sender of `stop` is dropped.
     pub async fn run(mut self, mut stop: oneshot::Receiver<()>) -> Result<(), StoreError> {
         let mut warm_up = Some(WarmUp::new());
+        let mut request = None;
         loop {
             let deadline = self.start_time + self.state.reconciler.get_next_deadline();
-            let (mut node_event, mut request, mut commit) = (None, None, None);
+            let (mut node_event, mut commit) = (None, None);
+            let has_unfinished_work = self.state.reconciler.has_unfinished_work();
             tokio::select! {
                 biased;
                 _ = &mut stop => return Ok(()),
                 Some(result) = self.commits.join_next() => commit = Some(result),
                 Some(event) = self.node_events.recv() => node_event = Some(event),
-                Some(received) = self.requests.recv(), if warm_up.is_none() => request = Some(received),
+                () = tokio::task::coop::consume_budget(), if has_unfinished_work => {}
+                Some(received) = self.requests.recv(), if warm_up.is_none() && request.is_none() => request = Some(received),
                 () = sleep_until(deadline) => {}
             }
             let pass_start_time = Instant::now();
@@ -164,8 +167,9 @@ impl Leader {
                     self.state.reconciler.count_unreported_nodes(),
                 )
             });
-            if warm_up.is_none() {
-                self.handle_requests(request);
+            // Requests wait until every volume reflects the known failures.
+            if warm_up.is_none() && !self.state.reconciler.has_unfinished_work() {
+                self.handle_requests(request.take());
             }
             self.state.pass_times.record(pass_start_time.elapsed());
         }
@@ -275,7 +279,9 @@ impl Leader {
                 key: record.get_key().to_string(),
                 value: Some(record.encode().into()),
             }));
+            let write_count = writes.len();
             leadership.commit_writes(writes).await?;
+            tracing::debug!(write_count, latency = ?start_time.elapsed(), "committed a transaction");
             Ok(start_time.elapsed())
         });
     }

@@ -2,6 +2,7 @@
 
 mod commands;
 mod drain;
+mod failover_cost;
 mod failures;
 mod model;
 mod operator;

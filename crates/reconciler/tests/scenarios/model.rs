@@ -67,6 +67,8 @@ pub struct Model {
     pub transaction_count: usize,
     /// The number of switchovers in each transaction that has any.
     pub switchover_batches: Vec<usize>,
+    /// The volumes in each transaction that has any.
+    pub volume_batches: Vec<Vec<VolumeId>>,
     pub events: Vec<api::Event>,
     pub verify_requests: Vec<(StreamId, u64)>,
     pub results: BTreeMap<CommandId, Result<Reply, ApiError>>,
@@ -100,6 +102,7 @@ impl Model {
             peak_target_count: 0,
             transaction_count: 0,
             switchover_batches: Vec::new(),
+            volume_batches: Vec::new(),
             events: Vec::new(),
             verify_requests: Vec::new(),
             results: BTreeMap::new(),
@@ -259,6 +262,11 @@ impl Model {
             self.store.insert(record.get_key(), record.encode());
         }
         self.switchover_batches.extend((switchover_count > 0).then_some(switchover_count));
+        let volumes = Vec::from_iter(transaction.puts.iter().filter_map(|record| match record {
+            Record::Volume(stored) => Some(stored.record.id),
+            _ => None,
+        }));
+        self.volume_batches.extend((!volumes.is_empty()).then_some(volumes));
         for key in &transaction.deletes {
             self.store.remove(key);
         }
