@@ -159,7 +159,6 @@ impl Supervisor {
                 result = self.win_election(&mut standby) => result?,
                 () = self.wait_for_stop() => return Ok(()),
             };
-            let leadership = Arc::new(leadership);
             let result = tokio::select! {
                 result = self.run_event_loop(leadership.clone(), records) => result,
                 error = leadership.renew_until_lost() => Err(error),
@@ -185,7 +184,7 @@ impl Supervisor {
         _ = self.stop.clone().wait_for(|should_stop| *should_stop).await;
     }
 
-    async fn win_election(&self, standby: &mut Standby) -> Result<(Leadership, Records), StoreError> {
+    async fn win_election(&self, standby: &mut Standby) -> Result<(Arc<Leadership>, Records), StoreError> {
         loop {
             match standby.poll_election().await {
                 Ok(Election::Won(leadership, records)) => return Ok((leadership, records)),

@@ -19,7 +19,7 @@ pub type Records = BTreeMap<String, Bytes>;
 const LOG_ENTRIES_PER_READ: u64 = 32;
 
 pub enum Election {
-    Won(Leadership, Records),
+    Won(Arc<Leadership>, Records),
     /// Another controller leads, or its heartbeat has not expired yet.
     Following {
         leader_name: String,
@@ -90,7 +90,7 @@ impl Standby {
         self.update_mirror(observation.head).await?;
         if may_take_over && let Some((leadership, records)) = self.take_over(&observation).await? {
             self.is_first_observation = false;
-            return Ok(Election::Won(leadership, records));
+            return Ok(Election::Won(Arc::new(leadership), records));
         }
         self.is_first_observation = false;
         self.unchanged_since = Some((observation, unchanged_since));

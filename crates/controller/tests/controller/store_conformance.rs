@@ -63,7 +63,7 @@ pub fn build_standby(backend: &Arc<dyn Backend>, name: &str) -> Standby {
     Standby::new(backend.clone(), name.to_owned(), LEADER_TIMEOUT)
 }
 
-pub async fn win_election(standby: &mut Standby) -> (Leadership, Records) {
+pub async fn win_election(standby: &mut Standby) -> (Arc<Leadership>, Records) {
     wait_until("the election", async || match standby.poll_election().await {
         Ok(Election::Won(leadership, records)) => Some((leadership, records)),
         _ => None,
@@ -151,7 +151,7 @@ struct ObservedBackend {
     max_transaction_count: AtomicUsize,
 }
 
-async fn start_observed_leader(backend: &Arc<dyn Backend>) -> (Arc<ObservedBackend>, Leadership) {
+async fn start_observed_leader(backend: &Arc<dyn Backend>) -> (Arc<ObservedBackend>, Arc<Leadership>) {
     let observed = Arc::new(ObservedBackend {
         inner: backend.clone(),
         should_lose_reply: AtomicBool::new(false),

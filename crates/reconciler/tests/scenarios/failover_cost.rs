@@ -49,8 +49,8 @@ fn failure_writes_each_volume_once_in_at_most_three_transactions_whatever_the_ta
 #[test]
 fn busy_volume_is_in_the_first_transaction_after_a_failure() {
     let mut model = create_cluster(500);
-    let records = model.nodes[1].assignments.values().map(|assignment| &assignment.record);
-    let busy_volume = records.filter(|record| record.target_node == NodeId(2)).next_back().unwrap().id;
+    let mut records = model.nodes[1].assignments.values().map(|assignment| &assignment.record);
+    let busy_volume = records.rfind(|record| record.target_node == NodeId(2)).unwrap().id;
     let statistics = NodeStatistics { volume_loads: vec![(busy_volume, 1000)], ..Default::default() };
     model.send_message(1, NodeMessage::Heartbeat(statistics));
     let batches = kill_and_list_batches(&mut model);
