@@ -169,7 +169,8 @@ impl CatchUp {
             return None;
         }
         let progress = if let ScanMode::Changes { through, .. } = copy.mode {
-            context.statistics.catch_up_bytes += result.extents.iter().map(get_data_length).sum::<u64>();
+            context.statistics.catch_up_bytes +=
+                result.extents.iter().map(Extent::get_data_length).sum::<usize>() as u64;
             Some(Gap { blocks: copy.blocks.start..result.next_block, after: covered_through.min(through) })
         } else {
             context.statistics.repaired_block_count += result.next_block - copy.blocks.start;
@@ -213,12 +214,5 @@ impl CatchUp {
             repair.start = next_block;
         }
         self.repairs.pop_front_if(|repair| repair.start >= repair.end);
-    }
-}
-
-fn get_data_length(extent: &Extent) -> u64 {
-    match &extent.content {
-        ExtentContent::Data(data) => data.len() as u64,
-        _ => 0,
     }
 }

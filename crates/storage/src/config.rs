@@ -12,8 +12,10 @@ pub struct StoreConfig {
     pub max_frame_bytes: u64,
     /// How long a lone `Record::Commit` waits to share a frame with a record that needs a sync.
     pub commit_write_delay: Duration,
-    /// Whether the log bypasses the page cache.
+    /// Whether the log, and data that bypasses it, are written with `O_DIRECT`.
     pub is_log_direct: bool,
+    /// The average run of adjacent blocks from which a copy into unused blocks bypasses the log.
+    pub min_bypass_bytes: u64,
     /// The log size that starts a checkpoint once `checkpoint_interval` has passed since the last.
     pub min_checkpoint_bytes: u64,
     pub checkpoint_interval: Duration,
@@ -39,6 +41,7 @@ impl Default for StoreConfig {
             max_frame_bytes: 2 * MIB,
             commit_write_delay: Duration::from_millis(200),
             is_log_direct: true,
+            min_bypass_bytes: MIB / 2,
             min_checkpoint_bytes: 16 * MIB,
             checkpoint_interval: Duration::from_secs(20),
             max_log_bytes: 512 * MIB,
@@ -59,6 +62,7 @@ impl StoreConfig {
             max_frame_bytes: 32 << 10,
             commit_write_delay: Duration::ZERO,
             is_log_direct: false,
+            min_bypass_bytes: 4 << 10,
             min_checkpoint_bytes: 128 << 10,
             checkpoint_interval: Duration::ZERO,
             max_log_bytes: MIB,

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::Mutex;
 
 use crate::replica::ReplicaFile;
-use crate::{FileSystem, StoreConfig};
+use crate::{File, FileSystem, StoreConfig};
 
 /// The version of the checkpoint, log and replica file formats.
 pub(crate) const FORMAT_VERSION: u32 = 1;
@@ -33,12 +33,18 @@ impl Disk {
     /// Records a writeback error of `file`, after it has been read. A page whose writeback failed
     /// reverts when it is evicted, and an old block with its old checksum would pass as current.
     pub fn record_writeback_error(&self, file: &ReplicaFile) {
+        if let Some(descriptor) = file.get_open_descriptor() {
+            self.record_descriptor_error(&*descriptor, &file.name);
+        }
+    }
+
+    /// Records a writeback error that `descriptor` of the file `name` has not reported yet.
+    pub fn record_descriptor_error(&self, descriptor: &dyn File, name: &str) {
         /// No page is this far out, so the call reports errors and waits for nothing.
         const UNUSED_OFFSET: u64 = 1 << 62;
-        let Some(descriptor) = file.get_open_descriptor() else { return };
         let _lock = self.writeback_lock.lock();
         if let Err(error) = descriptor.wait_for_writeback(UNUSED_OFFSET..UNUSED_OFFSET + 1) {
-            self.writeback_error.get_or_init(|| format!("cannot write back {}: {error}", file.name));
+            self.writeback_error.get_or_init(|| format!("cannot write back {name}: {error}"));
         }
     }
 

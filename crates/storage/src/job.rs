@@ -9,9 +9,11 @@ use voldrain_types::ReplicaId;
 
 use crate::checkpoint::Step;
 use crate::disk::Disk;
-use crate::log::{FrameWrite, Segment};
-use crate::replica::{ChangeMap, DirtyRanges, FileIndex, ReplicaFile, Snapshot, write_changes};
-use crate::{ScanMode, StoreEvent};
+use crate::log::{FrameWrite, LogRecord, Reservation, Segment};
+use crate::replica::{
+    ChangeMap, DirtyRanges, FileIndex, ReplicaFile, Snapshot, write_changes, write_extents,
+};
+use crate::{Extent, Gap, Record, ScanMode, StoreEvent};
 
 pub(crate) struct ReplicaFlush {
     pub replica: ReplicaId,
@@ -28,7 +30,17 @@ pub(crate) struct FlushOutcome {
     pub result: io::Result<Arc<FileIndex>>,
 }
 
+/// The data of a `Record::Install` on its way to the replica file.
+pub(crate) struct Bypass {
+    pub replica: ReplicaId,
+    pub file: Arc<ReplicaFile>,
+    pub extents: Vec<Extent>,
+    pub progress: Option<Gap>,
+    pub reservation: Reservation,
+}
+
 pub(crate) enum Task {
+    Bypass(Bypass),
     WriteFrame(FrameWrite),
     CreateSegment { index: usize },
     Flush(Vec<ReplicaFlush>),
@@ -39,6 +51,7 @@ pub(crate) enum Task {
 }
 
 pub(crate) enum Outcome {
+    Bypassed(io::Result<(Reservation, LogRecord)>),
     FrameWritten(io::Result<FrameWrite>),
     SegmentCreated(io::Result<Segment>),
     Flushed(Vec<FlushOutcome>),
@@ -63,7 +76,7 @@ pub struct JobResult(pub(crate) Outcome);
 impl Job {
     /// Whether a host request may be waiting for this job.
     pub fn is_foreground(&self) -> bool {
-        matches!(self.task, Task::WriteFrame(_) | Task::Read { .. })
+        matches!(self.task, Task::WriteFrame(_) | Task::Bypass(_) | Task::Read { .. })
     }
 
     /// Does the work, blocking until it is complete.
@@ -73,6 +86,7 @@ impl Job {
             Task::WriteFrame(mut write) => {
                 Outcome::FrameWritten(write.write_frame(disk.salt).map(|()| write))
             }
+            Task::Bypass(bypass) => Outcome::Bypassed(bypass_log(disk, bypass)),
             Task::CreateSegment { index } => Outcome::SegmentCreated(Segment::create_file(disk, index)),
             Task::Flush(flushes) => {
                 Outcome::Flushed(flushes.into_iter().map(|flush| flush_replica(disk, flush)).collect())
@@ -100,4 +114,16 @@ fn flush_replica(disk: &Disk, flush: ReplicaFlush) -> FlushOutcome {
     let result =
         write_changes(disk, &flush.file, flush.changes.find_changes(flush.blocks.clone()), &mut dirty_ranges);
     FlushOutcome { flush, dirty_ranges, result }
+}
+
+fn bypass_log(disk: &Disk, bypass: Bypass) -> io::Result<(Reservation, LogRecord)> {
+    let Bypass { replica, file, mut extents, progress, reservation } = bypass;
+    let is_in_file = write_extents(disk, &file, &mut extents)?;
+    let record = Record::Install { extents, progress };
+    let record = if is_in_file {
+        LogRecord::ApplyFromFile { replica, record }
+    } else {
+        LogRecord::Apply { replica, record }
+    };
+    Ok((reservation, record))
 }

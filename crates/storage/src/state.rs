@@ -81,6 +81,15 @@ pub struct Extent {
     pub content: ExtentContent,
 }
 
+impl Extent {
+    pub fn get_data_length(&self) -> usize {
+        match &self.content {
+            ExtentContent::Data(data) => data.len(),
+            _ => 0,
+        }
+    }
+}
+
 /// One atomic change to a replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {

@@ -1,7 +1,8 @@
 //! The store's state machine. After `open` its only I/O is reading cached pages.
 //!
 //! Invariants:
-//! - A change reaches a replica file only after its log frame is durable.
+//! - A change reaches a replica file only after its log frame is durable. Data for unused blocks
+//!   may precede the frame, but its metadata may not.
 //! - A frame is overwritten only after a durable checkpoint covers it.
 //! - After a failed sync nothing more is written, so the log and the last checkpoint stay valid.
 
@@ -23,10 +24,12 @@ use self::checkpoint::Checkpointer;
 use self::flush::Flusher;
 use self::replica::Replica;
 use crate::disk::Disk;
+use crate::job::Bypass;
 use crate::log::{LogRecord, LogWriter};
 use crate::replica::ReplicaFile;
 use crate::{
-    Entry, ExtentContent, LogIndex, Operation, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent,
+    Entry, Extent, ExtentContent, Gap, LogIndex, Operation, Record, ReplicaState, ReplicaStore, ScanMode,
+    StoreEvent,
 };
 
 /// The size from which data is assumed to fill most of its allocation.
@@ -42,6 +45,8 @@ pub struct StoreStatistics {
     pub disk_read_count: u64,
     /// Log syncs whose `Durable` event waited for a flush or a checkpoint.
     pub throttled_sync_count: u64,
+    /// Copied data that was sent to replica files instead of the log.
+    pub bypassed_bytes: u64,
     /// The log that a restart would replay.
     pub log_bytes: u64,
     /// Committed data that is only in memory and in the log.
@@ -68,6 +73,8 @@ pub struct DiskStore {
     scans: VecDeque<(ReadRequest, ScanMode, usize)>,
     /// The files of deleted replicas, each with the frame that deletes it.
     removals: VecDeque<(u64, Arc<ReplicaFile>)>,
+    bypasses: VecDeque<Bypass>,
+    bypass_job_count: usize,
     read_job_count: usize,
     scan_job_count: usize,
     is_creating_segment: bool,
@@ -127,17 +134,43 @@ impl DiskStore {
                     self.removals.push_back((frame, deleted.file));
                 }
             }
-            LogRecord::Apply { replica: id, record } => {
-                let Some(replica) = self.replicas.get_mut(id) else { return };
-                let (was_clean, previous_bytes) = (replica.changes.is_empty(), replica.get_dirty_bytes());
-                self.flusher.zeroed_block_count =
-                    replica.apply_record(record).saturating_add(self.flusher.zeroed_block_count);
-                self.flusher.dirty_bytes += replica.get_dirty_bytes() - previous_bytes;
-                if was_clean && !replica.changes.is_empty() {
-                    self.flusher.dirty_replicas.push(*id);
-                }
+            LogRecord::Apply { replica, record } | LogRecord::ApplyFromFile { replica, record } => {
+                self.apply_replica_record(*replica, record, false)
             }
         }
+    }
+
+    fn apply_replica_record(&mut self, id: ReplicaId, record: &Record, is_in_file: bool) {
+        let Some(replica) = self.replicas.get_mut(&id) else { return };
+        let (was_clean, previous_bytes) = (replica.changes.is_empty(), replica.get_dirty_bytes());
+        self.flusher.zeroed_block_count =
+            replica.apply_record(record, is_in_file).saturating_add(self.flusher.zeroed_block_count);
+        self.flusher.dirty_bytes += replica.get_dirty_bytes() - previous_bytes;
+        if was_clean && !replica.changes.is_empty() {
+            self.flusher.dirty_replicas.push(id);
+        }
+    }
+
+    /// Submits a copy, whose data bypasses the log if that is safe and worth another sync.
+    fn submit_install(&mut self, id: ReplicaId, extents: Vec<Extent>, progress: Option<Gap>) -> LogIndex {
+        let replica = &self.replicas[&id];
+        if replica.file.has_bypass_failed()
+            || !replica.used_blocks.can_bypass_log(&extents, self.disk.config.min_bypass_bytes)
+        {
+            let record = Record::Install { extents, progress };
+            return self.submit_log_record(LogRecord::Apply { replica: id, record }, true);
+        }
+        let file = replica.file.clone();
+        let data_bytes = extents.iter().map(Extent::get_data_length).sum::<usize>() as u64;
+        self.statistics.bypassed_bytes += data_bytes;
+        self.apply_replica_record(
+            id,
+            &Record::Install { extents: extents.clone(), progress: progress.clone() },
+            true,
+        );
+        let reservation = self.log.reserve_record(data_bytes);
+        self.bypasses.push_back(Bypass { replica: id, file, extents, progress, reservation });
+        self.log.get_last_index()
     }
 
     fn submit_log_record(&mut self, record: LogRecord, needs_sync: bool) -> LogIndex {
@@ -228,6 +261,9 @@ impl ReplicaStore for DiskStore {
             return self.log.get_last_index();
         }
         copy_record_data(&mut record);
+        if let Record::Install { extents, progress } = record {
+            return self.submit_install(replica, extents, progress);
+        }
         let needs_sync = !matches!(record, Record::Commit(_));
         self.submit_log_record(LogRecord::Apply { replica, record }, needs_sync)
     }

@@ -10,8 +10,8 @@ use crate::checkpoint::{CHECKPOINT_NAME, Checkpoint};
 use crate::disk::Disk;
 use crate::error::add_context;
 use crate::log::{LogRecord, LogWriter, RecoveredLog, SEGMENT_PREFIX, Segment, get_segment_name};
-use crate::replica::FILE_PREFIX;
-use crate::{FileSystem, Job, StoreConfig, StoreError, StoreEvent};
+use crate::replica::{FILE_PREFIX, read_extents};
+use crate::{ALL_BLOCKS, Extent, FileSystem, Job, Record, StoreConfig, StoreError, StoreEvent};
 
 impl DiskStore {
     /// Locks the directory and recovers the store in it, or creates one. Blocks.
@@ -41,8 +41,9 @@ impl DiskStore {
         let sync_result =
             store.disk.file_system.sync_directory().map_err(add_context("sync", "the storage directory"));
         let sync_result = sync_result.and_then(|()| log.rewrite_tail());
-        log.replay_records(|record| store.replay_record(&record, sync_result.is_ok()))?;
+        log.replay_records(|record| store.replay_record(record, sync_result.is_ok()))?;
         store.log = log.into_writer(&store.disk);
+        store.log.count_bypassed_bytes(std::mem::take(&mut store.statistics.bypassed_bytes));
         store.removals.clear();
         match sync_result {
             Ok(()) => store.remove_orphan_files()?,
@@ -65,6 +66,8 @@ impl DiskStore {
             reads: VecDeque::new(),
             scans: VecDeque::new(),
             removals: VecDeque::new(),
+            bypasses: VecDeque::new(),
+            bypass_job_count: 0,
             read_job_count: 0,
             scan_job_count: 0,
             is_creating_segment: false,
@@ -80,6 +83,7 @@ impl DiskStore {
                 Replica::new(&store.disk, image.replica, image.file_number, image.state, image.index);
             if let Some(changes) = image.changes {
                 replica.changes = Arc::unwrap_or_clone(changes);
+                replica.used_blocks.insert_range(ALL_BLOCKS);
                 store.flusher.dirty_bytes += replica.get_dirty_bytes();
                 store.flusher.dirty_replicas.push(image.replica);
             }
@@ -92,9 +96,16 @@ impl DiskStore {
         store
     }
 
-    fn replay_record(&mut self, record: &LogRecord, can_flush: bool) -> Result<(), String> {
-        match record {
-            LogRecord::Apply { replica, record } => {
+    fn replay_record(&mut self, mut record: LogRecord, can_flush: bool) -> Result<(), String> {
+        if let LogRecord::ApplyFromFile { replica, record: Record::Install { extents, .. } } = &mut record
+            && let Some(replica) = self.replicas.get(replica)
+        {
+            *extents = read_extents(&self.disk, &replica.file, std::mem::take(extents));
+            self.statistics.bypassed_bytes +=
+                extents.iter().map(Extent::get_data_length).sum::<usize>() as u64;
+        }
+        match &record {
+            LogRecord::Apply { replica, record } | LogRecord::ApplyFromFile { replica, record } => {
                 let replica =
                     self.replicas.get(replica).ok_or_else(|| format!("replica {replica} does not exist"))?;
                 validate_record(&replica.state, record)?;
@@ -110,7 +121,7 @@ impl DiskStore {
                 );
             }
         }
-        self.apply_record(record);
+        self.apply_record(&record);
         if can_flush && self.flusher.dirty_bytes > self.disk.config.max_dirty_bytes / 8 {
             while let Some(task) = self.poll_flush_task() {
                 self.handle_job_result(Job { disk: self.disk.clone(), task }.run());

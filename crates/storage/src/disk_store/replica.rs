@@ -8,7 +8,7 @@ use voldrain_types::{BLOCK_SIZE, ReplicaId};
 
 use crate::disk::Disk;
 use crate::job::ReplicaFlush;
-use crate::replica::{Change, ChangeMap, DirtyRanges, FileIndex, ReplicaFile, Snapshot};
+use crate::replica::{Change, ChangeMap, DirtyRanges, FileIndex, ReplicaFile, Snapshot, UsedBlocks};
 use crate::{ALL_BLOCKS, ExtentContent, Operation, Record, ReplicaState};
 
 /// Bounds the time that the event loop spends on the snapshot for a scan.
@@ -27,6 +27,7 @@ pub struct Replica {
     pub changes: ChangeMap,
     /// `Some` if the file was modified since the last checkpoint.
     pub unsynced_ranges: Option<DirtyRanges>,
+    pub used_blocks: UsedBlocks,
     pub is_failed: bool,
 }
 
@@ -38,7 +39,10 @@ impl Replica {
         state: ReplicaState,
         index: Arc<FileIndex>,
     ) -> Self {
+        let mut used_blocks = UsedBlocks::default();
+        index.list_used_blocks().for_each(|blocks| used_blocks.insert_range(blocks));
         Self {
+            used_blocks,
             state,
             file: ReplicaFile::new(disk, id, file_number, index.clone()),
             index,
@@ -64,9 +68,11 @@ impl Replica {
         self.frozen_changes.as_deref().into_iter().chain([&self.changes])
     }
 
-    /// Returns the number of blocks that newly committed entries have zeroed.
-    pub fn apply_record(&mut self, record: &Record) -> u64 {
+    /// Returns the number of blocks that newly committed entries have zeroed. `is_in_file` says that
+    /// the data of a `Record::Install` bypasses the log.
+    pub fn apply_record(&mut self, record: &Record, is_in_file: bool) -> u64 {
         let mut zeroed_block_count = 0;
+        let has_gaps = !self.state.gaps.is_empty();
         self.state.apply(record, |entry| {
             let blocks = entry.operation.get_blocks();
             if matches!(entry.operation, Operation::Zero { .. }) {
@@ -76,12 +82,17 @@ impl Replica {
                 Operation::Write { data, .. } => Some(data),
                 Operation::StartEpoch | Operation::Zero { .. } => None,
             };
+            if !blocks.is_empty() {
+                // A replica without gaps copies little, so its writes are not worth tracking.
+                self.used_blocks.insert_range(if has_gaps { blocks.clone() } else { ALL_BLOCKS });
+            }
             self.changes.insert_change(Change {
                 blocks,
                 stamp: entry.position.sequence,
                 data,
                 is_conditional: false,
                 is_corrupt: false,
+                is_in_file: false,
             });
         });
         let Record::Install { extents, .. } = record else { return zeroed_block_count };
@@ -92,12 +103,16 @@ impl Replica {
                 ExtentContent::Corrupt => Some(Bytes::from_static(&[0; BLOCK_SIZE])),
                 ExtentContent::Checksums(_) => continue,
             };
+            if !extent.blocks.is_empty() {
+                self.used_blocks.insert_range(extent.blocks.clone());
+            }
             self.changes.insert_change(Change {
                 blocks: extent.blocks.clone(),
                 stamp: extent.stamp,
                 data,
                 is_conditional: true,
                 is_corrupt: extent.content == ExtentContent::Corrupt,
+                is_in_file: is_in_file && matches!(extent.content, ExtentContent::Data(_)),
             });
         }
         zeroed_block_count

@@ -7,6 +7,7 @@ use crate::job::{Outcome, Task};
 use crate::{Job, JobResult, StoreEvent};
 
 const MAX_SCAN_JOBS: usize = 2;
+const MAX_BYPASS_JOBS: usize = 4;
 
 impl DiskStore {
     /// Returns disk work. Call it until it returns `None`, once per batch of changes and results.
@@ -32,6 +33,12 @@ impl DiskStore {
         }
         if let Some(task) = self.poll_log_task() {
             return Some(task);
+        }
+        if self.bypass_job_count < MAX_BYPASS_JOBS
+            && let Some(bypass) = self.bypasses.pop_front()
+        {
+            self.bypass_job_count += 1;
+            return Some(Task::Bypass(bypass));
         }
         if self.is_shutting_down {
             return None;
@@ -105,11 +112,16 @@ impl DiskStore {
                     self.statistics.throttled_sync_count += u64::from(self.is_throttled());
                 }
             }
+            Outcome::Bypassed(Ok((reservation, record))) => {
+                self.bypass_job_count -= 1;
+                self.log.fill_reservation(reservation, record);
+            }
             Outcome::SegmentCreated(Ok(segment)) => {
                 self.is_creating_segment = false;
                 self.log.add_segment(segment);
             }
             Outcome::FrameWritten(Err(error))
+            | Outcome::Bypassed(Err(error))
             | Outcome::SegmentCreated(Err(error))
             | Outcome::CheckpointStepped(Err(error)) => self.fail_store(&error),
             Outcome::Flushed(outcomes) => self.finish_flush_job(outcomes),

@@ -221,6 +221,22 @@ fn apply_partially(
 }
 
 impl FileOperation {
+    /// Returns the part of the operation within `range`.
+    fn clip_to(&self, range: Range<u64>) -> Option<Self> {
+        let clip = |start: u64, end: u64| {
+            Some(start.max(range.start)..end.min(range.end)).filter(|part| !part.is_empty())
+        };
+        match self {
+            Self::PunchHole(hole) => clip(hole.start, hole.end).map(Self::PunchHole),
+            Self::Write { data, offset } => {
+                clip(*offset, offset + data.len() as u64).map(|part| Self::Write {
+                    data: data.slice((part.start - offset) as usize..(part.end - offset) as usize),
+                    offset: part.start,
+                })
+            }
+        }
+    }
+
     fn apply_to(&self, content: &mut SparseContent) {
         match self {
             Self::Write { data, offset } => content.write_at(data, *offset),
@@ -304,12 +320,17 @@ impl MemoryFile {
         state.inodes.get_mut(&self.inode_number).expect("lock_state checked that the inode exists")
     }
 
-    fn sync_operations(&self, is_selected: impl Fn(&FileOperation) -> bool) -> io::Result<()> {
+    fn sync_range(&self, range: Range<u64>) -> io::Result<()> {
         let mut state = self.lock_state()?;
         state.count_operation()?;
         let should_fail = std::mem::take(&mut state.should_fail_sync);
         let inode = self.get_inode(&mut state);
-        let operations: Vec<_> = inode.unsynced.extract_if(.., |operation| is_selected(operation)).collect();
+        let mut operations = Vec::new();
+        for operation in std::mem::take(&mut inode.unsynced) {
+            operations.extend(operation.clip_to(range.clone()));
+            let remainders = [0..range.start, range.end..u64::MAX];
+            inode.unsynced.extend(remainders.into_iter().filter_map(|range| operation.clip_to(range)));
+        }
         if should_fail || std::mem::take(&mut inode.has_writeback_error) {
             return Err(io::Error::from_raw_os_error(libc::EIO));
         }
@@ -359,13 +380,7 @@ impl File for MemoryFile {
 
     fn write_durably_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
         self.write_at(data, offset)?;
-        let end = offset + data.len() as u64;
-        self.sync_operations(|operation| match operation {
-            FileOperation::Write { data, offset: start } => {
-                *start < end && offset < start + data.len() as u64
-            }
-            FileOperation::PunchHole(_) => true,
-        })
+        self.sync_range(offset..offset + data.len() as u64)
     }
 
     fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
@@ -385,6 +400,6 @@ impl File for MemoryFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.sync_operations(|_| true)
+        self.sync_range(0..u64::MAX)
     }
 }

@@ -14,9 +14,22 @@ const HEADER_SIZE: usize = size_of::<FrameHeader>();
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LogRecord {
-    Create { replica: ReplicaId, volume: VolumeId },
-    Delete { replica: ReplicaId },
-    Apply { replica: ReplicaId, record: Record },
+    Create {
+        replica: ReplicaId,
+        volume: VolumeId,
+    },
+    Delete {
+        replica: ReplicaId,
+    },
+    Apply {
+        replica: ReplicaId,
+        record: Record,
+    },
+    /// A `Record::Install` whose data is in the replica file. `Checksums` stands for `Data`.
+    ApplyFromFile {
+        replica: ReplicaId,
+        record: Record,
+    },
 }
 
 impl LogRecord {

@@ -11,7 +11,7 @@ mod writer;
 pub(crate) use frame::LogRecord;
 pub(crate) use recovery::RecoveredLog;
 pub(crate) use segment::{SEGMENT_PREFIX, Segment, get_segment_name};
-pub(crate) use writer::{FrameWrite, LogWriter};
+pub(crate) use writer::{FrameWrite, LogWriter, Reservation};
 
 use serde::{Deserialize, Serialize};
 

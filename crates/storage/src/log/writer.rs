@@ -16,6 +16,14 @@ struct Batch {
     last_index: LogIndex,
     needs_sync: bool,
     is_sealed: bool,
+    /// Whether the frame waits for `fill_reservation` to append its last record.
+    is_reserved: bool,
+}
+
+/// The position of a record in a frame that has not started.
+pub struct Reservation {
+    frame: u64,
+    data_bytes: u64,
 }
 
 #[derive(Default)]
@@ -97,18 +105,48 @@ impl LogWriter {
 
     pub fn append_record(&mut self, record: LogRecord, needs_sync: bool) -> LogIndex {
         let (size, max_frame_bytes) = (record.get_encoded_size(), self.max_frame_bytes);
-        self.last_index.0 += 1;
         self.queued_bytes += size as u64;
+        let batch = self.add_index();
+        batch.records.push(record);
+        batch.payload_length += size;
+        batch.needs_sync |= needs_sync;
+        batch.is_sealed = batch.payload_length as u64 >= max_frame_bytes;
+        self.last_index
+    }
+
+    /// Ends the last frame with a record that `fill_reservation` supplies once its `data_bytes` are in a
+    /// replica file.
+    pub fn reserve_record(&mut self, data_bytes: u64) -> Reservation {
+        let batch = self.add_index();
+        (batch.needs_sync, batch.is_sealed, batch.is_reserved) = (true, true, true);
+        self.queued_bytes += data_bytes;
+        self.count_bypassed_bytes(data_bytes);
+        Reservation { frame: self.get_last_frame(), data_bytes }
+    }
+
+    /// Counts data in replica files as log, because a restart reads it.
+    pub fn count_bypassed_bytes(&mut self, data_bytes: u64) {
+        self.total_bytes += data_bytes;
+    }
+
+    pub fn fill_reservation(&mut self, reservation: Reservation, record: LogRecord) {
+        let size = record.get_encoded_size();
+        self.queued_bytes = self.queued_bytes + size as u64 - reservation.data_bytes;
+        let batch = &mut self.batches[(reservation.frame - self.started_frame - 1) as usize];
+        batch.records.push(record);
+        batch.payload_length += size;
+        batch.is_reserved = false;
+    }
+
+    /// Assigns the next `LogIndex` to the open frame, and returns that frame.
+    fn add_index(&mut self) -> &mut Batch {
         if self.get_open_frame() > self.get_last_frame() {
             self.batches.push_back(Batch::default());
         }
         let batch = self.batches.back_mut().expect("a batch was just added");
-        batch.records.push(record);
-        batch.payload_length += size;
+        self.last_index.0 += 1;
         batch.last_index = self.last_index;
-        batch.needs_sync |= needs_sync;
-        batch.is_sealed = batch.payload_length as u64 >= max_frame_bytes;
-        self.last_index
+        batch
     }
 
     /// Queues a synced frame without records.
@@ -147,7 +185,7 @@ impl LogWriter {
         if self.is_writing {
             return None;
         }
-        let batch = self.batches.pop_front()?;
+        let batch = self.batches.pop_front_if(|batch| !batch.is_reserved)?;
         let length = get_frame_length(batch.payload_length) as u64;
         let mut unsynced_file = None;
         // Without a free segment the current one grows, which makes syncs slower but never stalls them.

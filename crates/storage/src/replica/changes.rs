@@ -20,6 +20,9 @@ pub struct Change {
     pub is_conditional: bool,
     /// Whether `data` is a placeholder that must fail its checksum, because the source's block did.
     pub is_corrupt: bool,
+    /// Whether `data` has bypassed the log, so that a flush writes only its metadata.
+    #[serde(skip)]
+    pub is_in_file: bool,
 }
 
 impl Change {

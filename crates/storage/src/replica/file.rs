@@ -28,6 +28,8 @@ pub struct ReplicaFile {
     descriptor: Mutex<Option<Arc<dyn File>>>,
     is_removed: AtomicBool,
     has_write_failed: AtomicBool,
+    has_bypass_failed: AtomicBool,
+    is_name_durable: AtomicBool,
 }
 
 impl ReplicaFile {
@@ -40,6 +42,8 @@ impl ReplicaFile {
             descriptor: Mutex::new(None),
             is_removed: AtomicBool::new(false),
             has_write_failed: AtomicBool::new(false),
+            has_bypass_failed: AtomicBool::new(false),
+            is_name_durable: AtomicBool::new(false),
         })
     }
 
@@ -53,6 +57,25 @@ impl ReplicaFile {
 
     pub(super) fn set_write_failed(&self) {
         self.has_write_failed.store(true, Ordering::SeqCst);
+    }
+
+    /// Whether the file may lack the data of a change that has `is_in_file`.
+    pub fn has_bypass_failed(&self) -> bool {
+        self.has_bypass_failed.load(Ordering::SeqCst)
+    }
+
+    pub(super) fn set_bypass_failed(&self) {
+        self.has_bypass_failed.store(true, Ordering::SeqCst);
+    }
+
+    /// Returns the descriptor once the file's name is durable.
+    pub(super) fn open_durable_descriptor(self: &Arc<Self>, disk: &Disk) -> io::Result<Arc<dyn File>> {
+        let descriptor = self.open_descriptor(disk, !self.is_removed())?;
+        if !self.is_name_durable.load(Ordering::SeqCst) {
+            disk.file_system.sync_directory()?;
+            self.is_name_durable.store(true, Ordering::SeqCst);
+        }
+        Ok(descriptor)
     }
 
     pub fn get_open_descriptor(&self) -> Option<Arc<dyn File>> {

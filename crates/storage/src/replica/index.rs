@@ -5,6 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use voldrain_types::SequenceNumber;
 
+use super::layout::GROUP_BLOCKS;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GroupState {
     /// Every block is zeros with this stamp, and the file has nothing for the group.
@@ -29,6 +31,14 @@ impl FileIndex {
         let state =
             next.checked_sub(1).map_or(GroupState::Zeros(SequenceNumber(0)), |index| self.runs[index].1);
         (state, self.runs.get(next).map_or(u64::MAX, |run| run.0))
+    }
+
+    /// Returns the blocks of the groups that have been written or zeroed.
+    pub fn list_used_blocks(&self) -> impl Iterator<Item = Range<u64>> {
+        let used_runs = self.runs.iter().filter(|run| run.1 != GroupState::Zeros(SequenceNumber(0)));
+        used_runs.map(|run| {
+            run.0.saturating_mul(GROUP_BLOCKS)..self.find_run(run.0).1.saturating_mul(GROUP_BLOCKS)
+        })
     }
 
     pub fn set_state(&mut self, groups: Range<u64>, state: GroupState) {

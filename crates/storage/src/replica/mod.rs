@@ -7,6 +7,7 @@
 //! A crash leaves any mixture of old and new sectors, but only for blocks whose changes the log
 //! replays. Entries are checked one by one and never span sectors, so their neighbours are unharmed.
 
+mod bypass;
 mod changes;
 mod cursor;
 mod file;
@@ -15,6 +16,7 @@ mod layout;
 mod reader;
 mod writer;
 
+pub(crate) use bypass::{UsedBlocks, read_extents, write_extents};
 pub(crate) use changes::{Change, ChangeMap};
 pub(crate) use file::{FILE_PREFIX, ReplicaFile};
 pub(crate) use index::FileIndex;

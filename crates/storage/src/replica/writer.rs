@@ -37,7 +37,13 @@ pub fn write_changes<'a>(
     if !file.is_removed() {
         let index = FileIndex::clone(&latest_index);
         let result = file.open_descriptor(disk, index.file_length == 0).and_then(|descriptor| {
-            let mut writer = Writer { descriptor: &*descriptor, key: file.key, index, dirty_ranges };
+            let mut writer = Writer {
+                descriptor: &*descriptor,
+                key: file.key,
+                has_bypass_failed: file.has_bypass_failed(),
+                index,
+                dirty_ranges,
+            };
             if writer.index.file_length == 0 {
                 writer.write_at(file.build_header().as_bytes(), 0)?;
             }
@@ -59,6 +65,7 @@ fn can_share_write(first: &Change, second: &Change) -> bool {
 struct Writer<'a> {
     descriptor: &'a dyn File,
     key: u64,
+    has_bypass_failed: bool,
     index: FileIndex,
     dirty_ranges: &'a mut DirtyRanges,
 }
@@ -177,6 +184,11 @@ impl Writer<'_> {
     /// Writes or frees the data of `run`, whose changes satisfy `can_share_write`.
     fn write_data(&mut self, run: &[Change]) -> io::Result<()> {
         let change = &run[0];
+        if change.data.is_some() && !self.has_bypass_failed && run.iter().all(|change| change.is_in_file) {
+            let end = get_data_range(&run[run.len() - 1].blocks).end;
+            self.index.file_length = self.index.file_length.max(end);
+            return Ok(());
+        }
         if run.len() > 1 {
             let parts: Vec<&[u8]> = run.iter().filter_map(|change| change.data.as_deref()).collect();
             return self.write_at(&parts.concat(), get_data_offset(change.blocks.start));

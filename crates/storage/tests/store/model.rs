@@ -140,6 +140,8 @@ impl Simulation {
     fn generate_record(&mut self, replica: ReplicaId) -> Record {
         let state = self.store.get_state(replica).unwrap();
         let (committed, last) = (state.committed.sequence.0, state.get_last_position().sequence.0);
+        // Half of the replicas start as a rebuild does, so that their copies bypass the log.
+        let is_rebuild = state.volume.0.is_multiple_of(2) && last == 0;
         let sequence = SequenceNumber(self.random.random_range(committed..=last + 1));
         let (short, long) = (self.choose_short_range(), self.choose_long_range());
         let data = build_data(self.generate_number(), short.end - short.start);
@@ -152,7 +154,7 @@ impl Simulation {
             extents: vec![Extent { blocks, stamp, content }],
             progress: None,
         };
-        match self.random.random_range(0..40) {
+        match if is_rebuild { 2 } else { self.random.random_range(0..40) } {
             0 => Record::Fence(Epoch(self.next_number)),
             1 => Record::Truncate(sequence),
             2 => Record::Skip {
@@ -177,7 +179,7 @@ impl Simulation {
                 replica,
                 Arc::new(ModelReplica { state: ReplicaState { volume, ..Default::default() }, blocks }),
             );
-        } else if self.random.random_ratio(1, 150) {
+        } else if self.random.random_ratio(1, if replica.0 == 0 { 20 } else { 150 }) {
             self.store.delete_replica(replica);
             self.queries.retain(|_, query| query.replica != replica);
             self.deleted_replicas.insert(replica);
@@ -305,8 +307,19 @@ impl Simulation {
     fn recover_store(&mut self) {
         // The check uses a copy, so that its flushes do not hide anything from the next crash.
         let mut copy = open_store(&self.disk.clone_disk());
-        let failed_replicas = list_failed_replicas(&run_until_idle(&mut copy));
-        // A failed store removes the files of deleted replicas without logging the deletion.
+        let mut failed_replicas = list_failed_replicas(&run_until_idle(&mut copy));
+        // A failed store removes the files of deleted replicas without logging the deletion. Such a
+        // replica fails, or the blocks that bypassed the log are corrupt.
+        for replica in self.deleted_replicas.iter().filter(|_| self.store.get_failure().is_some()) {
+            if copy.get_state(*replica).is_some()
+                && !failed_replicas.contains(replica)
+                && scan_all_blocks(&mut copy, *replica, ScanMode::Contents)
+                    .iter()
+                    .any(|extent| extent.content == ExtentContent::Corrupt)
+            {
+                failed_replicas.push(*replica);
+            }
+        }
         assert!(
             failed_replicas
                 .iter()
@@ -346,8 +359,10 @@ impl Simulation {
     }
 }
 
-fn run_simulation(seed: u64) {
+/// Returns the amount of data that bypassed the log.
+fn run_simulation(seed: u64) -> u64 {
     let mut simulation = Simulation::new(seed);
+    let mut bypassed_bytes = 0;
     for _ in 0..8 {
         for _ in 0..simulation.random.random_range(0..800) {
             simulation.run_step();
@@ -358,16 +373,21 @@ fn run_simulation(seed: u64) {
                 simulation.run_step();
             }
         }
+        bypassed_bytes += simulation.store.get_statistics().bypassed_bytes;
         simulation.crash_store();
         simulation.recover_store();
     }
+    bypassed_bytes
 }
 
 #[test]
 fn store_matches_the_model_across_crashes() {
     let get_setting = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
     let first_seed: u64 = get_setting("VOLDRAIN_STORAGE_FIRST_SEED", 0);
+    let mut bypassed_bytes = 0;
     for seed in first_seed..first_seed + get_setting("VOLDRAIN_STORAGE_SEEDS", 300) {
-        assert!(std::panic::catch_unwind(|| run_simulation(seed)).is_ok(), "seed {seed} failed");
+        bypassed_bytes += std::panic::catch_unwind(|| run_simulation(seed))
+            .unwrap_or_else(|_| panic!("seed {seed} failed"));
     }
+    assert!(bypassed_bytes > 0, "no copy bypassed the log");
 }
