@@ -32,6 +32,8 @@ pub struct StoreConfig {
     pub max_open_files: usize,
     /// The most reads that wait for the disk at once.
     pub max_read_jobs: usize,
+    /// The number of recently read blocks whose checksums stay in memory, at 16 bytes each.
+    pub cached_checksum_count: usize,
 }
 
 impl Default for StoreConfig {
@@ -50,6 +52,7 @@ impl Default for StoreConfig {
             writeback_bytes: MIB / 4,
             max_open_files: 1024,
             max_read_jobs: 16,
+            cached_checksum_count: 1 << 18,
         }
     }
 }
@@ -71,6 +74,7 @@ impl StoreConfig {
             writeback_bytes: 16 << 10,
             max_open_files: 2,
             max_read_jobs: 4,
+            cached_checksum_count: 64,
         }
     }
 }

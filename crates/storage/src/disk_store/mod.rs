@@ -7,8 +7,10 @@
 //! - After a failed sync nothing more is written, so the log and the last checkpoint stay valid.
 
 mod checkpoint;
+mod checksum_cache;
 mod flush;
 mod open;
+mod read;
 mod replica;
 mod schedule;
 
@@ -21,6 +23,7 @@ use rustc_hash::FxHashMap;
 use voldrain_types::{ReplicaId, Timestamp, VolumeId};
 
 use self::checkpoint::Checkpointer;
+use self::checksum_cache::ChecksumCache;
 use self::flush::Flusher;
 use self::replica::Replica;
 use crate::disk::Disk;
@@ -42,6 +45,8 @@ pub struct StoreStatistics {
     pub checkpoint_count: u64,
     /// Reads that finished within `start_read`.
     pub cached_read_count: u64,
+    /// The cached reads that needed no metadata from the file.
+    pub checksum_hit_count: u64,
     pub disk_read_count: u64,
     /// Log syncs whose `Durable` event waited for a flush or a checkpoint.
     pub throttled_sync_count: u64,
@@ -65,6 +70,7 @@ pub struct DiskStore {
     replicas: FxHashMap<ReplicaId, Replica>,
     next_file_number: u64,
     log: LogWriter,
+    checksums: ChecksumCache,
     flusher: Flusher,
     checkpointer: Checkpointer,
     events: VecDeque<StoreEvent>,
@@ -143,8 +149,9 @@ impl DiskStore {
     fn apply_replica_record(&mut self, id: ReplicaId, record: &Record, is_in_file: bool) {
         let Some(replica) = self.replicas.get_mut(&id) else { return };
         let (was_clean, previous_bytes) = (replica.changes.is_empty(), replica.get_dirty_bytes());
-        self.flusher.zeroed_block_count =
-            replica.apply_record(record, is_in_file).saturating_add(self.flusher.zeroed_block_count);
+        self.flusher.zeroed_block_count = replica
+            .apply_record(record, is_in_file, &mut self.checksums)
+            .saturating_add(self.flusher.zeroed_block_count);
         self.flusher.dirty_bytes += replica.get_dirty_bytes() - previous_bytes;
         if was_clean && !replica.changes.is_empty() {
             self.flusher.dirty_replicas.push(id);
@@ -269,17 +276,15 @@ impl ReplicaStore for DiskStore {
     }
 
     fn start_read(&mut self, tag: u64, replica: ReplicaId, blocks: Range<u64>) {
-        let Some(snapshot) = self.replicas.get(&replica).map(|replica| replica.take_snapshot(blocks.clone()))
-        else {
-            return;
-        };
-        match snapshot.read_cached_blocks() {
+        match self.read_cached_blocks(replica, blocks.clone()) {
             Some(data) => {
-                self.disk.record_writeback_error(&snapshot.file);
                 self.statistics.cached_read_count += 1;
                 self.events.push_back(StoreEvent::ReadFinished { tag, result: Ok(data) });
             }
-            None => self.reads.push_back(ReadRequest { tag, replica, blocks }),
+            None if self.replicas.contains_key(&replica) => {
+                self.reads.push_back(ReadRequest { tag, replica, blocks })
+            }
+            None => {}
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
+use super::checksum_cache::ChecksumCache;
 use super::replica::{Replica, validate_record};
 use super::{DiskStore, Flusher};
 use crate::checkpoint::{CHECKPOINT_NAME, Checkpoint};
@@ -54,6 +55,7 @@ impl DiskStore {
 
     fn restore_checkpoint(disk: Arc<Disk>, checkpoint: Checkpoint) -> Self {
         let mut store = Self {
+            checksums: ChecksumCache::new(disk.config.cached_checksum_count),
             disk,
             replicas: Default::default(),
             next_file_number: checkpoint.next_file_number,

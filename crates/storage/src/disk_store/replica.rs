@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use voldrain_types::{BLOCK_SIZE, ReplicaId};
 
+use super::checksum_cache::{CacheOwner, ChecksumCache};
 use crate::disk::Disk;
 use crate::job::ReplicaFlush;
 use crate::replica::{Change, ChangeMap, DirtyRanges, FileIndex, ReplicaFile, Snapshot, UsedBlocks};
@@ -28,6 +29,7 @@ pub struct Replica {
     /// `Some` if the file was modified since the last checkpoint.
     pub unsynced_ranges: Option<DirtyRanges>,
     pub used_blocks: UsedBlocks,
+    pub cache_owner: CacheOwner,
     pub is_failed: bool,
 }
 
@@ -51,6 +53,7 @@ impl Replica {
             flushed_bytes: 0,
             changes: ChangeMap::default(),
             unsynced_ranges: None,
+            cache_owner: CacheOwner::default(),
             is_failed: false,
         }
     }
@@ -70,7 +73,7 @@ impl Replica {
 
     /// Returns the number of blocks that newly committed entries have zeroed. `is_in_file` says that
     /// the data of a `Record::Install` bypasses the log.
-    pub fn apply_record(&mut self, record: &Record, is_in_file: bool) -> u64 {
+    pub fn apply_record(&mut self, record: &Record, is_in_file: bool, checksums: &mut ChecksumCache) -> u64 {
         let mut zeroed_block_count = 0;
         let has_gaps = !self.state.gaps.is_empty();
         self.state.apply(record, |entry| {
@@ -86,6 +89,7 @@ impl Replica {
                 // A replica without gaps copies little, so its writes are not worth tracking.
                 self.used_blocks.insert_range(if has_gaps { blocks.clone() } else { ALL_BLOCKS });
             }
+            checksums.invalidate_blocks(&mut self.cache_owner, blocks.clone());
             self.changes.insert_change(Change {
                 blocks,
                 stamp: entry.position.sequence,
@@ -106,6 +110,7 @@ impl Replica {
             if !extent.blocks.is_empty() {
                 self.used_blocks.insert_range(extent.blocks.clone());
             }
+            checksums.invalidate_blocks(&mut self.cache_owner, extent.blocks.clone());
             self.changes.insert_change(Change {
                 blocks: extent.blocks.clone(),
                 stamp: extent.stamp,

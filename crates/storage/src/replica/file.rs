@@ -4,13 +4,14 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use voldrain_types::ReplicaId;
+use voldrain_types::{BLOCK_SIZE, ReplicaId};
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::FileIndex;
-use super::layout::{FILE_MAGIC, FileHeader};
-use crate::disk::{Disk, FORMAT_VERSION};
+use super::layout::{FILE_MAGIC, FileHeader, get_data_offset};
+use crate::disk::{Disk, FORMAT_VERSION, compute_checksum};
 use crate::error::add_context;
 use crate::{File, OpenOptions};
 
@@ -103,6 +104,13 @@ impl ReplicaFile {
             }
         }
         Ok(descriptor)
+    }
+
+    /// Returns the data of `block` if it is in the page cache and matches `checksum`.
+    pub fn read_cached_block(&self, block: u64, checksum: u32) -> Option<Bytes> {
+        let mut data = vec![0; BLOCK_SIZE];
+        self.get_open_descriptor()?.read_cached_at(&mut data, get_data_offset(block)).ok()?;
+        (compute_checksum(&data) == checksum).then(|| data.into())
     }
 
     fn close_descriptor(&self) {

@@ -213,3 +213,44 @@ fn fuzzed_log_is_refused_or_replayed_completely() {
     }
     assert!(refused_count > 100 && replayed_count > 100);
 }
+
+/// Reads `block` until a read uses its cached checksum.
+fn cache_checksum(store: &mut DiskStore, block: u64) {
+    let hit_count = store.get_statistics().checksum_hit_count;
+    let is_cached = (0..100).any(|_| {
+        read_blocks(store, REPLICA, block..block + 1).unwrap();
+        store.get_statistics().checksum_hit_count > hit_count
+    });
+    assert!(is_cached);
+}
+
+#[test]
+fn cached_checksum_does_not_hide_a_later_change() {
+    let changes = [
+        (Operation::Write { first_block: 0, data: build_data(2, 1) }, 2),
+        (Operation::Zero { first_block: 0, block_count: 1 << 20 }, 0),
+    ];
+    for (operation, expected_pattern) in changes {
+        let (_disk, mut store) = create_store(1);
+        commit_write(&mut store, REPLICA, 0, 1);
+        write_checkpoint(&mut store);
+        cache_checksum(&mut store, 0);
+        commit_operation(&mut store, REPLICA, operation);
+        for _ in 0..10 {
+            // No job runs, so the file keeps the old data.
+            store.start_read(0, REPLICA, 0..1);
+            let result = Ok(build_data(expected_pattern, 1));
+            assert_eq!(store.poll_event(), Some(StoreEvent::ReadFinished { tag: 0, result }));
+        }
+    }
+}
+
+#[test]
+fn block_with_a_cached_checksum_is_still_checked() {
+    let (disk, mut store) = create_checkpointed_store();
+    cache_checksum(&mut store, 0);
+    overwrite_file(&disk, REPLICA_FILE, DATA_OFFSET, &[0xff]);
+    for _ in 0..10 {
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Err(vec![0]));
+    }
+}
