@@ -94,13 +94,17 @@ pub struct ControllerStatus {
     pub software_version: String,
 }
 
-/// `POST /v1/recover-store`: continue from a store that was restored from a backup.
+/// `POST /v1/recover-store`: continue from a store that is, or may be, a backup. Exactly one field
+/// must be true.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RecoverStoreRequest {
-    /// Must be true: volumes, attachments and labels created after the backup are not in the store.
+    /// The store is a backup. Changes after it that no node knows of are lost.
     #[serde(default)]
     pub accept_rollback: bool,
+    /// The store is not a backup, so the controller need not wait for more nodes to attest it.
+    #[serde(default)]
+    pub assume_current: bool,
 }
 
 /// An entry of the durable event log.

@@ -1,4 +1,4 @@
-//! The data directory: `identity.json`, `seen-revision` and one `shard-N` directory for each shard.
+//! The data directory: `identity.json`, `seen-revision`, `inventory` and one `shard-N` directory for each shard.
 //!
 //! The identity is written before any shard directory exists, and names its cluster before any replica
 //! exists. One process at a time holds a lock on the directory.
@@ -12,12 +12,16 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 use voldrain_types::StoreRevision;
+use voldrain_types::control::Inventory;
 
 use crate::config::MAX_SHARD_COUNT;
 
 const FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE_NAME: &str = "identity.json";
 const REVISION_FILE_NAME: &str = "seen-revision";
+/// Holds a version byte, an `Inventory` in postcard, and the CRC-32C of both.
+const INVENTORY_FILE_NAME: &str = "inventory";
+const INVENTORY_VERSION: u8 = 1;
 const CORES_PER_DEFAULT_SHARD: usize = 8;
 const MAX_DEFAULT_SHARD_COUNT: usize = 8;
 
@@ -107,6 +111,34 @@ impl DataDirectory {
         write_identity(&self.path, &Identity { cluster: Some(cluster), ..self.identity.clone() })
     }
 
+    pub fn save_inventory(&self, inventory: &Inventory) -> Result<()> {
+        let mut bytes = postcard::to_extend(inventory, vec![INVENTORY_VERSION])?;
+        bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+        replace_file(&self.path, INVENTORY_FILE_NAME, &bytes)
+    }
+
+    pub fn load_inventory(&self) -> Result<Option<Inventory>> {
+        let path = self.path.join(INVENTORY_FILE_NAME);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let contents = bytes
+            .split_last_chunk()
+            .filter(|(contents, checksum)| crc_fast::crc32_iscsi(contents) == u32::from_le_bytes(**checksum));
+        match contents.and_then(|(contents, _)| contents.split_first()) {
+            Some((&INVENTORY_VERSION, payload)) => Ok(Some(postcard::from_bytes(payload)?)),
+            Some((version, _)) => bail!(
+                "{} has format version {version}, and this release supports only version {INVENTORY_VERSION}",
+                path.display()
+            ),
+            None => {
+                tracing::warn!(path = %path.display(), "ignoring a corrupt file, which the next snapshot replaces");
+                Ok(None)
+            }
+        }
+    }
+
     /// Overwrites part of one sector, which is atomic and needs no file system journal commit.
     pub fn save_revision(&self, revision: StoreRevision) -> std::io::Result<()> {
         self.revision_file.write_all_at(format!("{:020}\n", revision.0).as_bytes(), 0)?;
@@ -145,11 +177,16 @@ fn format_directory(path: &Path, node_name: &str, shard_count: Option<u16>) -> R
 }
 
 fn write_identity(directory: &Path, identity: &Identity) -> Result<()> {
-    let temporary_path = directory.join(format!("{IDENTITY_FILE_NAME}.new"));
+    let text = format!("{}\n", serde_json::to_string_pretty(identity)?);
+    replace_file(directory, IDENTITY_FILE_NAME, text.as_bytes())
+}
+
+fn replace_file(directory: &Path, name: &str, contents: &[u8]) -> Result<()> {
+    let temporary_path = directory.join(format!("{name}.new"));
     let mut file = File::create(&temporary_path)?;
-    file.write_all(format!("{}\n", serde_json::to_string_pretty(identity)?).as_bytes())?;
+    file.write_all(contents)?;
     file.sync_all()?;
-    fs::rename(temporary_path, directory.join(IDENTITY_FILE_NAME))?;
+    fs::rename(temporary_path, directory.join(name))?;
     Ok(File::open(directory)?.sync_all()?)
 }
 
@@ -179,6 +216,18 @@ mod tests {
         assert_eq!(directory.get_initial_cluster(), Some(cluster));
         assert_eq!(directory.get_initial_revision(), StoreRevision(42));
         assert_eq!(directory.get_shard_count(), 3);
+    }
+
+    #[test]
+    fn inventory_is_loaded_unless_it_is_corrupt() {
+        let root = create_directory();
+        let directory = DataDirectory::open(root.path(), "a", None).unwrap();
+        let inventory = Inventory { revision: StoreRevision(42), ..Inventory::default() };
+        directory.save_inventory(&inventory).unwrap();
+        assert_eq!(directory.load_inventory().unwrap(), Some(inventory));
+        let file = File::options().write(true).open(root.path().join(INVENTORY_FILE_NAME)).unwrap();
+        file.write_all_at(&[43], 2).unwrap();
+        assert_eq!(directory.load_inventory().unwrap(), None);
     }
 
     #[test]

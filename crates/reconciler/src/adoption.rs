@@ -1,4 +1,4 @@
-//! Repairs a store that was restored from a backup with the records that running nodes still hold.
+//! Repairs a store that was restored from a backup with the records that nodes still hold.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,7 +45,7 @@ impl Reconciler {
     /// Returns the number of volume records that it took from `reports`. The caller writes all volumes.
     pub(crate) fn adopt_inventories(&mut self, reports: &mut [Hello]) -> usize {
         // A later report replaces an earlier one.
-        reports.sort_by_key(|hello| hello.seen_revision);
+        reports.sort_by_key(|hello| hello.inventory.as_ref().map(|inventory| inventory.revision));
         let (mut hosts, mut volumes) =
             (BTreeMap::<_, &HostEntry>::new(), BTreeMap::<VolumeId, Arc<VolumeRecord>>::new());
         for inventory in reports.iter().filter_map(|hello| hello.inventory.as_ref()) {

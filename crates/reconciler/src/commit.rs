@@ -139,7 +139,7 @@ impl Reconciler {
             return None;
         }
         self.process(now);
-        let is_writable = !self.rollback.is_detected();
+        let is_writable = self.is_store_trusted();
         let is_batch_due = self.now >= self.writes.next_batch_at || !self.config.mechanisms.batching;
         if is_writable {
             // Moves join any transaction that starts anyway, or a stream of commands would starve them.

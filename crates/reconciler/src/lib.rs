@@ -14,6 +14,7 @@
 //! - Work follows changes: only volumes in the dirty queue are reconciled.
 
 mod adoption;
+mod attestation;
 mod commands;
 mod commit;
 mod config;
@@ -49,6 +50,7 @@ use voldrain_api::{self as api, ApiError};
 use voldrain_types::control::ControllerMessage;
 use voldrain_types::{HostId, NodeId, Timestamp, VolumeId};
 
+pub use attestation::RECENT_CONTACT_DURATION;
 pub use commands::{Command, Reply};
 pub use commit::{MAX_TRANSACTION_OPERATIONS, Transaction};
 pub use config::{Config, Mechanisms, PacingConfig};
@@ -107,6 +109,7 @@ pub struct Reconciler {
     detector: liveness::FailureDetector,
     rollout_progress: rollout::RolloutProgress,
     rollback: rollback::RollbackState,
+    pending_attestation: Option<attestation::PendingAttestation>,
     writes: commit::WriteQueue,
     publisher: publisher::Publisher,
     streams: FxHashMap<StreamId, NodeId>,

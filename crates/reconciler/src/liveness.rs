@@ -77,8 +77,9 @@ impl Reconciler {
         self.detector.next_check_at = self.now + CHECK_INTERVAL;
         if self.now >= self.detector.next_heartbeat_at {
             self.detector.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL;
+            let (revision, time_ms) = (self.publisher.get_revision(), self.get_unix_time_ms());
             for index in 0..self.node_ids.len() {
-                self.send_message(self.node_ids[index], ControllerMessage::Heartbeat);
+                self.send_message(self.node_ids[index], ControllerMessage::Heartbeat { revision, time_ms });
             }
         }
         if self.rollback.is_detected() {

@@ -42,6 +42,7 @@ impl Reconciler {
                 last_replica: Default::default(),
                 last_rollout: 0,
                 recovery: None,
+                unheard_nodes: Default::default(),
             },
         };
         let mut core = Self {
@@ -62,6 +63,7 @@ impl Reconciler {
             detector: FailureDetector::new(now, config.election_grace),
             rollout_progress: Default::default(),
             rollback: RollbackState::new(&cluster),
+            pending_attestation: None,
             writes: Default::default(),
             publisher: Publisher::new(cluster.id),
             streams: Default::default(),
@@ -91,6 +93,8 @@ impl Reconciler {
                 }
             }
         }
+        core.mark_nodes_unheard();
+        core.start_attestation();
         core.check_interrupted_recovery();
         core.index_rollout_waves();
         core.process(now);

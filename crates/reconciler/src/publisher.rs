@@ -55,6 +55,10 @@ impl Publisher {
         Self { cluster, ..Self::default() }
     }
 
+    pub fn get_revision(&self) -> StoreRevision {
+        self.revision
+    }
+
     pub fn list_volumes(&self, node: NodeId) -> Vec<VolumeId> {
         self.contents.get(&node).into_iter().flat_map(|contents| contents.volumes.iter().copied()).collect()
     }

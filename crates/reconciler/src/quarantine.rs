@@ -17,7 +17,6 @@ use crate::volume::Volume;
 
 /// The `target_run` of a quarantined volume. No process has it.
 pub(crate) const QUARANTINE_RUN: RunId = RunId(0);
-const MAX_LISTED_NODES: usize = 10;
 
 impl Volume {
     pub fn is_quarantined(&self) -> bool {
@@ -30,6 +29,7 @@ impl Reconciler {
         let inventories: FxHashMap<NodeId, &Inventory> = reports
             .iter()
             .filter_map(|hello| hello.inventory.as_deref())
+            .filter(|inventory| !inventory.is_saved)
             // A snapshot from this leader repeats the backup, so it confirms nothing.
             .filter(|inventory| self.nodes.get(&inventory.node).is_some_and(|node| !node.has_snapshot))
             .map(|inventory| (inventory.node, inventory))
@@ -127,16 +127,15 @@ impl Reconciler {
     }
 
     pub(crate) fn describe_quarantine(&self, override_hint: &str) -> String {
-        let mut missing = self.node_names.values().copied().filter(|id| !self.nodes[id].has_reported);
-        let names = self.join_node_names(missing.by_ref().take(MAX_LISTED_NODES));
+        let missing = self.node_names.values().copied().filter(|id| !self.nodes[id].has_reported);
+        let names = self.abbreviate_node_names(missing);
         if names.is_empty() {
             return format!(
                 "the store was restored from a backup, and no current replica is known yet; {override_hint}"
             );
         }
-        let suffix = if missing.next().is_some() { " and other nodes" } else { "" };
         format!(
-            "the store was restored from a backup, and a newer replica may be on {names}{suffix}; start each, \
+            "the store was restored from a backup, and a newer replica may be on {names}; start each, \
              run `voldrain delete node --force` if its disk is lost, or {override_hint}"
         )
     }

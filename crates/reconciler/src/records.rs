@@ -1,6 +1,6 @@
 //! The records of the control store and their encoding: a format version byte, then postcard.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -37,6 +37,16 @@ pub struct ClusterRecord {
     pub last_replica: ReplicaId,
     pub last_rollout: u64,
     pub recovery: Option<StoreRecovery>,
+    /// The nodes that have not connected since an election, with the store's position at that election.
+    /// Later transactions would otherwise hide a rollback of which such a node is the only evidence.
+    pub unheard_nodes: BTreeMap<NodeId, StorePosition>,
+}
+
+/// A point in the store's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StorePosition {
+    pub revision: StoreRevision,
+    pub last_replica: ReplicaId,
 }
 
 /// The latest recovery from a store rollback.

@@ -15,7 +15,7 @@ use voldrain_types::{
 use crate::commit::Priority;
 use crate::liveness::FailureDetector;
 use crate::quarantine::QUARANTINE_RUN;
-use crate::{ClusterRecord, Reconciler, RecordKey, StoreRecovery};
+use crate::{ClusterRecord, Reconciler, RecordKey, StorePosition, StoreRecovery};
 
 /// Exceeds the number of lost transactions that no connected node has seen.
 const REVISION_MARGIN: u64 = 1 << 20;
@@ -27,14 +27,14 @@ const NODE_IDENTIFIER_MARGIN: u32 = 1 << 11;
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct RollbackState {
-    /// The revision at which this leader started. No node can have seen a later one from another.
-    loaded_revision: StoreRevision,
+    /// Where this leader started. No node can have seen a later revision from another. After a
+    /// detection it is the position of the backup.
+    loaded: StorePosition,
     /// The highest revision or epoch that any node has reported.
     highest_seen: u64,
     /// The evidence, and what to do next.
     pub description: Option<String>,
     detected_at: Timestamp,
-    loaded_last_replica: ReplicaId,
     /// The latest `Hello` from each node name since the detection, preferring one with an inventory.
     reports: BTreeMap<String, Hello>,
     /// The peers in those inventories, merged because each lists the whole fleet.
@@ -46,8 +46,7 @@ pub(crate) struct RollbackState {
 impl RollbackState {
     pub fn new(cluster: &ClusterRecord) -> Self {
         Self {
-            loaded_revision: cluster.revision,
-            loaded_last_replica: cluster.last_replica,
+            loaded: StorePosition { revision: cluster.revision, last_replica: cluster.last_replica },
             highest_seen: 0,
             detected_at: Timestamp::ZERO,
             description: None,
@@ -61,8 +60,13 @@ impl RollbackState {
         self.description.is_some()
     }
 
-    fn record_hello(&mut self, mut hello: Hello) {
+    fn record_hello(&mut self, mut hello: Hello, backup_revision: StoreRevision) {
         if let Some(inventory) = &mut hello.inventory {
+            if inventory.is_saved && inventory.revision <= backup_revision {
+                // It may list nodes and volumes that were deleted before the backup.
+                inventory.peers.clear();
+                inventory.volumes.clear();
+            }
             self.peers.append(&mut inventory.peers);
         }
         if hello.inventory.is_some() || !self.has_inventory(&hello.name) {
@@ -76,6 +80,17 @@ impl RollbackState {
 }
 
 impl Reconciler {
+    pub(crate) fn mark_nodes_unheard(&mut self) {
+        let previous = &self.cluster.unheard_nodes;
+        let get_entry = |id: &NodeId| (*id, previous.get(id).copied().unwrap_or(self.rollback.loaded));
+        self.cluster.unheard_nodes = self.node_ids.iter().map(get_entry).collect();
+    }
+
+    fn get_backup_revision(&self) -> StoreRevision {
+        let interrupted = self.cluster.recovery.as_ref().filter(|recovery| !recovery.is_complete);
+        interrupted.map_or(self.rollback.loaded.revision, |recovery| recovery.backup_revision)
+    }
+
     /// Refuses a node whose data directory does not match this store.
     pub(crate) fn check_node_history(&mut self, id: Option<NodeId>, hello: &Hello) -> Result<(), String> {
         if let Some(cluster) = hello.cluster.filter(|&cluster| cluster != self.cluster.id) {
@@ -85,17 +100,16 @@ impl Reconciler {
                 hello.name, self.cluster.id
             ));
         }
-        let limit = match id {
-            Some(id) if !self.nodes[&id].has_snapshot => self.rollback.loaded_revision,
-            _ => self.cluster.revision,
-        };
+        let unheard_since = id.and_then(|id| self.cluster.unheard_nodes.get(&id)).copied();
+        let limit = unheard_since.map_or(self.cluster.revision, |position| position.revision);
         self.rollback.highest_seen = self.rollback.highest_seen.max(hello.seen_revision.0);
         if hello.seen_revision > limit {
+            self.rollback.loaded = self.rollback.loaded.min(unheard_since.unwrap_or(self.rollback.loaded));
             let (name, revision) = (&hello.name, hello.seen_revision);
             self.stop_committing(format!("{name} has seen revision {revision}, but the store had {limit}"));
         }
         if let Some(description) = self.rollback.description.clone() {
-            self.rollback.record_hello(hello.clone());
+            self.rollback.record_hello(hello.clone(), self.get_backup_revision());
             return Err(description);
         }
         // A node that joined in a lost transaction may hold the latest replicas of some volumes.
@@ -110,6 +124,10 @@ impl Reconciler {
                 hello.name
             ));
         }
+        let Some(id) = id else { return self.describe_attestation().map_or(Ok(()), Err) };
+        // The transaction that precedes the node's snapshot makes this durable.
+        self.cluster.unheard_nodes.remove(&id);
+        self.record_attestation(id, hello);
         Ok(())
     }
 
@@ -135,6 +153,7 @@ impl Reconciler {
         tracing::error!("{description}");
         self.rollback.description = Some(description.clone());
         self.rollback.detected_at = self.now;
+        self.pending_attestation = None;
         self.next_admission_at = None;
         self.change_count += 1;
         // A deposed leader sees the same evidence. This transaction fails in that case.
@@ -163,11 +182,20 @@ impl Reconciler {
         actor: &str,
         request: &RecoverStoreRequest,
     ) -> Result<(), ApiError> {
-        if !request.accept_rollback {
+        if request.accept_rollback == request.assume_current {
             return Err(ApiError::new(
                 ErrorKind::Unsafe,
-                "accept_rollback must be true: changes after the backup that no running node knows of are lost",
+                "exactly one of accept_rollback and assume_current must be true: the first loses the changes \
+                 after the backup that no node knows of, and the second serves old data if the store is a backup",
             ));
+        }
+        if request.assume_current {
+            self.assume_store_current(actor);
+            let description = self.rollback.description.clone();
+            return description.map_or(Ok(()), |message| Err(ApiError::new(ErrorKind::Conflict, message)));
+        }
+        if self.pending_attestation.is_some() {
+            self.stop_committing(format!("{actor} has declared it a backup"));
         }
         if !self.rollback.is_detected() {
             return Ok(());
@@ -181,14 +209,12 @@ impl Reconciler {
             ));
         }
         self.rollback.description = None;
+        let backup_revision = self.get_backup_revision();
         let cluster = &mut self.cluster;
         let revision = cluster.revision.0.max(self.rollback.highest_seen) + REVISION_MARGIN;
         let identifier_floor = revision * IDENTIFIERS_PER_REVISION;
         let previous = cluster.recovery.take();
-        let interrupted = previous.as_ref().filter(|recovery| !recovery.is_complete);
-        let backup_revision =
-            interrupted.map_or(self.rollback.loaded_revision, |recovery| recovery.backup_revision);
-        let first_preserved = previous.map_or(self.rollback.loaded_last_replica.next(), |recovery| {
+        let first_preserved = previous.map_or(self.rollback.loaded.last_replica.next(), |recovery| {
             *recovery.preserved_replicas.start()
         });
         let preserved_replicas = first_preserved..=ReplicaId(identifier_floor);
@@ -198,7 +224,8 @@ impl Reconciler {
         cluster.last_replica.0 = cluster.last_replica.0.max(identifier_floor);
         cluster.last_host.0 += HOST_IDENTIFIER_MARGIN;
         cluster.last_node.0 += NODE_IDENTIFIER_MARGIN;
-        self.rollback.loaded_revision = cluster.revision;
+        cluster.unheard_nodes.clear();
+        self.rollback.loaded.revision = cluster.revision;
         self.detector = FailureDetector::new(self.now, self.config.election_grace);
 
         let mut reports = Vec::from_iter(std::mem::take(&mut self.rollback.reports).into_values());

@@ -209,7 +209,7 @@ impl Reconciler {
             entries: entries.collect(),
             late_node_timeout,
             message: None,
-            started_at_ms: self.config.unix_time_at_origin_ms + self.now.as_millis() as u64,
+            started_at_ms: self.get_unix_time_ms(),
         })
     }
 

@@ -134,8 +134,8 @@ impl Reconciler {
     /// Sends snapshots to the nodes for which a transaction has confirmed leadership (I9).
     pub(crate) fn admit_joining_nodes(&mut self) {
         self.next_admission_at = None;
-        if self.writes.is_pending(RecordKey::Cluster) {
-            // A snapshot would contain epochs from the backup.
+        if !self.is_store_trusted() || self.writes.is_pending(RecordKey::Cluster) {
+            // A snapshot might contain epochs from a backup.
             return;
         }
         let mut admitted = Vec::new();

@@ -2,8 +2,10 @@
 //!
 //! The monitor keeps the records of the lost transactions, so it sees an epoch that is handed out twice.
 
+use std::time::Duration;
+
 use voldrain_api as api;
-use voldrain_reconciler::{Command, Record, RecordKey};
+use voldrain_reconciler::{ClusterRecord, Command, RECENT_CONTACT_DURATION, Record};
 use voldrain_types::StoreRevision;
 
 use crate::{Failure, Machine, World};
@@ -13,45 +15,95 @@ impl World {
         self.store_backup = Some(self.environment.store.records.clone());
     }
 
-    fn get_backup_revision(&self) -> Option<StoreRevision> {
-        match Record::decode(self.store_backup.as_ref()?.get(&RecordKey::Cluster)?) {
-            Ok(Record::Cluster(cluster)) => Some(cluster.revision),
-            _ => None,
+    fn decode_backup(&self) -> Vec<Record> {
+        let encoded_records = self.store_backup.iter().flat_map(|backup| backup.values());
+        encoded_records.map(|bytes| Record::decode(bytes).expect("a stored record decodes")).collect()
+    }
+
+    /// Returns the running nodes that have seen a later revision than the backup's, each with whether
+    /// the backup requires one of its replicas.
+    fn list_rollback_witnesses(&self, records: &[Record], revision: StoreRevision) -> Vec<(usize, bool)> {
+        let has_required_member = |node| {
+            records.iter().any(|record| {
+                matches!(record, Record::Volume(volume) if volume.record.iter_required_members().any(|member| member.node == node))
+            })
+        };
+        let witnesses = self.nodes.iter().filter(|(_, node)| node.disk.seen_revision > revision);
+        witnesses
+            .map(|(index, node)| {
+                (*index, node.disk.inventory.as_ref().is_some_and(|saved| has_required_member(saved.node)))
+            })
+            .collect()
+    }
+
+    /// Replaces the store by the backup while the controllers are down for `downtime`.
+    pub fn replace_store(&mut self, downtime: Duration) -> Result<(), Failure> {
+        tracing::info!(time = ?self.environment.now, "the store is restored");
+        let controller_count = self.environment.settings.controller_count;
+        (0..controller_count).for_each(|index| self.kill_controller(index));
+        self.run_for(downtime)?;
+        self.environment.store.records = self.store_backup.take().expect("the store was backed up");
+        self.environment.monitor.coverage.store_rollback_count += 1;
+        // Labels return to their state in the backup.
+        self.label_commands.clear();
+        self.heal_network();
+        (0..controller_count).for_each(|index| self.start_controller(index));
+        Ok(())
+    }
+
+    fn pause_only(&mut self, is_paused: impl Fn(usize) -> bool) {
+        for machine in self.list_machines() {
+            self.set_paused(machine, matches!(machine, Machine::Node(index) if is_paused(index)));
         }
     }
 
     /// Restarts the controllers on the backup, and waits until the leader detects the rollback. Does
     /// nothing and returns false if no running node has seen a later revision than the backup's.
     ///
-    /// A leader cannot detect a rollback from the other nodes, so they are paused until it has.
+    /// Where the attestation covers the case, the leader first hears only from the other nodes.
+    /// Otherwise it first hears only from these.
     pub fn restore_store(&mut self) -> Result<bool, Failure> {
-        let Some(revision) = self.get_backup_revision() else { return Ok(false) };
-        let outdated = self.nodes.iter().filter(|(_, node)| node.disk.seen_revision <= revision);
-        let outdated_nodes = Vec::from_iter(outdated.map(|(index, _)| Machine::Node(*index)));
-        if outdated_nodes.len() == self.nodes.len() {
+        let records = self.decode_backup();
+        let Some(&Record::Cluster(ClusterRecord { revision, .. })) = records.first() else {
+            return Ok(false);
+        };
+        let witnesses = self.list_rollback_witnesses(&records, revision);
+        if witnesses.is_empty() {
             return Ok(false);
         }
-        tracing::info!(time = ?self.environment.now, %revision, "the store is restored");
-        let controller_count = self.environment.settings.controller_count;
-        (0..controller_count).for_each(|index| self.kill_controller(index));
-        self.environment.store.records = self.store_backup.take().expect("checked above");
-        self.environment.monitor.coverage.store_rollback_count += 1;
-        // Labels return to their state in the backup.
-        self.label_commands.clear();
-        self.heal_network();
-        for machine in self.list_machines() {
-            self.set_paused(machine, outdated_nodes.contains(&machine));
+        let is_witness = |index| witnesses.iter().any(|(other, _)| *other == index);
+        if witnesses.len() >= 2 && witnesses.iter().any(|(_, is_required)| *is_required) {
+            let has_other_nodes = witnesses.len() < self.environment.settings.node_count;
+            let downtime = if has_other_nodes {
+                RECENT_CONTACT_DURATION + Duration::from_secs(1)
+            } else {
+                Duration::ZERO
+            };
+            let outdated = self.offline_disks.iter().filter(|(_, disk)| disk.seen_revision <= revision);
+            let outdated_nodes = Vec::from_iter(outdated.map(|(index, _)| *index));
+            self.replace_store(downtime)?;
+            self.pause_only(is_witness);
+            if has_other_nodes {
+                outdated_nodes.into_iter().for_each(|index| self.start_node(index));
+                self.run_for(Duration::from_secs(8))?;
+            }
+        } else {
+            self.replace_store(Duration::ZERO)?;
+            self.pause_only(|index| !is_witness(index));
+            self.wait_for_rollback_detection()?;
         }
-        (0..controller_count).for_each(|index| self.start_controller(index));
+        self.pause_only(|_| false);
+        self.wait_for_rollback_detection().map(|()| true)
+    }
+
+    pub fn wait_for_rollback_detection(&mut self) -> Result<(), Failure> {
         self.wait_for_core(|core| {
             core.get_summary().store_rollback.is_none().then(|| "the rollback is not detected".to_owned())
-        })?;
-        outdated_nodes.into_iter().for_each(|machine| self.set_paused(machine, false));
-        Ok(true)
+        })
     }
 
     pub fn recover_store(&mut self) -> Result<(), Failure> {
-        let request = api::RecoverStoreRequest { accept_rollback: true };
+        let request = api::RecoverStoreRequest { accept_rollback: true, assume_current: false };
         self.run_command(|world| world.submit_command(Command::RecoverStore(request.clone()))).map(drop)
     }
 }

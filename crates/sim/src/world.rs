@@ -258,7 +258,7 @@ impl World {
     /// Remembers the disk of a node as it would be after a power loss now.
     pub fn copy_disk(&mut self, index: usize) {
         let disk = self.nodes.get(&index).map_or_else(|| &self.offline_disks[&index], |node| &node.disk);
-        let copy = NodeDisk { file_system: disk.file_system.clone_disk(), ..*disk };
+        let copy = NodeDisk { file_system: disk.file_system.clone_disk(), ..disk.clone() };
         copy.file_system.lose_power();
         self.disk_copies.insert(index, copy);
     }

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::{
-    HostId, NodeId, Position, ReplicaId, ReplicaStatus, RunId, StoreRevision, TargetStatus, VerifyReport,
-    VolumeId, VolumeRecord,
+    Attachment, HostId, Member, NodeId, Position, ReplicaId, ReplicaStatus, RunId, StoreRevision,
+    TargetStatus, VerifyReport, VolumeId, VolumeRecord,
 };
 
 /// The interval between a node's heartbeats.
@@ -35,13 +35,15 @@ pub struct Hello {
     pub cluster: Option<Uuid>,
     /// The newest revision that the node has seen. A store behind it was rolled back.
     pub seen_revision: StoreRevision,
+    /// The `time_ms` of the last controller heartbeat that this run received.
+    pub last_heartbeat_ms: Option<u64>,
     pub failure_domain: String,
     pub capacity_bytes: u64,
     pub shard_count: u16,
     pub replication_endpoint: Endpoint,
     pub nvme_endpoint: Endpoint,
     pub software_version: String,
-    /// Sent after a refusal, by a run that has had a snapshot.
+    /// Sent after a refusal.
     pub inventory: Option<Box<Inventory>>,
 }
 
@@ -49,6 +51,10 @@ pub struct Hello {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
     pub node: NodeId,
+    /// The revision of the last update that it includes.
+    pub revision: StoreRevision,
+    /// An earlier run saved it, so its epochs and members may be outdated, and it has no hosts.
+    pub is_saved: bool,
     pub peers: BTreeMap<NodeId, Peer>,
     pub hosts: BTreeMap<HostId, HostEntry>,
     pub volumes: BTreeMap<VolumeId, Arc<VolumeRecord>>,
@@ -59,7 +65,25 @@ impl Inventory {
         Self { node, ..Self::default() }
     }
 
+    /// Returns the part to keep on disk, unless `saved` has the same nodes, volumes, sizes and
+    /// attachments. Moves and deltas change none of those, so a drain causes no write.
+    pub fn build_saved_form(&self, saved: Option<&Self>) -> Option<Self> {
+        let is_unchanged = saved.is_some_and(|saved| {
+            self.peers.keys().eq(saved.peers.keys()) && self.iter_definitions().eq(saved.iter_definitions())
+        });
+        // Hosts have secrets, which stay off the nodes' disks.
+        (!is_unchanged).then(|| Self { is_saved: true, hosts: BTreeMap::new(), ..self.clone() })
+    }
+
+    fn iter_definitions(&self) -> impl Iterator<Item = (VolumeId, u64, &[Attachment])> {
+        let records = self.volumes.values();
+        records
+            .filter(|record| record.find_member(self.node).is_some_and(Member::is_full))
+            .map(|record| (record.id, record.size_bytes, &record.attachments[..]))
+    }
+
     pub fn apply_update(&mut self, update: &Update) {
+        self.revision = update.revision;
         self.peers.extend(update.peers.iter().map(|peer| (peer.id, peer.clone())));
         for id in &update.removed_peers {
             self.peers.remove(id);
@@ -203,8 +227,13 @@ pub enum ControllerMessage {
     Refused {
         reason: String,
     },
-    /// Lets the node detect a frozen controller.
-    Heartbeat,
+    /// Lets the node detect a frozen controller, and a later leader detect a restored store.
+    Heartbeat {
+        /// The latest committed revision, which counts as seen.
+        revision: StoreRevision,
+        /// The leader's Unix time.
+        time_ms: u64,
+    },
     /// This run is retired, or cannot be retired by waiting. The node may exit.
     ShutdownPermitted,
     /// Asks the volume's target to compare its replicas.

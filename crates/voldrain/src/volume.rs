@@ -165,11 +165,14 @@ pub enum RecoverCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
-    /// Continue from a control store that was restored from a backup
+    /// Continue from a control store that is, or may be, a backup
     Store {
         /// Confirm that changes made after the backup are not in the store
         #[arg(long)]
         accept_rollback: bool,
+        /// Confirm that the store is not a backup, and stop waiting for nodes to show that
+        #[arg(long, conflicts_with = "accept_rollback")]
+        assume_current: bool,
     },
 }
 
@@ -219,8 +222,9 @@ impl VolumeCommand {
                 client.recover_volume(&name, &RecoverRequest { from_node, accept_data_loss }).await?;
                 (name, wait)
             }
-            Self::Recover(RecoverCommand::Store { accept_rollback }) => {
-                let summary = client.recover_store(&RecoverStoreRequest { accept_rollback }).await?;
+            Self::Recover(RecoverCommand::Store { accept_rollback, assume_current }) => {
+                let summary =
+                    client.recover_store(&RecoverStoreRequest { accept_rollback, assume_current }).await?;
                 return context
                     .output
                     .print(&summary, || format!("the store is at revision {}", summary.revision));

@@ -82,7 +82,7 @@ async fn get_cluster(session: Session) -> HttpResult<ClusterSummary> {
     session.read_state(|state| Ok(state.build_summary())).await
 }
 
-/// Continue from a store that was restored from a backup
+/// Continue from a store that is, or may be, a backup
 #[utoipa::path(post, path = "/v1/recover-store", tag = "cluster", request_body = RecoverStoreRequest,
     responses((status = OK, body = ClusterSummary)))]
 async fn recover_store(

@@ -112,7 +112,10 @@ async fn store_restored_from_a_backup_is_detected_and_reuses_no_epoch() {
     let client = &cluster.client;
     wait_until("the rollback to be detected", async || client.get_cluster().await.ok()?.store_rollback).await;
     assert!(client.cordon(&build_label_request("node-0", "refused")).await.is_err());
-    client.recover_store(&RecoverStoreRequest { accept_rollback: true }).await.unwrap();
+    client
+        .recover_store(&RecoverStoreRequest { accept_rollback: true, assume_current: false })
+        .await
+        .unwrap();
     assert_condition(client, Condition::VolumesReady { volumes: vec![name.clone()] }).await;
     assert!(client.get_volume(&name).await.unwrap().epoch > used_epoch);
 }

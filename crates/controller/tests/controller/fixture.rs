@@ -33,5 +33,10 @@ async fn store_of_release_0_1_0_is_readable_and_writable() {
         events.iter().any(|event| event.kind == "switchover" && event.volume.as_deref() == Some("database"))
     );
 
+    // No node is running to attest the store.
+    client
+        .recover_store(&RecoverStoreRequest { assume_current: true, accept_rollback: false })
+        .await
+        .unwrap();
     assert!(client.delete_volume("database").await.unwrap().existed);
 }

@@ -24,7 +24,7 @@ use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::task::spawn_local;
 use uuid::Uuid;
 use voldrain_transport::Credentials;
-use voldrain_types::control::{Hello, Peer, Update};
+use voldrain_types::control::{Hello, Inventory, Peer, Update};
 use voldrain_types::{HostId, NodeId, RunId, StoreRevision};
 
 use crate::config::NodeConfig;
@@ -35,7 +35,7 @@ use crate::shard::{ShardEvent, ShardSet};
 const MAX_HANDSHAKE_COUNT: usize = 1024;
 const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const REVISION_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_PROBE_COUNT: u32 = 3;
@@ -48,12 +48,13 @@ struct ClusterView {
     node: Option<NodeId>,
     peers: FxHashMap<NodeId, Peer>,
     hosts_by_nqn: FxHashMap<String, HostId>,
-    inventory: voldrain_types::control::Inventory,
+    /// Until the first snapshot of this run, the one that an earlier run saved.
+    inventory: Option<Inventory>,
 }
 
 impl ClusterView {
     fn apply_update(&mut self, update: &Update) {
-        self.inventory.apply_update(update);
+        self.inventory.iter_mut().for_each(|inventory| inventory.apply_update(update));
         self.peers.extend(update.peers.iter().map(|peer| (peer.id, peer.clone())));
         for node in &update.removed_peers {
             self.peers.remove(node);
@@ -73,6 +74,7 @@ struct Node {
     shards: ShardSet,
     view: watch::Sender<ClusterView>,
     seen_revision: watch::Sender<StoreRevision>,
+    last_heartbeat_ms: Cell<Option<u64>>,
     outbox: RefCell<report::Outbox>,
     outbox_changed: Notify,
     has_controller: Cell<bool>,
@@ -123,6 +125,7 @@ pub(crate) async fn serve(
 ) -> Result<()> {
     let hello = Hello {
         inventory: None,
+        last_heartbeat_ms: None,
         name: config.name.clone(),
         run,
         cluster: directory.get_initial_cluster(),
@@ -138,8 +141,13 @@ pub(crate) async fn serve(
     };
     tracing::info!(name = hello.name, %run, shard_count = hello.shard_count, "node started");
     let node = Rc::new(Node {
-        view: watch::Sender::new(ClusterView { cluster: hello.cluster, ..Default::default() }),
+        view: watch::Sender::new(ClusterView {
+            cluster: hello.cluster,
+            inventory: directory.load_inventory()?,
+            ..Default::default()
+        }),
         seen_revision: watch::Sender::new(hello.seen_revision),
+        last_heartbeat_ms: Cell::new(None),
         outbox: RefCell::new(report::Outbox::new(hello.shard_count)),
         outbox_changed: Notify::new(),
         has_controller: Cell::new(false),
@@ -156,6 +164,7 @@ pub(crate) async fn serve(
         spawn_local(accept_connections(node.clone(), listener, endpoint::serve_connection));
     }
     spawn_local(save_revisions(node.clone()));
+    spawn_local(save_inventories(node.clone()));
     service_manager::notify("READY=1\nSTATUS=Waiting for a controller");
     let result = tokio::select! {
         result = stream::follow_controllers(&node, hello) => result,
@@ -214,7 +223,33 @@ async fn save_revisions(node: Rc<Node>) {
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || directory.save_revision(revision)).await {
             tracing::error!(%error, %revision, "cannot save the seen revision");
         }
-        tokio::time::sleep(REVISION_SAVE_INTERVAL).await;
+        tokio::time::sleep(SAVE_INTERVAL).await;
+    }
+}
+
+/// Saves what a restored control store needs to list the nodes and volumes that are newer than its backup.
+async fn save_inventories(node: Rc<Node>) {
+    let mut views = node.view.subscribe();
+    let mut saved = views.borrow().inventory.clone();
+    while views.changed().await.is_ok() {
+        let changed = views
+            .borrow_and_update()
+            .inventory
+            .as_ref()
+            .and_then(|inventory| inventory.build_saved_form(saved.as_ref()));
+        if let Some(inventory) = changed {
+            let directory = node.directory.clone();
+            match tokio::task::spawn_blocking(move || {
+                directory.save_inventory(&inventory).map(|()| inventory)
+            })
+            .await
+            {
+                Ok(Ok(inventory)) => saved = Some(inventory),
+                Ok(Err(error)) => tracing::error!(%error, "cannot save the inventory"),
+                Err(_) => return,
+            }
+        }
+        tokio::time::sleep(SAVE_INTERVAL).await;
     }
 }
 

@@ -130,10 +130,17 @@ async fn open_session(
     let mut stream: ControlStream = voldrain_transport::frame_messages(stream);
     let own_cluster = node.view.borrow().cluster;
     let seen_revision = *node.seen_revision.borrow();
-    let has_inventory = std::mem::take(was_refused) && node.view.borrow().node.is_some();
-    let inventory = has_inventory.then(|| Box::new(node.view.borrow().inventory.clone()));
+    let inventory =
+        std::mem::take(was_refused).then(|| node.view.borrow().inventory.clone()).flatten().map(Box::new);
+    let last_heartbeat_ms = node.last_heartbeat_ms.get();
     stream
-        .send(NodeMessage::Hello(Hello { cluster: own_cluster, seen_revision, inventory, ..hello.clone() }))
+        .send(NodeMessage::Hello(Hello {
+            cluster: own_cluster,
+            seen_revision,
+            last_heartbeat_ms,
+            inventory,
+            ..hello.clone()
+        }))
         .await?;
     loop {
         let message = timeout(SILENCE_TIMEOUT, stream.next()).await.context("no snapshot arrived")?;
@@ -150,7 +157,7 @@ async fn open_session(
                 );
                 return Ok(Session { endpoint_index, stream, cluster, node: node_id, update });
             }
-            ControllerMessage::Heartbeat => {}
+            ControllerMessage::Heartbeat { .. } => {}
             ControllerMessage::Refused { reason } => {
                 *was_refused = true;
                 bail!("refused: {reason}")
@@ -170,7 +177,7 @@ async fn apply_snapshot(node: &Node, cluster: Uuid, node_id: NodeId, update: Upd
         let result = tokio::task::spawn_blocking(move || directory.save_cluster(cluster)).await?;
         result.context("cannot record the cluster in the data directory")?;
     }
-    let inventory = Inventory::new(node_id);
+    let inventory = Some(Inventory::new(node_id));
     let mut view =
         ClusterView { cluster: Some(cluster), node: Some(node_id), inventory, ..Default::default() };
     view.apply_update(&update);
@@ -221,7 +228,13 @@ async fn receive_messages(
             ControllerMessage::ShutdownPermitted if node.is_shutting_down.get() => {
                 node.shutdown_permitted.notify_one();
             }
-            ControllerMessage::ShutdownPermitted | ControllerMessage::Heartbeat => {}
+            ControllerMessage::ShutdownPermitted => {}
+            ControllerMessage::Heartbeat { revision, time_ms } => {
+                node.last_heartbeat_ms.set(Some(time_ms));
+                if revision > *node.seen_revision.borrow() {
+                    node.seen_revision.send_replace(revision);
+                }
+            }
             ControllerMessage::Refused { reason } => bail!("refused: {reason}"),
             ControllerMessage::Snapshot { cluster, node: node_id, update } => {
                 let is_same_node =

@@ -133,10 +133,12 @@ impl Reconciler {
             let message = format!("{MAX_PENDING_COMMANDS} commands are pending already; try again later");
             return Err(ApiError::new(ErrorKind::Unavailable, message));
         }
-        if let Some(description) = &self.rollback.description
-            && !matches!(command, Command::RecoverStore(_))
-        {
-            return Err(ApiError::new(ErrorKind::Conflict, description.clone()));
+        if !matches!(command, Command::RecoverStore(_)) {
+            if let Some(description) = &self.rollback.description {
+                return Err(ApiError::new(ErrorKind::Conflict, description.clone()));
+            } else if let Some(description) = self.describe_attestation() {
+                return Err(ApiError::new(ErrorKind::Unavailable, description));
+            }
         }
         let accepted = match command {
             Command::Apply(request) => self.apply_volumes(actor, &request),

@@ -147,7 +147,10 @@ impl Reconciler {
                 "accept_data_loss must be true: acknowledged writes that this replica lacks are lost";
             return Err(ApiError::new(ErrorKind::Unsafe, message));
         }
-        if record.target_node == source && volume.health != api::VolumeHealth::Unavailable {
+        if record.target_node == source
+            && volume.health != api::VolumeHealth::Unavailable
+            && !volume.is_quarantined()
+        {
             return accept_volume(id, name);
         }
         if matches!(volume.health, api::VolumeHealth::Healthy | api::VolumeHealth::Degraded) {

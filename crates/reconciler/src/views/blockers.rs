@@ -175,6 +175,9 @@ impl Reconciler {
         if volume.health == VolumeHealth::Healthy {
             return None;
         }
+        if let Some(description) = self.describe_attestation() {
+            return Some(description);
+        }
         let record = volume.get_record();
         let list_nodes = |predicate: &dyn Fn(&Member) -> bool| {
             self.join_node_names(

@@ -15,6 +15,8 @@ use crate::host::Host;
 use crate::node::Node;
 use crate::volume::Volume;
 
+const MAX_LISTED_NODES: usize = 10;
+
 fn get_range_after(after: Option<&String>) -> (Bound<String>, Bound<String>) {
     (after.cloned().map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
 }
@@ -95,6 +97,7 @@ impl Reconciler {
             pending_move_count: self.count_pending_moves(),
             counters: self.counters,
             store_rollback: self.describe_rollback(),
+            warnings: Vec::from_iter(self.describe_attestation()),
             ..Default::default()
         };
         for node in self.node_names.values().map(|id| &self.nodes[id]) {
@@ -134,6 +137,12 @@ impl Reconciler {
 
     pub(crate) fn join_node_names(&self, nodes: impl Iterator<Item = NodeId>) -> String {
         nodes.map(|id| self.get_node_name(id)).collect::<Vec<_>>().join(", ")
+    }
+
+    /// Like `join_node_names`, for a list that can be as long as the fleet.
+    pub(crate) fn abbreviate_node_names(&self, mut nodes: impl Iterator<Item = NodeId>) -> String {
+        let names = self.join_node_names(nodes.by_ref().take(MAX_LISTED_NODES));
+        if nodes.next().is_some() { names + " and other nodes" } else { names }
     }
 
     fn build_path(&self, node: NodeId) -> Option<api::Path> {

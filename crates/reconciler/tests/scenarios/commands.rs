@@ -130,6 +130,7 @@ fn namespace_identifier_is_not_reused_after_a_detach_and_a_restart() {
     model.create_volume(&[0, 1, 2]);
     model.execute(build_detach(false)).unwrap();
     model.restart_controller();
+    model.wait_until_healthy();
     model
         .execute(Command::Attach {
             volume: "volume".into(),

@@ -38,7 +38,8 @@ pub struct ModelNode {
     pub cluster: Option<Uuid>,
     pub assignments: BTreeMap<VolumeId, Assignment>,
     pub preserved_replicas: Option<std::ops::RangeInclusive<ReplicaId>>,
-    inventory: Option<Box<Inventory>>,
+    pub inventory: Option<Box<Inventory>>,
+    last_heartbeat_ms: Option<u64>,
     run: RunId,
     stream: Option<StreamId>,
     id: Option<NodeId>,
@@ -139,7 +140,9 @@ impl Model {
             node.is_running = true;
             node.is_shutdown_permitted = false;
             node.run = run;
-            node.inventory = None;
+            node.inventory =
+                node.inventory.take().and_then(|inventory| inventory.build_saved_form(None)).map(Box::new);
+            node.last_heartbeat_ms = None;
         });
     }
 
@@ -300,7 +303,11 @@ impl Model {
             ControllerMessage::Verify { request_id, .. } => {
                 return self.verify_requests.push((stream, request_id));
             }
-            ControllerMessage::Heartbeat => return,
+            ControllerMessage::Heartbeat { .. } if node.is_cut_off || node.frozen_since.is_some() => return,
+            ControllerMessage::Heartbeat { revision, time_ms } => {
+                node.seen_revision = revision;
+                return node.last_heartbeat_ms = Some(time_ms);
+            }
         };
         for assignment in &update.assignments {
             assert_eq!(
@@ -363,6 +370,7 @@ impl Model {
                 run: node.run,
                 cluster: node.cluster,
                 seen_revision: node.seen_revision,
+                last_heartbeat_ms: node.last_heartbeat_ms,
                 failure_domain: node.failure_domain.clone(),
                 capacity_bytes: NODE_CAPACITY,
                 shard_count: 1,
@@ -386,7 +394,7 @@ impl Model {
 
     fn build_report(&mut self, index: usize, id: NodeId) -> Report {
         let mut report = self.nodes[index].report.take().unwrap_or_default();
-        report.applied_revision = self.nodes[index].seen_revision;
+        report.applied_revision = self.nodes[index].inventory.as_ref().unwrap().revision;
         for volume in std::mem::take(&mut self.nodes[index].dirty_volumes) {
             let node = &self.nodes[index];
             let Some(Assignment { record, should_prepare }) = node.assignments.get(&volume) else { continue };

@@ -3,7 +3,7 @@ use std::time::Duration;
 use voldrain_api::{self as api, ErrorKind, NodeState};
 use voldrain_reconciler::{Command, LoadError, Record};
 
-use crate::model::Model;
+use crate::model::{Model, ModelNode};
 use crate::operator::*;
 
 /// Returns a cluster whose store was replaced by a backup, and the highest epoch used before that.
@@ -20,18 +20,27 @@ fn restore_backup() -> (Model, u64) {
 }
 
 fn build_recovery(accept_rollback: bool) -> Command {
-    Command::RecoverStore(api::RecoverStoreRequest { accept_rollback })
+    Command::RecoverStore(api::RecoverStoreRequest { accept_rollback, assume_current: false })
+}
+
+/// Returns the stored records without the list of unheard nodes, which every election writes.
+fn decode_store(model: &Model) -> Vec<Record> {
+    let mut records = Vec::from_iter(model.store.values().map(|bytes| Record::decode(bytes).unwrap()));
+    if let Record::Cluster(cluster) = &mut records[0] {
+        cluster.unheard_nodes.clear();
+    }
+    records
 }
 
 #[test]
 fn rolled_back_store_commits_nothing_and_sends_nothing() {
     let (mut model, _) = restore_backup();
-    let (store, assignments) = (model.store.clone(), model.nodes[1].assignments.clone());
+    let (store, assignments) = (decode_store(&model), model.nodes[1].assignments.clone());
     model.run_for(Duration::from_secs(60));
     assert!(model.core.get_summary().store_rollback.is_some());
     assert_eq!(model.apply(vec![build_spec("new", &[])]).unwrap_err().kind, ErrorKind::Conflict);
     assert_eq!(model.execute(build_recovery(false)).unwrap_err().kind, ErrorKind::Unsafe);
-    assert!(model.store == store && model.nodes[1].assignments == assignments);
+    assert!(decode_store(&model) == store && model.nodes[1].assignments == assignments);
 }
 
 #[test]
@@ -115,6 +124,7 @@ fn recovery_preserves_the_replicas_that_no_node_can_describe() {
     let mut model = Model::new(6, 6);
     restore_backup_after_changes(&mut model);
     let assignments = model.nodes[3].assignments.clone();
+    model.nodes.iter_mut().for_each(|node| node.inventory = None);
     (0..6).for_each(|index| model.start_node(index));
     model.run_for(Duration::from_secs(1));
     assert_eq!(model.execute(build_recovery(true)).unwrap_err().kind, ErrorKind::Unavailable);
@@ -157,6 +167,118 @@ fn forced_removal_of_the_dead_node_ends_the_quarantine() {
 fn volume_override_ends_the_quarantine() {
     let mut model = recover_with_dead_node(4);
     let request = api::RecoverRequest { from_node: get_name(1), accept_data_loss: true };
-    model.execute(Command::Recover { volume: "volume".into(), request }).unwrap();
+    for volume in ["volume", "newer"] {
+        model.execute(Command::Recover { volume: volume.into(), request: request.clone() }).unwrap();
+    }
     model.wait_until_healthy();
+}
+
+#[test]
+fn recovery_adopts_the_volumes_that_restarted_nodes_saved() {
+    let mut model = Model::new(6, 6);
+    let expected = restore_backup_after_changes(&mut model);
+    (0..6).for_each(|index| model.start_node(index));
+    model.run_for(Duration::from_secs(1));
+    model.execute(build_recovery(true)).unwrap();
+    model.wait_until_healthy();
+    for volume in expected {
+        let actual = model.core.get_volume(&volume.name).unwrap();
+        assert_eq!((actual.uuid, actual.size_bytes), (volume.uuid, volume.size_bytes));
+    }
+}
+
+#[test]
+fn quarantine_waits_for_a_node_that_joined_after_the_backup() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0, 1, 2]);
+    let backup = model.store.clone();
+    model.nodes.push(ModelNode::default());
+    model.nodes[3].name = get_name(3);
+    model.start_node(3);
+    model.run_for(Duration::from_secs(1));
+    model.kill_node(3);
+    model.store = backup;
+    model.restart_controller();
+    (0..3).for_each(|index| model.start_node(index));
+    model.run_for(Duration::from_secs(4));
+    model.execute(build_recovery(true)).unwrap();
+    model.run_for(Duration::from_secs(10));
+    let message = model.get_volume().message.unwrap();
+    assert!(message.contains("a newer replica may be on node-3;"), "{message}");
+}
+
+/// Cuts the power of a cluster with a volume on nodes 0 to 2, and starts the controller and `started_nodes`.
+fn restart_cluster(model: &mut Model, started_nodes: &[usize]) {
+    (0..model.nodes.len()).for_each(|index| model.kill_node(index));
+    model.restart_controller();
+    started_nodes.iter().for_each(|index| model.start_node(*index));
+    model.run_for(Duration::from_secs(10));
+}
+
+fn create_cluster(node_count: usize) -> Model {
+    let mut model = Model::new(node_count, node_count);
+    model.create_volume(&[0, 1, 2]);
+    model
+}
+
+fn build_override() -> Command {
+    Command::RecoverStore(api::RecoverStoreRequest { accept_rollback: false, assume_current: true })
+}
+
+#[test]
+fn cluster_resumes_after_a_power_loss_without_nodes_that_cannot_have_continued_alone() {
+    let cases = [(6, Vec::from_iter(1..6)), (6, Vec::from_iter(0..3)), (30, Vec::from_iter(1..28))];
+    for (node_count, started_nodes) in cases {
+        let mut model = create_cluster(node_count);
+        restart_cluster(&mut model, &started_nodes);
+        assert!(model.get_volume().ready, "{started_nodes:?}");
+    }
+}
+
+#[test]
+fn unattested_store_is_unchanged_until_the_operator_assumes_it_current() {
+    let mut model = create_cluster(6);
+    let before = model.get_volume().epoch;
+    restart_cluster(&mut model, &[1, 2, 3, 4]);
+    let error = model.apply(vec![build_spec("new", &[])]).unwrap_err();
+    assert!(error.message.contains("waits for node-0, node-5 to show"), "{error}");
+    assert_eq!(model.core.get_summary().warnings[0], error.message);
+    assert_eq!((model.get_volume().epoch, model.core.get_summary().online_node_count), (before, 0));
+    model.execute(build_override()).unwrap();
+    model.wait_until("the volume serves", |model| model.get_volume().ready);
+}
+
+#[test]
+fn one_running_node_attests_the_store_after_an_election() {
+    let mut model = create_cluster(6);
+    [0, 3, 4, 5].into_iter().for_each(|index| model.kill_node(index));
+    model.kill_node(2);
+    model.restart_controller();
+    let duration =
+        model.wait_until("the node is online", |model| model.core.get_summary().online_node_count == 1);
+    assert!(duration < Duration::from_millis(200), "{duration:?}");
+}
+
+#[test]
+fn late_node_reveals_a_rollback_after_later_transactions_and_elections() {
+    let mut model = create_cluster(6);
+    let backup = model.store.clone();
+    (0..4).for_each(|index| model.kill_node(index));
+    model.run_for(Duration::from_secs(1));
+    model.drain(&[5], "patch", false);
+    model.run_for(Duration::from_secs(1));
+    model.store = backup;
+    restart_cluster(&mut model, &[0, 1, 2, 3]);
+    for index in 0..20 {
+        model.drain(&[3], &format!("label-{}", index % 2), false);
+        model.uncordon(&[3], &format!("label-{}", index % 2));
+    }
+    model.restart_controller();
+    model.run_for(Duration::from_secs(1));
+    assert!(model.core.get_summary().store_rollback.is_none());
+    // No update was addressed to this node, so only heartbeats told it of the lost revision.
+    model.start_node(4);
+    model.run_for(Duration::from_secs(1));
+    assert!(model.core.get_summary().store_rollback.is_some());
+    assert_eq!(model.execute(build_override()).unwrap_err().kind, ErrorKind::Conflict);
 }

@@ -43,13 +43,18 @@ impl NodeProcess {
             run: self.run,
             cluster: self.disk.cluster,
             seen_revision: self.disk.seen_revision,
+            last_heartbeat_ms: self.last_heartbeat_ms,
             failure_domain: format!("domain-{}", self.index % environment.settings.failure_domain_count),
             capacity_bytes: 1 << 40,
             shard_count: 1,
             replication_endpoint: get_node_endpoint(self.index),
             nvme_endpoint: get_node_endpoint(self.index),
             software_version: String::new(),
-            inventory: self.inventory.clone().filter(|_| self.was_refused),
+            inventory: self
+                .inventory
+                .clone()
+                .or_else(|| self.disk.inventory.clone().map(Box::new))
+                .filter(|_| self.was_refused),
         }
     }
 
@@ -104,7 +109,10 @@ impl NodeProcess {
                 self.was_refused = matches!(message, ControllerMessage::Refused { .. });
                 self.close_control_socket(environment)
             }
-            ControllerMessage::Heartbeat => {}
+            ControllerMessage::Heartbeat { revision, time_ms } => {
+                self.disk.seen_revision = self.disk.seen_revision.max(revision);
+                self.last_heartbeat_ms = Some(time_ms);
+            }
             ControllerMessage::ShutdownPermitted => self.is_shutdown_permitted = true,
             ControllerMessage::Verify { request_id, volume } => {
                 self.engine.start_verify(now, request_id, volume)
@@ -113,7 +121,12 @@ impl NodeProcess {
     }
 
     fn record_update(&mut self, update: &Update) {
-        self.inventory.iter_mut().for_each(|inventory| inventory.apply_update(update));
+        if let Some(inventory) = &mut self.inventory {
+            inventory.apply_update(update);
+            if let Some(saved) = inventory.build_saved_form(self.disk.inventory.as_ref()) {
+                self.disk.inventory = Some(saved);
+            }
+        }
         self.disk.seen_revision = self.disk.seen_revision.max(update.revision);
         self.peers
             .extend(update.peers.iter().map(|peer| (peer.id, resolve_endpoint(&peer.replication_endpoint))));
@@ -132,8 +145,10 @@ impl NodeProcess {
             self.control_deadline = now + CONTROLLER_TIMEOUT;
         }
         let report = std::mem::take(&mut self.report);
-        if report != Report::default() || self.reported_revision != self.disk.seen_revision {
-            self.reported_revision = self.disk.seen_revision;
+        let applied_revision =
+            self.inventory.as_ref().map(|inventory| inventory.revision).unwrap_or_default();
+        if report != Report::default() || self.reported_revision != applied_revision {
+            self.reported_revision = applied_revision;
             let report = Report { applied_revision: self.reported_revision, ..report };
             self.send_to_controller(environment, NodeMessage::Report(report));
         }

@@ -3,6 +3,7 @@
 use uuid::Uuid;
 use voldrain_storage::{Job, JobResult, MemoryFileSystem};
 use voldrain_types::StoreRevision;
+use voldrain_types::control::Inventory;
 
 use super::NodeProcess;
 use crate::process::Environment;
@@ -13,6 +14,7 @@ pub struct NodeDisk {
     pub file_system: MemoryFileSystem,
     pub cluster: Option<Uuid>,
     pub seen_revision: StoreRevision,
+    pub inventory: Option<Inventory>,
     /// A fault has corrupted it or failed its writes, so it may not open again.
     pub is_damaged: bool,
 }
@@ -23,6 +25,7 @@ impl NodeDisk {
             file_system: MemoryFileSystem::new(seed),
             cluster: None,
             seen_revision: StoreRevision::default(),
+            inventory: None,
             is_damaged: false,
         }
     }

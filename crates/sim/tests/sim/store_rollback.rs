@@ -1,6 +1,7 @@
 //! A control store that is restored from a backup after the volume has left the backup's replicas.
 
 use voldrain_history::Operation;
+use voldrain_sim::Machine::Node;
 use voldrain_sim::World;
 
 use crate::script::*;
@@ -57,5 +58,60 @@ fn volume_waits_for_the_nodes_that_may_hold_newer_replicas_across_a_leader_chang
         let message = world.get_volume(0).unwrap().message.unwrap();
         assert!(message.contains("a newer replica may be on node-3, node-4, node-5"), "{message}");
         Ok(())
+    });
+}
+
+/// Nodes 1 and 2 lose power before a write. The store is then restored with only them and `others` running.
+fn restore_beside_outdated_nodes(world: &mut World, others: &[usize]) -> Outcome {
+    world.run_for(seconds(2))?;
+    world.back_up_store();
+    [1, 2].iter().chain(others).for_each(|index| world.cut_power(*index));
+    write_block(world, 0)?;
+    (0..6).for_each(|index| world.cut_power(index));
+    world.replace_store(seconds(0))?;
+    [1, 2].iter().chain(others).for_each(|index| world.start_node(*index));
+    Ok(())
+}
+
+#[test]
+fn nodes_that_have_been_down_since_the_backup_serve_no_old_data() {
+    // In the second case they are a majority.
+    for others in [&[][..], &[3, 4]] {
+        check_script(|world| {
+            restore_beside_outdated_nodes(world, others)?;
+            check_stall(world, 1, Operation::Read)?;
+            (0..6).for_each(|index| world.start_node(index));
+            world.wait_for_rollback_detection()?;
+            world.recover_store()
+        });
+    }
+}
+
+#[test]
+fn rollback_that_the_operator_declares_quarantines_the_volume() {
+    check_script(|world| {
+        restore_beside_outdated_nodes(world, &[])?;
+        world.run_for(seconds(3))?;
+        world.recover_store()?;
+        check_stall(world, 1, Operation::Read)
+    });
+}
+
+#[test]
+fn nodes_that_have_been_frozen_since_the_backup_do_not_attest_it() {
+    check_script(|world| {
+        world.run_for(seconds(2))?;
+        world.back_up_store();
+        (1..3).for_each(|index| world.set_paused(Node(index), true));
+        write_block(world, 0)?;
+        world.run_for(seconds(15))?;
+        [0, 3, 4, 5].into_iter().for_each(|index| world.cut_power(index));
+        (1..3).for_each(|index| world.reset_connections(Node(index)));
+        world.replace_store(seconds(30))?;
+        (1..3).for_each(|index| world.set_paused(Node(index), false));
+        check_stall(world, 1, Operation::Read)?;
+        world.start_node(0);
+        world.wait_for_rollback_detection()?;
+        world.recover_store()
     });
 }

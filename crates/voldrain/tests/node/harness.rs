@@ -116,7 +116,10 @@ impl NodeStream {
                 let message = self.receive_message().await.expect("the node closed the stream");
                 if matches!(message, NodeMessage::Heartbeat(_)) {
                     // Fails if the node has exited behind the message that the caller waits for.
-                    let _ = self.messages.send(ControllerMessage::Heartbeat).await;
+                    let _ = self
+                        .messages
+                        .send(ControllerMessage::Heartbeat { revision: Default::default(), time_ms: 0 })
+                        .await;
                 }
                 if let Some(value) = select(message) {
                     return value;

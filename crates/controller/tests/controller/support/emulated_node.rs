@@ -24,6 +24,7 @@ pub type ControlStream = MessageStream<ControllerMessage, NodeMessage>;
 pub fn build_hello(name: &str) -> Hello {
     let endpoint = Endpoint { address: "127.0.0.1".to_owned(), port: 4420 };
     Hello {
+        last_heartbeat_ms: None,
         name: name.to_owned(),
         run: RunId(rand::random()),
         cluster: None,

@@ -16,6 +16,13 @@ async fn restore_store(fixture: &mut Fixture) {
     .await;
 }
 
+async fn wait_for_warning(fixture: &Fixture, fragment: &str) {
+    wait_until(&format!("the status has {fragment:?}"), async || {
+        fixture.workspace.run("status").await.stdout.contains(fragment)
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn restored_store_is_detected_and_reuses_no_epoch() {
     let mut fixture = Fixture::new("--nodes 4").await;
@@ -62,6 +69,61 @@ async fn restored_store_waits_for_the_newer_replicas_of_restarted_nodes_and_adop
     .await;
     fixture.host.check_stall().await;
     fixture.control("start", "node-3 node-4 node-5").await;
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
+async fn restored_store_serves_nothing_beside_nodes_that_were_down_since_the_backup() {
+    let mut fixture = Fixture::new("--nodes 4").await;
+    // Stopped first, so that they see none of the transactions of the controller's restart.
+    fixture.control("kill", "controller-0 node-1 node-2").await;
+    fixture.save_disk("controller-0");
+    fixture.control("start", "controller-0").await;
+    fixture.host.write(0..100).await;
+    fixture.control("kill", "controller-0 node-0 node-3").await;
+    fixture.restore_disk("controller-0");
+    fixture.workspace.open_cluster().spawn(&["controller-0", "node-1", "node-2"]).unwrap();
+    wait_for_warning(&fixture, "waits for node-0, node-3 to show").await;
+    fixture.host.check_stall().await;
+    fixture.workspace.open_cluster().spawn(&["node-0", "node-3"]).unwrap();
+    wait_for_warning(&fixture, "rolled back").await;
+    fixture.workspace.run_ok("recover store --accept-rollback").await;
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
+async fn operator_resumes_a_cluster_that_lost_half_its_nodes_in_a_power_loss() {
+    let fixture = Fixture::new("--nodes 4").await;
+    fixture.control("kill", "controller-0 node-0 node-1 node-2 node-3").await;
+    fixture.workspace.open_cluster().spawn(&["controller-0", "node-1", "node-2"]).unwrap();
+    wait_for_warning(&fixture, "waits for node-0, node-3 to show").await;
+    fixture.workspace.run_ok("recover store --assume-current").await;
+    fixture.host.check_contents().await;
+}
+
+#[tokio::test]
+async fn restored_store_adopts_a_newer_volume_after_all_its_nodes_restarted() {
+    const NODES: [&str; 3] = ["node-0", "node-1", "node-2"];
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    let store_directory = workspace.open_cluster().get_daemon("controller-0").unwrap().get_data_directory();
+    workspace.run_ok("cluster kill --dir cluster controller-0").await;
+    copy_directory(&store_directory, &workspace.get_path("saved"));
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    let mut fixture = Fixture::with_workspace(workspace).await;
+    let uuid: uuid::Uuid = get_volume(&fixture.workspace).await["uuid"].as_str().unwrap().parse().unwrap();
+    wait_until("a node has saved the volume's record", async || {
+        let bytes = std::fs::read(fixture.get_data_directory("node-0").join("inventory")).unwrap_or_default();
+        bytes.windows(16).any(|window| window == uuid.as_bytes())
+    })
+    .await;
+    fixture.control("kill", &format!("controller-0 {}", NODES.join(" "))).await;
+    fixture.restore_disk("controller-0");
+    fixture.workspace.open_cluster().spawn(&[&["controller-0"][..], &NODES].concat()).unwrap();
+    wait_for_warning(&fixture, "3 nodes have reported").await;
+    fixture.workspace.run_ok("recover store --accept-rollback").await;
+    // The host is newer than the backup too, so it is attached again.
+    let host = TestHost::connect(&fixture.workspace, OTHER_HOST_NQN).await;
+    fixture.host = TestHost { expected_bytes: fixture.host.expected_bytes, ..host };
     fixture.check_recovery().await;
 }
 

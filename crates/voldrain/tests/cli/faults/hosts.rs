@@ -1,7 +1,5 @@
 use super::*;
 
-const OTHER_HOST_NQN: &str = "nqn.2014-08.org.example:host-2";
-
 #[tokio::test]
 async fn displaced_host_cannot_write_once_a_forced_detach_returns() {
     let fixture = Fixture::new("--nodes 4").await;

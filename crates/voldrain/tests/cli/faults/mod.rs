@@ -16,6 +16,7 @@ use voldrain_client::{Endpoint, Host, HostConfig, Volume};
 
 use crate::harness::{HOST_NQN, TIMEOUT, Workspace, wait_until};
 
+const OTHER_HOST_NQN: &str = "nqn.2014-08.org.example:host-2";
 const BLOCK_BYTES: u64 = 4096;
 const BLOCK_COUNT: u64 = 4096;
 
@@ -94,7 +95,10 @@ fn copy_directory(source: &Path, destination: &Path) {
 impl Fixture {
     /// `options` are those of `cluster up`. Every block is written once.
     async fn new(options: &str) -> Self {
-        let workspace = Workspace::with_cluster(options).await;
+        Self::with_workspace(Workspace::with_cluster(options).await).await
+    }
+
+    async fn with_workspace(workspace: Workspace) -> Self {
         workspace
             .run_ok("create volume v --size 16MiB --replica-nodes node-0,node-1,node-2 --target-node node-0")
             .await;
