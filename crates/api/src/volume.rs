@@ -204,3 +204,13 @@ pub struct HostSecretRequest {
     #[schema(value_type = Option<String>)]
     pub secret: Option<HostSecret>,
 }
+
+/// The parameters of `DELETE /v1/volumes/{name}`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteVolumeQuery {
+    /// Also deletes a volume that is attached. Its hosts get I/O errors.
+    #[serde(default)]
+    pub force: bool,
+}

@@ -78,5 +78,5 @@ pub async fn check_forced_detach(fixture: &Fixture, rng: &mut StdRng) -> Result<
     }
     report::add_count("directed.forced-detach", 1);
     load.hosts[1].expect_removal(read.nsid);
-    api.delete(&format!("/v1/volumes/{name}")).await
+    api.delete(&format!("/v1/volumes/{name}?force=true")).await
 }

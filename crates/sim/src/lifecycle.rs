@@ -54,7 +54,7 @@ impl World {
         let monitor = &mut self.environment.monitor;
         monitor.revoked_attachments.extend(self.hosts.keys().map(|&host_index| (host_index, volume)));
         monitor.coverage.deleted_volume_count += 1;
-        self.submit_command(Command::DeleteVolume { volume: get_volume_name(volume_index) });
+        self.submit_command(Command::DeleteVolume { volume: get_volume_name(volume_index), force: true });
     }
 
     pub(crate) fn submit_attach(&mut self, volume_index: usize, host_index: usize) -> Option<CommandId> {

@@ -137,8 +137,13 @@ pub enum CreateCommand {
 
 #[derive(clap::Subcommand)]
 pub enum DeleteCommand {
-    /// Delete a volume and all its data
-    Volume { name: String },
+    /// Delete a detached volume and all its data
+    Volume {
+        name: String,
+        /// Also delete a volume that is attached. Its hosts get I/O errors
+        #[arg(long)]
+        force: bool,
+    },
     /// Forget a node that has been evacuated and stopped
     #[command(
         after_help = "Example:\n  voldrain evacuate node-3\n  ssh node-3 systemctl disable --now voldrain-node\n  voldrain delete node node-3"
@@ -250,7 +255,11 @@ impl VolumeCommand {
 impl DeleteCommand {
     async fn run(self, context: &Context, client: &Client) -> Result<()> {
         let (kind, deletion, name) = match self {
-            Self::Volume { name } => ("volume", client.delete_volume(&name).await?, name),
+            Self::Volume { name, force } => (
+                "volume",
+                client.delete_volume(&name, &voldrain_api::DeleteVolumeQuery { force }).await?,
+                name,
+            ),
             Self::Node { name, force } => {
                 ("node", client.remove_node(&name, &voldrain_api::RemoveNodeQuery { force }).await?, name)
             }

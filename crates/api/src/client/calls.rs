@@ -118,8 +118,8 @@ impl Client {
         Ok(total)
     }
 
-    pub async fn delete_volume(&self, name: &str) -> Result<Deletion> {
-        self.call_route(Method::DELETE, &["volumes", name], |request| request).await
+    pub async fn delete_volume(&self, name: &str, query: &DeleteVolumeQuery) -> Result<Deletion> {
+        self.call_route(Method::DELETE, &["volumes", name], |request| request.query(query)).await
     }
 
     pub async fn grow_volume(&self, name: &str, request: &GrowRequest) -> Result<Volume> {

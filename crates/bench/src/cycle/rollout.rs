@@ -31,7 +31,7 @@ async fn churn_volume(testbed: &Testbed, round: u64, busy_volume: &Volume) -> Re
     for host_nqn in [host_nqn, volume.attachments[0].host_nqn.clone()] {
         client.detach(&volume.name, &DetachRequest { host_nqn, force: false }).await?;
     }
-    client.delete_volume(&volume.name).await?;
+    client.delete_volume(&volume.name, &Default::default()).await?;
     Ok(())
 }
 

@@ -244,7 +244,7 @@ impl Testbed {
                     .detach(&volume.name, &DetachRequest { host_nqn: attachment.host_nqn, force: false })
                     .await?;
             }
-            client.delete_volume(&volume.name).await?;
+            client.delete_volume(&volume.name, &Default::default()).await?;
             Ok(())
         }))
         .await

@@ -62,11 +62,15 @@ async fn get_volume(session: Session, Name(name): Name) -> HttpResult<Volume> {
     session.read_state(move |state| state.reconciler.get_volume(&name)).await
 }
 
-/// Delete a volume and its data
-#[utoipa::path(delete, path = "/v1/volumes/{name}", tag = "volumes", params(("name" = String, Path)),
+/// Delete a detached volume and its data
+#[utoipa::path(delete, path = "/v1/volumes/{name}", tag = "volumes", params(("name" = String, Path), DeleteVolumeQuery),
     responses((status = OK, body = Deletion)))]
-async fn delete_volume(session: Session, Name(volume): Name) -> HttpResult<Deletion> {
-    respond_to_command!(session, Command::DeleteVolume { volume }, Deleted)
+async fn delete_volume(
+    session: Session,
+    Name(volume): Name,
+    Parameters(query): Parameters<DeleteVolumeQuery>,
+) -> HttpResult<Deletion> {
+    respond_to_command!(session, Command::DeleteVolume { volume, force: query.force }, Deleted)
 }
 
 /// Defines a route that applies a command to one volume and responds with the volume.

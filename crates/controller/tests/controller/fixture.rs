@@ -38,5 +38,5 @@ async fn store_of_release_0_1_0_is_readable_and_writable() {
         .recover_store(&RecoverStoreRequest { assume_current: true, accept_rollback: false })
         .await
         .unwrap();
-    assert!(client.delete_volume("database").await.unwrap().existed);
+    assert!(client.delete_volume("database", &DeleteVolumeQuery { force: true }).await.unwrap().existed);
 }

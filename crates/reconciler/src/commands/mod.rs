@@ -20,8 +20,10 @@ const MAX_PENDING_COMMANDS: usize = 4096;
 #[derive(Clone, Debug)]
 pub enum Command {
     Apply(api::ApplyRequest),
+    /// With `force`, also if it is attached.
     DeleteVolume {
         volume: String,
+        force: bool,
     },
     Grow {
         volume: String,
@@ -142,7 +144,7 @@ impl Reconciler {
         }
         let accepted = match command {
             Command::Apply(request) => self.apply_volumes(actor, &request),
-            Command::DeleteVolume { volume } => Ok(self.delete_volume(actor, &volume)),
+            Command::DeleteVolume { volume, force } => self.delete_volume(actor, &volume, force),
             Command::Grow { volume, request } => self.grow_volume(actor, volume, &request),
             Command::Attach { volume, request } => self.attach_volume(actor, volume, request),
             Command::Detach { volume, request } => self.detach_volume(actor, volume, &request),

@@ -13,17 +13,40 @@ fn accept_volume(id: VolumeId, name: String) -> Result<Accepted, ApiError> {
 }
 
 impl Reconciler {
-    pub(super) fn delete_volume(&mut self, actor: &str, name: &str) -> Accepted {
+    pub(super) fn delete_volume(
+        &mut self,
+        actor: &str,
+        name: &str,
+        force: bool,
+    ) -> Result<Accepted, ApiError> {
         let id = self.volume_names.get(name).copied();
         if let Some(id) = id {
-            self.log_event("delete", Some(actor), None, Some(id), "deleted".into());
+            let attachments = self.volumes[&id].get_record().attachments.iter();
+            let hosts = Vec::from_iter(
+                attachments.map(|attachment| self.hosts[&attachment.host].record.host_nqn.as_str()),
+            )
+            .join(", ");
+            if !hosts.is_empty() && !force {
+                let message =
+                    format!("volume {name} is attached to {hosts}; detach it first, or force the deletion");
+                return Err(ApiError::new(ErrorKind::Unsafe, message));
+            }
+            let message = if hosts.is_empty() {
+                "deleted".into()
+            } else {
+                format!("deleted while attached to {hosts}")
+            };
+            self.log_event("delete", Some(actor), None, Some(id), message);
             self.remove_volume(id);
         }
         // A repeated request must not be answered before the deletion of the first is durable.
         let keys = self
             .writes
             .list_pending(|key| matches!(key, RecordKey::Volume(id) if !self.volumes.contains_key(&id)));
-        Accepted { reply: PendingReply::Fixed(Reply::Deleted(api::Deletion { existed: id.is_some() })), keys }
+        Ok(Accepted {
+            reply: PendingReply::Fixed(Reply::Deleted(api::Deletion { existed: id.is_some() })),
+            keys,
+        })
     }
 
     fn apply_to_existing(

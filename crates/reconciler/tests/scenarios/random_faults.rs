@@ -40,7 +40,7 @@ fn run_seed(seed: u64) -> Model {
             0 | 1 => Command::Drain(api::DrainRequest { nodes, label, retire: !is_set }),
             2..=4 => Command::Uncordon(api::LabelRequest { nodes, label }),
             5 => Command::Move { volume, request: api::MoveRequest { to: get_name(index) } },
-            6 => Command::DeleteVolume { volume },
+            6 => Command::DeleteVolume { volume, force: true },
             7 => {
                 let spec =
                     api::VolumeSpec { replicas: Some(rng.random_range(1..=4)), ..build_spec(&volume, &[]) };

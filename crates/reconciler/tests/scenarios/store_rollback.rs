@@ -88,7 +88,7 @@ fn record_of_an_unknown_format_version_is_refused() {
 fn restore_backup_after_changes(model: &mut Model) -> Vec<api::Volume> {
     model.create_volumes(vec![build_spec("volume", &[0, 1, 2]), build_spec("reused", &[0, 1, 2])]);
     let backup = model.store.clone();
-    model.execute(Command::DeleteVolume { volume: "reused".into() }).unwrap();
+    model.execute(Command::DeleteVolume { volume: "reused".into(), force: true }).unwrap();
     model
         .execute(Command::Evacuate(api::EvacuateRequest { nodes: get_names(&[0, 1, 2]), cancel: false }))
         .unwrap();
