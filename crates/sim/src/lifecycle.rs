@@ -39,8 +39,13 @@ impl World {
     }
 
     pub(crate) fn submit_create(&mut self, volume_index: usize, hosts: Vec<usize>) {
-        let shape =
-            VolumeShape { replica_count: 3, logical_block_size: 4096, hosts, replica_nodes: Vec::new() };
+        let shape = VolumeShape {
+            replica_count: 3,
+            min_copies: None,
+            logical_block_size: 4096,
+            hosts,
+            replica_nodes: Vec::new(),
+        };
         if self.get_volume(volume_index).is_none() {
             let request = api::ApplyRequest { volumes: vec![shape.build_spec(volume_index)], dry_run: false };
             self.submit_command(Command::Apply(request));

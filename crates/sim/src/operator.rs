@@ -19,6 +19,7 @@ pub(crate) const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
 #[derive(Clone, Debug)]
 pub struct VolumeShape {
     pub replica_count: u8,
+    pub min_copies: Option<u8>,
     pub logical_block_size: u32,
     pub hosts: Vec<usize>,
     /// The first is the target. Empty lets the controller choose.
@@ -33,7 +34,7 @@ impl VolumeShape {
             replicas: Some(self.replica_count),
             replica_nodes: get_node_names(&self.replica_nodes),
             target_node: self.replica_nodes.first().copied().map(get_node_name),
-            min_copies: None,
+            min_copies: self.min_copies,
             logical_block_size: Some(self.logical_block_size),
             hosts: self.hosts.iter().copied().map(get_host_nqn).collect(),
         }

@@ -81,6 +81,7 @@ fn start_loaded_world(settings: Settings) -> Result<World, Failure> {
     let shapes: Vec<VolumeShape> = (0..settings.volume_count)
         .map(|index| VolumeShape {
             replica_count: if random.random_bool(0.8) { 3 } else { 2 },
+            min_copies: None,
             logical_block_size: if random.random_bool(0.8) { 4096 } else { 512 },
             hosts: [vec![index % 2], vec![0, 1]].choose(random).cloned().unwrap_or_default(),
             replica_nodes: Vec::new(),

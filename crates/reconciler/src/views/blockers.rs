@@ -247,6 +247,10 @@ impl Reconciler {
             _ if !absent.is_empty() => {
                 format!("needs the replica on {absent}; start that node, or {override_hint}")
             }
+            Some(TargetPhase::Unverified) if record.iter_required_members().count() == 1 => format!(
+                "the only required replica, on {target}, has restarted, and no other can show that its disk is \
+                 current; if it is, run `voldrain recover volume` from that node, which then loses nothing"
+            ),
             Some(TargetPhase::Unverified | TargetPhase::Restoring) => {
                 format!("no replica is known to hold every acknowledged write; {override_hint}")
             }

@@ -56,8 +56,11 @@ impl Target {
         let witnesses =
             answers.clone().filter(|summary| !summary.has_gaps && summary.get_last_position().sequence.0 > 0);
         // At most one disk is old or empty, so one of any two members has every acknowledged write.
+        // Only a single-replica volume trusts a restarted replica alone.
         let is_conclusive = if have_all_answered {
-            witnesses.count() > 0 || !self.record.is_initialized
+            let is_comparable = summaries.len() >= 2 || self.record.replica_count == 1;
+            witnesses.clone().any(|summary| is_comparable || summary.is_verified)
+                || !self.record.is_initialized
         } else {
             !self.record.requires_full_comparison
                 && (witnesses.clone().count() >= 2 || witnesses.clone().any(|summary| summary.is_verified))

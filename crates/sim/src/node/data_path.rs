@@ -125,9 +125,14 @@ impl NodeProcess {
             environment.monitor.observe_acknowledgement(volume, state.committed);
         }
         let count = self.engine.get_statistics().single_copy_write_count;
-        environment
+        let allows_single_copy = environment
             .monitor
-            .require(count == 0, || format!("I3: volume {volume} acknowledged a write on one copy"));
+            .records
+            .values()
+            .any(|record| record.min_copies == 1 && record.replica_count > 1);
+        environment.monitor.require(count == 0 || allows_single_copy, || {
+            format!("I3: volume {volume} acknowledged a write on one copy")
+        });
     }
 
     /// Returns whether there was any output.

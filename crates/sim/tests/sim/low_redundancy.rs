@@ -2,7 +2,7 @@
 
 use voldrain_api::{NodeState, Role};
 use voldrain_history::Operation;
-use voldrain_sim::World;
+use voldrain_sim::{Failure, VolumeShape, World};
 use voldrain_storage::{FileSystem, OpenOptions};
 
 use crate::script::*;
@@ -141,4 +141,40 @@ fn an_override_survives_a_power_loss_at_any_step() {
             world.run_for(seconds(60))
         });
     }
+}
+
+/// Returns a world whose volume has `min_copies` 1, and writes on node 0 alone after a copy of its disk.
+fn write_on_sole_replica(seed: u64) -> Result<World, Failure> {
+    let mut world = World::new(create_settings(seed));
+    world.create_volumes(&[VolumeShape { min_copies: Some(1), ..create_shape(&[0, 1]) }])?;
+    world.kill_node(1);
+    write_blocks(&mut world, 0..1)?;
+    world.copy_disk(0);
+    write_blocks(&mut world, 0..1)?;
+    world.cut_power(0);
+    Ok(world)
+}
+
+#[test]
+fn the_old_disk_of_a_sole_required_replica_is_not_served() -> Outcome {
+    (0..5).try_for_each(|seed| {
+        let mut world = write_on_sole_replica(seed)?;
+        world.roll_back_disk(0);
+        (0..2).for_each(|node| world.start_node(node));
+        check_stall(&mut world, 1, Operation::Read)?;
+        let message = world.get_volume(0).unwrap().message.unwrap();
+        assert!(message.contains("the only required replica, on node-0, has restarted"), "{message}");
+        Ok(())
+    })
+}
+
+#[test]
+fn an_override_continues_from_a_restarted_sole_replica_with_every_write() -> Outcome {
+    (0..5).try_for_each(|seed| {
+        let mut world = write_on_sole_replica(seed)?;
+        world.start_node(0);
+        world.run_for(seconds(5))?;
+        world.recover_volume(0)?;
+        world.check_recovery()
+    })
 }

@@ -37,6 +37,7 @@ pub fn create_settings(seed: u64) -> Settings {
 pub fn create_shape(replica_nodes: &[usize]) -> VolumeShape {
     VolumeShape {
         replica_count: replica_nodes.len() as u8,
+        min_copies: None,
         logical_block_size: 4096,
         hosts: vec![0, 1],
         replica_nodes: replica_nodes.to_vec(),
