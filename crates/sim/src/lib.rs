@@ -5,6 +5,7 @@
 
 mod controller;
 mod faults;
+mod healing;
 mod host;
 mod lifecycle;
 mod monitor;

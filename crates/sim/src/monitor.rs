@@ -28,6 +28,7 @@ pub struct Coverage {
     pub deleted_volume_count: u64,
     pub forced_detach_count: u64,
     pub displaced_write_count: u64,
+    pub disk_repair_count: u64,
 }
 
 impl std::ops::AddAssign for Coverage {
@@ -46,6 +47,7 @@ impl std::ops::AddAssign for Coverage {
         self.deleted_volume_count += other.deleted_volume_count;
         self.forced_detach_count += other.forced_detach_count;
         self.displaced_write_count += other.displaced_write_count;
+        self.disk_repair_count += other.disk_repair_count;
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use voldrain_api::{self as api, ApiError, NodeState, VolumeHealth};
+use voldrain_api::{self as api, ApiError, NodeState};
 use voldrain_reconciler::{Command, CommandId, Reconciler, Reply};
 
 use crate::host::get_host_nqn;
@@ -154,62 +154,6 @@ impl World {
             let volume = world.get_volume(0);
             (!volume.as_ref().is_some_and(&is_expected)).then(|| format!("unexpected volume: {volume:?}"))
         })
-    }
-
-    /// Waits until every volume has exactly its replica count, all in sync.
-    pub fn wait_for_healthy_volumes(&mut self) -> Result<(), Failure> {
-        self.wait_for_core(|core| {
-            let is_whole = |volume: &api::Volume| {
-                volume.health == VolumeHealth::Healthy
-                    && volume.ready
-                    && volume.replicas.len() == usize::from(volume.replica_count)
-            };
-            core.iter_volumes(&api::VolumeQuery::default())
-                .expect("the default query is valid")
-                .find(|volume| !is_whole(volume))
-                .map(|volume| {
-                    let replicas: Vec<_> = volume
-                        .replicas
-                        .iter()
-                        .map(|replica| (&replica.node, replica.role, replica.is_delta))
-                        .collect();
-                    format!(
-                        "{} does not heal: {:?} on {} {replicas:?} {:?}",
-                        volume.name, volume.health, volume.target_node, volume.message
-                    )
-                })
-        })
-    }
-
-    /// A restarted replica waits to be compared with the only other one (I9). If that one is still
-    /// failed after its restart, the volume names it, and the operator replaces the disk.
-    pub(crate) fn replace_needed_failed_disk(&mut self) -> bool {
-        let Some((&index, _)) = self.nodes.iter().find(|(_, node)| node.has_failed_replica) else {
-            return false;
-        };
-        let complaint = format!("needs the replica on {}", get_node_name(index));
-        let is_waiting = |volume: api::Volume| {
-            // With three required members the other two can be compared, so a wait would be a bug.
-            let required_replicas = volume.replicas.iter().filter(|replica| replica.role.is_required());
-            // After a store rollback the roles are unknown, and any two members may be the required ones.
-            let mut records = self.environment.monitor.records.values();
-            let is_comparing =
-                records.any(|record| record.uuid == volume.uuid && record.requires_full_comparison);
-            let has_message =
-                |text: &str| volume.message.as_ref().is_some_and(|message| message.contains(text));
-            // A rebuild needs a node without a member, unless the failed one is repaired.
-            let has_no_spare_node = volume.replicas.len() == self.environment.settings.node_count
-                && volume.replicas.iter().any(|replica| replica.node == get_node_name(index));
-            ((required_replicas.count() == 2 || is_comparing) && has_message(&complaint))
-                || (has_no_spare_node && has_message("no node is eligible"))
-        };
-        let is_needed = self.list_volumes().into_iter().any(is_waiting);
-        if is_needed {
-            self.kill_node(index);
-            self.erase_disk(index);
-            self.start_node(index);
-        }
-        is_needed
     }
 
     /// Compares the replicas of every volume until no corrupt block is left to repair.

@@ -148,12 +148,7 @@ impl World {
         self.stop_faults();
         self.check_drains()?;
         self.uncordon(&Vec::from_iter(0..self.environment.settings.node_count))?;
-        if let Err(failure) = self.wait_for_healthy_volumes() {
-            if !failure.message.contains("does not heal") || !self.replace_needed_failed_disk() {
-                return Err(failure);
-            }
-            self.wait_for_healthy_volumes()?;
-        }
+        self.heal_volumes()?;
         self.check_identical_replicas()?;
         self.set_loading(false);
         self.wait_for_idle_hosts()?;

@@ -199,10 +199,14 @@ impl Reconciler {
                 (false, false) => format!("not in sync on {nodes}"),
             });
         }
+        // A target that has ended leaves a report that no longer describes its members.
+        let is_report_current = self.is_target_running(volume)
+            && volume.get_epoch_status().is_some_and(|status| status.phase != TargetPhase::Stopped);
         let is_absent = |member: &Member| {
             !self.nodes[&member.node].is_reachable()
                 || volume.has_storage_failed(member)
-                || matches!(volume.get_member_health(member), voldrain_types::MemberHealth::Failed(_))
+                || (is_report_current
+                    && matches!(volume.get_member_health(member), voldrain_types::MemberHealth::Failed(_)))
         };
         let absent = list_nodes(&|member| {
             is_absent(member)

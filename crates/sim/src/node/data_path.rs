@@ -93,7 +93,7 @@ impl NodeProcess {
                 }
                 Output::ReplicaStatus(status) => {
                     tracing::debug!(?status);
-                    self.has_failed_replica |= status.is_failed;
+                    self.replica_statuses.insert(status.replica, status);
                     self.report.replicas.push(status);
                 }
                 Output::UnassignedReplica(replica) => {

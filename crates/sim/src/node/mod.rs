@@ -16,7 +16,7 @@ use voldrain_replication::message::{Address, SessionId};
 use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkKey};
 use voldrain_storage::{DiskStore, StoreConfig, StoreError};
 use voldrain_types::control::{Inventory, NodeMessage, Report};
-use voldrain_types::{NodeId, RunId, StoreRevision, Timestamp, VolumeId};
+use voldrain_types::{NodeId, ReplicaId, ReplicaStatus, RunId, StoreRevision, Timestamp, VolumeId};
 
 use self::disk::DiskWork;
 pub use self::disk::NodeDisk;
@@ -57,7 +57,8 @@ pub struct NodeProcess {
     reported_revision: StoreRevision,
     pub is_shutdown_requested: bool,
     pub is_shutdown_permitted: bool,
-    pub has_failed_replica: bool,
+    /// The latest status of each replica in this run.
+    pub replica_statuses: BTreeMap<ReplicaId, ReplicaStatus>,
     /// For the monitor: the volume of each write in progress, and the address of each session.
     write_volumes: BTreeMap<u64, VolumeId>,
     session_addresses: BTreeMap<(Socket, SessionId), Address>,
@@ -101,7 +102,7 @@ impl NodeProcess {
             reported_revision: StoreRevision::default(),
             is_shutdown_requested: false,
             is_shutdown_permitted: false,
-            has_failed_replica: false,
+            replica_statuses: BTreeMap::new(),
             write_volumes: BTreeMap::new(),
             session_addresses: BTreeMap::new(),
         })

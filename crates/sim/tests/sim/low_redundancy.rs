@@ -34,11 +34,15 @@ fn write_blocks(world: &mut World, blocks: std::ops::Range<u64>) -> Outcome {
 }
 
 fn corrupt_block(world: &mut World, node: usize) {
+    corrupt_replica_file(world, node, DATA_OFFSET + CORRUPT_BLOCK * 4096);
+}
+
+fn corrupt_replica_file(world: &mut World, node: usize, offset: u64) {
     world.damage_disk(node, |disk| {
         let names = disk.list_files().unwrap();
         let name = names.iter().find(|name| name.starts_with("replica-")).expect("the replica was flushed");
         let file = disk.open_file(name, OpenOptions::default()).unwrap();
-        file.write_at(b"corrupt", DATA_OFFSET + CORRUPT_BLOCK * 4096).unwrap();
+        file.write_at(b"corrupt", offset).unwrap();
     });
 }
 
@@ -177,4 +181,45 @@ fn an_override_continues_from_a_restarted_sole_replica_with_every_write() -> Out
         world.recover_volume(0)?;
         world.check_recovery()
     })
+}
+
+/// Restarts both nodes of the volume. The file of its target on node 0 no longer opens.
+fn restart_with_corrupt_header(world: &mut World) -> Outcome {
+    corrupt_replica_file(world, 0, 0);
+    world.kill_node(1);
+    world.run_for(seconds(1) / 200)?;
+    world.kill_node(0);
+    (0..2).for_each(|node| world.start_node(node));
+    world.run_for(seconds(10))
+}
+
+#[test]
+fn a_volume_names_only_the_failed_replica_that_it_must_compare() {
+    check_volume_script(&[0, 1], |world| {
+        restart_with_corrupt_header(world)?;
+        let message = world.get_volume(0).unwrap().message.unwrap();
+        assert!(
+            message.starts_with("needs the replica on node-0; the storage on node-0 has failed"),
+            "{message}"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn the_healing_check_repairs_no_disk_while_another_volume_is_stuck() -> Outcome {
+    let mut world = World::new(create_settings(0));
+    world.create_volumes(&[
+        create_shape(&[0, 1]),
+        VolumeShape { min_copies: Some(1), ..create_shape(&[2, 3]) },
+    ])?;
+    write_blocks(&mut world, 0..BLOCK_COUNT)?;
+    for node in [3, 2] {
+        world.kill_node(node);
+        world.run_for(seconds(5))?;
+    }
+    restart_with_corrupt_header(&mut world)?;
+    assert!(world.check_recovery().unwrap_err().message.contains("does not heal"));
+    assert_eq!(world.get_coverage().disk_repair_count, 0);
+    Ok(())
 }
