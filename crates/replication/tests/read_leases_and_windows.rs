@@ -1,11 +1,12 @@
-//! Three engines on an instant network: what read leases and the contended window change.
+//! Three engines on an instant network: read leases, the contended window, and who may send requests.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use voldrain_replication::message::*;
 use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkClass, LinkKey, Output, Safeguard};
-use voldrain_storage::{DiskStore, MemoryFileSystem, StoreConfig};
+use voldrain_storage::{DiskStore, MemoryFileSystem, ScanMode, StoreConfig};
 use voldrain_types::control::{Assignment, Peer, Update};
 use voldrain_types::*;
 
@@ -69,6 +70,9 @@ impl Cluster {
                 EngineConfig { has_read_leases, removed_safeguard, ..EngineConfig::new(RunId(1), 0, 1) };
             let mut engine = Engine::new(config, store);
             engine.handle_snapshot(Timestamp::ZERO, NodeId(node), &snapshot);
+            (0..=NODE_COUNT).for_each(|source| {
+                engine.handle_connection_opened(ConnectionId(source.into()), NodeId(source))
+            });
             engine
         };
         let mut cluster = Self {
@@ -223,4 +227,62 @@ fn count_writes_in_flight(has_small_writer: bool) -> usize {
 fn large_writer_has_a_smaller_window_beside_a_small_one() {
     assert_eq!(count_writes_in_flight(false), 8);
     assert_eq!(count_writes_in_flight(true), 1);
+}
+
+/// Sends `request` from node `source` to node `destination`, and returns the reply.
+fn exchange_request(
+    cluster: &mut Cluster,
+    source: u32,
+    destination: usize,
+    request: Request,
+) -> Option<Reply> {
+    let engine = &mut cluster.engines[destination];
+    engine.handle_request(cluster.now, ConnectionId(source.into()), request);
+    engine.get_store_mut().run_jobs();
+    engine.process(cluster.now);
+    let outputs = Vec::from_iter(std::iter::from_fn(|| engine.poll_output()));
+    outputs.into_iter().find_map(|output| match output {
+        Output::SendReply(connection, reply) if connection == ConnectionId(source.into()) => Some(reply),
+        _ => None,
+    })
+}
+
+fn build_address(epoch: u64) -> Address {
+    Address { volume: VolumeId(0), replica: ReplicaId(1), epoch: Epoch(epoch) }
+}
+
+#[test]
+fn only_the_target_or_a_member_with_a_later_epoch_opens_a_session() {
+    for (source, epoch, expected) in
+        [(NODE_COUNT, 1, false), (NODE_COUNT, 2, false), (2, 1, false), (2, 2, true)]
+    {
+        let mut cluster = Cluster::start(false, None);
+        let body = SessionRequest::Open(OpenMode::Describe);
+        let request = Request::Session { address: build_address(epoch), session: SessionId(u64::MAX), body };
+        let reply = exchange_request(&mut cluster, source, 1, request);
+        let is_refused = matches!(reply, Some(Reply::Session { body: SessionReply::Revoked(_), .. }));
+        assert_eq!(!is_refused, expected, "node {source} in epoch {epoch}: {reply:?}");
+    }
+}
+
+#[test]
+fn node_that_is_no_member_reads_no_block() {
+    for (source, expected) in [(NODE_COUNT, false), (2, true)] {
+        let scan = ScanRequest {
+            blocks: 0..1,
+            mode: ScanMode::Contents,
+            known_committed: Position::default(),
+            max_bytes: 4096,
+        };
+        let request = Request::Scan { address: build_address(1), tag: 1, scan };
+        let reply = exchange_request(&mut Cluster::start(false, None), source, 1, request);
+        assert_eq!(reply != Some(Reply::Scan { tag: 1, result: None }), expected, "node {source}: {reply:?}");
+    }
+}
+
+#[test]
+fn node_that_is_no_member_stops_no_target() {
+    let mut cluster = Cluster::start(false, None);
+    exchange_request(&mut cluster, NODE_COUNT, 0, Request::Handoff { volume: VolumeId(0), epoch: Epoch(2) });
+    assert!(cluster.try_request(0, 1, READ));
 }

@@ -112,6 +112,10 @@ impl Network {
         socket
     }
 
+    pub fn find_peer_machine(&self, socket: Socket) -> Option<Machine> {
+        self.ends.get(&socket.get_peer()).map(|end| end.machine)
+    }
+
     pub fn send(&mut self, socket: Socket, message: Message) {
         if self.ends.get(&socket).is_some_and(|end| end.is_open) {
             self.push_packet(socket.get_peer(), Packet::Data(message));

@@ -84,7 +84,9 @@ pub(super) async fn accept_link(node: &Node, socket: TcpStream) -> Result<()> {
     let verdict: LinkVerdict = result.as_ref().copied().map_err(ToString::to_string);
     timeout(HANDSHAKE_TIMEOUT, write_message(&mut stream, &verdict)).await??;
     result?;
-    node.shards.get_shard(hello.shard_index).send(ShardMessage::InboundLink(finish_link(stream)?));
+    node.shards
+        .get_shard(hello.shard_index)
+        .send(ShardMessage::InboundLink { source: hello.source, socket: finish_link(stream)? });
     Ok(())
 }
 

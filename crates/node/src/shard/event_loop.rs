@@ -189,8 +189,9 @@ impl Shard {
             ShardMessage::Verify { request_id, volume } => {
                 self.engine.start_verify(self.now, request_id, volume)
             }
-            ShardMessage::InboundLink(socket) => {
+            ShardMessage::InboundLink { source, socket } => {
                 let id = self.connections.allocate_connection_id();
+                self.engine.handle_connection_opened(id, source);
                 self.add_connection(*socket, ConnectionRole::InboundLink(id));
             }
             ShardMessage::OutboundLink { key, attempt_number, socket } => {

@@ -53,7 +53,10 @@ pub(crate) enum ShardMessage {
         request_id: u64,
         volume: VolumeId,
     },
-    InboundLink(Box<Socket>),
+    InboundLink {
+        source: NodeId,
+        socket: Box<Socket>,
+    },
     /// The outcome of a `ConnectRequest`. `None` if it failed.
     OutboundLink {
         key: LinkKey,

@@ -1,5 +1,6 @@
 //! The targets and replicas of one shard.
 
+mod access;
 mod assignments;
 mod process;
 mod routing;
@@ -11,7 +12,7 @@ use voldrain_types::{NodeId, ReplicaId, Timestamp, VolumeId};
 use crate::context::Context;
 use crate::copy_scheduler::CopyScheduler;
 use crate::volume::Volume;
-use crate::{EngineConfig, EngineStatistics, Output};
+use crate::{ConnectionId, EngineConfig, EngineStatistics, Output};
 
 /// Replication for one shard of a node.
 ///
@@ -29,6 +30,7 @@ pub struct Engine<Store> {
     next_tick: Option<Timestamp>,
     next_probe: Timestamp,
     copy_scheduler: CopyScheduler,
+    connection_sources: FxHashMap<ConnectionId, NodeId>,
     /// Replicas that failed before they were assigned.
     failed_replicas: FxHashSet<ReplicaId>,
     /// Set while a snapshot is applied. See `Update::preserved_replicas`.
@@ -47,6 +49,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             next_tick: None,
             next_probe: Timestamp::ZERO,
             copy_scheduler: CopyScheduler::default(),
+            connection_sources: FxHashMap::default(),
             failed_replicas: FxHashSet::default(),
             preserved_replicas: None,
             are_links_outdated: false,

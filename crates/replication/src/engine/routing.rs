@@ -1,7 +1,7 @@
 //! Routes host requests, link events and messages to their volumes.
 
 use voldrain_storage::ReplicaStore;
-use voldrain_types::{HostError, HostRequest, Timestamp, VolumeId};
+use voldrain_types::{HostError, HostRequest, NodeId, Timestamp, VolumeId};
 
 use super::Engine;
 use crate::lease::HONOURED_DURATION;
@@ -68,7 +68,13 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         }
     }
 
+    /// `source` is the node that has authenticated on `connection`.
+    pub fn handle_connection_opened(&mut self, connection: ConnectionId, source: NodeId) {
+        self.connection_sources.insert(connection, source);
+    }
+
     pub fn handle_connection_closed(&mut self, connection: ConnectionId) {
+        self.connection_sources.remove(&connection);
         for volume in self.volumes.values_mut() {
             volume.replica.handle_connection_closed(&self.context, connection);
         }
@@ -77,6 +83,9 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
 
     pub fn handle_request(&mut self, now: Timestamp, connection: ConnectionId, request: Request) {
         self.context.now = now;
+        if !self.is_permitted(connection, &request) {
+            return self.refuse_request(connection, request);
+        }
         let refusal = match request {
             Request::Barrier(barrier) if self.context.config.has_read_leases => {
                 self.context.granted_leases.insert(connection, now + HONOURED_DURATION);

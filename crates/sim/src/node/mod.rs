@@ -141,7 +141,14 @@ impl Process for NodeProcess {
                 self.nvme_sockets.insert(key, socket);
             }
             (Packet::Accept(Port::Replication), _, Some(_)) => {
-                _ = self.sockets.insert(socket, SocketRole::Inbound)
+                let machine = environment.network.find_peer_machine(socket);
+                match self.peers.iter().rfind(|(_, peer)| Some(**peer) == machine) {
+                    Some((source, _)) => {
+                        self.engine.handle_connection_opened(ConnectionId(socket.0), *source);
+                        self.sockets.insert(socket, SocketRole::Inbound);
+                    }
+                    None => environment.network.close(socket),
+                }
             }
             (Packet::Accept(_), ..) => environment.network.close(socket),
             (Packet::Connected, Some(SocketRole::Control), _) => {

@@ -1,0 +1,52 @@
+//! Restricts a node's requests to the volumes of which it is a member, according to the record here.
+//!
+//! A new target may contact a replica before that has the record of its epoch. It was a full member
+//! before, so any full member may claim a later epoch, and no pause waits for a record.
+
+use voldrain_storage::ReplicaStore;
+
+use super::Engine;
+use crate::message::{Revocation, SessionReply, SessionRequest};
+use crate::{ConnectionId, Reply, Request};
+
+impl<Store: ReplicaStore + 'static> Engine<Store> {
+    pub(super) fn is_permitted(&self, connection: ConnectionId, request: &Request) -> bool {
+        let (volume, target_epoch) = match request {
+            // A replica takes entries only from the connection that opened its session.
+            Request::Barrier(_)
+            | Request::Session { body: SessionRequest::Append { .. } | SessionRequest::Commit(_), .. } => {
+                return true;
+            }
+            _ if connection == ConnectionId::LOCAL => return true,
+            Request::Session { address, .. } => (address.volume, Some(address.epoch)),
+            Request::Handoff { volume, epoch } => (*volume, Some(*epoch)),
+            Request::Scan { address, .. } => (address.volume, None),
+        };
+        let (Some(volume), Some(&source)) =
+            (self.volumes.get(&volume), self.connection_sources.get(&connection))
+        else {
+            return false;
+        };
+        let record = &volume.record;
+        record.find_member(source).is_some_and(|member| match target_epoch {
+            Some(epoch) if epoch == record.epoch => source == record.target_node,
+            Some(_) => member.is_full(),
+            None => true,
+        })
+    }
+
+    /// Answers as if the volume were not here. A new member retries until its record has arrived.
+    pub(super) fn refuse_request(&mut self, connection: ConnectionId, request: Request) {
+        let reply = match request {
+            Request::Session { address, session, body: SessionRequest::Open(_) } => Reply::Session {
+                volume: address.volume,
+                session,
+                body: SessionReply::Revoked(Revocation::UnknownReplica),
+            },
+            Request::Handoff { volume, epoch } => Reply::HandoffFinished { volume, epoch },
+            Request::Scan { tag, .. } => Reply::Scan { tag, result: None },
+            Request::Session { .. } | Request::Barrier(_) => return,
+        };
+        self.context.send_reply(connection, reply);
+    }
+}
