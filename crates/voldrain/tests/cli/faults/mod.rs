@@ -4,7 +4,9 @@ mod control_plane;
 mod deltas;
 mod disks;
 mod hosts;
+mod network;
 mod nodes;
+mod partitions;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -28,7 +30,7 @@ struct Fixture {
 
 /// A host that remembers what it has written to the volume.
 struct TestHost {
-    _host: Host,
+    host: Host,
     volume: Volume,
     /// The byte that fills each block.
     expected_bytes: Vec<u8>,
@@ -37,6 +39,13 @@ struct TestHost {
 
 impl TestHost {
     async fn connect(workspace: &Workspace, nqn: &str) -> Self {
+        let test_host = Self::start(workspace, nqn).await;
+        test_host.host.wait_until_connected().await.unwrap();
+        test_host
+    }
+
+    /// Like `connect`, but does not wait for every path.
+    async fn start(workspace: &Workspace, nqn: &str) -> Self {
         workspace.run_ok(&format!("attach v --host {nqn}")).await;
         let volume = get_volume(workspace).await;
         let attachments = volume["attachments"].as_array().unwrap();
@@ -50,8 +59,7 @@ impl TestHost {
         config.io_timeout = TIMEOUT;
         let host = Host::start(config).unwrap();
         let volume = host.open_volume(attachment["nsid"].as_u64().unwrap() as u32).await.unwrap();
-        host.wait_until_connected().await.unwrap();
-        Self { _host: host, volume, expected_bytes: vec![0; BLOCK_COUNT as usize], write_count: 0 }
+        Self { host, volume, expected_bytes: vec![0; BLOCK_COUNT as usize], write_count: 0 }
     }
 
     /// Fills `blocks` with a byte that no earlier write used.

@@ -1,0 +1,64 @@
+use tokio::task::JoinHandle;
+
+use super::network::{CONTROLLER, NODES, Network};
+use super::*;
+
+fn start_write(host: &TestHost) -> JoinHandle<bool> {
+    let volume = host.volume.clone();
+    tokio::spawn(async move { volume.write(0, vec![0xEE; BLOCK_BYTES as usize].into()).await.is_ok() })
+}
+
+/// Returns a host that has overwritten the volume through a target other than `node-0`.
+async fn overwrite_after_failover(fixture: &Fixture) -> TestHost {
+    wait_until("another target serves", async || {
+        let volume = get_volume(&fixture.workspace).await;
+        volume["target_node"] != "node-0" && volume["ready"] == true
+    })
+    .await;
+    let mut host = TestHost::start(&fixture.workspace, OTHER_HOST_NQN).await;
+    host.write_count = fixture.host.write_count;
+    host.write(0..BLOCK_COUNT).await;
+    host
+}
+
+/// Releases what the partition held between daemons, and requires `write` to stay unacknowledged while the
+/// volume heals with the data of `new_host`. Its own host still reaches only `node-0`.
+async fn check_write_is_lost(
+    network: Network,
+    mut fixture: Fixture,
+    new_host: TestHost,
+    write: JoinHandle<bool>,
+) {
+    let _old_host = std::mem::replace(&mut fixture.host, new_host);
+    network.reconnect_daemons();
+    fixture.wait_for_role("node-0", "in-sync").await;
+    fixture.check_recovery().await;
+    write.abort();
+    assert!(!matches!(write.await, Ok(true)), "the old target acknowledged a write");
+}
+
+#[tokio::test]
+async fn old_target_cannot_drop_the_replica_that_replaced_it() {
+    let (network, fixture) = Network::start_fixture().await;
+    fixture.workspace.run_ok("drain node-2 --label patch").await;
+    // The new target on node-1 fences neither node-0 nor node-2, so both log the old target's write.
+    network.block(&["node-0"], &[CONTROLLER, "node-1", "node-3", OTHER_HOST_NQN]);
+    network.block(&["node-1"], &["node-2"]);
+    network.block(&[HOST_NQN], &NODES[1..]);
+    let write = start_write(&fixture.host);
+    let new_host = overwrite_after_failover(&fixture).await;
+    fixture.host.check_stall().await;
+    check_write_is_lost(network, fixture, new_host, write).await;
+}
+
+#[tokio::test]
+async fn host_isolated_with_its_target_gets_no_stale_read_and_no_acknowledgement() {
+    let (network, fixture) = Network::start_fixture().await;
+    network.block(&["node-0", HOST_NQN], &[CONTROLLER, "node-1", "node-2", "node-3", OTHER_HOST_NQN]);
+    let new_host = overwrite_after_failover(&fixture).await;
+    // The read comes first, because a stalled write would make the path inaccessible.
+    fixture.host.check_stall().await;
+    let write = start_write(&fixture.host);
+    fixture.host.check_stall().await;
+    check_write_is_lost(network, fixture, new_host, write).await;
+}
