@@ -185,9 +185,13 @@ fn an_override_continues_from_a_restarted_sole_replica_with_every_write() -> Out
 
 /// Restarts both nodes of the volume. The file of its target on node 0 no longer opens.
 fn restart_with_corrupt_header(world: &mut World) -> Outcome {
+    // Until a checkpoint lists the file, recovery writes it again from the log.
+    (0..8).try_for_each(|_| write_blocks(world, 0..BLOCK_COUNT))?;
     corrupt_replica_file(world, 0, 0);
+    // With no node for a delta, the target reports node 1 as failed and cannot drop it.
+    world.drain(&[2, 3, 4, 5], false)?;
     world.kill_node(1);
-    world.run_for(seconds(1) / 200)?;
+    world.run_for(seconds(1))?;
     world.kill_node(0);
     (0..2).for_each(|node| world.start_node(node));
     world.run_for(seconds(10))
@@ -219,6 +223,7 @@ fn the_healing_check_repairs_no_disk_while_another_volume_is_stuck() -> Outcome 
         world.run_for(seconds(5))?;
     }
     restart_with_corrupt_header(&mut world)?;
+    assert!(world.get_volume(0).unwrap().message.unwrap().contains("the storage on node-0 has failed"));
     assert!(world.check_recovery().unwrap_err().message.contains("does not heal"));
     assert_eq!(world.get_coverage().disk_repair_count, 0);
     Ok(())

@@ -52,6 +52,8 @@ fn volume_waits_for_the_nodes_that_may_hold_newer_replicas_across_a_leader_chang
         (3..6).for_each(|index| world.cut_power(index));
         world.start_node(2);
         restore_and_recover(world)?;
+        // With a heartbeat the nodes attest the store, so that only the quarantine stalls the read.
+        world.run_for(seconds(1))?;
         world.kill_controller(0);
         world.start_controller(0);
         check_stall(world, 1, Operation::Read)?;

@@ -32,7 +32,8 @@ async fn each_volume_command_can_be_repeated() {
 async fn attached_volume_is_deleted_only_by_force() {
     let workspace = Workspace::with_cluster("--nodes 3").await;
     workspace.run_ok(&format!("create volume a --size 1MiB --host {HOST_NQN}")).await;
-    workspace.run("delete volume a").await.expect_error(&format!("volume a is attached to {HOST_NQN};"));
+    let refusal = workspace.run("delete volume a").await.expect_exit_code(3);
+    assert!(refusal.stderr.contains(&format!("volume a is attached to {HOST_NQN};")), "{refusal:?}");
     assert_eq!(workspace.get_json("get volumes a").await[0]["attachments"][0]["host_nqn"], HOST_NQN);
     workspace.run_ok("delete volume a --force").await;
     assert_eq!(workspace.get_json("get volumes").await, json!([]));
