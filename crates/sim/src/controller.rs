@@ -142,7 +142,7 @@ impl Process for ControllerProcess {
         match packet {
             Packet::Accept(_) => _ = self.sockets.insert(socket),
             Packet::Data(Message::FromNode(message)) if self.sockets.contains(&socket) => {
-                core.handle_node_message(environment.now, StreamId(socket.0), message);
+                core.handle_node_message(environment.now, StreamId(socket.0), *message);
             }
             Packet::Closed if self.sockets.remove(&socket) => {
                 core.handle_stream_closed(environment.now, StreamId(socket.0))

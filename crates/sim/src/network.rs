@@ -44,7 +44,7 @@ impl Socket {
 pub enum Message {
     Request(Request),
     Reply(Reply),
-    FromNode(NodeMessage),
+    FromNode(Box<NodeMessage>),
     FromController(ControllerMessage),
     Nvme(Bytes),
 }

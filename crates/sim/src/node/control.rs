@@ -24,7 +24,7 @@ impl NodeProcess {
 
     pub(super) fn send_to_controller(&mut self, environment: &mut Environment, message: NodeMessage) {
         if let Some(socket) = self.control_socket.filter(|_| self.has_snapshot) {
-            environment.network.send(socket, Message::FromNode(message));
+            environment.network.send(socket, Message::FromNode(Box::new(message)));
         }
     }
 

@@ -152,9 +152,10 @@ impl Process for NodeProcess {
             }
             (Packet::Accept(_), ..) => environment.network.close(socket),
             (Packet::Connected, Some(SocketRole::Control), _) => {
-                environment
-                    .network
-                    .send(socket, Message::FromNode(NodeMessage::Hello(self.create_hello(environment))));
+                environment.network.send(
+                    socket,
+                    Message::FromNode(Box::new(NodeMessage::Hello(self.create_hello(environment)))),
+                );
             }
             (Packet::Connected, Some(SocketRole::Link(key)), _) => self.engine.handle_link_up(now, *key),
             (Packet::Data(Message::FromController(message)), Some(_), _) => {
