@@ -70,6 +70,9 @@ pub struct PacingConfig {
     pub max_per_source: usize,
     pub max_per_destination: usize,
     pub max_per_host: usize,
+    /// A drain prepares a thousand moves a second, or more if it would take longer than this.
+    #[serde(with = "humantime_serde")]
+    pub max_preparation_spread: Duration,
     /// A switchover that holds I/O for longer, and three times as long as the fastest, shrinks the window.
     #[serde(with = "humantime_serde")]
     pub pause_threshold: Duration,
@@ -87,6 +90,7 @@ impl Default for PacingConfig {
             max_per_source: 32,
             max_per_destination: 16,
             max_per_host: 32,
+            max_preparation_spread: Duration::from_secs(1),
             pause_threshold: Duration::from_millis(10),
             store_latency_threshold: Duration::from_millis(250),
         }
@@ -108,10 +112,19 @@ pub struct Mechanisms {
     pub handoff: bool,
     /// Off: replicas stay required until their node is found offline, and `retired` means `drained`.
     pub retirement: bool,
+    /// Off: a host has paths only to its volumes' targets, and connects to a new one after the move.
+    pub standing_paths: bool,
 }
 
 impl Default for Mechanisms {
     fn default() -> Self {
-        Self { pacing: true, batching: true, prepare: true, handoff: true, retirement: true }
+        Self {
+            pacing: true,
+            batching: true,
+            prepare: true,
+            handoff: true,
+            retirement: true,
+            standing_paths: true,
+        }
     }
 }

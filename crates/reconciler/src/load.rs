@@ -65,7 +65,7 @@ impl Reconciler {
             rollback: RollbackState::new(&cluster),
             pending_attestation: None,
             writes: Default::default(),
-            publisher: Publisher::new(cluster.id),
+            publisher: Publisher::new(cluster.id, config.mechanisms.standing_paths),
             streams: Default::default(),
             joining_nodes: Default::default(),
             next_admission_at: None,

@@ -36,6 +36,8 @@ pub(crate) enum MoveReason {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum MoveStage {
+    /// Has its destination, and begins to prepare at its deadline.
+    Scheduled,
     Preparing,
     Prepared,
     /// Has its epoch, and ends when the destination serves.
@@ -99,7 +101,9 @@ impl Reconciler {
         destination: NodeId,
     ) -> Option<HostId> {
         let (source, destination) = (&self.nodes[&source], &self.nodes[&destination]);
-        let mut hosts = volume.get_record().attachments.iter().map(|attachment| attachment.host);
+        let attachments =
+            volume.get_record().attachments.iter().filter(|_| self.config.mechanisms.standing_paths);
+        let mut hosts = attachments.map(|attachment| attachment.host);
         hosts
             .find(|host| source.connected_hosts.contains(host) && !destination.connected_hosts.contains(host))
     }
@@ -174,6 +178,9 @@ impl Reconciler {
         {
             return self.cancel_move(id);
         }
+        if planned.stage == MoveStage::Scheduled {
+            return if self.now < deadline { self.set_timer(id, deadline) } else { self.prepare_move(id) };
+        }
         if planned.stage == MoveStage::Prepared && has_paths {
             return self.enqueue_move(id);
         }
@@ -235,16 +242,29 @@ impl Reconciler {
     }
 
     pub(crate) fn start_move(&mut self, id: VolumeId, destination: NodeId, reason: MoveReason) {
+        self.schedule_move(id, destination, reason, self.now);
+        self.prepare_move(id);
+    }
+
+    fn schedule_move(&mut self, id: VolumeId, destination: NodeId, reason: MoveReason, deadline: Timestamp) {
         self.cancel_move(id);
-        let should_prepare = self.config.mechanisms.prepare;
-        let deadline = self.now + self.config.prepare_timeout;
         let volume = self.get_volume_mut(id);
         let (source, load_iops) = (volume.get_record().target_node, volume.load_iops);
-        let stage = if should_prepare { MoveStage::Preparing } else { MoveStage::Prepared };
+        let stage = MoveStage::Scheduled;
         volume.planned_move =
             Some(Move { source, destination, reason, stage, deadline, load_iops, is_queued: false });
         self.adjust_projections(source, destination, load_iops);
         self.moves.active.insert(id);
+        self.mark_dirty(id);
+    }
+
+    fn prepare_move(&mut self, id: VolumeId) {
+        let should_prepare = self.config.mechanisms.prepare;
+        let deadline = self.now + self.config.prepare_timeout;
+        let planned = self.get_volume_mut(id).planned_move.as_mut().expect("the caller found the move");
+        planned.stage = if should_prepare { MoveStage::Preparing } else { MoveStage::Prepared };
+        planned.deadline = deadline;
+        let destination = planned.destination;
         self.publisher.set_preparation(id, should_prepare.then_some(destination));
         self.mark_dirty(id);
     }
@@ -372,14 +392,13 @@ impl Reconciler {
             })
             .filter(|(_, destinations)| !destinations.is_empty())
             .collect();
-        for (id, destination) in self.plan_destinations(&candidates) {
-            if self.volumes[&id]
-                .planned_move
-                .as_ref()
-                .is_none_or(|planned| planned.destination != destination)
-            {
-                self.start_move(id, destination, MoveReason::Drain);
-            }
+        let mut moves = self.plan_destinations(&candidates);
+        moves.retain(|(id, destination)| {
+            self.volumes[id].planned_move.as_ref().is_none_or(|planned| planned.destination != *destination)
+        });
+        for (index, &(id, destination)) in moves.iter().enumerate() {
+            let start_time = self.now + self.pacer.get_preparation_delay(index, moves.len());
+            self.schedule_move(id, destination, MoveReason::Drain, start_time);
         }
     }
 

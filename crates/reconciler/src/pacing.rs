@@ -18,6 +18,8 @@ const NODES_PER_MIN_SLOT: usize = 4;
 /// On slow disks every pause is long, and fewer moves would not shorten it. So a pause signals
 /// congestion only if it also exceeds the shortest recent one by this factor.
 const CONGESTION_FACTOR: u32 = 3;
+const PREPARATION_INTERVAL: Duration = Duration::from_millis(1);
+const PREPARATION_GROUP_SIZE: usize = 8;
 const SHORTEST_PAUSE_LIFETIME: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -60,6 +62,14 @@ impl Pacer {
         let min_window = (node_count / NODES_PER_MIN_SLOT).min(self.config.max_window);
         self.min_window = min_window.max(self.config.min_window);
         self.window = self.window.max(self.min_window);
+    }
+
+    /// Returns how long move `index` of the `move_count` in one plan waits before it is prepared. Each
+    /// preparation wakes several nodes and hosts, and a whole wave at once delays their I/O.
+    pub fn get_preparation_delay(&self, index: usize, move_count: usize) -> Duration {
+        let spread = (PREPARATION_INTERVAL * move_count as u32).min(self.config.max_preparation_spread);
+        let first_of_group = index - index % PREPARATION_GROUP_SIZE;
+        if self.is_enabled { spread * first_of_group as u32 / move_count as u32 } else { Duration::ZERO }
     }
 
     pub fn is_full(&self) -> bool {

@@ -32,21 +32,23 @@ impl Reconciler {
         }
         if node_count > 2 * SAMPLE_SIZE {
             let sample: [usize; SAMPLE_SIZE] = std::array::from_fn(|_| self.rng.random_range(0..node_count));
-            if let Some((node, 0)) = self.find_best_node(placement, sample.into_iter()) {
+            if let Some((node, 0)) =
+                self.find_best_node(placement, sample.into_iter().map(|index| self.node_ids[index]))
+            {
                 return Some(node);
             }
         }
         // A random order breaks ties, so that volumes do not repeat the same few sets of nodes.
-        let mut indexes: Vec<usize> = (0..node_count).collect();
-        rand::seq::SliceRandom::shuffle(&mut indexes[..], &mut self.rng);
-        self.find_best_node(placement, indexes.into_iter()).map(|(node, _)| node)
+        let mut ids = self.node_ids.clone();
+        rand::seq::SliceRandom::shuffle(&mut ids[..], &mut self.rng);
+        self.find_best_node(placement, ids.into_iter()).map(|(node, _)| node)
     }
 
-    /// Returns the best eligible node among `indexes`, and its penalty.
+    /// Returns the best eligible node among `ids`, and its penalty.
     fn find_best_node(
         &self,
         placement: &Placement,
-        indexes: impl Iterator<Item = usize>,
+        ids: impl Iterator<Item = NodeId>,
     ) -> Option<(NodeId, usize)> {
         let domains: SmallVec<[&str; 8]> =
             placement.peer_nodes.iter().map(|id| self.nodes[id].record.failure_domain.as_str()).collect();
@@ -61,8 +63,7 @@ impl Reconciler {
                 (u128::from(node.allocated_bytes + size_bytes) << 64) / u128::from(node.record.capacity_bytes)
             }
         };
-        indexes
-            .map(|index| &self.nodes[&self.node_ids[index]])
+        ids.filter_map(|id| self.nodes.get(&id))
             .filter(|node| node.is_schedulable() && node.get_free_bytes() >= placement.size_bytes)
             .filter(|node| !placement.excluded_nodes.contains(&node.record.id))
             .map(|node| (node.record.id, get_penalty(node), get_usage(node)))
@@ -101,6 +102,14 @@ impl Reconciler {
             peer_nodes: members.iter().filter(is_peer).map(|member| member.node).collect(),
             avoided_nodes: recent_failures.map(|&(node, _)| node).collect(),
         };
-        self.choose_node(&placement)
+        // A move to a node that the host is connected to needs no new connection.
+        let record = volume.get_record();
+        let host =
+            record.attachments.first().filter(|_| is_full && self.nodes[&record.target_node].is_draining());
+        let path_nodes = host.map(|attachment| self.publisher.list_path_nodes(attachment.host));
+        match self.find_best_node(&placement, path_nodes.into_iter().flatten()) {
+            Some((node, 0)) => Some(node),
+            _ => self.choose_node(&placement),
+        }
     }
 }

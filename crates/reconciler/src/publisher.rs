@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use uuid::Uuid;
 use voldrain_types::control::{Assignment, ControllerMessage, HostEntry, Peer, Update};
-use voldrain_types::{HostId, NodeId, ReplicaId, StoreRevision, VolumeId, VolumeRecord};
+use voldrain_types::{HostId, Member, NodeId, ReplicaId, StoreRevision, VolumeId, VolumeRecord};
 
 use crate::{HostRecord, NodeRecord, Output, Record, RecordKey, StreamId};
 
@@ -29,6 +29,7 @@ struct PublishedHost {
 #[derive(Default)]
 pub(crate) struct Publisher {
     cluster: Uuid,
+    has_standing_paths: bool,
     revision: StoreRevision,
     preserved_replicas: Option<RangeInclusive<ReplicaId>>,
     peers: BTreeMap<NodeId, Peer>,
@@ -44,15 +45,17 @@ pub(crate) struct Publisher {
     changes: BTreeMap<NodeId, Selection>,
 }
 
-fn list_paths(record: &VolumeRecord) -> impl Iterator<Item = (HostId, NodeId)> {
-    record.attachments.iter().flat_map(|attachment| {
-        record.members.iter().filter(|member| member.is_full()).map(|member| (attachment.host, member.node))
+fn list_paths(record: &VolumeRecord, has_standing_paths: bool) -> impl Iterator<Item = (HostId, NodeId)> {
+    let has_path =
+        move |member: &&Member| member.is_full() && (has_standing_paths || member.node == record.target_node);
+    record.attachments.iter().flat_map(move |attachment| {
+        record.members.iter().filter(has_path).map(|member| (attachment.host, member.node))
     })
 }
 
 impl Publisher {
-    pub fn new(cluster: Uuid) -> Self {
-        Self { cluster, ..Self::default() }
+    pub fn new(cluster: Uuid, has_standing_paths: bool) -> Self {
+        Self { cluster, has_standing_paths, ..Self::default() }
     }
 
     pub fn get_revision(&self) -> StoreRevision {
@@ -158,7 +161,7 @@ impl Publisher {
                 self.contents.entry(member.node).or_default().volumes.insert(id);
             }
             // Adding before removing keeps the count of an unchanged path above zero.
-            for (host, node) in list_paths(record) {
+            for (host, node) in list_paths(record, self.has_standing_paths) {
                 let count = self.hosts.entry(host).or_default().path_counts.entry(node).or_default();
                 *count += 1;
                 if *count == 1 {
@@ -174,7 +177,7 @@ impl Publisher {
                 self.mark_volume_changed(member.node, id);
             }
         }
-        for (host, node) in list_paths(&previous) {
+        for (host, node) in list_paths(&previous, self.has_standing_paths) {
             let path_counts = &mut self.hosts.entry(host).or_default().path_counts;
             let count = path_counts.get_mut(&node).expect("the previous record added this path");
             *count -= 1;

@@ -70,13 +70,13 @@ pub(crate) struct Context<Store: ?Sized = dyn ReplicaStore> {
 impl<Store> Context<Store> {
     pub fn new(config: EngineConfig, store: Store) -> Self {
         Self {
+            links: Links::new(config.run),
             config,
             node: NodeId::default(),
             now: Timestamp::ZERO,
             resumed_at: Timestamp::ZERO,
             last_foreground_at: Timestamp::ZERO,
             last_small_request: None,
-            links: Links::default(),
             outputs: VecDeque::new(),
             local_requests: VecDeque::new(),
             local_replies: VecDeque::new(),

@@ -1,9 +1,10 @@
 //! Outbound links: which should exist, reconnection, and the barriers that confirm reads (I5).
 
 use std::collections::{BTreeSet, VecDeque};
+use std::hash::BuildHasher;
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use voldrain_types::control::Peer;
 use voldrain_types::{NodeId, RunId, Timestamp, VolumeId};
 
@@ -12,19 +13,27 @@ use crate::{LinkClass, LinkKey, Output, Request};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// The period over which links that no request waits for are opened. All peers of a node lose it
+/// and regain it at the same time.
+const STANDBY_SPREAD: Duration = Duration::from_secs(1);
 const BULK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum LinkState {
     Connecting,
     Up,
-    Waiting { until: Timestamp },
+    /// `is_standby`: nothing has asked for the link, so it waits for its `standby_delay` too.
+    Waiting {
+        until: Timestamp,
+        is_standby: bool,
+    },
 }
 
 struct Link {
     state: LinkState,
     /// The delay after the next failure. Above `MIN_BACKOFF` after a failure, until a reply arrives.
     backoff: Duration,
+    standby_delay: Duration,
     /// The requests of a bulk link that is connecting.
     queued_requests: Vec<Request>,
     last_used: Timestamp,
@@ -45,6 +54,7 @@ struct PeerState {
 
 #[derive(Default)]
 pub(crate) struct Links {
+    run: RunId,
     peers: FxHashMap<NodeId, PeerState>,
     links: FxHashMap<LinkKey, Link>,
     /// The links that have a deadline.
@@ -58,6 +68,10 @@ pub(crate) struct Links {
 }
 
 impl Links {
+    pub fn new(run: RunId) -> Self {
+        Self { run, ..Self::default() }
+    }
+
     pub fn get_key(&self, node: NodeId, volume: VolumeId, class: LinkClass) -> LinkKey {
         let shard_count = self.peers.get(&node).map_or(1, |peer| peer.shard_count);
         LinkKey { node, shard: volume.get_shard_index(shard_count), class }
@@ -98,24 +112,27 @@ impl Links {
         self.peers.remove(&node);
     }
 
-    /// Opens the live links in `keys`, and returns the live links to close.
-    pub fn open_standing_links(
-        &mut self,
-        keys: &FxHashSet<LinkKey>,
-        outputs: &mut VecDeque<Output>,
-    ) -> Vec<LinkKey> {
+    /// Schedules the opening of the live links in `keys`, and returns the live links to close.
+    pub fn set_standing_links(&mut self, now: Timestamp, keys: &FxHashSet<LinkKey>) -> Vec<LinkKey> {
         for key in keys {
-            self.open(*key, outputs);
+            self.add_link(*key, now);
         }
-        self.links.keys().copied().filter(|key| key.class == LinkClass::Live && !keys.contains(key)).collect()
+        self.links
+            .keys()
+            .copied()
+            .filter(|key| {
+                key.class == LinkClass::Live && !(keys.contains(key) && self.peers.contains_key(&key.node))
+            })
+            .collect()
     }
 
-    pub fn open(&mut self, key: LinkKey, outputs: &mut VecDeque<Output>) {
+    fn add_link(&mut self, key: LinkKey, now: Timestamp) {
         if self.peers.contains_key(&key.node) && !self.links.contains_key(&key) {
-            outputs.push_back(Output::Connect(key));
+            let fraction = FxBuildHasher.hash_one((key, self.run)) as f64 / u64::MAX as f64;
             let link = Link {
-                state: LinkState::Connecting,
+                state: LinkState::Waiting { until: now, is_standby: true },
                 backoff: MIN_BACKOFF,
+                standby_delay: STANDBY_SPREAD.mul_f64(fraction),
                 queued_requests: Vec::new(),
                 last_used: Timestamp::ZERO,
                 confirmed_barrier: 0,
@@ -124,6 +141,21 @@ impl Links {
                 barrier_waiters: VecDeque::new(),
             };
             self.links.insert(key, link);
+            self.watched.insert(key);
+        }
+    }
+
+    /// Opens a link that a request waits for: now, or else at the end of its backoff.
+    pub fn open(&mut self, now: Timestamp, key: LinkKey, outputs: &mut VecDeque<Output>) {
+        self.add_link(key, now);
+        let Some(link) = self.links.get_mut(&key) else { return };
+        match &mut link.state {
+            LinkState::Waiting { until, is_standby } if now < *until => *is_standby = false,
+            LinkState::Waiting { .. } => {
+                link.state = LinkState::Connecting;
+                outputs.push_back(Output::Connect(key));
+            }
+            LinkState::Connecting | LinkState::Up => {}
         }
     }
 
@@ -141,7 +173,7 @@ impl Links {
         request: Request,
         outputs: &mut VecDeque<Output>,
     ) -> bool {
-        self.open(key, outputs);
+        self.open(now, key, outputs);
         let Some(link) = self.links.get_mut(&key) else { return false };
         link.last_used = now;
         self.watched.insert(key);
@@ -164,7 +196,7 @@ impl Links {
             self.links.remove(&key);
             self.watched.remove(&key);
         } else if let Some(link) = self.links.get_mut(&key) {
-            link.state = LinkState::Waiting { until: now + link.backoff };
+            link.state = LinkState::Waiting { until: now + link.backoff, is_standby: true };
             link.backoff = (link.backoff * 2).min(MAX_BACKOFF);
             link.lease_end = Timestamp::ZERO;
             link.sent_barriers.clear();
@@ -283,7 +315,10 @@ impl Links {
         self.watched.retain(|key| {
             let Some(link) = self.links.get_mut(key) else { return false };
             match (link.state, key.class) {
-                (LinkState::Waiting { until }, _) if now < until => true,
+                (LinkState::Waiting { until, is_standby: false }, _) if now < until => true,
+                (LinkState::Waiting { until, is_standby: true }, _) if now < until + link.standby_delay => {
+                    true
+                }
                 (LinkState::Waiting { .. }, _) => {
                     link.state = LinkState::Connecting;
                     outputs.push_back(Output::Connect(*key));

@@ -47,6 +47,8 @@ pub(crate) struct Volume {
     path_state: PathState,
     reported_status: Option<ReplicaStatus>,
     pub host_request_count: u64,
+    /// The result of `list_nodes` under which the engine has indexed this volume.
+    pub indexed_nodes: Vec<NodeId>,
     /// Whether the engine lists this volume for the next `advance`, and for the next tick.
     pub is_woken: bool,
     pub is_ticking: bool,
@@ -65,6 +67,7 @@ impl Volume {
             path_state: PathState::Inaccessible,
             reported_status: None,
             host_request_count: 0,
+            indexed_nodes: Vec::new(),
             is_woken: false,
             is_ticking: false,
         }
@@ -89,10 +92,14 @@ impl Volume {
         self.target.as_ref().map(|target| target.get_epoch())
     }
 
-    /// Whether `node` has a member in the record, or in the older record that the target follows.
-    pub fn uses_node(&self, node: NodeId) -> bool {
-        self.record.find_member(node).is_some()
-            || self.target.as_ref().is_some_and(|target| target.uses_node(node))
+    /// Returns the nodes with a member in the record, or in the older record that the target follows.
+    pub fn list_nodes(&self) -> Vec<NodeId> {
+        let records = self.target.iter().map(|target| target.get_record()).chain([&*self.record]);
+        let mut nodes: Vec<_> =
+            records.flat_map(|record| &record.members).map(|member| member.node).collect();
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
     }
 
     pub fn needs_advance(&self) -> bool {
@@ -100,7 +107,7 @@ impl Volume {
     }
 
     /// Returns the live links to the other members.
-    pub fn iter_links<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = (&'a Member, LinkKey)> {
+    fn iter_links<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = (&'a Member, LinkKey)> {
         let remote_members = self.record.members.iter().filter(|member| member.node != context.node);
         remote_members
             .map(|member| (member, context.links.get_key(member.node, self.record.id, LinkClass::Live)))
@@ -241,6 +248,7 @@ impl Volume {
             .map(|(_, key)| key)
             .collect();
         for key in &unconfirmed_links {
+            context.links.open(context.now, *key, &mut context.outputs);
             context.links.request_barrier(*key, self.record.id);
         }
         unconfirmed_links.is_empty()

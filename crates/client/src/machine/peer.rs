@@ -13,6 +13,7 @@ use super::{Event, HostMachine, Shared, VolumeKey};
 use crate::Endpoint;
 
 const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_BACKOFF_EXPONENT: u32 = 16;
 
 pub(super) enum PeerKind {
     /// A node with paths. `is_listed` tells whether a current discovery log names it.
@@ -143,21 +144,35 @@ impl HostMachine {
         self.update_connectivity();
     }
 
+    /// Whether the peer is a node whose volumes all use another path.
+    fn is_standby(&self, peer_index: usize) -> bool {
+        let peer = &self.peers[peer_index];
+        let mut selected_peers = peer.volumes.values().map(|volume| self.volumes[volume.0].select_peer());
+        peer.is_io() && selected_peers.all(|selected| selected.is_some_and(|index| index != peer_index))
+    }
+
     fn schedule_attempt(&mut self, peer_index: usize, was_ready: bool) {
         // Discovery backs off once for each pass over its candidates.
         let attempts_per_step =
             if self.peers[peer_index].is_io() { 1 } else { self.count_discovery_candidates() };
         let now = self.shared.now;
         let max_interval = self.shared.settings.config.max_reconnect_interval;
+        let is_standby = was_ready && self.is_standby(peer_index);
         let peer = &mut self.peers[peer_index];
         let was_stable = was_ready && now >= peer.last_attempt_at + max_interval;
         peer.failure_count = if was_stable { 0 } else { peer.failure_count.saturating_add(1) };
-        let exponent = (peer.failure_count / attempts_per_step).min(16);
+        let mut max_jitter = MIN_RECONNECT_INTERVAL;
+        if was_stable && is_standby {
+            // All hosts lose a rebooting node at once. Attempts on a silent node each take
+            // `max_interval`, so only this first delay keeps the hosts from returning at once too.
+            (peer.failure_count, max_jitter) = (MAX_BACKOFF_EXPONENT, max_interval);
+        }
+        let exponent = (peer.failure_count / attempts_per_step).min(MAX_BACKOFF_EXPONENT);
         let interval = (MIN_RECONNECT_INTERVAL * (1 << exponent)).min(max_interval);
         // The interval runs from the start of the failed attempt, so that a silent node is tried
         // as often as one that refuses.
         let attempt_at = peer.last_attempt_at + interval.mul_f64(self.shared.random.random_range(0.5..1.0));
-        let attempt_at = attempt_at.max(now + MIN_RECONNECT_INTERVAL.mul_f64(self.shared.random.random()));
+        let attempt_at = attempt_at.max(now + max_jitter.mul_f64(self.shared.random.random()));
         peer.next_attempt_at = Some(attempt_at);
         self.timers.schedule(attempt_at);
     }

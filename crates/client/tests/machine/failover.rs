@@ -121,6 +121,32 @@ fn rebooted_node_is_reconnected_within_a_second_at_a_bounded_attempt_rate() {
     }
 }
 
+/// Returns, for 20 outages of `node`, the time until the host first tries to reconnect.
+fn measure_first_attempt_delays(node: usize) -> Vec<Duration> {
+    let mut network = Network::start_with(|config, _| config.discovery_connection_count = 1);
+    let measure_delay = |_| {
+        network.run_for(3 * SECOND);
+        network.stop_node(node, NodeMode::Stopped);
+        network.restart_node(node);
+        network.run_until(|network| network.get_path_nodes(1).len() == 2);
+        network.run_until(|network| network.get_path_nodes(1).len() == 3)
+    };
+    (0..20).map(measure_delay).collect()
+}
+
+#[test]
+fn reconnections_to_a_standby_node_are_spread_over_the_reconnect_interval() {
+    let delays = measure_first_attempt_delays(2);
+    assert!(delays.iter().any(|delay| *delay < SECOND / 4), "{delays:?}");
+    assert!(delays.iter().any(|delay| *delay > SECOND * 3 / 4), "{delays:?}");
+}
+
+#[test]
+fn lost_association_to_a_target_is_reconnected_at_once() {
+    let delays = measure_first_attempt_delays(0);
+    assert!(delays.iter().all(|delay| *delay <= Duration::from_millis(30)), "{delays:?}");
+}
+
 #[test]
 fn stalled_request_exposes_a_node_that_restarted_without_closing_its_connections() {
     let mut network = Network::start_with(|config, _| config.keep_alive_interval = 3600 * SECOND);

@@ -1,6 +1,7 @@
 //! The sockets of a shard, and the lists of those with work to do in this loop iteration.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -11,6 +12,7 @@ use crate::socket::{OutputQueue, Socket};
 
 /// A `ConnectionId` holds the slot index in its low bits, and a serial number above them.
 const SLOT_BITS: u32 = 24;
+const MAX_CLOSE_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ConnectionRole {
@@ -172,6 +174,17 @@ impl Connections {
 
     pub fn has_listed_connections(&self) -> bool {
         !self.receive_list.is_empty() || !self.send_list.is_empty()
+    }
+
+    /// Closes one connection in each `interval`, and all within `MAX_CLOSE_DURATION`.
+    pub fn close_all(self, interval: Duration) {
+        let start_time = Instant::now();
+        for (index, connection) in (0..).zip(self.slots) {
+            drop(connection);
+            std::thread::sleep(
+                (interval * index).min(MAX_CLOSE_DURATION).saturating_sub(start_time.elapsed()),
+            );
+        }
     }
 
     pub fn get_count(&self) -> usize {

@@ -34,6 +34,9 @@ const THROTTLE_BYTES: usize = 4 << 20;
 /// A link with more unsent requests than this is closed. Targets do not wait for a syncing member, so
 /// nothing else bounds the writes queued for one.
 const MAX_UNSENT_REQUEST_BYTES: usize = 256 << 20;
+/// The time for each connection that a retired shard closes. No I/O waits for such a shard, and a wave
+/// that closes all its connections at once delays the I/O of machines that run many hosts or nodes.
+const RETIRED_CLOSE_INTERVAL: Duration = Duration::from_micros(300);
 
 pub(super) struct Shard {
     pub index: u16,
@@ -164,7 +167,8 @@ impl Shard {
 
     /// Closes the sockets and then the store, so that hosts and peers do not wait for its flush.
     pub fn close(mut self) -> Result<()> {
-        drop(self.connections);
+        let is_retired = self.engine.is_retired();
+        self.connections.close_all(if is_retired { RETIRED_CLOSE_INTERVAL } else { Duration::ZERO });
         let store = self.engine.get_store_mut();
         self.shards.get_shard(self.index).receive_batch(&mut self.message_buffer);
         for message in self.message_buffer {

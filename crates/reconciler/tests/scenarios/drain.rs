@@ -134,6 +134,27 @@ fn trapped_volume_is_built_moved_and_trimmed() {
 }
 
 #[test]
+fn trapped_volume_is_built_on_a_node_that_its_host_is_connected_to() {
+    let mut model = Model::new(30, 30);
+    model.create_volume(&[0, 1, 2]);
+    model.create_volumes(vec![build_spec("other", &[17])]);
+    model.drain(&[0, 1, 2], "patch", false);
+    model.wait_for_state(&[0, 1, 2], NodeState::Drained);
+    assert_eq!(model.get_node(17).target_count, 2);
+}
+
+#[test]
+fn without_standing_paths_a_host_is_known_only_to_the_target() {
+    let mut config = Config::default();
+    config.mechanisms.standing_paths = false;
+    let mut model = Model::with_config(3, 3, config);
+    model.create_volume(&[0, 1, 2]);
+    model.drain(&[0, 1], "patch", false);
+    model.wait_for_state(&[0, 1], NodeState::Drained);
+    assert_eq!(Vec::from_iter(model.nodes.iter().map(|node| node.hosts.len())), [0, 0, 1]);
+}
+
+#[test]
 fn only_path_that_an_absent_host_knows_is_kept_until_it_returns() {
     let mut model = Model::new(2, 2);
     model.create_volume(&[0]);
@@ -197,6 +218,13 @@ fn node_that_is_already_down_drains_and_retires() {
     model.wait_for_state(&[0], NodeState::Retired);
 }
 
+/// Returns a configuration in which only the window limits a batch.
+fn build_window_config() -> Config {
+    let mut config = Config::default();
+    config.pacing.max_preparation_spread = Duration::ZERO;
+    config
+}
+
 /// Returns the sizes of the batches in which 900 targets move.
 fn measure_batches(config: Config, unloaded_pause: Duration, activation_time: Duration) -> Vec<usize> {
     measure_fleet_batches(Model::with_config(30, 3, config), unloaded_pause, activation_time)
@@ -216,8 +244,14 @@ fn measure_fleet_batches(
 }
 
 #[test]
+fn wave_is_prepared_at_a_steady_rate() {
+    let batches = measure_batches(Config::default(), Duration::from_millis(1), Duration::from_millis(1));
+    assert!(batches.iter().all(|&size| size <= 32) && batches.len() <= 40, "{batches:?}");
+}
+
+#[test]
 fn long_pauses_shrink_the_batches() {
-    let config = Config::default();
+    let config = build_window_config();
     let fast = measure_batches(config.clone(), Duration::from_millis(1), Duration::from_millis(1));
     let slow = measure_batches(config.clone(), Duration::from_millis(1), Duration::from_millis(100));
     assert!(*fast.iter().max().unwrap() > config.pacing.initial_window);
@@ -226,14 +260,18 @@ fn long_pauses_shrink_the_batches() {
 
 #[test]
 fn long_pauses_leave_a_large_fleet_one_move_for_every_four_nodes() {
-    let batches =
-        measure_fleet_batches(Model::new(180, 3), Duration::from_millis(1), Duration::from_millis(100));
+    let batches = measure_fleet_batches(
+        Model::with_config(180, 3, build_window_config()),
+        Duration::from_millis(1),
+        Duration::from_millis(100),
+    );
     assert_eq!(batches[batches.len() / 2], 180 / 4, "{batches:?}");
 }
 
 #[test]
 fn pauses_that_are_long_without_any_load_do_not_shrink_the_batches() {
-    let batches = measure_batches(Config::default(), Duration::from_millis(20), Duration::from_millis(30));
+    let batches =
+        measure_batches(build_window_config(), Duration::from_millis(20), Duration::from_millis(30));
     assert!(*batches.iter().max().unwrap() > Config::default().pacing.initial_window);
 }
 

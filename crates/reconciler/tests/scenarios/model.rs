@@ -45,7 +45,7 @@ pub struct ModelNode {
     id: Option<NodeId>,
     seen_revision: StoreRevision,
     next_message_at: Timestamp,
-    hosts: BTreeSet<HostId>,
+    pub hosts: BTreeSet<HostId>,
     reported: BTreeMap<VolumeId, TargetStatus>,
     dirty_volumes: BTreeSet<VolumeId>,
     report: Option<Report>,
@@ -331,7 +331,12 @@ impl Model {
         }
         for assignment in update.assignments {
             assert!(
-                assignment.record.attachments.iter().all(|attachment| node.hosts.contains(&attachment.host))
+                !self.config.mechanisms.standing_paths
+                    || assignment
+                        .record
+                        .attachments
+                        .iter()
+                        .all(|attachment| node.hosts.contains(&attachment.host))
                     || !assignment.record.find_member(node.id.unwrap()).unwrap().is_full()
             );
             node.dirty_volumes.insert(assignment.record.id);

@@ -1,5 +1,7 @@
 //! Applies what the controller has committed.
 
+use std::collections::hash_map::Entry;
+
 use rustc_hash::FxHashSet;
 use voldrain_storage::ReplicaStore;
 use voldrain_types::control::{Assignment, UnassignedReplica, Update};
@@ -72,6 +74,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         }
         for node in &update.removed_peers {
             self.context.links.remove_peer(*node);
+            self.are_links_outdated = true;
         }
         let EngineConfig { shard_index, shard_count, .. } = self.context.config;
         for assignment in &update.assignments {
@@ -93,15 +96,12 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             {
                 return;
             }
-            let nodes = record.members.iter().map(|member| member.node);
-            self.are_links_outdated |= nodes.ne(volume.record.members.iter().map(|member| member.node));
             if member.is_none_or(|member| member.replica != volume.replica.id) {
                 self.remove_volume(record.id);
             }
         }
         let Some(member) = member else { return };
         self.volumes.entry(record.id).or_insert_with(|| {
-            self.are_links_outdated = true;
             Volume::open(
                 &mut self.context,
                 record.clone(),
@@ -110,13 +110,34 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             )
         });
         self.with_volume(record.id, |volume, context| volume.apply_assignment(context, assignment));
+        self.index_volume(record.id, self.volumes[&record.id].list_nodes());
+    }
+
+    /// Replaces the nodes under which `shared_volumes` lists the volume.
+    fn index_volume(&mut self, id: VolumeId, mut nodes: Vec<NodeId>) {
+        nodes.retain(|node| *node != self.context.node);
+        let Some(volume) = self.volumes.get_mut(&id).filter(|volume| volume.indexed_nodes != nodes) else {
+            return;
+        };
+        for node in std::mem::replace(&mut volume.indexed_nodes, nodes) {
+            if let Entry::Occupied(mut entry) = self.shared_volumes.entry(node)
+                && entry.get_mut().remove(&id)
+                && entry.get().is_empty()
+            {
+                entry.remove();
+            }
+        }
+        for node in &volume.indexed_nodes {
+            self.shared_volumes.entry(*node).or_default().insert(id);
+        }
+        self.are_links_outdated = true;
     }
 
     fn remove_volume(&mut self, id: VolumeId) {
+        self.index_volume(id, Vec::new());
         if let Some(mut volume) = self.volumes.remove(&id) {
             volume.shut_down(&mut self.context, Revocation::UnknownReplica);
             self.delete_replica(volume.replica.id);
-            self.are_links_outdated = true;
         }
     }
 }

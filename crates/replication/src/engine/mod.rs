@@ -7,7 +7,7 @@ mod routing;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_storage::ReplicaStore;
-use voldrain_types::{NodeId, ReplicaId, Timestamp, VolumeId};
+use voldrain_types::{NodeId, ReplicaId, Role, Timestamp, VolumeId};
 
 use crate::context::Context;
 use crate::copy_scheduler::CopyScheduler;
@@ -23,6 +23,8 @@ use crate::{ConnectionId, EngineConfig, EngineStatistics, Output};
 /// [`Engine::get_next_deadline`]. Until its first snapshot the engine has no volumes (I9).
 pub struct Engine<Store> {
     volumes: FxHashMap<VolumeId, Volume>,
+    /// The volumes that each other node has a member of.
+    shared_volumes: FxHashMap<NodeId, FxHashSet<VolumeId>>,
     /// Volumes with events that `process` has yet to act on.
     woken_volumes: Vec<VolumeId>,
     /// Volumes that may have a timeout running.
@@ -44,6 +46,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
     pub fn new(config: EngineConfig, store: Store) -> Self {
         Self {
             volumes: FxHashMap::default(),
+            shared_volumes: FxHashMap::default(),
             woken_volumes: Vec::new(),
             ticking_volumes: Vec::new(),
             next_tick: None,
@@ -75,6 +78,13 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         targets.map(|(id, volume)| (*id, std::mem::take(&mut volume.host_request_count)))
     }
 
+    /// Whether every replica here is stale, so that no I/O depends on this engine.
+    pub fn is_retired(&self) -> bool {
+        let mut members =
+            self.volumes.values().filter_map(|volume| volume.record.find_member(self.context.node));
+        members.all(|member| member.role == Role::Stale)
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         self.context.outputs.pop_front()
     }
@@ -98,8 +108,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
 
     /// Calls `action` with each volume that has a member on `node`.
     fn with_shared_volumes(&mut self, node: NodeId, mut action: impl FnMut(&mut Volume, &mut Context)) {
-        let shared_volumes = self.volumes.iter().filter(|(_, volume)| volume.uses_node(node));
-        for id in shared_volumes.map(|(id, _)| *id).collect::<Vec<_>>() {
+        for id in self.shared_volumes.get(&node).cloned().unwrap_or_default() {
             self.with_volume(id, &mut action);
         }
     }

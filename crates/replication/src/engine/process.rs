@@ -8,7 +8,7 @@ use voldrain_types::Timestamp;
 use super::Engine;
 use crate::context::Context;
 use crate::message::{Revocation, ScanReply};
-use crate::{ConnectionId, Output, Reply};
+use crate::{ConnectionId, LinkClass, Output, Reply};
 
 /// The interval between link probes, which is all that an idle engine does.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -179,13 +179,13 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             self.handle_link_down(now, key);
         }
         if std::mem::take(&mut self.are_links_outdated) {
-            let context: &Context = &self.context;
-            let keys = self
-                .volumes
-                .values()
-                .flat_map(|volume| volume.iter_links(context).map(|(_, key)| key))
+            let links = &self.context.links;
+            let keys = (self.shared_volumes.iter())
+                .flat_map(|(node, volumes)| {
+                    volumes.iter().map(|id| links.get_key(*node, *id, LinkClass::Live))
+                })
                 .collect();
-            for key in self.context.links.open_standing_links(&keys, &mut self.context.outputs) {
+            for key in self.context.links.set_standing_links(now, &keys) {
                 self.close_link(key);
             }
         }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use voldrain_storage::Operation;
 use voldrain_types::{
-    Epoch, FailureReason, NodeId, PathState, Position, ReplicaId, SequenceNumber, TargetPhase, TargetStatus,
+    Epoch, FailureReason, PathState, Position, ReplicaId, SequenceNumber, TargetPhase, TargetStatus,
     Timestamp, VolumeRecord,
 };
 
@@ -100,8 +100,8 @@ impl Target {
         self.record.epoch
     }
 
-    pub fn uses_node(&self, node: NodeId) -> bool {
-        self.record.find_member(node).is_some()
+    pub fn get_record(&self) -> &VolumeRecord {
+        &self.record
     }
 
     pub fn is_stopped(&self) -> bool {

@@ -140,7 +140,7 @@ impl Session {
         self.link = (node != context.node)
             .then(|| context.links.get_key(node, scope.replica.volume, LinkClass::Live));
         if let Some(key) = self.link.filter(|key| !context.links.is_up(*key)) {
-            context.links.open(key, &mut context.outputs);
+            context.links.open(context.now, key, &mut context.outputs);
             if context.links.has_failed(key)
                 || context.get_age(self.changed_at) > context.config.member_timeout
             {

@@ -1,4 +1,4 @@
-//! Three engines on an instant network: read leases, the contended window, and who may send requests.
+//! Three engines on an instant network: read leases, the contended window, links, and who may send requests.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +23,8 @@ struct Cluster {
     responses: Vec<HostResponse>,
     /// The requests that have been sent to other nodes.
     request_count: usize,
+    /// When each node opened a link.
+    connect_times: Vec<(usize, Timestamp)>,
 }
 
 fn build_record(id: u64) -> VolumeRecord {
@@ -82,6 +84,7 @@ impl Cluster {
             isolated_index: None,
             responses: Vec::new(),
             request_count: 0,
+            connect_times: Vec::new(),
         };
         cluster.send_records();
         cluster.run_for(500 * MILLISECOND);
@@ -119,7 +122,10 @@ impl Cluster {
         self.engines[index].process(now);
         while let Some(output) = self.engines[index].poll_output() {
             match output {
-                Output::Connect(key) => self.engines[index].handle_link_up(now, key),
+                Output::Connect(key) => {
+                    self.connect_times.push((index, now));
+                    self.engines[index].handle_link_up(now, key)
+                }
                 Output::SendRequest(key, request) => {
                     self.request_count += 1;
                     if is_connected(key.node.0 as usize) {
@@ -285,4 +291,15 @@ fn node_that_is_no_member_stops_no_target() {
     let mut cluster = Cluster::start(false, None);
     exchange_request(&mut cluster, NODE_COUNT, 0, Request::Handoff { volume: VolumeId(0), epoch: Epoch(2) });
     assert!(cluster.try_request(0, 1, READ));
+}
+
+#[test]
+fn links_of_a_target_open_at_once_and_the_others_within_a_second() {
+    let cluster = Cluster::start(false, None);
+    let (needed, standby): (Vec<_>, Vec<_>) =
+        cluster.connect_times.into_iter().partition(|(node, _)| *node == 0);
+    assert_eq!(needed, [(0, MILLISECOND); 2]);
+    assert_eq!(standby.len(), 4);
+    assert!(standby.iter().all(|(_, time)| *time <= 1200 * MILLISECOND), "{standby:?}");
+    assert!(standby.iter().any(|(_, time)| *time > 200 * MILLISECOND), "{standby:?}");
 }

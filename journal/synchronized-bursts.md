@@ -1,0 +1,36 @@
+# Work that the whole fleet does at once
+
+**Problem.** At 300 nodes on one machine, bystanders paused as long as moved volumes, at three moments: the start of the drain, the exit of the wave and its return. A profile of the whole machine in 100 ms slices showed why. Each event made every node and most hosts act in the same few milliseconds, and I/O queued behind that work. No single step was slow.
+
+Each row is one run: 300 nodes, 45,000 volumes, 1,500 hosts, 26,000 IOPS, tmpfs, 32 cores shared with compilers at idle priority. The figures are the worst pause of any volume, in milliseconds. The control had 13 to 26.
+
+| State | Move | Shutdown | Catch-up | Drain |
+|---|---|---|---|---|
+| Before | 60 | 73 | 147 | 0.5 s |
+| Preparations, host reconnections and standby links spread | 39 | 65 | 37 | 1.2 s |
+| And a retired node closes its connections gradually | 60, during a checkpoint | 13 | 32 | 1.2 s |
+
+The first three changes landed together, but each acts on its own column, except that hosts and links share the catch-up.
+
+| Moment | Cause | Change |
+|---|---|---|
+| Drain | The pacer bounded switchovers but not preparations, so that a frozen host would hold no slot. All 1,500 were sent in one update, and each costs two barriers, a notice, a log read and a report | A plan's moves start at 1,000 a second, over at most 1 s. A rate holds no slot either. It costs 0.7 s of the drain |
+| Return, hosts | The backoff had jitter, but an attempt on a silent node always takes the whole timeout of 1 s, and the next starts at once. So all 4,000 associations kept the phase of the exit for minutes, and came back within 0.4 s | The first delay is uniform over the interval, unless a volume uses that path or has none |
+| Return, links | Each peer opened its links to the ten nodes on hearing of their new runs, and they opened theirs: 5,800 handshakes at once | A link that no request waits for opens after a delay of up to 1 s, hashed from its key and the run |
+| Exit | Each closed link scanned all 450 volumes of its shard, with two cache misses each: 1.5 cores for 200 ms | An index of volumes by peer. The shutdown fell only from 73 to 65 |
+| Exit | 14,000 sockets closed within about 20 ms | A shard whose replicas are all stale closes one connection in 300 µs, for at most 0.5 s |
+
+## Options not taken
+
+- **Limit the rate at which a node accepts hosts.** It would also cover Linux hosts, but after a power loss of the whole cluster it would add seconds to the outage. Only the host knows whether it needs the path.
+- **Announce a node's return through discovery.** Every host would read its 80 KB log twice, which is a larger burst.
+- **Jitter the checkpoints.** The remaining 60 ms came from all nodes taking their first checkpoint 20 s after a common start, in a virtual machine where touching new memory stalls the core. Real nodes share neither the start nor the memory.
+
+## Wrong guesses
+
+- That the benchmark's own `fork` or the kernel's search for a free port stalled the generator. Neither was in the profile.
+- That `nice` protected a run from other jobs. With autogroup scheduling it only ranks the processes of one session, and one such run paused for 12 s, its control for 6 s.
+
+## Connections of trapped volumes
+
+A drain opened 2 to 4 host connections, for the new replicas of volumes wholly inside the wave. Each also changed the host's discovery log on about 78 nodes. Those replicas now go to a node that the host already uses, if one is in a free failure domain.
