@@ -8,6 +8,7 @@ mod config;
 mod disk;
 mod disk_store;
 mod error;
+mod experiment;
 mod file_system;
 mod job;
 mod log;
