@@ -83,9 +83,9 @@ impl Job {
     pub fn run(self) -> JobResult {
         let disk = &*self.disk;
         JobResult(match self.task {
-            Task::WriteFrame(mut write) => Outcome::FrameWritten(
-                write.write_frame(disk.salt).and_then(|()| write.write_in_place(disk)).map(|()| write),
-            ),
+            Task::WriteFrame(mut write) => {
+                Outcome::FrameWritten(write.write_frame(disk.salt).map(|()| write))
+            }
             Task::Bypass(bypass) => Outcome::Bypassed(bypass_log(disk, bypass)),
             Task::CreateSegment { index } => Outcome::SegmentCreated(Segment::create_file(disk, index)),
             Task::Flush(flushes) => {

@@ -8,7 +8,6 @@ mod config;
 mod disk;
 mod disk_store;
 mod error;
-mod experiment;
 mod file_system;
 mod job;
 mod log;

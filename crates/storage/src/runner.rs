@@ -24,14 +24,9 @@ struct Queue {
     is_closed: bool,
 }
 
-#[derive(Default)]
-struct Pool {
+struct Shared {
     queue: Mutex<Queue>,
     job_added: Condvar,
-}
-
-struct Shared {
-    pools: [Pool; 2],
     results: Mutex<Vec<JobResult>>,
     result_added: Condvar,
     wake_event_loop: Box<dyn Fn() + Send + Sync>,
@@ -49,7 +44,8 @@ impl JobRunner {
     /// `wake_event_loop` is called from a worker thread when `collect_results` has work.
     pub fn new(wake_event_loop: impl Fn() + Send + Sync + 'static) -> Self {
         let shared = Shared {
-            pools: Default::default(),
+            queue: Mutex::default(),
+            job_added: Condvar::new(),
             results: Mutex::default(),
             result_added: Condvar::new(),
             wake_event_loop: Box::new(wake_event_loop),
@@ -94,20 +90,17 @@ impl JobRunner {
 
     fn start_job(&mut self, job: Job) {
         self.running_count += 1;
-        let is_foreground = job.is_foreground();
-        let pool = &self.shared.pools[usize::from(is_foreground)];
-        let mut queue = pool.queue.lock();
+        let mut queue = self.shared.queue.lock();
         queue.jobs.push_back(job);
         let needs_thread = queue.jobs.len() > queue.available_count;
         queue.available_count += usize::from(needs_thread);
         drop(queue);
         if needs_thread {
             let shared = self.shared.clone();
-            let builder = std::thread::Builder::new()
-                .name(if is_foreground { "storage" } else { "storage-bulk" }.to_owned());
-            builder.spawn(move || run_worker(&shared, is_foreground)).expect("cannot start a storage thread");
+            let builder = std::thread::Builder::new().name("storage".to_owned());
+            builder.spawn(move || run_worker(&shared)).expect("cannot start a storage thread");
         } else {
-            pool.job_added.notify_one();
+            self.shared.job_added.notify_one();
         }
     }
 
@@ -135,32 +128,16 @@ impl JobRunner {
 
 impl Drop for JobRunner {
     fn drop(&mut self) {
-        for pool in &self.shared.pools {
-            pool.queue.lock().is_closed = true;
-            pool.job_added.notify_all();
-        }
+        self.shared.queue.lock().is_closed = true;
+        self.shared.job_added.notify_all();
     }
 }
 
-#[allow(unsafe_code)]
-fn run_worker(shared: &Shared, is_foreground: bool) {
-    let slice_microseconds = crate::experiment::get_setting("SLICE", 0);
-    if !is_foreground && slice_microseconds > 0 {
-        // SAFETY: zeros are a valid `sched_attr`, and it outlives the call.
-        unsafe {
-            let mut attributes: libc::sched_attr = std::mem::zeroed();
-            attributes.size = size_of::<libc::sched_attr>() as u32;
-            attributes.sched_policy = crate::experiment::get_setting("POLICY", 3) as u32;
-            attributes.sched_nice = libc::getpriority(0, 0);
-            attributes.sched_runtime = slice_microseconds * 1000;
-            libc::syscall(libc::SYS_sched_setattr, 0, &attributes, 0);
-        }
-    }
-    let pool = &shared.pools[usize::from(is_foreground)];
-    let mut queue = pool.queue.lock();
+fn run_worker(shared: &Shared) {
+    let mut queue = shared.queue.lock();
     while !queue.is_closed {
         let Some(job) = queue.jobs.pop_front() else {
-            if pool.job_added.wait_for(&mut queue, IDLE_TIMEOUT).timed_out() && queue.jobs.is_empty() {
+            if shared.job_added.wait_for(&mut queue, IDLE_TIMEOUT).timed_out() && queue.jobs.is_empty() {
                 break;
             }
             continue;

@@ -126,9 +126,7 @@ impl DiskStore {
         self.checkpointer.running.as_ref()?;
         let bytes_per_step = (self.disk.config.max_log_bytes / 8 / MAX_CONCURRENT_STEPS).max(1);
         let headroom_bytes = self.get_log_limit().saturating_sub(self.get_log_bytes());
-        let max_running_count = MAX_CONCURRENT_STEPS
-            .saturating_sub(headroom_bytes / bytes_per_step)
-            .max(*crate::experiment::MIN_STEPS);
+        let max_running_count = MAX_CONCURRENT_STEPS.saturating_sub(headroom_bytes / bytes_per_step).max(1);
         let running =
             self.checkpointer.running.as_mut().filter(|running| running.running_count < max_running_count)?;
         let step = running

@@ -271,30 +271,6 @@ impl ReplicaStore for DiskStore {
         if let Record::Install { extents, progress } = record {
             return self.submit_install(replica, extents, progress);
         }
-        if let Record::Append { entry, .. } = &record
-            && let Operation::Write { data, .. } = &entry.operation
-            && crate::experiment::is_written_in_place(data.len())
-        {
-            self.apply_replica_record(replica, &record, false);
-            let (file, blocks) = (self.replicas[&replica].file.clone(), entry.operation.get_blocks());
-            let build_extents =
-                |content| vec![Extent { blocks: blocks.clone(), stamp: entry.position.sequence, content }];
-            if *crate::experiment::VARIANT == crate::experiment::INTENT_LOG {
-                let checksums =
-                    data.chunks(voldrain_types::BLOCK_SIZE).map(crate::disk::compute_checksum).collect();
-                let record = Record::Install {
-                    extents: build_extents(ExtentContent::Checksums(checksums)),
-                    progress: None,
-                };
-                self.log.append_record(LogRecord::ApplyFromFile { replica, record }, true);
-                self.log.add_in_place_write(file, blocks.start, data.clone());
-            } else {
-                let reservation = self.log.reserve_record(data.len() as u64);
-                let extents = build_extents(ExtentContent::Data(data.clone()));
-                self.bypasses.push_back(Bypass { replica, file, extents, progress: None, reservation });
-            }
-            return self.log.get_last_index();
-        }
         let needs_sync = !matches!(record, Record::Commit(_));
         self.submit_log_record(LogRecord::Apply { replica, record }, needs_sync)
     }
@@ -328,7 +304,7 @@ impl ReplicaStore for DiskStore {
     fn is_congested(&self) -> bool {
         let config = &self.disk.config;
         self.failure.is_none()
-            && (self.log.get_queued_bytes() > config.max_frame_bytes * *crate::experiment::QUEUED_FRAMES
+            && (self.log.get_queued_bytes() > config.max_frame_bytes
                 || self.flusher.dirty_bytes > config.max_dirty_bytes / 4
                 || self.get_log_bytes() > self.get_log_limit() - config.max_log_bytes / 16)
     }

@@ -90,15 +90,13 @@ impl Replica {
                 self.used_blocks.insert_range(if has_gaps { blocks.clone() } else { ALL_BLOCKS });
             }
             checksums.invalidate_blocks(&mut self.cache_owner, blocks.clone());
-            let is_in_file =
-                data.as_ref().is_some_and(|data| crate::experiment::is_written_in_place(data.len()));
             self.changes.insert_change(Change {
                 blocks,
                 stamp: entry.position.sequence,
                 data,
                 is_conditional: false,
                 is_corrupt: false,
-                is_in_file,
+                is_in_file: false,
             });
         });
         let Record::Install { extents, .. } = record else { return zeroed_block_count };

@@ -47,14 +47,6 @@ pub trait File: Send + Sync {
     /// Like `read_at`, but fails rather than wait for the device.
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
-    /// Reads block data.
-    fn read_blocks_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.read_at(buffer, offset)
-    }
-    /// Writes block data at the given offsets.
-    fn write_blocks(&self, writes: &[(u64, bytes::Bytes)]) -> io::Result<()> {
-        writes.iter().try_for_each(|(offset, data)| self.write_at(data, *offset))
-    }
     /// Writes `data` and syncs it, but not necessarily earlier writes.
     fn write_durably_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
     /// Frees `range`, which then reads as zeros. The length of the file stays.

@@ -64,11 +64,7 @@ impl FileSystem for RealFileSystem {
         let descriptor = rustix::fs::openat(&self.directory, name, flags, Mode::RUSR | Mode::WUSR)?;
         // Readahead would fill the page cache with the zeros of holes.
         rustix::fs::fadvise(&descriptor, 0, None, Advice::Random)?;
-        Ok(Arc::new(RealFile {
-            direct_file: Default::default(),
-            file: descriptor.into(),
-            is_tmpfs: self.is_tmpfs,
-        }))
+        Ok(Arc::new(RealFile { file: descriptor.into(), is_tmpfs: self.is_tmpfs }))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
@@ -89,21 +85,11 @@ impl FileSystem for RealFileSystem {
 }
 
 struct RealFile {
-    direct_file: std::sync::OnceLock<std::fs::File>,
     file: std::fs::File,
     is_tmpfs: bool,
 }
 
 impl RealFile {
-    fn get_direct_file(&self) -> &std::fs::File {
-        self.direct_file.get_or_init(|| {
-            let path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
-            rustix::fs::open(path, OFlags::RDWR | OFlags::DIRECT | OFlags::NOATIME, Mode::empty())
-                .expect("cannot reopen a replica file")
-                .into()
-        })
-    }
-
     #[allow(unsafe_code)]
     fn sync_range(&self, range: Range<u64>, flags: libc::c_uint) -> io::Result<()> {
         let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
@@ -116,18 +102,6 @@ impl RealFile {
 }
 
 impl File for RealFile {
-    fn read_blocks_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let mut storage = Vec::new();
-        let aligned = super::get_aligned_slice(&mut storage, buffer.len());
-        self.get_direct_file().read_exact_at(aligned, offset)?;
-        buffer.copy_from_slice(aligned);
-        Ok(())
-    }
-
-    fn write_blocks(&self, writes: &[(u64, bytes::Bytes)]) -> io::Result<()> {
-        crate::experiment::write_concurrently(self.get_direct_file(), writes)
-    }
-
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
     }

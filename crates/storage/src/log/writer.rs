@@ -16,7 +16,6 @@ struct Batch {
     last_index: LogIndex,
     needs_sync: bool,
     is_sealed: bool,
-    in_place_writes: Vec<(Arc<crate::replica::ReplicaFile>, u64, bytes::Bytes)>,
     /// Whether the frame waits for `fill_reservation` to append its last record.
     is_reserved: bool,
 }
@@ -128,20 +127,6 @@ impl LogWriter {
     /// Counts data in replica files as log, because a restart reads it.
     pub fn count_bypassed_bytes(&mut self, data_bytes: u64) {
         self.total_bytes += data_bytes;
-    }
-
-    /// Makes the last frame write `data` in place once it is durable.
-    pub fn add_in_place_write(
-        &mut self,
-        file: Arc<crate::replica::ReplicaFile>,
-        first_block: u64,
-        data: bytes::Bytes,
-    ) {
-        self.batches.back_mut().expect("an intent was appended").in_place_writes.push((
-            file,
-            first_block,
-            data,
-        ));
     }
 
     pub fn fill_reservation(&mut self, reservation: Reservation, record: LogRecord) {
@@ -291,13 +276,8 @@ pub struct FrameWrite {
 }
 
 impl FrameWrite {
-    pub fn write_in_place(&mut self, disk: &crate::disk::Disk) -> io::Result<()> {
-        crate::replica::write_in_place(disk, &mut self.batch.in_place_writes)
-    }
-
     pub fn get_payload_length(&self) -> usize {
         self.batch.payload_length
-            + self.batch.in_place_writes.iter().map(|write| write.2.len()).sum::<usize>()
     }
 
     pub fn write_frame(&mut self, salt: u64) -> io::Result<()> {

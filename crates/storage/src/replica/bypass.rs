@@ -141,12 +141,8 @@ fn write_data(disk: &Disk, file: &Arc<ReplicaFile>, extents: &[Extent]) -> io::R
             buffer[offset..][..data.len()].copy_from_slice(data);
             offset += data.len();
         }
-        list_file_parts(blocks).try_for_each(|(offset, range)| {
-            if *crate::experiment::VARIANT == crate::experiment::BYPASS_REALLOCATING {
-                descriptor.punch_hole(offset..offset + range.len() as u64)?;
-            }
-            descriptor.write_durably_at(&buffer[range], offset)
-        })
+        list_file_parts(blocks)
+            .try_for_each(|(offset, range)| descriptor.write_durably_at(&buffer[range], offset))
     });
     // The error may be that of an earlier writeback, which a checkpoint would no longer be told.
     result.inspect_err(|_| disk.record_descriptor_error(&*shared_descriptor, &file.name))
@@ -175,25 +171,4 @@ pub fn read_extents(disk: &Disk, file: &Arc<ReplicaFile>, extents: Vec<Extent>) 
         }
     }
     loaded_extents
-}
-
-/// Writes each first block and data to its file, and syncs the files.
-pub fn write_in_place(disk: &Disk, writes: &mut [(Arc<ReplicaFile>, u64, Bytes)]) -> io::Result<()> {
-    writes.sort_by_key(|write| write.0.number);
-    let mut descriptors = Vec::new();
-    for writes in writes.chunk_by(|first, second| first.0.number == second.0.number) {
-        let descriptor = writes[0].0.open_durable_descriptor(disk)?;
-        for (_, first_block, data) in writes {
-            for (offset, range) in
-                list_file_parts(*first_block..first_block + (data.len() / BLOCK_SIZE) as u64)
-            {
-                for (chunk, offset) in data[range].chunks(64 << 10).zip((offset..).step_by(64 << 10)) {
-                    descriptor.write_at(chunk, offset)?;
-                }
-            }
-        }
-        descriptor.start_writeback(0..0)?;
-        descriptors.push(descriptor);
-    }
-    descriptors.iter().try_for_each(|descriptor| descriptor.sync_data())
 }

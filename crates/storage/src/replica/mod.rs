@@ -16,7 +16,7 @@ mod layout;
 mod reader;
 mod writer;
 
-pub(crate) use bypass::{UsedBlocks, read_extents, write_extents, write_in_place};
+pub(crate) use bypass::{UsedBlocks, read_extents, write_extents};
 pub(crate) use changes::{Change, ChangeMap};
 pub(crate) use file::{FILE_PREFIX, ReplicaFile};
 pub(crate) use index::FileIndex;

@@ -13,7 +13,6 @@ use super::cursor::{Access, BlockState, Cursor, FileReader};
 use super::layout::{GROUP_BLOCKS, get_data_offset};
 use super::{ChangeMap, FileIndex, ReplicaFile};
 use crate::disk::{Disk, compute_checksum};
-use crate::experiment::{DIRECT_FILES, VARIANT};
 use crate::{Extent, ExtentContent, ScanMode, ScanResult};
 
 /// Limits of one scan result, beside its `max_bytes`.
@@ -249,13 +248,7 @@ fn load_data(
 }
 
 fn load_run(reader: FileReader, run: &mut [Piece], buffer: &mut [u8]) {
-    let offset = get_data_offset(run[0].blocks.start);
-    let is_loaded = match reader.descriptor {
-        Some(file) if *VARIANT == DIRECT_FILES => {
-            reader.access != Access::CachedOnly && file.read_blocks_at(buffer, offset).is_ok()
-        }
-        _ => reader.read_at(buffer, offset).is_ok(),
-    };
+    let is_loaded = reader.read_at(buffer, get_data_offset(run[0].blocks.start)).is_ok();
     for (piece, data) in run.iter_mut().zip(buffer.chunks_mut(BLOCK_SIZE)) {
         // One bad sector fails the whole read, so the blocks are retried one by one.
         let is_loaded = is_loaded

@@ -17,12 +17,10 @@ use super::{Change, FileIndex, ReplicaFile};
 use crate::File;
 use crate::disk::{Disk, compute_checksum};
 use crate::error::add_context;
-use crate::experiment::{DIRECT_FILES, VARIANT};
 
 /// Linux sizes a page cache folio by the write that creates it, and on ext4 every later write to the
 /// folio visits all its blocks. See journal/storage-write-path.md.
-static MAX_WRITE_BYTES: std::sync::LazyLock<u64> =
-    std::sync::LazyLock::new(|| crate::experiment::get_setting("FOLIO", 64) << 10);
+const MAX_WRITE_BYTES: u64 = 64 << 10;
 
 /// The byte ranges of a file that were written since its last sync, in any order.
 pub type DirtyRanges = Vec<Range<u64>>;
@@ -42,7 +40,6 @@ pub fn write_changes<'a>(
             let mut writer = Writer {
                 descriptor: &*descriptor,
                 key: file.key,
-                direct_writes: Vec::new(),
                 has_bypass_failed: file.has_bypass_failed(),
                 index,
                 dirty_ranges,
@@ -51,9 +48,6 @@ pub fn write_changes<'a>(
                 writer.write_at(file.build_header().as_bytes(), 0)?;
             }
             writer.write_all_changes(changes)?;
-            if !writer.direct_writes.is_empty() {
-                descriptor.write_blocks(&writer.direct_writes)?;
-            }
             Ok(writer.index)
         });
         let result = result.inspect_err(|_| file.set_write_failed());
@@ -71,7 +65,6 @@ fn can_share_write(first: &Change, second: &Change) -> bool {
 struct Writer<'a> {
     descriptor: &'a dyn File,
     key: u64,
-    direct_writes: Vec<(u64, bytes::Bytes)>,
     has_bypass_failed: bool,
     index: FileIndex,
     dirty_ranges: &'a mut DirtyRanges,
@@ -196,16 +189,6 @@ impl Writer<'_> {
             self.index.file_length = self.index.file_length.max(end);
             return Ok(());
         }
-        if *VARIANT == DIRECT_FILES
-            && let Some(data) = &change.data
-        {
-            let parts: Vec<&[u8]> = run.iter().filter_map(|change| change.data.as_deref()).collect();
-            let data = if run.len() > 1 { parts.concat().into() } else { data.clone() };
-            let offset = get_data_offset(change.blocks.start);
-            self.index.file_length = self.index.file_length.max(offset + data.len() as u64);
-            self.direct_writes.push((offset, data));
-            return Ok(());
-        }
         if run.len() > 1 {
             let parts: Vec<&[u8]> = run.iter().filter_map(|change| change.data.as_deref()).collect();
             return self.write_at(&parts.concat(), get_data_offset(change.blocks.start));
@@ -249,7 +232,7 @@ impl Writer<'_> {
 
     fn write_at(&mut self, data: &[u8], offset: u64) -> io::Result<()> {
         let end = offset + data.len() as u64;
-        for range in split_range(offset..end, *MAX_WRITE_BYTES) {
+        for range in split_range(offset..end, MAX_WRITE_BYTES) {
             self.descriptor.write_at(
                 &data[(range.start - offset) as usize..(range.end - offset) as usize],
                 range.start,
