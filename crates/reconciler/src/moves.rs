@@ -172,8 +172,11 @@ impl Reconciler {
                 .get_record()
                 .find_member(destination)
                 .is_some_and(|member| self.can_host_target(volume, member));
+        let is_reached =
+            planned.reason == MoveReason::HostPath && self.count_connected_hosts(volume, planned.source) > 0;
         if !self.is_movable(volume)
             || !(has_paths || awaits_paths)
+            || is_reached
             || (is_drain && !self.nodes[&planned.source].is_draining())
         {
             return self.cancel_move(id);

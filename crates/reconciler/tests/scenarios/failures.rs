@@ -147,6 +147,26 @@ fn target_follows_hosts_that_cannot_reach_it() {
 }
 
 #[test]
+fn target_stays_if_its_host_reaches_it_before_the_move_is_prepared() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0, 1, 2]);
+    model.frozen_host = Some(voldrain_types::HostId(1));
+    model.set_hosts_blocked(0, true);
+    let is_preparing = |model: &Model| {
+        model
+            .nodes
+            .iter()
+            .flat_map(|node| node.assignments.values())
+            .any(|assignment| assignment.should_prepare)
+    };
+    model.wait_until("the move is being prepared", is_preparing);
+    model.set_hosts_blocked(0, false);
+    model.run_for(Duration::from_millis(100));
+    assert!(!is_preparing(&model));
+    assert_eq!(model.get_counters().switchover_count, 0);
+}
+
+#[test]
 fn failing_replica_is_retried_with_backoff() {
     let mut model = Model::new(3, 3);
     model.create_volume(&[0, 1, 2]);
