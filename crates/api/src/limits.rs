@@ -1,5 +1,7 @@
 //! Limits on requests. A request beyond one is refused before it changes anything.
 
+use crate::{ApiError, ErrorKind};
+
 use std::time::Duration;
 
 pub const MAX_BODY_BYTES: usize = 4 << 20;
@@ -22,3 +24,11 @@ pub const MAX_PAGE_SIZE: usize = 10_000;
 pub const MAX_WAIT: Duration = Duration::from_secs(60);
 /// The event log drops its oldest entries beyond this count.
 pub const MAX_EVENT_COUNT: usize = 20_000;
+
+/// Refuses `actual` above `limit`. `subject` completes the sentence "... is 5".
+pub fn check_limit(subject: &str, actual: usize, limit: usize) -> Result<(), ApiError> {
+    if actual <= limit {
+        return Ok(());
+    }
+    Err(ApiError::new(ErrorKind::LimitExceeded, format!("{subject} is {actual}, and the limit is {limit}")))
+}

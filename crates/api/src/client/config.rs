@@ -29,10 +29,6 @@ impl ClientConfig {
         Ok(config)
     }
 
-    pub fn to_toml(&self) -> Result<String, ClientError> {
-        toml::to_string(self).map_err(|error| ClientError::Config(error.to_string()))
-    }
-
     pub(super) fn parse_endpoints(&self) -> Result<Vec<Url>, ClientError> {
         if self.endpoints.is_empty() {
             return Err(ClientError::Config("the client configuration lists no endpoints".to_owned()));

@@ -10,11 +10,12 @@ use axum::response::IntoResponse;
 use tokio::time::{Instant, sleep, timeout_at};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
+use voldrain_api::limits::check_limit;
 use voldrain_api::*;
 use voldrain_reconciler::Command;
 
 use super::ServerState;
-use super::extract::{Body, HttpError, HttpResult, Parameters, Session, check_limit};
+use super::extract::{Body, HttpError, HttpResult, Parameters, Session};
 use super::paging::{build_page, validate_page_size};
 use crate::leader::{EXPIRED_LEASE_MESSAGE, LeaderHandle, SOFTWARE_VERSION};
 

@@ -9,6 +9,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
+use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ErrorKind, limits};
 use voldrain_reconciler::{Command, Reply};
 
@@ -48,17 +49,6 @@ impl IntoResponse for HttpError {
 
 fn build_invalid_error(message: String) -> HttpError {
     HttpError(ApiError::new(ErrorKind::InvalidArgument, message))
-}
-
-/// Refuses `actual` above `limit`. `subject` completes the sentence "... is 5".
-pub fn check_limit(subject: &str, actual: usize, limit: usize) -> Result<(), ApiError> {
-    if actual > limit {
-        return Err(ApiError::new(
-            ErrorKind::LimitExceeded,
-            format!("{subject} is {actual}, the limit is {limit}"),
-        ));
-    }
-    Ok(())
 }
 
 /// The JSON body.

@@ -2,11 +2,12 @@
 
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
+use voldrain_api::limits::check_limit;
 use voldrain_api::*;
 use voldrain_reconciler::Command;
 
 use super::ServerState;
-use super::extract::{Body, HttpResult, Name, Parameters, Session, check_limit, respond_to_command};
+use super::extract::{Body, HttpResult, Name, Parameters, Session, respond_to_command};
 use super::paging::build_page;
 
 pub fn build_router() -> OpenApiRouter<ServerState> {

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use axum::Json;
+use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ErrorKind, Page, limits};
 
-use super::extract::{HttpResult, Session, check_limit};
+use super::extract::{HttpResult, Session};
 use crate::leader::ClusterState;
 
 const ITEMS_PER_READ: usize = 250;

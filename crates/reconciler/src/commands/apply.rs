@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
+use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ApplyRequest, ApplyResult, ErrorKind, VolumeSpec, limits};
 use voldrain_types::{
     Attachment, BLOCK_SIZE, Epoch, HostId, Member, MemberKind, MembershipVersion, NodeId, Role, VolumeId,
@@ -11,8 +12,7 @@ use voldrain_types::{
 };
 
 use super::{
-    Accepted, PendingReply, Reply, check_limit, reject_argument, validate_host_nqn, validate_name,
-    validate_size,
+    Accepted, PendingReply, Reply, reject_argument, validate_host_nqn, validate_name, validate_size,
 };
 use crate::commit::Priority;
 use crate::load::generate_uuid;

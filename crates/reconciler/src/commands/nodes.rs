@@ -1,9 +1,10 @@
 //! Commands on nodes: labels, evacuation, removal and rebalancing.
 
+use voldrain_api::limits::check_limit;
 use voldrain_api::{self as api, ApiError, ErrorKind, limits};
 use voldrain_types::{NodeId, Role};
 
-use super::{Accepted, PendingReply, Reply, check_limit, validate_label};
+use super::{Accepted, PendingReply, Reply, validate_label};
 use crate::commit::Priority;
 use crate::{Reconciler, RecordKey};
 

@@ -1,6 +1,7 @@
 //! Checks of names, labels and sizes, and lookups by name.
 
 use bytesize::ByteSize;
+use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ErrorKind, limits};
 use voldrain_types::{BLOCK_SIZE, NodeId, VolumeId};
 
@@ -8,13 +9,6 @@ use crate::Reconciler;
 
 pub(crate) fn reject_argument<T>(message: String) -> Result<T, ApiError> {
     Err(ApiError::new(ErrorKind::InvalidArgument, message))
-}
-
-pub(crate) fn check_limit(subject: &str, count: usize, limit: usize) -> Result<(), ApiError> {
-    if count <= limit {
-        return Ok(());
-    }
-    Err(ApiError::new(ErrorKind::LimitExceeded, format!("{subject} is {count}, and the limit is {limit}")))
 }
 
 /// Quotes a string from a request, shortened to a length that suits a message.

@@ -1,9 +1,10 @@
 //! Evaluates the conditions for which clients wait.
 
+use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, Blocker, Condition, NodeState, VolumeHealth, WaitResult, limits};
 
 use crate::Reconciler;
-use crate::commands::check_limit;
+
 use crate::node::Node;
 use crate::volume::Volume;
 

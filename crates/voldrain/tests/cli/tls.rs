@@ -11,7 +11,7 @@ use crate::harness::{Workspace, select_field, wait_until};
 fn write_client_config(workspace: &Workspace, name: &str, tls_directory: &str) {
     let tls = Some(TlsFiles::in_directory(Path::new(tls_directory)));
     let config = ClientConfig { tls, ..workspace.open_cluster().get_client_config() };
-    workspace.write_file(name, config.to_toml().unwrap());
+    workspace.write_file(name, toml::to_string(&config).unwrap());
 }
 
 #[tokio::test]
