@@ -70,6 +70,10 @@ pub struct IoArgs {
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     volumes: u32,
 
+    /// Put all targets on one node, and their other replicas on the other nodes in turn
+    #[arg(long)]
+    one_target_node: bool,
+
     /// The size of each volume. All its blocks are written first
     #[arg(long, value_name = "SIZE", default_value = "256MiB")]
     volume_size: ByteSize,
@@ -204,10 +208,15 @@ async fn connect_load(args: &IoArgs, testbed: &Testbed, competitor_count: usize,
     let mut random = StdRng::seed_from_u64(seed);
     let mut nodes = testbed.list_usable_nodes().await?;
     ensure!(!nodes.is_empty(), "no node is online and schedulable");
-    let targets = nodes.clone().into_iter().cycle();
+    let target_node_count = if args.one_target_node { 1 } else { nodes.len() };
+    let targets = nodes.clone().into_iter().take(target_node_count).cycle();
     let mut placements = Vec::new();
     for (index, target) in (0..args.volumes as usize).zip(targets) {
-        nodes.shuffle(&mut random);
+        if args.one_target_node {
+            nodes.rotate_left(1);
+        } else {
+            nodes.shuffle(&mut random);
+        }
         let mut members = vec![&target];
         for node in &nodes {
             if members.len() < usize::from(args.replicas)
