@@ -60,6 +60,10 @@ pub(crate) struct Context<Store: ?Sized = dyn ReplicaStore> {
     /// Volumes with a reply that waits for a read lease to end.
     pub lease_waiters: BTreeSet<VolumeId>,
     pub reads: FxHashMap<u64, VolumeId>,
+    /// Set during `Engine::process_without_reads`.
+    pub defers_reads: bool,
+    /// Volumes whose reads start in the next `Engine::process`.
+    pub deferred_readers: Vec<VolumeId>,
     pub served_scans: BTreeMap<u64, ServedScan>,
     pub requested_scans: BTreeMap<u64, RequestedScan>,
     pub statistics: EngineStatistics,
@@ -86,6 +90,8 @@ impl<Store> Context<Store> {
             inherited_lease_end: None,
             lease_waiters: BTreeSet::new(),
             reads: FxHashMap::default(),
+            defers_reads: false,
+            deferred_readers: Vec::new(),
             served_scans: BTreeMap::new(),
             requested_scans: BTreeMap::new(),
             statistics: EngineStatistics::default(),

@@ -187,6 +187,20 @@ fn lease_replaces_a_barrier_for_each_read_with_one_every_100_ms() {
     assert!((2 * 4..=2 * 8).contains(&count_barriers_for_reads(true)));
 }
 
+#[test]
+fn barriers_can_be_sent_before_the_store_read() {
+    let mut cluster = Cluster::start(false, None);
+    assert!(cluster.try_request(0, 1, build_write(4096)));
+    cluster.submit_request(0, 1, 0, READ);
+    let (engine, now) = (&mut cluster.engines[0], cluster.now);
+    assert!(engine.process_without_reads(now));
+    let outputs: Vec<_> = std::iter::from_fn(|| engine.poll_output()).collect();
+    assert!(matches!(outputs[..], [Output::SendRequest(..), Output::SendRequest(..)]), "{outputs:?}");
+    assert_eq!(engine.get_store().get_statistics().cached_read_count, 0);
+    assert!(!engine.process_without_reads(now));
+    assert_eq!(engine.get_store().get_statistics().cached_read_count, 1);
+}
+
 /// Returns whether the isolated target answers a read that arrives after the new one acknowledged a write.
 fn has_stale_read_after_failover(removed_safeguard: Option<Safeguard>) -> bool {
     let mut cluster = Cluster::start(true, removed_safeguard);

@@ -1,7 +1,8 @@
 //! The event loop of a shard.
 //!
 //! One iteration reads each ready socket once, runs the state machines over the whole batch, and writes
-//! each socket once. Batches therefore grow with load, and an idle shard blocks without a timer.
+//! each socket once. Store reads that wait for a barrier follow in a second pass. Batches therefore grow
+//! with load, and an idle shard blocks without a timer.
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -130,10 +131,14 @@ impl Shard {
             self.engine.get_store_mut().handle_job_result(result);
         }
         self.job_runner.collect_results(self.engine.get_store_mut());
-        self.run_state_machines();
-        self.send_shard_batches();
-        self.connections.take_send_list(&mut slots);
-        slots.drain(..).for_each(|slot| self.send(slot));
+        // Barriers go out before the reads that they confirm, so that the two overlap.
+        let mut has_deferred_reads = true;
+        while has_deferred_reads {
+            has_deferred_reads = self.run_state_machines();
+            self.send_shard_batches();
+            self.connections.take_send_list(&mut slots);
+            slots.drain(..).for_each(|slot| self.send(slot));
+        }
         self.slot_buffer = slots;
         let write = self.job_runner.dispatch_jobs_except_log_write(self.engine.get_store_mut());
         self.publish_changes();
@@ -228,16 +233,16 @@ impl Shard {
         self.reporter.handle_update(update);
     }
 
-    /// Runs until neither state machine has anything for the other.
-    fn run_state_machines(&mut self) {
+    /// Runs until neither state machine has anything for the other. Returns whether reads have yet to start.
+    fn run_state_machines(&mut self) -> bool {
         self.target.process(self.now);
         self.drain_target_outputs();
         loop {
-            self.engine.process(self.now);
+            let has_deferred_reads = self.engine.process_without_reads(self.now);
             self.drain_engine_outputs();
             self.target.process(self.now);
             if !self.drain_target_outputs() {
-                return;
+                return has_deferred_reads;
             }
         }
     }

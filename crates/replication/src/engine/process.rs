@@ -20,9 +20,21 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(300);
 const SCAN_TIMEOUT_FACTOR: u32 = 3;
 
 impl<Store: ReplicaStore + 'static> Engine<Store> {
+    /// Like `process`, but leaves the store reads that wait for a new barrier to the next call, so that
+    /// the caller can send the barriers first. Returns whether it left any.
+    pub fn process_without_reads(&mut self, now: Timestamp) -> bool {
+        self.context.defers_reads = true;
+        self.process(now);
+        self.context.defers_reads = false;
+        !self.context.deferred_readers.is_empty()
+    }
+
     /// Acts on the events since the last call, on the store's events and on expired timeouts.
     pub fn process(&mut self, now: Timestamp) {
         self.context.now = now;
+        while let Some(id) = self.context.deferred_readers.pop() {
+            self.with_volume(id, |_, _| ());
+        }
         self.process_store_events();
         self.retry_lease_waiters();
         self.process_local_messages();

@@ -284,12 +284,13 @@ impl Target {
             return self.start_reads(scope, is_serving);
         };
         let links = &mut scope.context.links;
-        let mut confirmed_barrier = u64::MAX;
+        let (mut confirmed_barrier, mut has_new_barrier) = (u64::MAX, false);
         for session in self.sessions.iter_mut().filter(|session| session.is_awaited()) {
             if let Some(key) = session.link.filter(|_| session.is_streaming()) {
                 if session.requested_barrier < needed_barrier {
                     session.requested_barrier = links.get_next_barrier();
                     links.request_barrier(key, self.record.id);
+                    has_new_barrier = true;
                 }
                 confirmed_barrier = confirmed_barrier.min(links.get_confirmed_barrier(key));
             }
@@ -300,7 +301,11 @@ impl Target {
         if !scope.context.config.has_safeguard(Safeguard::ReadConfirmation) {
             confirmed_barrier = u64::MAX;
         }
-        self.start_reads(scope, is_serving);
+        if has_new_barrier && scope.context.defers_reads {
+            scope.context.deferred_readers.push(self.record.id);
+        } else {
+            self.start_reads(scope, is_serving);
+        }
         self.queues.reads.retain_mut(|read| match (&mut read.state, read.host_tag) {
             (ReadState::Finished(result), Some(tag)) if read.barrier <= confirmed_barrier => {
                 scope.context.respond_to_host(tag, std::mem::replace(result, Err(HostError::Inaccessible)));
