@@ -11,7 +11,7 @@ use std::os::fd::AsFd;
 
 use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
-use rustix::net::RecvFlags;
+use rustix::net::{RecvFlags, SendFlags};
 use tokio_util::either::Either;
 
 pub(crate) use output_queue::OutputQueue;
@@ -146,7 +146,7 @@ impl Socket {
         let last_index = slices[..slice_count].iter().position(is_beyond_limit);
         let slices = &slices[..last_index.map_or(slice_count, |index| index + 1)];
         let (consumed_bytes, result) = match &mut self.tls {
-            None => match self.stream.write_vectored(slices) {
+            None => match send_slices(&self.stream, slices) {
                 Ok(count) => (count, Ok(())),
                 Err(error) => (0, Err(error)),
             },
@@ -160,6 +160,11 @@ impl Socket {
         }
         Ok(self.can_send(output))
     }
+}
+
+/// Unlike `writev`, `sendmsg` skips the kernel's file layer.
+fn send_slices(stream: &impl AsFd, slices: &[IoSlice]) -> io::Result<usize> {
+    Ok(rustix::net::sendmsg(stream, slices, &mut Default::default(), SendFlags::NOSIGNAL)?)
 }
 
 /// Reads into the spare capacity of `buffer` and returns whether the read filled the space offered.
