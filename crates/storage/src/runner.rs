@@ -13,8 +13,6 @@ use crate::job::Task;
 use crate::{DiskStore, Job, JobResult, StoreError};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A longer log write means that the caller is busy, and is better left to a worker thread.
-const MAX_RETURNED_WRITE_BYTES: usize = 40 << 10;
 
 #[derive(Default)]
 struct Queue {
@@ -72,16 +70,14 @@ impl JobRunner {
         }
     }
 
-    /// Like `dispatch_jobs`, but returns a short log write. The caller runs it and passes its result
+    /// Like `dispatch_jobs`, but returns a log write. The caller runs it and passes its result
     /// to `DiskStore::handle_job_result`. Until then no other log write is returned.
     pub fn dispatch_jobs_except_log_write(&mut self, store: &mut DiskStore) -> Option<Job> {
         store.set_time(self.start_time.elapsed());
         let mut log_write = None;
         while let Some(job) = store.poll_job() {
             match &job.task {
-                Task::WriteFrame(write) if write.get_payload_length() <= MAX_RETURNED_WRITE_BYTES => {
-                    log_write = Some(job)
-                }
+                Task::WriteFrame(_) => log_write = Some(job),
                 _ => self.start_job(job),
             }
         }

@@ -1,7 +1,7 @@
 //! The two threads of a shard, which take turns at its event loop.
 //!
 //! A log write blocks, and handing it to another thread and back costs two wake-ups, which take about as
-//! long as the write. So the thread that finds a short write runs it, and sends the acknowledgements
+//! long as the write. So the thread that finds a write runs it, and sends the acknowledgements
 //! afterwards. The other thread is the standby: the kernel wakes it only if an event arrives meanwhile,
 //! and it then takes over the polling. A store has one log write at a time, so one thread is always free
 //! and a stalled disk never stalls the sockets. journal/shard-threads.md has the measurements.

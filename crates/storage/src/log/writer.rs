@@ -276,10 +276,6 @@ pub struct FrameWrite {
 }
 
 impl FrameWrite {
-    pub fn get_payload_length(&self) -> usize {
-        self.batch.payload_length
-    }
-
     pub fn write_frame(&mut self, salt: u64) -> io::Result<()> {
         let records = std::mem::take(&mut self.batch.records);
         let frame = encode_frame(
