@@ -60,9 +60,12 @@ pub struct EngineConfig {
     /// The limits of a volume's uncommitted entries.
     pub window_entry_count: usize,
     pub window_bytes: usize,
-    /// Replaces `window_bytes` while a member shares its shard with small requests of other volumes,
-    /// which queue behind this volume's writes on the links and in the log.
+    /// Replaces `window_bytes` while a member shares its shard with light requests of other volumes,
+    /// which queue behind this volume's writes on the links and in the log. Longer writes are then
+    /// logged in parts of this size, so it must be a multiple of the block size.
     pub contended_window_bytes: usize,
+    /// Replaces `window_entry_count` likewise.
+    pub contended_window_entry_count: usize,
     /// The block data in one copy, when the shard has no other traffic. Otherwise a quarter of it.
     pub copy_bytes: usize,
     /// The copies in flight, when the shard has no other traffic. Otherwise half as many.
@@ -91,7 +94,8 @@ impl EngineConfig {
             slow_duration: Duration::from_secs(10),
             window_entry_count: 512,
             window_bytes: 8 << 20,
-            contended_window_bytes: 1 << 20,
+            contended_window_bytes: 256 << 10,
+            contended_window_entry_count: 32,
             copy_bytes: 1 << 20,
             copy_count: 8,
             has_read_leases: false,

@@ -12,9 +12,11 @@ use crate::links::Links;
 use crate::message::{Address, ScanRequest};
 use crate::{ConnectionId, EngineConfig, EngineStatistics, LinkClass, LinkKey, Output, Reply, Request};
 
-/// How long a small request keeps other volumes to `EngineConfig::contended_window_bytes`.
+/// How long a light request keeps other volumes to `EngineConfig::contended_window_bytes`.
 pub(crate) const CONTENTION_DURATION: Duration = Duration::from_millis(100);
-const MAX_SMALL_REQUEST_BYTES: usize = 64 << 10;
+/// A request is light if it fills at most a quarter of the contended window and has at most this many of
+/// its volume's requests ahead of it. Others are heavy.
+const MAX_LIGHT_REQUEST_DEPTH: usize = 8;
 
 /// A scan that this shard runs for another replica.
 pub(crate) struct ServedScan {
@@ -42,8 +44,9 @@ pub(crate) struct Context<Store: ?Sized = dyn ReplicaStore> {
     pub resumed_at: Timestamp,
     /// When a host request or an appended write last arrived.
     pub last_foreground_at: Timestamp,
-    /// The volume and the time of the last small read or appended write.
-    last_small_request: Option<(VolumeId, Timestamp)>,
+    /// The last two volumes with a light read or appended write, and its time, newest first. A burst
+    /// starts with light requests, which must not hide those of another volume.
+    light_requests: [Option<(VolumeId, Timestamp)>; 2],
     pub links: Links,
     pub outputs: VecDeque<Output>,
     /// Requests and replies between this shard's own targets and replicas.
@@ -80,7 +83,7 @@ impl<Store> Context<Store> {
             now: Timestamp::ZERO,
             resumed_at: Timestamp::ZERO,
             last_foreground_at: Timestamp::ZERO,
-            last_small_request: None,
+            light_requests: [None; 2],
             outputs: VecDeque::new(),
             local_requests: VecDeque::new(),
             local_replies: VecDeque::new(),
@@ -113,14 +116,17 @@ impl<Store: ?Sized> Context<Store> {
         self.now.saturating_sub(start.max(self.resumed_at))
     }
 
-    /// Records a request, and returns whether it is a large one that delays another volume's small ones.
-    pub fn note_request(&mut self, volume: VolumeId, length_bytes: usize) -> bool {
-        if length_bytes <= MAX_SMALL_REQUEST_BYTES {
-            self.last_small_request = Some((volume, self.now));
+    /// Records a request that arrived behind `depth` others of its volume. Returns whether it is a heavy
+    /// one that delays another volume's light ones.
+    pub fn note_request(&mut self, volume: VolumeId, length_bytes: usize, depth: usize) -> bool {
+        if length_bytes <= self.config.contended_window_bytes / 4 && depth <= MAX_LIGHT_REQUEST_DEPTH {
+            let previous = self.light_requests[0].replace((volume, self.now));
+            self.light_requests[1] =
+                previous.filter(|(other, _)| *other != volume).or(self.light_requests[1]);
             return false;
         }
-        self.last_small_request
-            .is_some_and(|(other, time)| other != volume && self.now < time + CONTENTION_DURATION)
+        let mut light_requests = self.light_requests.into_iter().flatten();
+        light_requests.any(|(other, time)| other != volume && self.now < time + CONTENTION_DURATION)
     }
 
     pub fn send_reply(&mut self, connection: ConnectionId, reply: Reply) {

@@ -122,7 +122,7 @@ pub enum SessionReply {
         delta_start: Option<Position>,
     },
     Revoked(Revocation),
-    /// A large entry arrived while another volume of the replica's shard has small requests.
+    /// A large entry, or one of many, arrived while another volume of the replica's shard has light requests.
     Contended,
 }
 

@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 
 use voldrain_storage::{ALL_BLOCKS, Gap, LogIndex, Record, ReplicaState, ScanMode};
-use voldrain_types::{Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
+use voldrain_types::{Epoch, Position, ReplicaId, SequenceNumber, Timestamp, VolumeId};
 
-use crate::context::{Context, ServedScan};
+use crate::context::{CONTENTION_DURATION, Context, ServedScan};
 use crate::lease::{HONOURED_DURATION, OutstandingLeases};
 use crate::message::{
     LogSummary, OpenMode, Revocation, ScanRequest, SessionId, SessionReply, SessionRequest,
@@ -21,6 +21,7 @@ struct Session {
     id: SessionId,
     accepts_entries: bool,
     is_lease_released: bool,
+    next_contention_notice: Timestamp,
     /// Set until `Complete` is queued.
     verified_at: Option<SequenceNumber>,
     pending_replies: VecDeque<(LogIndex, SessionReply)>,
@@ -133,7 +134,12 @@ impl Replica {
             SessionRequest::Append { entry, committed } if entry.position.sequence == last.next() => {
                 context.last_foreground_at = context.now;
                 let length_bytes = entry.operation.get_data_length();
-                if length_bytes > 0 && context.note_request(self.volume, length_bytes) {
+                let depth = last.0.saturating_sub(committed.0) as usize;
+                if length_bytes > 0
+                    && context.note_request(self.volume, length_bytes, depth)
+                    && context.now >= session.next_contention_notice
+                {
+                    session.next_contention_notice = context.now + CONTENTION_DURATION / 4;
                     let body = SessionReply::Contended;
                     context.send_reply(connection, Reply::Session { volume: self.volume, session: id, body });
                 }
@@ -216,6 +222,7 @@ impl Replica {
             id,
             accepts_entries: summary.is_resumed,
             is_lease_released: false,
+            next_contention_notice: Timestamp::ZERO,
             // The entry after the expected position is the one that starts the epoch.
             verified_at: summary.is_resumed.then(|| summary.get_last_position().sequence.next()),
             pending_replies: VecDeque::new(),

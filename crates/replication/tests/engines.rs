@@ -229,24 +229,52 @@ fn switchover_does_not_wait_for_a_lease() {
     assert!(!cluster.try_request(0, 1, READ));
 }
 
-/// Returns how many of eight 1 MiB writes the target sends before any is acknowledged.
-fn count_writes_in_flight(has_small_writer: bool) -> usize {
+/// Returns a cluster in which volume 0 has just had `count` writes of `length_bytes` at once.
+fn start_heavy_writer(has_light_writer: bool, count: usize, length_bytes: usize) -> Cluster {
     let mut cluster = Cluster::start(false, None);
-    if has_small_writer {
+    if has_light_writer {
         cluster.submit_request(0, 1, 1, build_write(4096));
         cluster.run_for(MILLISECOND);
     }
-    assert!(cluster.try_request(0, 1, build_write(1 << 20)));
+    (0..count).for_each(|_| cluster.submit_request(0, 1, 0, build_write(length_bytes)));
+    cluster.run_for(10 * MILLISECOND);
+    cluster.responses.clear();
+    cluster
+}
+
+/// Returns how many entries the target sends for `count` writes before any is acknowledged.
+fn count_entries_in_flight(has_light_writer: bool, count: usize, length_bytes: usize) -> usize {
+    let mut cluster = start_heavy_writer(has_light_writer, count, length_bytes);
     (cluster.isolated_index, cluster.request_count) = (Some(0), 0);
-    (0..8).for_each(|_| cluster.submit_request(0, 1, 0, build_write(1 << 20)));
+    (0..count).for_each(|_| cluster.submit_request(0, 1, 0, build_write(length_bytes)));
     cluster.run_for(MILLISECOND);
     cluster.request_count / 2
 }
 
 #[test]
-fn large_writer_has_a_smaller_window_beside_a_small_one() {
-    assert_eq!(count_writes_in_flight(false), 8);
-    assert_eq!(count_writes_in_flight(true), 1);
+fn large_writer_has_a_smaller_window_beside_a_light_one() {
+    assert_eq!(count_entries_in_flight(false, 8, 1 << 20), 8);
+    assert_eq!(count_entries_in_flight(true, 8, 1 << 20), 1);
+}
+
+#[test]
+fn deep_writer_has_a_smaller_window_beside_a_light_one() {
+    assert_eq!(count_entries_in_flight(false, 128, 4096), 128);
+    assert_eq!(count_entries_in_flight(true, 128, 4096), 32);
+}
+
+#[test]
+fn split_write_is_acknowledged_once_and_reads_back_whole() {
+    let mut cluster = start_heavy_writer(true, 8, 1 << 20);
+    let data: Bytes = (0..900u32 << 10).map(|index| (index % 251) as u8).collect();
+    cluster.request_count = 0;
+    cluster.submit_request(0, 1, 0, HostOperation::Write { offset_bytes: 8192, data: data.clone() });
+    cluster.run_for(10 * MILLISECOND);
+    assert!(cluster.request_count >= 2 * 4, "the write was not split");
+    cluster.submit_request(0, 1, 0, HostOperation::Read { offset_bytes: 8192, length_bytes: 900 << 10 });
+    cluster.run_for(MILLISECOND);
+    let results: Vec<_> = cluster.responses.drain(..).map(|response| response.result).collect();
+    assert!(results == [Ok(Bytes::new()), Ok(data)]);
 }
 
 /// Sends `request` from node `source` to node `destination`, and returns the reply.

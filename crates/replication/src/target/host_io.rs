@@ -38,7 +38,7 @@ struct Read {
     repair_count: u8,
 }
 
-/// A write, or one part of a zeroing that covers partial blocks.
+/// A write, or one part of a split write or of a zeroing that covers partial blocks.
 struct QueuedWrite {
     host_tag: u64,
     is_last_part: bool,
@@ -95,6 +95,18 @@ impl HostQueues {
         });
     }
 
+    /// Removes the first queued write, or its first `max_bytes` if it has more data.
+    fn take_write_part(&mut self, max_bytes: usize) -> Option<QueuedWrite> {
+        let write = self.queued_writes.front_mut()?;
+        let Some(data) = write.data.as_mut().filter(|data| data.len() > max_bytes) else {
+            return self.queued_writes.pop_front();
+        };
+        let (data, bytes) =
+            (data.split_to(max_bytes), write.bytes.start..write.bytes.start + max_bytes as u64);
+        write.bytes.start = bytes.end;
+        Some(QueuedWrite { is_last_part: false, bytes, data: Some(data), ..*write })
+    }
+
     fn push_zeroing(&mut self, host_tag: u64, bytes: Range<u64>, arrived_at: Timestamp) {
         let whole_start = bytes.start.next_multiple_of(BLOCK_BYTES).min(bytes.end);
         let whole_end = (bytes.end - bytes.end % BLOCK_BYTES).max(whole_start);
@@ -145,7 +157,7 @@ impl Target {
         let arrived_at = scope.context.now;
         match operation {
             HostOperation::Read { .. } => {
-                scope.context.note_request(self.record.id, length as usize);
+                scope.context.note_request(self.record.id, length as usize, self.queues.reads.len());
                 let barrier = if self.use_leases(scope) { 0 } else { scope.context.links.get_next_barrier() };
                 self.queues.push_read(scope, Some(tag), bytes, barrier);
             }
@@ -191,7 +203,9 @@ impl Target {
                 }
                 return;
             }
-            let Some(write) = self.queues.queued_writes.pop_front() else { return };
+            let max_bytes =
+                if is_contended { scope.context.config.contended_window_bytes } else { usize::MAX };
+            let Some(write) = self.queues.take_write_part(max_bytes) else { return };
             let operation = match write.data {
                 Some(data) => Operation::Write { first_block: blocks.start, data },
                 None => Operation::Zero { first_block: blocks.start, block_count: blocks.end - blocks.start },

@@ -31,8 +31,11 @@ impl Log {
     }
 
     pub fn is_full(&self, config: &EngineConfig, is_contended: bool) -> bool {
-        let window_bytes = if is_contended { config.contended_window_bytes } else { config.window_bytes };
-        self.entries.len() >= config.window_entry_count || self.data_bytes >= window_bytes
+        let (window_entry_count, window_bytes) = match is_contended {
+            true => (config.contended_window_entry_count, config.contended_window_bytes),
+            false => (config.window_entry_count, config.window_bytes),
+        };
+        self.entries.len() >= window_entry_count || self.data_bytes >= window_bytes
     }
 
     pub fn append(&mut self, epoch: Epoch, operation: Operation) -> Entry {

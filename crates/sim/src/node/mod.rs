@@ -70,6 +70,8 @@ impl NodeProcess {
         let run = RunId(environment.random.random());
         let config = EngineConfig {
             window_entry_count: environment.settings.window_entry_count,
+            contended_window_bytes: 16 << 10,
+            contended_window_entry_count: environment.settings.window_entry_count.min(8),
             copy_bytes: 16 << 10,
             slow_duration: Duration::from_secs(2),
             has_read_leases: environment.settings.has_read_leases,
@@ -192,9 +194,9 @@ impl Process for NodeProcess {
         self.engine.get_store_mut().set_time(environment.now);
         self.run_disk_work(environment);
         loop {
-            self.engine.process(environment.now);
+            let has_deferred_reads = self.engine.process_without_reads(environment.now);
             self.drain_engine(environment);
-            if !self.drain_target(environment) {
+            if !self.drain_target(environment) && !has_deferred_reads {
                 break;
             }
         }
