@@ -13,6 +13,9 @@ use voldrain_types::control::Endpoint;
 
 const DEFAULT_REPLICATION_PORT: u16 = 7422;
 const DEFAULT_NVME_PORT: u16 = 4420;
+/// Linux clamps a time slice to this range.
+const TIME_SLICE_RANGE: std::ops::RangeInclusive<Duration> =
+    Duration::from_micros(100)..=Duration::from_millis(100);
 const DEFAULT_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_LOG_SIZE: ByteSize = ByteSize::mib(32);
 pub(crate) const MAX_SHARD_COUNT: u16 = 64;
@@ -96,6 +99,14 @@ pub struct NodeArgs {
     #[serde(default, with = "humantime_serde")]
     pub busy_poll: Option<Duration>,
 
+    /// The scheduler time slice of the data path's threads, from 100us to 100ms. It needs Linux 6.12
+    /// [default: the kernel's]
+    // 100us halves p99.9 beside other busy threads. It is off because it costs up to 6% more CPU. Turn
+    // it on where the node shares its cores with applications. See journal/fairness.md.
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[serde(default, with = "humantime_serde")]
+    pub time_slice: Option<Duration>,
+
     /// The most disk space for each shard's write-ahead log. A smaller log restarts faster and
     /// checkpoints more often [default: 512MiB]
     #[arg(long, value_name = "SIZE")]
@@ -129,6 +140,7 @@ pub(crate) struct NodeConfig {
     pub trusted_networks: Vec<IpNet>,
     pub shutdown_timeout: Duration,
     pub busy_poll: Duration,
+    pub time_slice: Option<Duration>,
     pub has_read_leases: bool,
     pub store: StoreConfig,
 }
@@ -216,6 +228,7 @@ impl NodeConfig {
             trusted_networks: get_setting!(trusted_networks).unwrap_or_default(),
             shutdown_timeout: get_setting!(shutdown_timeout).unwrap_or(DEFAULT_SHUTDOWN_TIMEOUT),
             busy_poll: get_setting!(busy_poll).unwrap_or_default(),
+            time_slice: get_setting!(time_slice),
             has_read_leases: get_setting!(read_leases).unwrap_or(false),
         };
         config.validate()?;
@@ -229,6 +242,9 @@ impl NodeConfig {
         ensure!(self.capacity_bytes != Some(0), "capacity is 0");
         if let Some(count) = self.shard_count {
             ensure!((1..=MAX_SHARD_COUNT).contains(&count), "shards is {count}, not 1 to {MAX_SHARD_COUNT}");
+        }
+        if let Some(slice) = self.time_slice {
+            ensure!(TIME_SLICE_RANGE.contains(&slice), "time_slice is {slice:?}, not 100us to 100ms");
         }
         let listeners = [
             ("replication_listen", Some(self.replication.address)),

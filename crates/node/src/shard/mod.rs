@@ -8,6 +8,7 @@ mod mailbox;
 mod replica_side;
 mod reporter;
 mod threads;
+mod time_slice;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -201,7 +202,7 @@ pub(crate) fn start_shards(
     })?;
     let shards =
         ShardSet(Arc::new(SharedState { handles, metrics: Metrics::default(), origin: Instant::now() }));
-    let (mut threads, busy_poll) = (Vec::new(), config.busy_poll);
+    let (mut threads, busy_poll, time_slice) = (Vec::new(), config.busy_poll, config.time_slice);
     for ((index, poll), store) in (0..shard_count).zip(polls).zip(stores) {
         let (shards, notifier) = (shards.clone(), ExitNotifier(events.clone()));
         let config = EngineConfig {
@@ -209,6 +210,7 @@ pub(crate) fn start_shards(
             ..EngineConfig::new(run, index, shard_count)
         };
         threads.push(std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
+            time_slice.map(time_slice::set_time_slice).transpose().context("cannot apply time_slice")?;
             ShardThreads::run(Shard::new(config, store, &poll, shards, notifier.0.clone())?, poll, busy_poll)
         })?);
     }
