@@ -4,15 +4,20 @@
 
 use std::fs::File;
 use std::hint::black_box;
-use std::io::{Read, Write};
+use std::io::{IoSlice, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Barrier;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use rustix::fs::OFlags;
+use rustix::io::ReadWriteFlags;
 use rustix::time::{ClockId, clock_gettime};
 
 const DURATION: Duration = Duration::from_millis(700);
+const SYNC_ROUND_COUNT: usize = 2000;
 const FILE_BLOCK_COUNT: u64 = 65_536;
 
 fn get_process_cpu_time() -> Duration {
@@ -83,8 +88,48 @@ fn measure_file(file: &File) -> Result<()> {
     })
 }
 
+/// Times one synced direct write to each of three files at once, as the replicas on one disk do.
+fn measure_concurrent_syncs(directory: &Path) -> Result<()> {
+    #[repr(align(4096))]
+    struct Block([u8; 4096]);
+    let (barrier, block) = (Barrier::new(3), Block([1; 4096]));
+    let files =
+        [(); 3].map(|()| tempfile::tempfile_in(directory)).into_iter().collect::<Result<Vec<_>, _>>()?;
+    for file in &files {
+        file.write_all_at(&vec![1; SYNC_ROUND_COUNT * 4096], 0)?;
+        file.sync_all()?;
+        rustix::fs::fcntl_setfl(file, OFlags::DIRECT)?;
+    }
+    let time_writes = |file: &File| {
+        let time_write = |index| {
+            barrier.wait();
+            let start = Instant::now();
+            rustix::io::pwritev2(file, &[IoSlice::new(&block.0)], index as u64 * 4096, ReadWriteFlags::DSYNC)
+                .map(|_| start.elapsed())
+        };
+        (0..SYNC_ROUND_COUNT).map(time_write).collect::<Vec<_>>()
+    };
+    let mut slowest_times = vec![Duration::ZERO; SYNC_ROUND_COUNT];
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = files.iter().map(|file| scope.spawn(|| time_writes(file))).collect();
+        for thread in threads {
+            for (slowest, time) in slowest_times.iter_mut().zip(thread.join().expect("no writer panics")) {
+                *slowest = time?.max(*slowest);
+            }
+        }
+        anyhow::Ok(())
+    })?;
+    slowest_times.sort();
+    println!(
+        "The slowest of three synced 4 KiB writes at once, median: {:.0?}",
+        slowest_times[SYNC_ROUND_COUNT / 2]
+    );
+    Ok(())
+}
+
 fn main() -> Result<()> {
     let directory = std::env::args_os().nth(1).context("usage: roofline DIRECTORY")?;
     measure_network()?;
+    measure_concurrent_syncs(directory.as_ref())?;
     measure_file(&tempfile::tempfile_in(directory)?)
 }
