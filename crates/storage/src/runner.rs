@@ -84,7 +84,7 @@ impl JobRunner {
         log_write
     }
 
-    pub fn start_job(&mut self, job: Job) {
+    fn start_job(&mut self, job: Job) {
         self.running_count += 1;
         let mut queue = self.shared.queue.lock();
         queue.jobs.push_back(job);

@@ -61,17 +61,10 @@ impl Connections {
     pub fn insert(
         &mut self,
         registry: &mio::Registry,
-        ring: Option<&mut super::ring::Ring>,
         mut socket: Socket,
         role: ConnectionRole,
     ) -> io::Result<()> {
-        match ring {
-            Some(ring) => {
-                socket.ring_key =
-                    ring.add_socket(std::os::fd::AsRawFd::as_raw_fd(&socket.stream), self.slots.vacant_key())
-            }
-            None => socket.register(registry, mio::Token(self.slots.vacant_key()))?,
-        }
+        socket.register(registry, mio::Token(self.slots.vacant_key()))?;
         let slot = self.slots.insert(Connection {
             socket,
             role,

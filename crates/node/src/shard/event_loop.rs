@@ -49,8 +49,7 @@ pub(super) struct Shard {
     timer: OwnedFd,
     timer_deadline: Timestamp,
     pub engine: Engine<DiskStore>,
-    pub job_runner: JobRunner,
-    pub ring: Option<super::ring::Ring>,
+    job_runner: JobRunner,
     /// Replaced at the first snapshot, which gives the node's id. It has no connections until then.
     pub target: Target,
     pub connections: Connections,
@@ -86,7 +85,6 @@ impl Shard {
         Ok(Self {
             index,
             job_runner: JobRunner::new(move || runner_shards.get_shard(index).notify()),
-            ring: None,
             now: shards.get_time(),
             shard_batches: (0..config.shard_count).map(|_| Vec::new()).collect(),
             reporter: Reporter::new(config.shard_index, config.shard_count),
@@ -139,10 +137,6 @@ impl Shard {
             has_deferred_reads = self.run_state_machines();
             self.send_shard_batches();
             self.connections.take_send_list(&mut slots);
-            if self.ring.is_some() {
-                self.send_through_ring(&slots)?;
-                slots.clear();
-            }
             slots.drain(..).for_each(|slot| self.send(slot));
         }
         self.slot_buffer = slots;
@@ -261,7 +255,7 @@ impl Shard {
 
     /// Returns whether the connection was added. If not, its state machine has been told.
     pub fn add_connection(&mut self, socket: Socket, role: ConnectionRole) -> bool {
-        let result = self.connections.insert(&self.registry, self.ring.as_mut(), socket, role);
+        let result = self.connections.insert(&self.registry, socket, role);
         if let Err(error) = &result {
             tracing::warn!(%error, ?role, "cannot register a connection");
             self.report_closed(role);
@@ -269,7 +263,7 @@ impl Shard {
         result.is_ok()
     }
 
-    pub fn fail_connection(&mut self, slot: usize, error: &io::Error) {
+    fn fail_connection(&mut self, slot: usize, error: &io::Error) {
         let Some(connection) = self.connections.remove(slot) else { return };
         match error.kind() {
             io::ErrorKind::Other => tracing::warn!(%error, role = ?connection.role, "closing a connection"),

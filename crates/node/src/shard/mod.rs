@@ -7,7 +7,6 @@ mod load_meter;
 mod mailbox;
 mod replica_side;
 mod reporter;
-mod ring;
 mod threads;
 mod time_slice;
 
@@ -212,12 +211,7 @@ pub(crate) fn start_shards(
         };
         threads.push(std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
             time_slice.map(time_slice::set_time_slice).transpose().context("cannot apply time_slice")?;
-            let shard = Shard::new(config, store, &poll, shards, notifier.0.clone())?;
-            match std::env::var("VOLDRAIN_IO_URING").as_deref() {
-                Ok("worker") => shard.run_on_ring(poll, false),
-                Ok("blocking") => shard.run_on_ring(poll, true),
-                _ => ShardThreads::run(shard, poll, busy_poll),
-            }
+            ShardThreads::run(Shard::new(config, store, &poll, shards, notifier.0.clone())?, poll, busy_poll)
         })?);
     }
     Ok((shards, threads))

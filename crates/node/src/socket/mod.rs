@@ -33,25 +33,14 @@ pub(crate) struct ReceiveBuffer {
 }
 
 pub(crate) struct Socket {
-    pub stream: TcpStream,
+    stream: TcpStream,
     tls: Option<Box<rustls::Connection>>,
     /// Received bytes that the caller has not consumed.
     pub input: BytesMut,
-    pub is_readable: bool,
-    pub is_writable: bool,
+    is_readable: bool,
+    is_writable: bool,
     /// The peer has closed its side, so a short read does not imply that another event will follow.
-    pub is_read_closed: bool,
-    /// Not 0 if a ring receives for the socket.
-    pub ring_key: u64,
-}
-
-impl Drop for Socket {
-    fn drop(&mut self) {
-        if self.ring_key != 0 {
-            // The multishot receive keeps the socket open until it ends.
-            let _ = self.stream.shutdown(std::net::Shutdown::Both);
-        }
-    }
+    is_read_closed: bool,
 }
 
 impl Socket {
@@ -77,7 +66,6 @@ impl Socket {
             is_readable: true,
             is_writable: true,
             is_read_closed: false,
-            ring_key: 0,
         })
     }
 
@@ -104,10 +92,6 @@ impl Socket {
 
     /// Appends to `input` with one system call. The end of the stream is an error.
     pub fn receive(&mut self, shared: &mut ReceiveBuffer) -> io::Result<()> {
-        if self.ring_key != 0 {
-            self.is_readable = false;
-            return if self.is_read_closed { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) };
-        }
         let uses_shared_chunk = self.input.len() <= MAX_COPIED_PREFIX_BYTES;
         let destination = if uses_shared_chunk {
             if shared.chunk.capacity() < self.input.len() + MIN_RECEIVE_BYTES {
@@ -140,9 +124,7 @@ impl Socket {
     /// Releases the shared chunk. Call it after consuming the complete messages in `input`, with the
     /// length of the incomplete one if that is known.
     pub fn compact_input(&mut self, message_bytes: usize) {
-        if self.ring_key != 0 && !self.input.is_empty() && message_bytes <= RECEIVE_CHUNK_BYTES {
-            // The next completion may continue the same buffer without a copy.
-        } else if self.input.len() <= MAX_COPIED_PREFIX_BYTES {
+        if self.input.len() <= MAX_COPIED_PREFIX_BYTES {
             self.input = BytesMut::from(&self.input[..]);
         } else {
             self.input.reserve(message_bytes.saturating_sub(self.input.len()));
