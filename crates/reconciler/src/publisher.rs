@@ -154,7 +154,9 @@ impl Publisher {
                 self.preparations.remove(&id);
             }
             record.members.iter().for_each(|member| self.mark_volume_changed(member.node, id));
-            if previous.as_ref().is_some_and(|previous| previous.has_same_placement(record)) {
+            if self.has_standing_paths
+                && previous.as_ref().is_some_and(|previous| previous.has_same_placement(record))
+            {
                 return;
             }
             for member in &record.members {
