@@ -66,6 +66,11 @@ impl Publisher {
         self.contents.get(&node).into_iter().flat_map(|contents| contents.volumes.iter().copied()).collect()
     }
 
+    /// Whether a committed record has a member on `node`.
+    pub fn has_volumes(&self, node: NodeId) -> bool {
+        self.contents.get(&node).is_some_and(|contents| !contents.volumes.is_empty())
+    }
+
     pub fn list_path_nodes(&self, host: HostId) -> Vec<NodeId> {
         self.hosts.get(&host).into_iter().flat_map(|host| host.path_counts.keys().copied()).collect()
     }

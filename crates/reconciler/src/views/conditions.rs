@@ -4,7 +4,6 @@ use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, Blocker, Condition, NodeState, VolumeHealth, WaitResult, limits};
 
 use crate::Reconciler;
-
 use crate::node::Node;
 use crate::volume::Volume;
 
@@ -47,7 +46,10 @@ impl Reconciler {
                 build_result(waiting.len() as u64, self.explain_unhealthy(volumes))
             }
             Condition::NodesEvacuated { nodes } => {
-                let waiting = self.filter_nodes(nodes, |node| !node.volumes.is_empty())?;
+                // The operator may erase the disks next, so the removals must outlast this leader.
+                let waiting = self.filter_nodes(nodes, |node| {
+                    !node.volumes.is_empty() || self.publisher.has_volumes(node.record.id)
+                })?;
                 let volumes = waiting.iter().flat_map(|node| &node.volumes);
                 build_result(waiting.len() as u64, volumes.map(|id| self.explain_wait(&self.volumes[id])))
             }

@@ -213,6 +213,19 @@ fn node_is_removed_after_its_evacuation_and_cannot_return_with_its_old_data() {
 }
 
 #[test]
+fn completed_evacuation_survives_the_loss_of_the_leader() {
+    let mut model = Model::new(4, 4);
+    model.create_volume(&[0, 1, 2]);
+    model.store_latency = Duration::from_millis(50);
+    model.execute(Command::Evacuate(api::EvacuateRequest { nodes: get_names(&[0]), cancel: false })).unwrap();
+    let condition = api::Condition::NodesEvacuated { nodes: get_names(&[0]) };
+    model
+        .wait_until("the evacuation ends", |model| model.core.check_condition(&condition).unwrap().satisfied);
+    model.restart_controller();
+    assert_eq!(model.get_node(0).replica_count, 0);
+}
+
+#[test]
 fn forced_removal_of_a_dead_node_rebuilds_its_replicas() {
     let mut model = Model::new(4, 4);
     model.create_volume(&[0, 1, 2]);
