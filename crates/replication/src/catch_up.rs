@@ -35,6 +35,8 @@ pub(crate) struct CatchUp {
     failed_sources: Vec<ReplicaId>,
     /// The sources that have reported a corrupt block since the last progress, each with that block.
     corrupt_sources: Vec<(ReplicaId, u64)>,
+    /// Likewise, those that have reported that they lack the first write of a block's gap.
+    lacking_sources: Vec<(ReplicaId, u64)>,
     /// Gaps are filled from this block on, so that a corrupt block does not delay the later ones.
     first_block: u64,
     retry_delay: Duration,
@@ -136,6 +138,13 @@ impl CatchUp {
             self.failed_sources.push(copy.source);
             return None;
         };
+        let source_block = (copy.source, copy.blocks.start);
+        if result.next_block == copy.blocks.start
+            && result.extents.is_empty()
+            && !self.lacking_sources.contains(&source_block)
+        {
+            self.lacking_sources.push(source_block);
+        }
         if let Some(index) = result.extents.iter().position(|extent| extent.content == ExtentContent::Corrupt)
         {
             let Extent { blocks: Range { start: block, .. }, stamp, .. } = result.extents[index];
@@ -179,6 +188,7 @@ impl CatchUp {
         };
         self.failed_sources.clear();
         self.corrupt_sources.clear();
+        self.lacking_sources.clear();
         self.retry_delay = Duration::ZERO;
         let index = replica.submit(context, Record::Install { extents: result.extents, progress });
         replica.has_status_change = true;
@@ -186,8 +196,8 @@ impl CatchUp {
         Some(index)
     }
 
-    /// Whether every member other than `replica` has reported `block` corrupt, or is a delta that starts
-    /// after the write `stamp`. An absent member may have the last intact copy, and would be removed
+    /// Whether every member other than `replica` has reported `block` corrupt or lacking, or is a delta that
+    /// starts after the write `stamp`. An absent member may have the last intact copy, and would be removed
     /// once this replica is in sync.
     fn is_write_lost(
         &self,
@@ -198,6 +208,7 @@ impl CatchUp {
     ) -> bool {
         record.members.iter().filter(|member| member.replica != replica).all(|member| {
             self.corrupt_sources.contains(&(member.replica, block))
+                || self.lacking_sources.contains(&(member.replica, block))
                 || member.get_delta_start().is_some_and(|start| start.sequence >= stamp)
         })
     }

@@ -156,6 +156,7 @@ impl LogSummary {
     }
 }
 
+/// A result that covers no block says that the source lacks the first requested write of the first block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScanReply {
     pub result: ScanResult,

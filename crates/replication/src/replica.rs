@@ -5,13 +5,13 @@
 
 use std::collections::VecDeque;
 
-use voldrain_storage::{ALL_BLOCKS, Gap, LogIndex, Record, ReplicaState, ScanMode};
+use voldrain_storage::{ALL_BLOCKS, Gap, LogIndex, Record, ReplicaState, ScanMode, ScanResult};
 use voldrain_types::{Epoch, Position, ReplicaId, SequenceNumber, Timestamp, VolumeId};
 
 use crate::context::{CONTENTION_DURATION, Context, ServedScan};
 use crate::lease::{HONOURED_DURATION, OutstandingLeases};
 use crate::message::{
-    LogSummary, OpenMode, Revocation, ScanRequest, SessionId, SessionReply, SessionRequest,
+    LogSummary, OpenMode, Revocation, ScanReply, ScanRequest, SessionId, SessionReply, SessionRequest,
 };
 use crate::{ConnectionId, Reply, Safeguard};
 
@@ -338,8 +338,24 @@ impl Replica {
                 covered_after.0 == 0 && self.is_verified && covered_through >= scan.known_committed.sequence
             }
         };
-        if !is_covered || epoch < state.fenced_epoch || scan.blocks.is_empty() {
+        if epoch < state.fenced_epoch || scan.blocks.is_empty() {
             return false;
+        }
+        if !is_covered {
+            // Unlike a refusal, an empty reply tells the requester not to wait for this replica.
+            let ScanMode::Changes { after, .. } = scan.mode else { return false };
+            let next_block = scan.blocks.start;
+            let is_lacking = state.get_last_position().sequence <= after
+                || (after < state.gap_end.sequence
+                    && state.gaps.iter().any(|gap| gap.blocks.contains(&next_block) && gap.after <= after));
+            if is_lacking {
+                let reply = ScanReply {
+                    result: ScanResult { extents: Vec::new(), next_block },
+                    covered_through: after,
+                };
+                context.send_reply(connection, Reply::Scan { tag: request_tag, result: Some(reply) });
+            }
+            return is_lacking;
         }
         let tag = context.allocate_tag();
         context

@@ -187,6 +187,23 @@ impl Reconciler {
         if volume.health == VolumeHealth::Degraded {
             let nodes = list_nodes(&|member| member.is_full() && member.role != Role::InSync);
             let delta_nodes = list_nodes(&|member| !member.is_full());
+            let stuck = list_nodes(&|member| {
+                member.role == Role::Syncing
+                    && volume.find_replica_status(member).is_some_and(|status| status.has_no_source)
+            });
+            if !stuck.is_empty() {
+                let offline = list_nodes(&|member| !self.nodes[&member.node].is_reachable());
+                let advice = match offline.is_empty() {
+                    true => String::new(),
+                    false => format!(
+                        "start {offline}, run `voldrain delete node --force` for a disk that is lost, or "
+                    ),
+                };
+                return Some(format!(
+                    "the replica on {stuck} lacks a block that no reachable replica has intact; {advice}write \
+                     the block again (`voldrain verify` names it)"
+                ));
+            }
             return Some(match (volume.lacks_node_for_replica, nodes.is_empty()) {
                 (true, _) if !delta_nodes.is_empty() => format!(
                     "a replica must be rebuilt, and no node is eligible: the delta on {delta_nodes} excludes \

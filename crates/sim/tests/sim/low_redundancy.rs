@@ -70,6 +70,21 @@ fn a_corrupt_block_on_the_last_in_sync_replica_does_not_block_a_rebuild() {
 }
 
 #[test]
+fn two_rebuilds_do_not_wait_for_each_other_to_supply_a_corrupt_block() {
+    check_volume_script(&[0, 1, 2], |world| {
+        corrupt_block(world, 0);
+        for node in 1..3 {
+            world.kill_node(node);
+            world.erase_disk(node);
+            wait_for_role(world, node, Role::Stale)?;
+        }
+        (1..3).for_each(|node| world.start_node(node));
+        world.wait_for_healthy_volumes()?;
+        write_blocks(world, CORRUPT_BLOCK..CORRUPT_BLOCK + 1)
+    });
+}
+
+#[test]
 fn a_rebuild_takes_a_corrupt_block_from_a_delta() {
     check_volume_script(&[0, 1], |world| {
         world.kill_node(1);
@@ -98,6 +113,11 @@ fn a_rebuild_waits_for_an_absent_replica_that_has_the_last_intact_copy() {
             world.get_coverage().catch_up_bytes,
             (BLOCK_COUNT - 1) * 4096,
             "all other blocks are copied"
+        );
+        let message = world.get_volume(0).unwrap().message.unwrap();
+        assert!(
+            message.contains("on node-1 lacks a block") && message.contains("start node-2,"),
+            "{message}"
         );
         Ok(())
     });
