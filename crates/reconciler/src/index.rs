@@ -224,6 +224,10 @@ impl Reconciler {
                 adjust(&mut node.out_of_sync_count, u64::from(member.role != Role::InSync));
             } else {
                 adjust(&mut node.delta_count, 1);
+                adjust(
+                    &mut node.allocated_bytes,
+                    if member.is_backfilling() { record.size_bytes } else { 0 },
+                );
             }
         }
         let target = self.get_node_mut(record.target_node);

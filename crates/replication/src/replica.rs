@@ -35,6 +35,8 @@ pub(crate) struct Replica {
     pub is_failed: bool,
     /// Whether anything in its `ReplicaStatus` or its gaps may have changed.
     pub has_status_change: bool,
+    /// Whether the record here makes it a full member.
+    is_full: bool,
     session: Option<Session>,
     /// The newest session that was opened. An `Open` delayed on an older connection is refused.
     newest_session: (Epoch, SessionId),
@@ -61,6 +63,7 @@ impl Replica {
             is_verified: !context.config.has_safeguard(Safeguard::Verification),
             is_failed: is_failed || context.store.get_state(id).is_none(),
             has_status_change: true,
+            is_full: false,
             session: None,
             newest_session: Default::default(),
             last_index: LogIndex::default(),
@@ -104,6 +107,25 @@ impl Replica {
         let progress = Gap { blocks: ALL_BLOCKS, after: SequenceNumber(u64::MAX) };
         self.submit(context, Record::Install { extents: Vec::new(), progress: Some(progress) });
         self.has_status_change = true;
+    }
+
+    /// Follows the record. A full member is a delta on disk only if that disk predates its backfill.
+    pub fn set_full(&mut self, context: &mut Context, is_full: bool) {
+        self.is_full = is_full;
+        if is_full && self.get_state(context).is_some_and(|state| state.delta_start.is_some()) {
+            self.submit(context, Record::ConvertDelta { is_backfilled: false });
+            self.revoke_session(context, Revocation::Superseded);
+            self.is_verified = false;
+            self.has_status_change = true;
+        }
+    }
+
+    /// Records that this delta holds every earlier write too, and tells the target once that is durable.
+    pub fn finish_backfill(&mut self, context: &mut Context) {
+        self.submit(context, Record::ConvertDelta { is_backfilled: true });
+        if let Some(session) = self.session.as_mut().filter(|session| session.accepts_entries) {
+            session.verified_at.get_or_insert_default();
+        }
     }
 
     pub fn handle_request(
@@ -171,7 +193,7 @@ impl Replica {
                 {
                     self.commit_known(context, known);
                 }
-                self.submit(context, Record::Skip { to, delta_start });
+                self.submit(context, Record::Skip { to, delta_start: delta_start.filter(|_| !self.is_full) });
                 if !context.config.has_safeguard(Safeguard::CatchUp) {
                     self.discard_gaps(context);
                 }

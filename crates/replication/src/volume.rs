@@ -116,6 +116,11 @@ impl Volume {
     pub fn apply_assignment(&mut self, context: &mut Context, assignment: &Assignment) {
         let record = &assignment.record;
         self.record = record.clone();
+        if let Some(member) = record.find_member(context.node) {
+            self.replica.set_full(context, member.is_full());
+            self.catch_up.set_backfilling(member.is_backfilling());
+            self.replica.has_status_change |= member.is_backfilling();
+        }
         for start in record.iter_delta_starts() {
             self.replica.commit_known(context, start);
         }

@@ -4,7 +4,7 @@
 //! that has not healed wait for it, as judged from the nodes' own state, so that the repair cannot
 //! release a volume that is stuck for another reason.
 
-use voldrain_api::{self as api, Role, VolumeHealth};
+use voldrain_api::{self as api, VolumeHealth};
 use voldrain_types::{Member, ReplicaStatus, VolumeRecord};
 
 use crate::operator::SETTLE_TIMEOUT;
@@ -67,17 +67,8 @@ impl World {
             || (failed.role.is_required()
                 && record.iter_required_members().count() == 2
                 && !record.iter_required_members().any(|member| self.is_verified(member)));
-        // A node holds one member, and deltas are kept until `min_copies` full replicas are in sync.
-        let mut other_full_members =
-            record.members.iter().filter(|member| member.is_full() && *member != failed);
-        let is_needed_for_rebuild = volume.health == VolumeHealth::Degraded
-            && record.members.len() == self.environment.settings.node_count
-            && other_full_members.clone().count() < usize::from(record.min_copies)
-            && other_full_members.all(|member| member.role == Role::InSync);
         let is_named = message.starts_with(&format!("needs the replica on {};", get_node_name(index)));
-        ((is_needed_for_comparison && is_named)
-            || (is_needed_for_rebuild && message.contains("no node is eligible")))
-        .then_some(index)
+        (is_needed_for_comparison && is_named).then_some(index)
     }
 
     /// Waits until every volume has healed. A node that all the others wait for is restarted, and then

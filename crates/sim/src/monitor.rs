@@ -29,6 +29,7 @@ pub struct Coverage {
     pub forced_detach_count: u64,
     pub displaced_write_count: u64,
     pub disk_repair_count: u64,
+    pub converted_delta_count: u64,
 }
 
 impl std::ops::AddAssign for Coverage {
@@ -48,6 +49,7 @@ impl std::ops::AddAssign for Coverage {
         self.forced_detach_count += other.forced_detach_count;
         self.displaced_write_count += other.displaced_write_count;
         self.disk_repair_count += other.disk_repair_count;
+        self.converted_delta_count += other.converted_delta_count;
     }
 }
 
@@ -119,6 +121,11 @@ impl Monitor {
         let is_new_epoch = record.epoch > previous.epoch;
         self.coverage.switchover_count += u64::from(is_new_epoch && record.handoff_node.is_some());
         self.coverage.failover_count += u64::from(is_new_epoch && record.handoff_node.is_none());
+        let deltas = previous.members.iter().filter(|member| member.is_backfilling());
+        let converted = deltas.filter(|delta| {
+            record.members.iter().any(|member| member.replica == delta.replica && member.is_full())
+        });
+        self.coverage.converted_delta_count += converted.count() as u64;
         self.coverage.delta_count +=
             record.iter_delta_starts().count().saturating_sub(previous.iter_delta_starts().count()) as u64;
     }

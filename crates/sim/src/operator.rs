@@ -235,7 +235,15 @@ impl World {
     }
 
     pub fn evacuate(&mut self, nodes: &[usize]) -> Result<(), Failure> {
-        let request = api::EvacuateRequest { nodes: get_node_names(nodes), cancel: false };
+        self.run_evacuate_command(nodes, false)
+    }
+
+    pub fn cancel_evacuation(&mut self, nodes: &[usize]) -> Result<(), Failure> {
+        self.run_evacuate_command(nodes, true)
+    }
+
+    fn run_evacuate_command(&mut self, nodes: &[usize], cancel: bool) -> Result<(), Failure> {
+        let request = api::EvacuateRequest { nodes: get_node_names(nodes), cancel };
         self.run_command(|world| world.submit_command(Command::Evacuate(request.clone()))).map(drop)
     }
 

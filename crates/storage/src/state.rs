@@ -108,6 +108,8 @@ pub enum Record {
     /// current stamp or that stamp is unreadable. A `Corrupt` extent has one block, replaces only a
     /// lower stamp, and makes the block fail its checksum. Then raises `after` of the gaps within `progress`.
     Install { extents: Vec<Extent>, progress: Option<Gap> },
+    /// Makes a delta a full replica. Unless `is_backfilled`, every block gets a gap from zero.
+    ConvertDelta { is_backfilled: bool },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,6 +157,13 @@ impl ReplicaState {
             Record::Skip { to, delta_start } => self.skip_to(*to, *delta_start),
             Record::Install { progress: Some(progress), .. } => self.raise_gaps(progress),
             Record::Install { progress: None, .. } => {}
+            Record::ConvertDelta { is_backfilled } => {
+                self.delta_start = None;
+                if !is_backfilled {
+                    self.gap_end = self.committed;
+                    self.set_gaps(vec![Gap { blocks: ALL_BLOCKS, after: SequenceNumber(0) }]);
+                }
+            }
         }
     }
 

@@ -58,7 +58,8 @@ pub struct MemberStatus {
     /// The target waits for this member although the record does not require it. If it is not
     /// ready, only a newer membership version releases it.
     pub is_provisional: bool,
-    /// The start position of a delta replica, to be recorded when it becomes required.
+    /// The start position of a delta replica, to be recorded when it becomes required. It is zero
+    /// once the delta is backfilled.
     pub delta_start: Option<Position>,
 }
 

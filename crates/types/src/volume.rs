@@ -35,6 +35,10 @@ pub enum MemberKind {
     Delta {
         start: Option<Position>,
     },
+    /// A delta that also copies the writes up to `start`, and then becomes `Full`.
+    BackfillingDelta {
+        start: Position,
+    },
 }
 
 /// One replica of a volume. A node holds at most one member of a volume.
@@ -55,7 +59,12 @@ impl Member {
         match self.kind {
             MemberKind::Full => None,
             MemberKind::Delta { start } => start,
+            MemberKind::BackfillingDelta { start } => Some(start),
         }
+    }
+
+    pub fn is_backfilling(&self) -> bool {
+        self.role == Role::Delta && matches!(self.kind, MemberKind::BackfillingDelta { .. })
     }
 }
 

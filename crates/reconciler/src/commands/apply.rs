@@ -164,7 +164,7 @@ impl Reconciler {
             let message = format!("it exists with size {size}, and cannot shrink to {requested}");
             return Err(ApiError::new(ErrorKind::Conflict, message));
         };
-        for member in record.members.iter().filter(|member| member.is_full()) {
+        for member in record.members.iter().filter(|member| member.is_full() || member.is_backfilling()) {
             self.reserve_capacity(member.node, growth_bytes, reservations)?;
         }
         Ok(Step::Update(id))

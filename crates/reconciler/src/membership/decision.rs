@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use voldrain_types::{
-    FailureReason, Member, MemberHealth, MemberKind, NodeId, ReplicaId, Role, TargetPhase, Timestamp,
+    FailureReason, Member, MemberHealth, MemberKind, NodeId, Position, ReplicaId, Role, TargetPhase,
+    Timestamp,
 };
 
 use crate::Reconciler;
@@ -139,6 +140,14 @@ impl<'a> Decision<'a> {
     fn promote_ready_members(&mut self) {
         for index in 0..self.change.members.len() {
             let member = self.change.members[index];
+            let reported_start =
+                self.volume.find_member_status(member.replica).and_then(|status| status.delta_start);
+            if member.is_backfilling()
+                && self.is_ready(&member)
+                && reported_start == Some(Position::default())
+            {
+                self.change.members[index] = Member { role: Role::InSync, kind: MemberKind::Full, ..member };
+            }
             if member.role != Role::Syncing || !self.is_ready(&member) {
                 continue;
             }
@@ -146,8 +155,6 @@ impl<'a> Decision<'a> {
             if self.is_retiring(&member) && !is_stalled {
                 continue;
             }
-            let reported_start =
-                self.volume.find_member_status(member.replica).and_then(|status| status.delta_start);
             let promoted = match member.get_delta_start().or(reported_start) {
                 _ if member.is_full() => Member { role: Role::InSync, ..member },
                 Some(start) => {

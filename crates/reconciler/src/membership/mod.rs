@@ -89,9 +89,10 @@ impl Reconciler {
 
     fn add_new_members(&mut self, id: VolumeId, change: &mut Change) {
         let before = (self.volumes[&id].lacks_node_for_replica, self.volumes[&id].lacks_node_for_delta);
-        let lacks_node_for_replica = change
-            .rebuild_reason
-            .is_some_and(|reason| !self.add_member(id, &mut change.members, MemberKind::Full, reason));
+        let lacks_node_for_replica = change.rebuild_reason.is_some_and(|reason| {
+            !self.add_member(id, &mut change.members, MemberKind::Full, reason)
+                && !self.backfill_delta(id, &mut change.members, reason)
+        });
         let reason = "fewer than min_copies replicas would remain";
         let lacks_node_for_delta = !(0..change.missing_delta_count)
             .all(|_| self.add_member(id, &mut change.members, MemberKind::Delta { start: None }, reason));
@@ -104,6 +105,26 @@ impl Reconciler {
         if before != (lacks_node_for_replica, lacks_node_for_delta) {
             self.mark_dirty(id);
         }
+    }
+
+    /// Turns a required delta into the new full replica, because a node holds only one member of a
+    /// volume. Returns false if no delta is on an eligible node.
+    fn backfill_delta(&mut self, id: VolumeId, members: &mut [Member], reason: &str) -> bool {
+        let size_bytes = self.volumes[&id].get_record().size_bytes;
+        let is_eligible = |member: &&mut Member| {
+            let node = &self.nodes[&member.node];
+            member.role == Role::Delta
+                && node.is_schedulable()
+                && (member.is_backfilling() || node.get_free_bytes() >= size_bytes)
+        };
+        let Some(member) = members.iter_mut().find(is_eligible) else { return false };
+        if let MemberKind::Delta { start: Some(start) } = member.kind {
+            member.kind = MemberKind::BackfillingDelta { start };
+            self.counters.rebuild_count += 1;
+            let message = format!("the delta becomes a full replica: {reason}");
+            self.log_event("rebuild", None, Some(member.node), Some(id), message);
+        }
+        member.is_backfilling()
     }
 
     /// Adds a syncing member on a new node. Returns false if no node is eligible.

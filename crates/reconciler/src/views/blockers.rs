@@ -102,8 +102,13 @@ impl Reconciler {
                 && !volume.has_storage_failed(member)
         };
         let candidates = record.members.iter().filter(is_candidate);
-        let member = candidates
-            .max_by_key(|member| (self.can_host_target(volume, member), member.role == Role::Syncing))?;
+        let Some(member) = candidates
+            .max_by_key(|member| (self.can_host_target(volume, member), member.role == Role::Syncing))
+        else {
+            let delta =
+                record.members.iter().find(|member| member.is_backfilling() && !is_excluded(member.node));
+            return delta.map(|member| Obstacle::WaitingForCopy(member.node));
+        };
         Some(if self.can_host_target(volume, member) {
             let host = self.find_host_without_path(volume, record.target_node, member.node)?;
             Obstacle::HostHasNoPath { host, destination: member.node }
@@ -186,7 +191,7 @@ impl Reconciler {
         };
         if volume.health == VolumeHealth::Degraded {
             let nodes = list_nodes(&|member| member.is_full() && member.role != Role::InSync);
-            let delta_nodes = list_nodes(&|member| !member.is_full());
+            let backfilling = list_nodes(&Member::is_backfilling);
             let stuck = list_nodes(&|member| {
                 member.role == Role::Syncing
                     && volume.find_replica_status(member).is_some_and(|status| status.has_no_source)
@@ -205,10 +210,9 @@ impl Reconciler {
                 ));
             }
             return Some(match (volume.lacks_node_for_replica, nodes.is_empty()) {
-                (true, _) if !delta_nodes.is_empty() => format!(
-                    "a replica must be rebuilt, and no node is eligible: the delta on {delta_nodes} excludes \
-                     that node; uncordon, start or add a node"
-                ),
+                _ if !backfilling.is_empty() => {
+                    format!("the delta on {backfilling} is becoming a full replica")
+                }
                 (true, _) => {
                     "a replica must be rebuilt, and no node is eligible; uncordon, start or add a node".into()
                 }

@@ -207,7 +207,7 @@ impl Session {
             self.was_behind = true;
             let delta_start = match self.member.kind {
                 MemberKind::Full => None,
-                MemberKind::Delta { start } => Some(start.unwrap_or(log.committed)),
+                _ => Some(self.member.get_delta_start().unwrap_or(log.committed)),
             };
             SessionRequest::Skip {
                 to: log.committed,

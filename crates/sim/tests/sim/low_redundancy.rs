@@ -3,14 +3,8 @@
 use voldrain_api::{NodeState, Role};
 use voldrain_history::Operation;
 use voldrain_sim::{Failure, VolumeShape, World};
-use voldrain_storage::{FileSystem, OpenOptions};
 
 use crate::script::*;
-
-const BLOCK_COUNT: u64 = 32;
-const CORRUPT_BLOCK: u64 = 1;
-/// The offset of block 0 in a replica file.
-const DATA_OFFSET: u64 = 3 * 4096 + (512 << 10);
 
 /// Runs `script` on a fully written volume on `replica_nodes`, and then requires it to heal.
 fn check_volume_script(replica_nodes: &[usize], script: impl Fn(&mut World) -> Outcome) {
@@ -24,26 +18,6 @@ fn check_volume_script(replica_nodes: &[usize], script: impl Fn(&mut World) -> O
         };
         run_seed().unwrap_or_else(|failure| panic!("{failure}"));
     }
-}
-
-fn write_blocks(world: &mut World, blocks: std::ops::Range<u64>) -> Outcome {
-    blocks.into_iter().try_for_each(|block| {
-        world.submit_request(0, 0, Operation::Write, block);
-        world.wait_for_idle_hosts()
-    })
-}
-
-fn corrupt_block(world: &mut World, node: usize) {
-    corrupt_replica_file(world, node, DATA_OFFSET + CORRUPT_BLOCK * 4096);
-}
-
-fn corrupt_replica_file(world: &mut World, node: usize, offset: u64) {
-    world.damage_disk(node, |disk| {
-        let names = disk.list_files().unwrap();
-        let name = names.iter().find(|name| name.starts_with("replica-")).expect("the replica was flushed");
-        let file = disk.open_file(name, OpenOptions::default()).unwrap();
-        file.write_at(b"corrupt", offset).unwrap();
-    });
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Simulator tests. They are one binary so that they link once.
 
+mod backfill;
 mod low_redundancy;
 mod random;
 mod safeguards;

@@ -26,6 +26,7 @@ fn every_promise_holds_under_random_faults_and_volumes_heal() {
         coverage.deleted_volume_count,
         coverage.forced_detach_count,
         coverage.displaced_write_count,
+        coverage.converted_delta_count,
     ];
     assert!(counts.iter().all(|count| *count >= 10), "{coverage:?}");
 }

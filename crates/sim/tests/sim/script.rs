@@ -6,8 +6,13 @@ use voldrain_api::{NodeState, Role};
 use voldrain_history::Operation;
 use voldrain_replication::Safeguard;
 use voldrain_sim::{Failure, Settings, VolumeShape, World};
+use voldrain_storage::{FileSystem, OpenOptions};
 
 const SEED_COUNT: u64 = 20;
+pub const BLOCK_COUNT: u64 = 32;
+pub const CORRUPT_BLOCK: u64 = 1;
+/// The offset of block 0 in a replica file.
+const DATA_OFFSET: u64 = 3 * 4096 + (512 << 10);
 
 pub type Outcome = Result<(), Failure>;
 
@@ -123,4 +128,24 @@ pub fn wait_for_failover(world: &mut World) -> Outcome {
 pub fn find_delta_node(world: &World) -> usize {
     let delta = world.get_volume(0).unwrap().replicas.into_iter().find(|replica| replica.role == Role::Delta);
     delta.unwrap().node.trim_start_matches("node-").parse().unwrap()
+}
+
+pub fn write_blocks(world: &mut World, blocks: std::ops::Range<u64>) -> Outcome {
+    blocks.into_iter().try_for_each(|block| {
+        world.submit_request(0, 0, Operation::Write, block);
+        world.wait_for_idle_hosts()
+    })
+}
+
+pub fn corrupt_block(world: &mut World, node: usize) {
+    corrupt_replica_file(world, node, DATA_OFFSET + CORRUPT_BLOCK * 4096);
+}
+
+pub fn corrupt_replica_file(world: &mut World, node: usize, offset: u64) {
+    world.damage_disk(node, |disk| {
+        let names = disk.list_files().unwrap();
+        let name = names.iter().find(|name| name.starts_with("replica-")).expect("the replica was flushed");
+        let file = disk.open_file(name, OpenOptions::default()).unwrap();
+        file.write_at(b"corrupt", offset).unwrap();
+    });
 }

@@ -220,6 +220,10 @@ pub fn validate_record(state: &ReplicaState, record: &Record) -> Result<(), Stri
             ),
             ExtentContent::Zeros | ExtentContent::Checksums(_) => Ok(()),
         }),
-        Record::Fence(_) | Record::Commit(_) | Record::Truncate(_) | Record::Skip { .. } => Ok(()),
+        Record::Fence(_)
+        | Record::Commit(_)
+        | Record::Truncate(_)
+        | Record::Skip { .. }
+        | Record::ConvertDelta { .. } => Ok(()),
     }
 }
