@@ -10,8 +10,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use voldrain_types::NodeId;
 use voldrain_types::control::Hello;
+use voldrain_types::{NodeId, Timestamp};
 
 use crate::Reconciler;
 use crate::liveness::FailureDetector;
@@ -31,6 +31,7 @@ struct MissingNode {
 /// Exists until the store is attested.
 pub(crate) struct PendingAttestation {
     loaded_at_ms: u64,
+    log_at: Option<Timestamp>,
     missing_nodes: BTreeMap<NodeId, MissingNode>,
 }
 
@@ -58,6 +59,7 @@ impl Reconciler {
         });
         let pending = PendingAttestation {
             loaded_at_ms: self.get_unix_time_ms(),
+            log_at: Some(self.now + self.config.election_grace),
             missing_nodes: missing_nodes.collect(),
         };
         self.pending_attestation = Some(pending).filter(|_| !self.volumes.is_empty());
@@ -101,10 +103,22 @@ impl Reconciler {
     }
 
     fn describe_missing_nodes(&self) -> String {
-        let missing_nodes = self.pending_attestation.iter().flat_map(|pending| &pending.missing_nodes);
-        let mut ids = Vec::from_iter(missing_nodes.filter(|(_, node)| !node.is_empty).map(|(&id, _)| id));
-        ids.sort_by_key(|&id| self.get_node_name(id));
-        self.abbreviate_node_names(ids.into_iter())
+        let is_awaited = |id: &NodeId| {
+            let node = self.pending_attestation.as_ref().and_then(|pending| pending.missing_nodes.get(id));
+            node.is_some_and(|node| !node.is_empty)
+        };
+        self.abbreviate_node_names(self.node_names.values().copied().filter(is_awaited))
+    }
+
+    /// Logs once that the attestation takes longer than nodes need to find a new leader.
+    pub(crate) fn log_pending_attestation(&mut self) {
+        let log_at = self
+            .pending_attestation
+            .as_mut()
+            .and_then(|pending| pending.log_at.take_if(|time| *time <= self.now));
+        if let Some(description) = log_at.and_then(|_| self.describe_attestation()) {
+            tracing::warn!("{description}");
+        }
     }
 
     /// Returns what the leader waits for, unless the store is attested.

@@ -70,6 +70,11 @@ impl Reconciler {
         }
     }
 
+    pub(crate) fn send_heartbeat(&mut self, node: NodeId) {
+        let (revision, time_ms) = (self.publisher.get_revision(), self.get_unix_time_ms());
+        self.send_message(node, ControllerMessage::Heartbeat { revision, time_ms });
+    }
+
     pub(crate) fn run_periodic_checks(&mut self) {
         if self.now < self.detector.next_check_at {
             return;
@@ -77,14 +82,14 @@ impl Reconciler {
         self.detector.next_check_at = self.now + CHECK_INTERVAL;
         if self.now >= self.detector.next_heartbeat_at {
             self.detector.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL;
-            let (revision, time_ms) = (self.publisher.get_revision(), self.get_unix_time_ms());
             for index in 0..self.node_ids.len() {
-                self.send_message(self.node_ids[index], ControllerMessage::Heartbeat { revision, time_ms });
+                self.send_heartbeat(self.node_ids[index]);
             }
         }
         if self.rollback.is_detected() {
             return;
         }
+        self.log_pending_attestation();
         self.check_heartbeats();
         self.check_suspects();
         self.check_failed_links();

@@ -163,6 +163,8 @@ impl Reconciler {
         self.publisher.flush(&mut self.outputs);
         for (id, stream) in admitted {
             self.outputs.push_back(self.publisher.subscribe(id, stream));
+            // Lets the node attest the store if this leader fails before its next heartbeat.
+            self.send_heartbeat(id);
         }
     }
 

@@ -251,6 +251,10 @@ fn unattested_store_is_unchanged_until_the_operator_assumes_it_current() {
 #[test]
 fn one_running_node_attests_the_store_after_an_election() {
     let mut model = create_cluster(6);
+    // The leader fails right after this node's snapshot.
+    model.kill_node(1);
+    model.start_node(1);
+    model.wait_until("the node is online", |model| model.get_node(1).online);
     [0, 3, 4, 5].into_iter().for_each(|index| model.kill_node(index));
     model.kill_node(2);
     model.restart_controller();
