@@ -22,6 +22,10 @@ use self::support::emulated_node::EmulatedNode;
 use self::support::etcd::{EtcdCluster, Process};
 use self::support::*;
 
+/// The allocator of the `voldrain` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const VOLUMES_PER_NODE: usize = 150;
 const VOLUMES_PER_HOST: usize = 30;
 const IDLE_DURATION: Duration = Duration::from_secs(10);

@@ -116,7 +116,7 @@ pub struct Reconciler {
     /// Nodes whose snapshot waits for a transaction.
     joining_nodes: BTreeSet<NodeId>,
     /// Set while confirmed nodes remain in `joining_nodes`.
-    next_admission_at: Option<Timestamp>,
+    has_waiting_snapshots: bool,
     commands: commands::PendingCommands,
     outputs: VecDeque<Output>,
 
@@ -131,7 +131,7 @@ impl Reconciler {
     pub fn process(&mut self, now: Timestamp) {
         self.advance_time(now);
         self.run_periodic_checks();
-        if self.next_admission_at.is_some_and(|time| time <= self.now) {
+        if self.has_waiting_snapshots {
             self.admit_joining_nodes();
         }
         self.advance_rebalance();
@@ -139,10 +139,10 @@ impl Reconciler {
         self.publisher.flush(&mut self.outputs);
     }
 
-    /// Whether `process` has left some of a failed node's volumes to its next call, which is due at once.
-    /// Until then views may describe those volumes as they were before the failure.
+    /// Whether `process` has left snapshots or dirty volumes to its next call, which is due at once.
+    /// Until then views may describe those volumes as they were before a node failed or joined.
     pub fn has_unfinished_work(&self) -> bool {
-        self.work.has_node_failure && !self.rollback.is_detected()
+        self.has_waiting_snapshots || (self.work.is_stepwise && !self.rollback.is_detected())
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -155,7 +155,6 @@ impl Reconciler {
             self.has_unfinished_work().then(|| self.now + Duration::from_micros(1)),
             self.work.get_next_timer(),
             self.rebalances.get_next_deadline(),
-            self.next_admission_at,
             Some(self.moves.wave_deadline),
             Some(self.writes.next_batch_at),
         ]

@@ -68,7 +68,7 @@ impl Reconciler {
             publisher: Publisher::new(cluster.id, config.mechanisms.standing_paths),
             streams: Default::default(),
             joining_nodes: Default::default(),
-            next_admission_at: None,
+            has_waiting_snapshots: false,
             commands: Default::default(),
             outputs: Default::default(),
             volume_counts: Default::default(),

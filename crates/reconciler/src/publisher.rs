@@ -22,8 +22,37 @@ struct Selection {
 #[derive(Default)]
 struct PublishedHost {
     record: Option<HostRecord>,
-    /// The number of attached volumes with a full replica on each node.
-    path_counts: BTreeMap<NodeId, u32>,
+    /// Sorted. Every path's node receives a copy, so it is contiguous.
+    path_nodes: Vec<NodeId>,
+    /// The number of attached volumes with a full replica on each of `path_nodes`.
+    volume_counts: Vec<u32>,
+}
+
+impl PublishedHost {
+    /// Returns whether the path to `node` is new.
+    fn add_volume(&mut self, node: NodeId) -> bool {
+        let position = self.path_nodes.binary_search(&node);
+        match position {
+            Ok(index) => self.volume_counts[index] += 1,
+            Err(index) => {
+                self.path_nodes.insert(index, node);
+                self.volume_counts.insert(index, 1);
+            }
+        }
+        position.is_err()
+    }
+
+    /// Returns whether the path to `node` is gone.
+    fn remove_volume(&mut self, node: NodeId) -> bool {
+        let index = self.path_nodes.binary_search(&node).expect("the previous record added this path");
+        self.volume_counts[index] -= 1;
+        let is_unused = self.volume_counts[index] == 0;
+        if is_unused {
+            self.path_nodes.remove(index);
+            self.volume_counts.remove(index);
+        }
+        is_unused
+    }
 }
 
 #[derive(Default)]
@@ -72,7 +101,7 @@ impl Publisher {
     }
 
     pub fn list_path_nodes(&self, host: HostId) -> Vec<NodeId> {
-        self.hosts.get(&host).into_iter().flat_map(|host| host.path_counts.keys().copied()).collect()
+        self.hosts.get(&host).map(|host| host.path_nodes.clone()).unwrap_or_default()
     }
 
     pub fn apply_put(&mut self, record: &Record) {
@@ -169,9 +198,7 @@ impl Publisher {
             }
             // Adding before removing keeps the count of an unchanged path above zero.
             for (host, node) in list_paths(record, self.has_standing_paths) {
-                let count = self.hosts.entry(host).or_default().path_counts.entry(node).or_default();
-                *count += 1;
-                if *count == 1 {
+                if self.hosts.entry(host).or_default().add_volume(node) {
                     self.contents.entry(node).or_default().hosts.insert(host);
                     self.changed_hosts.insert(host);
                 }
@@ -185,11 +212,7 @@ impl Publisher {
             }
         }
         for (host, node) in list_paths(&previous, self.has_standing_paths) {
-            let path_counts = &mut self.hosts.entry(host).or_default().path_counts;
-            let count = path_counts.get_mut(&node).expect("the previous record added this path");
-            *count -= 1;
-            if *count == 0 {
-                path_counts.remove(&node);
+            if self.hosts.entry(host).or_default().remove_volume(node) {
                 self.contents.entry(node).or_default().hosts.remove(&host);
                 self.changed_hosts.insert(host);
                 self.changes.entry(node).or_default().hosts.insert(host);
@@ -213,8 +236,7 @@ impl Publisher {
     /// Sends one update to each node that is affected by the changes since the last call.
     pub fn flush(&mut self, outputs: &mut VecDeque<Output>) {
         for host in std::mem::take(&mut self.changed_hosts) {
-            for node in
-                self.hosts[&host].path_counts.keys().filter(|node| self.subscribers.contains_key(node))
+            for node in self.hosts[&host].path_nodes.iter().filter(|node| self.subscribers.contains_key(node))
             {
                 self.changes.entry(*node).or_default().hosts.insert(host);
             }
@@ -248,19 +270,24 @@ impl Publisher {
         }
         for id in &selection.hosts {
             let host = &self.hosts[id];
-            match host.record.as_ref().filter(|_| host.path_counts.contains_key(&node)) {
+            match host.record.as_ref().filter(|_| host.path_nodes.binary_search(&node).is_ok()) {
                 Some(record) => update.hosts.push(HostEntry {
                     id: *id,
                     host_nqn: record.host_nqn.clone(),
                     subsystem_nqn: record.subsystem_nqn.clone(),
                     secret: record.secret.clone(),
-                    path_nodes: host.path_counts.keys().copied().collect(),
+                    path_nodes: host.path_nodes.clone(),
                 }),
                 None => update.removed_hosts.push(*id),
             }
         }
+        let contents = self.contents.get(&node);
         for id in &selection.volumes {
-            match self.volumes.get(id).filter(|record| record.find_member(node).is_some()) {
+            match self
+                .volumes
+                .get(id)
+                .filter(|_| contents.is_some_and(|contents| contents.volumes.contains(id)))
+            {
                 Some(record) => update.assignments.push(Assignment {
                     record: record.clone(),
                     should_prepare: self.preparations.get(id) == Some(&node),

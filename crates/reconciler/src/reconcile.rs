@@ -16,18 +16,18 @@ use crate::{Reconciler, RecordKey};
 /// cannot keep the others out.
 const RESYNC_SLOT_TIMEOUT: Duration = Duration::from_secs(10);
 /// After a node's failure, one call reconciles this many volumes. The store and the nodes then work on
-/// the first decisions while the others are still being made.
-const VOLUMES_PER_FAILURE_STEP: usize = 128;
+/// the first decisions while the others are still being made. The same applies while many nodes join.
+const VOLUMES_PER_STEP: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct WorkQueues {
     dirty_volumes: VecDeque<VolumeId>,
     /// A node has failed since `dirty_volumes` was last empty.
-    pub has_node_failure: bool,
+    has_node_failure: bool,
+    /// The same, or nodes have waited for their snapshots.
+    pub is_stepwise: bool,
     is_sort_needed: bool,
     timers: BTreeSet<(Timestamp, VolumeId)>,
-    /// Hosts that gained or lost an association.
-    pub changed_hosts: BTreeSet<HostId>,
     /// Nodes whose state may have changed.
     pub changed_nodes: BTreeSet<NodeId>,
     /// Volumes with a planned change that waits for the write queue, or for the wave to be complete.
@@ -46,7 +46,7 @@ impl WorkQueues {
 
     /// Has the dirty volumes reconciled in steps, in the order in which I/O is likely to wait for them.
     pub fn record_node_failure(&mut self) {
-        (self.has_node_failure, self.is_sort_needed) = (true, true);
+        (self.has_node_failure, self.is_stepwise, self.is_sort_needed) = (true, true, true);
     }
 
     fn mark_dirty(&mut self, volume: &mut Volume) {
@@ -73,6 +73,15 @@ impl Reconciler {
         }
         self.work.changed_nodes.insert(id);
         self.work.has_new_capacity = true;
+    }
+
+    /// Marks the volumes of `host` that have a member on `node`.
+    pub(crate) fn mark_path_dirty(&mut self, host: HostId, node: NodeId) {
+        let node_volumes = &self.nodes[&node].volumes;
+        let attached = self.hosts.get(&host).into_iter().flat_map(|host| host.namespaces.values());
+        for id in attached.filter(|id| node_volumes.contains(id)) {
+            self.work.mark_dirty(self.volumes.get_mut(id).expect("indexed volumes exist"));
+        }
     }
 
     /// Reconciles the volume again no later than `time`.
@@ -116,11 +125,6 @@ impl Reconciler {
                 self.work.mark_dirty(volume);
             }
         }
-        for host in std::mem::take(&mut self.work.changed_hosts) {
-            for id in self.hosts.get(&host).into_iter().flat_map(|host| host.namespaces.values()) {
-                self.work.mark_dirty(self.volumes.get_mut(id).expect("indexed volumes exist"));
-            }
-        }
         loop {
             if !self.reconcile_dirty_volumes() {
                 return;
@@ -144,9 +148,16 @@ impl Reconciler {
 
     /// Returns false if some are left for the next call.
     fn reconcile_dirty_volumes(&mut self) -> bool {
+        if self.has_waiting_snapshots {
+            self.work.is_stepwise = true;
+            // Each member's admission and first report dirty a volume again, so waiting merges that work.
+            if !self.work.has_node_failure {
+                return false;
+            }
+        }
         let mut count = 0;
         while !self.work.dirty_volumes.is_empty() {
-            if self.work.has_node_failure && count >= VOLUMES_PER_FAILURE_STEP {
+            if self.work.is_stepwise && count >= VOLUMES_PER_STEP {
                 return false;
             }
             if std::mem::take(&mut self.work.is_sort_needed) {
@@ -159,7 +170,7 @@ impl Reconciler {
             }
             count += 1;
         }
-        self.work.has_node_failure = false;
+        (self.work.has_node_failure, self.work.is_stepwise) = (false, false);
         true
     }
 

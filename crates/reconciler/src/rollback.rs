@@ -154,7 +154,7 @@ impl Reconciler {
         self.rollback.description = Some(description.clone());
         self.rollback.detected_at = self.now;
         self.pending_attestation = None;
-        self.next_admission_at = None;
+        self.has_waiting_snapshots = false;
         self.change_count += 1;
         // A deposed leader sees the same evidence. This transaction fails in that case.
         self.writes.request_confirmation();

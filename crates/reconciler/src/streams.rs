@@ -1,7 +1,5 @@
 //! The streams from nodes: admission, and the reports that become observed state.
 
-use std::time::Duration;
-
 use voldrain_api::limits;
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage, NodeStatistics, Report};
 use voldrain_types::{HostId, NodeId, ReplicaStatus, TargetPhase, TargetStatus, Timestamp};
@@ -14,7 +12,6 @@ use crate::{NodeRecord, Output, Pause, Reconciler, RecordKey, StreamId};
 const MAX_BUFFERED_PAUSES: usize = limits::MAX_EVENT_COUNT;
 /// Bounds the snapshots that one call builds, when all nodes join after an election.
 const MAX_SNAPSHOTS_PER_STEP: usize = 8;
-const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);
 
 impl Reconciler {
     /// Handles a message on `stream`. `Hello` opens the stream.
@@ -133,7 +130,7 @@ impl Reconciler {
 
     /// Sends snapshots to the nodes for which a transaction has confirmed leadership (I9).
     pub(crate) fn admit_joining_nodes(&mut self) {
-        self.next_admission_at = None;
+        self.has_waiting_snapshots = false;
         if !self.is_store_trusted() || self.writes.is_pending(RecordKey::Cluster) {
             // A snapshot might contain epochs from a backup.
             return;
@@ -145,7 +142,7 @@ impl Reconciler {
                 && !self.writes.is_uncommitted(RecordKey::Node(id))
             {
                 if admitted.len() == MAX_SNAPSHOTS_PER_STEP {
-                    self.next_admission_at = Some(self.now + ADMISSION_INTERVAL);
+                    self.has_waiting_snapshots = true;
                     break;
                 }
                 admitted.push((id, stream));
@@ -199,7 +196,7 @@ impl Reconciler {
         if is_first_report {
             self.mark_node_dirty(id);
         } else {
-            self.work.changed_hosts.extend(report.host_connections.iter().map(|&(host, _)| host));
+            report.host_connections.iter().for_each(|&(host, _)| self.mark_path_dirty(host, id));
         }
         for status in report.replicas {
             self.handle_replica_status(id, status);

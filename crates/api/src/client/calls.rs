@@ -102,8 +102,11 @@ impl Client {
             let message = format!("volume {:?} is listed more than once", duplicate.name);
             return Err(ApiError::new(ErrorKind::InvalidArgument, message).into());
         }
-        let validation = self.apply_in_parts(&request.volumes, true).await?;
-        if request.dry_run { Ok(validation) } else { self.apply_in_parts(&request.volumes, false).await }
+        // Each part that adds paths to a host sends its entry to all of its nodes again.
+        let mut volumes = request.volumes.clone();
+        volumes.sort_by(|left, right| left.hosts.first().cmp(&right.hosts.first()));
+        let validation = self.apply_in_parts(&volumes, true).await?;
+        if request.dry_run { Ok(validation) } else { self.apply_in_parts(&volumes, false).await }
     }
 
     async fn apply_in_parts(&self, volumes: &[VolumeSpec], dry_run: bool) -> Result<ApplyResult> {
