@@ -9,7 +9,7 @@ use bytes::BytesMut;
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt};
 use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, FramedWrite};
 use voldrain_reconciler::StreamId;
@@ -19,7 +19,7 @@ use voldrain_transport::{
 };
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
 
-use crate::leader::{LeaderHandle, NodeEvent, NodeSender};
+use crate::leader::{LeaderHandle, NodeEvent, NodeSender, QueuedMessage};
 
 pub const MAX_STREAM_COUNT: usize = 8192;
 const SEND_QUEUE_LENGTH: usize = 1024;
@@ -67,16 +67,19 @@ async fn run_stream(
         return Err(io::Error::other(reason));
     }
 
-    let join_permit = leader.acquire_join_permit().await;
+    let join_permit = Some(leader.acquire_join_permit().await);
     let stream = StreamId(NEXT_STREAM_ID.fetch_add(1, Ordering::Relaxed));
     let (queue, queued_messages) = mpsc::channel(SEND_QUEUE_LENGTH);
     let (close_guard, closed) = oneshot::channel();
     leader
-        .send_node_event(stream, NodeEvent::Opened(NodeSender { queue, _close_guard: close_guard }, hello))
+        .send_node_event(
+            stream,
+            NodeEvent::Opened(NodeSender { queue, join_permit, _close_guard: close_guard }, hello),
+        )
         .await;
     let result = tokio::select! {
         result = receive_messages(source, stream, &leader) => result,
-        result = send_messages(sink, queued_messages, join_permit) => result,
+        result = send_messages(sink, queued_messages) => result,
         () = async { _ = closed.await; tokio::time::sleep(CLOSE_TIMEOUT).await } => Ok(()),
     };
     leader.send_node_event(stream, NodeEvent::Closed).await;
@@ -109,16 +112,18 @@ async fn receive_messages(
 
 async fn send_messages(
     mut sink: FramedWrite<impl AsyncWrite + Unpin, Codec>,
-    mut queue: mpsc::Receiver<ControllerMessage>,
-    join_permit: OwnedSemaphorePermit,
+    mut queue: mpsc::Receiver<QueuedMessage>,
 ) -> io::Result<()> {
     // The first message is the snapshot or a refusal. Encoding it waits for no peer.
-    let Some(first_message) = queue.recv().await else { return Ok(()) };
+    let Some((first_message, join_permit)) = queue.recv().await else { return Ok(()) };
     sink.feed(first_message).await?;
     drop(join_permit);
     sink.flush().await?;
     // The buffer would keep the snapshot's size for the life of the stream.
     *sink.write_buffer_mut() = BytesMut::new();
-    sink.send_all(&mut futures::stream::poll_fn(|context| queue.poll_recv(context)).map(Ok)).await?;
+    sink.send_all(
+        &mut futures::stream::poll_fn(|context| queue.poll_recv(context)).map(|(message, _)| Ok(message)),
+    )
+    .await?;
     sink.close().await
 }

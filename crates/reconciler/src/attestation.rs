@@ -40,6 +40,11 @@ impl Reconciler {
         self.config.unix_time_at_origin_ms + self.now.as_millis() as u64
     }
 
+    /// Whether snapshots wait for the `Hello` of further nodes.
+    pub fn is_attestation_pending(&self) -> bool {
+        self.pending_attestation.is_some()
+    }
+
     /// Whether records may be committed and sent to nodes.
     pub(crate) fn is_store_trusted(&self) -> bool {
         self.pending_attestation.is_none() && !self.rollback.is_detected()

@@ -10,9 +10,13 @@ use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
 use super::ClusterState;
 use crate::store::Leadership;
 
+pub type QueuedMessage = (ControllerMessage, Option<OwnedSemaphorePermit>);
+
 /// Dropping it closes the stream.
 pub struct NodeSender {
-    pub queue: mpsc::Sender<ControllerMessage>,
+    pub queue: mpsc::Sender<QueuedMessage>,
+    /// Travels with the first message, and is released when that is encoded.
+    pub join_permit: Option<OwnedSemaphorePermit>,
     pub _close_guard: oneshot::Sender<()>,
 }
 

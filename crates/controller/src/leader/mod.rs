@@ -23,7 +23,7 @@ use voldrain_types::control::NodeMessage;
 
 use self::distribution::DurationRecorder;
 use self::event_log::EventLog;
-pub use self::handle::{EXPIRED_LEASE_MESSAGE, LeaderHandle, NodeEvent, NodeSender};
+pub use self::handle::{EXPIRED_LEASE_MESSAGE, LeaderHandle, NodeEvent, NodeSender, QueuedMessage};
 use self::handle::{ReplySender, Request, build_overload_error};
 use self::warm_up::WarmUp;
 use crate::Config;
@@ -182,9 +182,11 @@ impl Leader {
     fn handle_node_event(&mut self, stream: StreamId, event: NodeEvent) {
         let now = self.get_timestamp();
         match event {
-            NodeEvent::Opened(sender, hello) => {
-                self.streams.insert(stream, sender);
+            NodeEvent::Opened(mut sender, hello) => {
                 self.state.reconciler.handle_node_message(now, stream, NodeMessage::Hello(hello));
+                // No snapshot frees a permit until more nodes have sent `Hello`, for which they need one.
+                sender.join_permit.take_if(|_| self.state.reconciler.is_attestation_pending());
+                self.streams.insert(stream, sender);
             }
             NodeEvent::Message(message) if self.streams.contains_key(&stream) => {
                 self.state.reconciler.handle_node_message(now, stream, message);
@@ -252,8 +254,8 @@ impl Leader {
     fn handle_output(&mut self, output: Output) {
         match output {
             Output::Send { stream, message } => {
-                let Some(sender) = self.streams.get(&stream) else { return };
-                if let Err(error) = sender.queue.try_send(message) {
+                let Some(sender) = self.streams.get_mut(&stream) else { return };
+                if let Err(error) = sender.queue.try_send((message, sender.join_permit.take())) {
                     if matches!(error, mpsc::error::TrySendError::Full(_)) {
                         tracing::warn!(stream = stream.0, "closing the stream of a node that does not read");
                     }

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
+use futures::future::join_all;
 use tempfile::TempDir;
 use voldrain_api::*;
 use voldrain_controller::{Settings, StoreKind};
+use voldrain_types::control::{ControllerMessage, Hello};
 
 use crate::api::{build_drain_request, build_drained_condition, build_label_request};
-use crate::support::emulated_node::EmulatedNode;
+use crate::support::emulated_node::{EmulatedNode, build_hello, open_stream};
 use crate::support::etcd::EtcdCluster;
 use crate::support::*;
 
@@ -139,4 +142,23 @@ async fn first_request_after_a_restart_sees_the_nodes() {
     cluster.nodes.pop();
     let cluster = cluster.restart_controller(|_| {});
     assert_eq!(cluster.client.get_cluster().await.unwrap().online_node_count, 2);
+}
+
+#[tokio::test]
+async fn store_is_attested_by_more_nodes_than_may_join_at_once() {
+    const NODE_COUNT: usize = 150;
+    let mut cluster = TestCluster::start(NODE_COUNT).await;
+    create_volumes(&cluster.client, NODE_COUNT).await;
+    let cluster_id = cluster.client.get_cluster().await.unwrap().cluster_id;
+    cluster.nodes.clear();
+    let cluster = cluster.restart_controller(|_| {});
+    let address = cluster.controller.node_address;
+    // The nodes have restarted too, so none has a recent heartbeat. None connects a second time.
+    let receive_snapshot = async |index| {
+        let hello = Hello { cluster: Some(cluster_id), ..build_hello(&format!("node-{index}")) };
+        let connect = async || open_stream(address, None, hello.clone()).await.ok();
+        let message = wait_until("the leader to accept the stream", connect).await.try_next().await;
+        assert!(matches!(message, Ok(Some(ControllerMessage::Snapshot { .. }))), "{message:?}");
+    };
+    tokio::time::timeout(TEST_TIMEOUT, join_all((0..NODE_COUNT).map(receive_snapshot))).await.unwrap();
 }

@@ -123,6 +123,10 @@ impl NodeState {
                     update
                 }
                 ControllerMessage::Update(update) => update,
+                ControllerMessage::Heartbeat { time_ms, .. } => {
+                    self.hello.last_heartbeat_ms = Some(time_ms);
+                    continue;
+                }
                 _ => continue,
             };
             stream.send(NodeMessage::Report(self.apply_update(update))).await?;
