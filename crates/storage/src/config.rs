@@ -47,7 +47,7 @@ impl Default for StoreConfig {
             min_checkpoint_bytes: 16 * MIB,
             checkpoint_interval: Duration::from_secs(20),
             max_log_bytes: 512 * MIB,
-            flush_bytes: 2 * MIB,
+            flush_bytes: MIB / 2,
             max_dirty_bytes: 32 * MIB,
             writeback_bytes: MIB / 4,
             max_open_files: 1024,

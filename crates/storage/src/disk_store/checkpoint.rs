@@ -13,6 +13,9 @@ use crate::job::Task;
 
 /// The concurrency of a checkpoint that writers are waiting for. Concurrent syncs share cache flushes.
 const MAX_CONCURRENT_STEPS: u64 = 16;
+/// The least concurrency of a checkpoint that heavy writing has forced. Its syncs also write whatever
+/// is flushed while it runs, so a slow one writes many blocks twice.
+const FORCED_CONCURRENT_STEPS: u64 = 4;
 
 #[derive(Default)]
 struct RunningCheckpoint {
@@ -121,12 +124,15 @@ impl DiskStore {
         running.commit_step = Some(Step::Commit { checkpoint, surplus_segment });
     }
 
-    /// Returns the next step. They run one at a time until the log approaches its limit.
+    /// Returns the next step. They run one at a time unless the log is over half of its limit.
     pub(super) fn poll_checkpoint_task(&mut self) -> Option<Task> {
         self.checkpointer.running.as_ref()?;
         let bytes_per_step = (self.disk.config.max_log_bytes / 8 / MAX_CONCURRENT_STEPS).max(1);
         let headroom_bytes = self.get_log_limit().saturating_sub(self.get_log_bytes());
-        let max_running_count = MAX_CONCURRENT_STEPS.saturating_sub(headroom_bytes / bytes_per_step).max(1);
+        let is_forced = self.get_log_bytes() > self.disk.config.max_log_bytes / 2;
+        let min_running_count = if is_forced { FORCED_CONCURRENT_STEPS } else { 1 };
+        let max_running_count =
+            MAX_CONCURRENT_STEPS.saturating_sub(headroom_bytes / bytes_per_step).max(min_running_count);
         let running =
             self.checkpointer.running.as_mut().filter(|running| running.running_count < max_running_count)?;
         let step = running
