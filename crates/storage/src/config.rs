@@ -22,7 +22,7 @@ pub struct StoreConfig {
     /// The largest log. Half of it starts a checkpoint at once, and `Durable` events wait as needed for
     /// the checkpoint to finish within the other half.
     pub max_log_bytes: u64,
-    /// The amount of committed data in memory that starts a flush to the replica files.
+    /// The size of a flush job, and the committed data of one replica in memory that starts a flush.
     pub flush_bytes: u64,
     /// The amount of committed data in memory at which `Durable` events wait for a flush.
     pub max_dirty_bytes: u64,

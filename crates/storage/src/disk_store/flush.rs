@@ -12,6 +12,9 @@ use crate::job::{FlushOutcome, Task};
 
 /// Bounds the time for which a throttled writer waits for a flush job.
 const FLUSH_JOB_BYTES: u64 = 4 << 20;
+/// Changes that are spread over replicas wait for up to this many times `flush_bytes`, so that more of
+/// them share their metadata writes.
+const MAX_FLUSH_MULTIPLE: usize = 4;
 
 struct Flush {
     /// The frame that must be durable first.
@@ -82,9 +85,11 @@ impl DiskStore {
     /// Begins a flush if one is due.
     fn begin_flush(&mut self) {
         let (config, is_checkpoint_due) = (&self.disk.config, self.is_checkpoint_due());
+        let replica_count = self.flusher.dirty_replicas.len().clamp(1, MAX_FLUSH_MULTIPLE) as u64;
         if !is_checkpoint_due
             && self.flusher.zeroed_block_count <= config.flush_bytes / BLOCK_SIZE as u64
-            && self.flusher.dirty_bytes <= config.flush_bytes.min(config.max_dirty_bytes / 4)
+            && self.flusher.dirty_bytes
+                <= (config.flush_bytes * replica_count).min(config.max_dirty_bytes / 4)
         {
             return;
         }
