@@ -1,4 +1,4 @@
-# Threads, wake-ups, io_uring and the allocator
+# Threads, wake-ups and the allocator
 
 **Problem.** The first node took 34 µs of CPU for a replicated 4 KiB write on tmpfs, against a roofline of 7.8 µs, and 530 µs of CPU for one at depth 1. `perf` put the largest entries in wake-ups. On this virtual machine, waking a thread on an idle core takes about 40 µs, and a TCP send and receive takes 7.5 µs. A write woke three threads on each replica: the shard, a storage thread, and the shard again.
 
@@ -24,23 +24,40 @@ The standby column also has the storage changes made in between, such as one sys
 
 The first version lost wake-ups, seen as one 322 ms stall: it took the write's result before it cleared the notification. The result now travels through the mailbox.
 
-**A wrong guess.** One comparison showed 26,400 saturated writes a second against the baseline's 33,700, so 8c63cc9 gives log writes above 40 KiB to a worker again. A direct comparison, *idle*, found no difference: 25,600 to 33,900 before, 28,500 to 28,900 after. The 20% in that commit's message was the disk's variance. The limit stays because it avoids moving the polling between threads under load.
+**A wrong guess.** One comparison showed 26,400 saturated writes a second against the baseline's 33,700, so 8c63cc9 gives log writes above 40 KiB to a worker again. A direct comparison, *idle*, found no difference: 25,600 to 33,900 before, 28,500 to 28,900 after. The 20% in that commit's message was the disk's variance. The limit was later removed, with the same mistake in reverse: a loaded machine showed 73,000 to 76,000 writes a second on tmpfs without it against 50,000, and that commit's message claims a third more. *Idle*, it is 61,900 to 65,400 against 58,300 to 66,700: no gain, and one case fewer in the code.
 
-## epoll against io_uring
+## Many peers
 
-da1f66a compared the two for the socket work of one iteration, and 87e24e3 removed the comparison. CPU time for a 4 KiB send and receive on each socket:
+With 60 nodes and 100 hosts, a request (70% reads) made 5.2 sends, 4.5 waits and 4.8 context switches. The protocol needs 5 sends and 4 wake-ups, so probes, keep-alives and commit notices were under 5% of the messages. The cost is the wake-ups themselves: the interrupt to the sleeping core, and caches that are cold afterwards. No function of ours exceeded 2.5% of the profile.
 
-| Sockets | System calls | io_uring, deferred task work |
+Runs on a loaded machine vary by 30%. Running both versions at the same moment on the same cores brought the difference between them down to about 2%, and these figures come from such pairs, two or three of each, with 20 nodes:
+
+| Change, by itself | Server CPU a request | Kept |
 |---|---|---|
-| 1 | 8.6 µs | 9.6 µs |
-| 4 | 34.2 µs | 35.0 µs |
-| 32 | 261 µs | 242 µs |
+| Fat LTO with one codegen unit | 4 to 8% less | In the `dist` profile, which packages use. Its link takes minutes on one core |
+| Thin LTO | 1% less | No |
+| Thin LTO with one codegen unit for the data path's crates | About 3% more than fat LTO | No |
+| `sendmsg` instead of `writev` | 1% less | Yes |
+| Barriers sent before the store read | 1% less, and p50 3% lower | Yes |
+| The commit position sent with a barrier | Not measured by itself | Yes |
+| mimalloc never returning memory | 1.5% less | No |
+| Transparent huge pages for the heap | 0 to 6% less | No: every node would hold more memory |
+| [io_uring](io-uring.md) | No gain | No |
 
-The cost is the TCP stack, not the system call, and a node with many peers has few ready sockets in an iteration. epoll stays. No whole node was built on io_uring, and log writes through it were not measured.
+Confirming a read with only one other member would save a third of the messages. It was not built, because a failover to the third member alone could then miss a read of the old target.
+
+## Congestion control
+
+The test machine uses BBR, which paces on loopback too. With Reno on the nodes' sockets, in two loaded pairs, 1 MiB writes on tmpfs were 18 and 76% faster and 1 MiB reads 7 and 67%. Many peers gained nothing. The node leaves the choice to `net.ipv4.tcp_congestion_control`, because it depends on the network.
 
 ## Busy polling
 
 `busy_poll = "500us"`, *idle*: a depth-1 read falls from 241 µs to 111 µs and a durable write from 515 µs to 443 µs, for three whole cores. It is off because the cores belong to the user's applications.
+
+Two variations failed:
+
+- Giving the log write to a worker, so that the loop polls meanwhile: a durable write took 367 to 429 µs against 431 to 469 µs, *idle*, for twice the CPU time.
+- Polling by default for 60 µs while replies are outstanding, which is about what a wake-up costs. Depth-1 latency on tmpfs fell by about 15% at equal CPU time, but a disk's replies never come that soon. With a backoff after empty polls the gain was within the noise, and many peers cost 2% more.
 
 ## Allocator
 
