@@ -20,7 +20,7 @@ On an idle machine, three alternating runs against e3e9869 with a hot volume add
 
 ## Limiting the hot volume too
 
-The same shape took 5 ms on tmpfs, so the disk was not the cause. By Little's law a request in FIFO queues waits for all bytes in flight, and the hot volume's 128 small writes had no limit. That is probably also why splitting had not helped: only one of the two competitors shrank.
+The same shape took 5 ms on tmpfs, so the disk was not the cause. By Little's law a request in FIFO queues waits for all bytes in flight, and the hot volume's 128 small writes had no limit.
 
 A request is now light if it has at most 64 KiB and at most 8 of its volume's requests ahead of it. Any other entry gets `Contended` beside a light request of another volume. Two runs each on tmpfs, loaded:
 
@@ -32,7 +32,7 @@ A request is now light if it has at most 64 KiB and at most 8 of its volume's re
 | 256 KiB | 32 | 128 KiB | 2.2 to 2.4 ms | 453 to 500 |
 | 128 KiB | 16 | 128 KiB | 1.5 to 1.9 ms | 331 to 408 |
 
-**Decision.** 256 KiB and 32 entries, the smallest window that cost no throughput. On an idle machine and the disk, three alternating runs against 944ec05: p50 from 6.9 to 8.8 ms down to 3.2 to 3.9 ms, p99 from 21 to 41 ms down to 8 to 11 ms, and 210 to 260 MB/s against 229 to 269. The cost is on slow networks: beside a light volume, a volume writes one window for each write latency, which is 260 MB/s at 1 ms. A separate link and log for light writes would avoid that, and was not built.
+**Decision.** 256 KiB and 32 entries, the smallest window that cost no throughput. On an idle machine and the disk, three alternating runs against 944ec05: p50 from 6.9 to 8.8 ms down to 3.2 to 3.9 ms, p99 from 21 to 41 ms down to 8 to 11 ms, and 210 to 260 MB/s against 229 to 269. The cost is on slow networks: beside a light volume, a volume writes one window for each write latency, which is 260 MB/s at 1 ms. A volume whose oldest queued write has waited 250 ms gets its full window back, or a deep queue on slow disks would reach the 2 s hold limit. A separate link and log for light writes would avoid that, and was not built.
 
 ## The scheduler's time slice
 

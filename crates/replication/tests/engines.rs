@@ -264,6 +264,20 @@ fn deep_writer_has_a_smaller_window_beside_a_light_one() {
 }
 
 #[test]
+fn deep_writer_on_slow_disks_finishes_within_the_hold_limit_beside_a_light_one() {
+    let mut cluster = start_heavy_writer(true, 128, 4096);
+    (0..4096).for_each(|_| cluster.submit_request(0, 1, 0, build_write(4096)));
+    // A write takes one or two steps, so 128 contended windows would take over the hold limit of 2 s.
+    for _ in 0..100 {
+        cluster.submit_request(0, 1, 1, build_write(4096));
+        cluster.now += 25 * MILLISECOND;
+        (0..NODE_COUNT as usize).for_each(|index| cluster.run_engine(index));
+    }
+    cluster.run_for(MILLISECOND);
+    assert_eq!(cluster.responses.iter().filter(|response| response.result.is_ok()).count(), 4096 + 100);
+}
+
+#[test]
 fn split_write_is_acknowledged_once_and_reads_back_whole() {
     let mut cluster = start_heavy_writer(true, 8, 1 << 20);
     let data: Bytes = (0..900u32 << 10).map(|index| (index % 251) as u8).collect();

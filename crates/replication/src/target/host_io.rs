@@ -184,7 +184,11 @@ impl Target {
 
     /// Moves queued writes into the log, as far as the window allows.
     pub(super) fn log_queued_writes(&mut self, scope: &mut Scope) {
-        let is_contended = scope.context.now < self.contended_until;
+        // On slow disks a deep queue would not pass through the contended window within the hold limit.
+        let is_overdue =
+            |write: &QueuedWrite| scope.context.now > write.arrived_at + scope.context.config.hold_limit / 8;
+        let is_contended = scope.context.now < self.contended_until
+            && !self.queues.queued_writes.front().is_some_and(is_overdue);
         while !self.queues.is_merging && !self.log.is_full(&scope.context.config, is_contended) {
             let Some(write) = self.queues.queued_writes.front() else { return };
             let blocks = get_covering_blocks(&write.bytes);
