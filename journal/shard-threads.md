@@ -39,7 +39,7 @@ Runs on a loaded machine vary by 30%. Running both versions at the same moment o
 | Thin LTO with one codegen unit for the data path's crates | About 3% more than fat LTO | No |
 | `sendmsg` instead of `writev` | 1% less | Yes |
 | Barriers sent before the store read | 1% less, and p50 3% lower | Yes |
-| The commit position sent with a barrier | Not measured by itself | Yes |
+| The commit position sent with a barrier | Under 1% fewer sends with 300 peers, within the noise | No |
 | mimalloc never returning memory | 1.5% less | No |
 | Transparent huge pages for the heap | 0 to 6% less | No: every node would hold more memory |
 | [io_uring](io-uring.md) | No gain | No |

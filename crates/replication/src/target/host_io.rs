@@ -319,12 +319,6 @@ impl Target {
         if !scope.context.config.has_safeguard(Safeguard::ReadConfirmation) {
             confirmed_barrier = u64::MAX;
         }
-        if has_new_barrier && scope.context.now >= self.committed_at + scope.context.config.commit_delay / 2 {
-            // Sharing the barrier's packet saves the members a wake-up for the commit position alone.
-            for session in &mut self.sessions {
-                session.send_commit(scope, self.log.committed.sequence);
-            }
-        }
         if has_new_barrier && scope.context.defers_reads {
             scope.context.deferred_readers.push(self.record.id);
         } else {
