@@ -88,3 +88,8 @@ future and ignores the balance between waves. Five layouts of 30 nodes, drawn as
 | Fewest replicas first | 1.61 to 1.64 | 1.59 to 1.62 | 1.57 to 1.60 |
 
 With this order no planner reaches 1.5 at 10%, and ours (1.468 to 1.491) is within about 0.01 of the minimum at 20%.
+
+Another order can reach it. 1,500 random swaps between waves, each judged by the linear program, lowered the minimum at
+10% to 1.473, 1.485 and 1.486 on three layouts. That took over 25 minutes each, ignores the number of delta replicas, and
+leaves a real planner a margin of about 0.02. It was not built: `rebalance` gives an exact balance for about 0.1 more
+moves a volume.

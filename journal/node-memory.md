@@ -1,0 +1,41 @@
+# Does a node's memory grow?
+
+**Problem.** In a 39-minute rollout soak on etcd, the anonymous memory of a node that never restarts rose in every
+quarter, from 8.5 to 11.8 MiB.
+
+## Method
+
+A temporary build wrapped mimalloc in an allocator that counts live objects and bytes for each power of two, and
+logged them every 2 s beside `RssAnon`. The soak ran on tmpfs, on a machine shared with other jobs. Figures are medians
+by quarter, for the two nodes that never restart.
+
+| Run | Node | Resident, MiB | Live heap, MiB | Objects below 4 KiB |
+|---|---|---|---|---|
+| Counting build, 40 minutes, 802 rollouts | node-6 | 15.9, 16.3, 15.4, 15.5 | 2.80, 2.79, 2.83, 2.87 | 1,494, 1,508, 1,521, 1,528 |
+| | node-7 | 13.6, 13.7, 13.4, 12.7 | 2.30, 2.33, 2.34, 2.38 | 1,426, 1,439, 1,449, 1,460 |
+| Release build, 45 minutes, 902 rollouts | node-6 | 13.3, 12.9, 13.0, 13.2 | | |
+| | node-7 | 13.1, 14.6, 15.3, 17.9 | | |
+
+The release build repeated the rise, which stopped near 18 MiB for the last 11 minutes.
+
+## Findings
+
+- **The live heap is a fifth of the resident memory, and nearly constant.** It gained 35 objects and under 0.1 MiB in
+  600 rollouts. Most are of 64 to 127 bytes, and their gain slows in each quarter. A few are buffers that doubled once.
+- **Deleted volumes and hosts leave nothing behind.** 120 rounds each created 200 volumes with new host NQNs, retired two
+  of five nodes, connected ten hosts and deleted the volumes. A node's live heap was 2.2 to 2.6 MiB in the early rounds
+  and 3.0 MiB in the last, and its resident memory stayed between 17 and 24 MiB from round 41 on.
+- **About half of the resident memory is free and awaits mimalloc's purge.** With `MIMALLOC_PURGE_DELAY=0` the same
+  nodes had 6 to 8 MiB. Retaining no full pages and collecting more often changed nothing.
+- A wrong guess: slices of the 256 KiB receive buffer, kept alive by small writes. The median is one such buffer.
+
+The counting run did not show the rise itself, so the allocator is its likely cause and not a proven one. The
+allocator's settings stay, because an immediate purge adds system calls and page faults to the data path.
+
+`check-soak` allows 10% between the last two quarters, which is less than this variation. It reported one of 44 series
+in each run above, once for a node that restarts in every rollout and so cannot accumulate anything.
+
+## The controller
+
+The controller keeps a record for every host NQN that was ever attached, up to 100,000. In the run above, 24,000 NQNs
+and a full event log took it from 8 to 56 MiB.
