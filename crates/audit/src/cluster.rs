@@ -17,6 +17,7 @@ use crate::shell::run_command;
 
 pub const REPLICATION_PORT: u16 = 7422;
 pub const NVME_PORT: u16 = 4420;
+const METRICS_PORT: u16 = 7423;
 const NODE_COUNT: u8 = 6;
 /// The node's default `shutdown_timeout`, and a margin.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(75);
@@ -75,6 +76,19 @@ impl Daemon {
             sleep(Duration::from_millis(2)).await;
         }
         Ok(())
+    }
+
+    /// Returns the sum of a node's series with this name, or 0 if the node does not answer.
+    pub async fn fetch_metric(&self, name: &str) -> Result<f64> {
+        let url = format!("http://{}:{METRICS_PORT}/metrics", get_address(self.number));
+        let output = Command::new("curl")
+            .args(["--silent", "--noproxy", "*", &url])
+            .kill_on_drop(true)
+            .output()
+            .await?;
+        let text = String::from_utf8_lossy(&output.stdout);
+        let series = text.lines().filter(|line| line.starts_with(name));
+        Ok(series.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum())
     }
 
     pub fn is_running(&self) -> bool {
@@ -163,7 +177,8 @@ impl Cluster {
             let address = get_address(number);
             let arguments = format!(
                 "node run --controllers {control_endpoints} --shards {shard_count} --capacity 1TiB \
-                 --replication-listen {address}:{REPLICATION_PORT} --nvme-listen {address}:{NVME_PORT}"
+                 --replication-listen {address}:{REPLICATION_PORT} --nvme-listen {address}:{NVME_PORT} \
+                 --metrics-listen {address}:{METRICS_PORT}"
             );
             create_daemon(format!("node-{}", number - 1), number, binary, arguments)
         });

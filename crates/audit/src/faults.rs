@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -11,6 +12,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::api::{get_items, get_text};
+use crate::catch_up::interrupt_catch_up;
 use crate::cluster::{Daemon, NVME_PORT, REPLICATION_PORT};
 use crate::load::{HOST_COUNT, READER_HOST_INDEX, READER_VOLUME_INDEX};
 use crate::network::get_host_number;
@@ -20,6 +22,8 @@ use crate::shell::run_command;
 
 /// The dynamic loader expands `$LIB`.
 const FAKETIME_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
+/// The start of the data blocks in a replica file, as docs/storage.md lays it out.
+const FIRST_DATA_OFFSET: u64 = 4096 + 128 * 64 + 32_768 * 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Fault {
@@ -31,6 +35,7 @@ pub enum Fault {
     KillEtcd,
     FreezeEtcd,
     KillAll,
+    KillStoreDuringFailovers,
     IsolateNode,
     IsolateNodeWithHost,
     IsolateTargetWithReader,
@@ -47,13 +52,24 @@ pub enum Fault {
     EmptyDisk,
     FullDisk,
     CorruptBlocks,
+    RevertBlocks,
+    InterruptRebuild,
+    InterruptResync,
     SkewClock,
 }
 
 impl Fault {
     /// The system tolerates one such fault for each volume at a time.
     pub fn loses_data(self) -> bool {
-        matches!(self, Self::OldDisk | Self::OldDiskReturnsFirst | Self::EmptyDisk | Self::CorruptBlocks)
+        matches!(
+            self,
+            Self::OldDisk
+                | Self::OldDiskReturnsFirst
+                | Self::EmptyDisk
+                | Self::CorruptBlocks
+                | Self::RevertBlocks
+                | Self::InterruptRebuild
+        )
     }
 
     pub fn needs_etcd(self) -> bool {
@@ -61,7 +77,7 @@ impl Fault {
     }
 }
 
-fn draw_duration(rng: &mut StdRng, range_ms: std::ops::Range<u64>) -> Duration {
+pub fn draw_duration(rng: &mut StdRng, range_ms: std::ops::Range<u64>) -> Duration {
     Duration::from_millis(rng.random_range(range_ms))
 }
 
@@ -103,6 +119,16 @@ pub async fn inject_fault(fixture: &Fixture, fault: Fault, mut rng: StdRng) -> R
         FreezeEtcd => freeze_daemon(etcd_member, duration).await,
         KillAll => {
             restart_unlocked_daemons(cluster.list_daemons(), || draw_duration(&mut rng, 100..4000)).await
+        }
+        KillStoreDuringFailovers => {
+            let nodes = cluster.nodes.iter().cycle().skip(node_index).take(rng.random_range(1..=2));
+            let delay = draw_duration(&mut rng, 0..300);
+            let restart_control_plane = async {
+                sleep(delay).await;
+                let daemons = cluster.etcd_members.iter().chain(&cluster.controllers);
+                restart_unlocked_daemons(daemons, || draw_duration(&mut rng, 0..1000)).await
+            };
+            tokio::try_join!(restart_unlocked_daemons(nodes, || duration), restart_control_plane).map(drop)
         }
         IsolateNode => isolate(&[node.number]).await,
         IsolateNodeWithHost => isolate(&[node.number, host_number]).await,
@@ -161,6 +187,9 @@ pub async fn inject_fault(fixture: &Fixture, fault: Fault, mut rng: StdRng) -> R
         }
         FullDisk => fill_disk(node, duration, rng.random_bool(0.5)).await,
         CorruptBlocks => corrupt_blocks(node, duration, &mut rng).await,
+        RevertBlocks => revert_blocks(node, duration).await,
+        InterruptRebuild => interrupt_catch_up(fixture, node, true, &mut rng).await,
+        InterruptResync => interrupt_catch_up(fixture, node, false, &mut rng).await,
         SkewClock => {
             skew_clock(if rng.random_bool(0.6) { node } else { controller }, duration, &mut rng).await
         }
@@ -190,7 +219,7 @@ async fn freeze_daemon(daemon: &Daemon, duration: Duration) -> Result<()> {
 }
 
 /// Leaves out the daemons that another fault holds, so that the rest are killed at the same time.
-async fn restart_unlocked_daemons(
+pub async fn restart_unlocked_daemons(
     daemons: impl Iterator<Item = &Daemon>,
     mut get_downtime: impl FnMut() -> Duration,
 ) -> Result<()> {
@@ -254,28 +283,58 @@ async fn restore_old_disk(
         .map(drop)
 }
 
-/// Flips bits in the data blocks of the node's replica files, as docs/storage.md lays them out.
-async fn corrupt_blocks(node: &Daemon, duration: Duration, rng: &mut StdRng) -> Result<()> {
-    const FIRST_DATA_OFFSET: u64 = 4096 + 128 * 64 + 32_768 * 16;
-    let _guard = node.lock.lock().await;
-    node.freeze().await?;
-    let shard_directories = fs::read_dir(node.get_data_directory()).into_iter().flatten().flatten();
-    for entry in
-        shard_directories.flat_map(|shard| fs::read_dir(shard.path()).into_iter().flatten().flatten())
-    {
+/// Lists the node's replica files that hold data blocks, with their lengths.
+fn list_replica_files(node: &Daemon) -> Result<Vec<(PathBuf, u64)>> {
+    let list_entries = |directory: PathBuf| fs::read_dir(directory).into_iter().flatten().flatten();
+    let mut files = Vec::new();
+    for entry in list_entries(node.get_data_directory().into()).flat_map(|shard| list_entries(shard.path())) {
         let length = entry.metadata()?.len();
         if entry.file_name().to_string_lossy().starts_with("replica-") && length > FIRST_DATA_OFFSET {
-            let file = File::options().read(true).write(true).open(entry.path())?;
-            for _ in 0..20 {
-                let (offset, mut byte) = (rng.random_range(FIRST_DATA_OFFSET..length), [0]);
-                file.read_exact_at(&mut byte, offset)?;
-                file.write_all_at(&[byte[0] ^ 1], offset)?;
-                report::add_count("flipped_bits", 1);
-            }
+            files.push((entry.path(), length));
+        }
+    }
+    Ok(files)
+}
+
+/// Flips bits in data blocks under a running node.
+async fn corrupt_blocks(node: &Daemon, duration: Duration, rng: &mut StdRng) -> Result<()> {
+    let _guard = node.lock.lock().await;
+    node.freeze().await?;
+    for (path, length) in list_replica_files(node)? {
+        let file = File::options().read(true).write(true).open(path)?;
+        for _ in 0..20 {
+            let (offset, mut byte) = (rng.random_range(FIRST_DATA_OFFSET..length), [0]);
+            file.read_exact_at(&mut byte, offset)?;
+            file.write_all_at(&[byte[0] ^ 1], offset)?;
+            report::add_count("flipped_bits", 1);
         }
     }
     node.send_signal(Signal::CONT)?;
     sleep(duration).await;
+    Ok(())
+}
+
+/// Returns the first data blocks of each replica file to their contents of `age` ago, under a running
+/// node. The metadata stays current, so only an outdated cached checksum would accept them.
+async fn revert_blocks(node: &Daemon, age: Duration) -> Result<()> {
+    const REVERTED_LENGTH: u64 = 128 * 4096;
+    let _guard = node.lock.lock().await;
+    node.freeze().await?;
+    let mut copies = Vec::new();
+    for (path, length) in list_replica_files(node)? {
+        let mut data = vec![0; REVERTED_LENGTH.min(length - FIRST_DATA_OFFSET) as usize];
+        File::open(&path)?.read_exact_at(&mut data, FIRST_DATA_OFFSET)?;
+        copies.push((path, data));
+    }
+    node.send_signal(Signal::CONT)?;
+    sleep(age).await;
+    node.freeze().await?;
+    for (path, data) in copies.iter().filter(|(path, _)| path.exists()) {
+        File::options().write(true).open(path)?.write_all_at(data, FIRST_DATA_OFFSET)?;
+        report::add_count("reverted_files", 1);
+    }
+    node.send_signal(Signal::CONT)?;
+    sleep(Duration::from_secs(1)).await;
     Ok(())
 }
 

@@ -26,6 +26,8 @@ const HOT_VOLUME_COUNT: usize = 4;
 const BLOCK_COUNT: usize = 2048;
 const HOT_BLOCK_COUNT: usize = 8;
 const SWEEP_BLOCK_COUNT: usize = 32;
+/// The largest transfer, 1 MiB, in 4 KiB blocks.
+const MAX_REQUEST_BLOCK_COUNT: usize = 256;
 pub const WRITE: u8 = 0x01;
 pub const READ: u8 = 0x02;
 const WRITE_ZEROES: u8 = 0x08;
@@ -200,6 +202,25 @@ impl Load {
         latencies.max().unwrap_or_default()
     }
 
+    /// Writes every block of the named volumes in the largest requests. The writes continue if the
+    /// future is dropped, because a block's history needs their completions.
+    pub async fn overwrite_volumes(&self, names: &[impl AsRef<str>]) {
+        let workers_by_volume = self.workers.chunk_by(|left, right| left.volume.index == right.volume.index);
+        let writers = workers_by_volume.map(|workers| workers[0].clone());
+        let tasks = writers
+            .filter(|worker| names.iter().any(|name| name.as_ref() == worker.volume.name))
+            .map(|worker| {
+                tokio::task::spawn_local(async move {
+                    for start in (0..BLOCK_COUNT).step_by(MAX_REQUEST_BLOCK_COUNT) {
+                        worker.write_blocks(start..start + MAX_REQUEST_BLOCK_COUNT, false).await;
+                    }
+                })
+            });
+        for result in futures::future::join_all(tasks).await {
+            result.expect("a writer does not panic");
+        }
+    }
+
     /// Reads every block of every volume.
     pub async fn read_all_blocks(&self) {
         let workers_by_volume = self.workers.chunk_by(|left, right| left.volume.index == right.volume.index);
@@ -228,6 +249,7 @@ impl Worker {
     async fn run(self: Rc<Self>, mut rng: SmallRng, write_probability: f64, max_delay_ms: u64) {
         loop {
             let length = match rng.random_range(0..200) {
+                0 if rng.random_bool(0.03) => rng.random_range(33..=MAX_REQUEST_BLOCK_COUNT),
                 0 => rng.random_range(5..=32),
                 1..10 => rng.random_range(2..=4),
                 _ => 1,

@@ -2,6 +2,7 @@
 //! docs/promises.md lists what it checks.
 
 mod api;
+mod catch_up;
 mod cluster;
 mod faults;
 mod fencing;
@@ -13,6 +14,7 @@ mod nvme;
 mod operator;
 mod payload;
 mod report;
+mod restore;
 mod scenario;
 mod shell;
 mod soak;

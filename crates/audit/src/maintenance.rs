@@ -14,6 +14,7 @@ use crate::faults::restart_daemon;
 use crate::fencing::{check_acknowledgements, check_forced_detach};
 use crate::operator::LabelKind;
 use crate::report;
+use crate::restore::check_store_restore;
 use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
 
 const MAX_PLANNED_PAUSE: Duration = Duration::from_secs(5);
@@ -29,13 +30,14 @@ pub async fn check_planned_procedure(
     let node_count = rng.random_range(1..=3);
     let nodes: Vec<_> = fixture.load.node_names.choose_multiple(rng, node_count).cloned().collect();
     fixture.load.take_max_latency();
-    let name = match procedure_index % 6 {
+    let name = match procedure_index % 7 {
         0 => check_retirement(fixture, &nodes).await.map(|()| "retirement")?,
         1 => check_blockers(fixture, rng).await.map(|()| "blockers")?,
         2 => run_rollout(fixture, rng.random()).await.map(|()| "rollout")?,
         3 => return check_ok_to_stop(fixture, rng).await,
         4 => return check_acknowledgements(fixture, rng).await,
-        _ => return check_forced_detach(fixture, rng).await,
+        5 => return check_forced_detach(fixture, rng).await,
+        _ => return check_store_restore(fixture, rng).await,
     };
     fixture.operator.remove_all_labels(&fixture.api).await?;
     ensure!(

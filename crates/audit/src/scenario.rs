@@ -139,6 +139,8 @@ async fn run_fault_episode(fixture: &Fixture, faults: &[Fault], rng: &mut StdRng
 pub async fn check_external_cluster(api: Api, seed: u64, duration: Duration) -> Result<()> {
     let load = Load::start(&api, seed, |_| Ipv4Addr::UNSPECIFIED.into()).await?;
     let operator = Operator::default();
+    // Rebuilds then copy long runs of blocks. The other volumes stay sparse.
+    load.overwrite_volumes(&load.volume_names.iter().step_by(2).collect::<Vec<_>>()).await;
     check_recovery(&api, &load, &operator).await?;
     report::log("the load is running");
     let is_finished = Cell::new(false);
@@ -154,8 +156,17 @@ pub async fn check_external_cluster(api: Api, seed: u64, duration: Duration) -> 
         is_finished.set(true);
         Ok(())
     };
+    // Likewise, a replica that differs is found only until the block is written again.
+    let compare_repeatedly = async {
+        while !is_finished.get() {
+            compare_replicas(&api, &load).await?;
+            sleep(Duration::from_secs(3)).await;
+        }
+        Ok(())
+    };
     tokio::try_join!(
         read_repeatedly,
+        compare_repeatedly,
         operator.make_changes(&api, &load, StdRng::seed_from_u64(seed), &is_finished)
     )?;
     check_recovery(&api, &load, &operator).await
@@ -196,12 +207,18 @@ async fn find_incomplete_recovery(api: &Api, load: &Load, operator: &Operator) -
             return Ok(Some(format!("a node is not schedulable, or has no host connection: {node}")));
         }
     }
+    compare_replicas(api, load).await
+}
+
+/// Reports replicas that differ. Returns a comparison that was incomplete or found corrupt blocks.
+async fn compare_replicas(api: &Api, load: &Load) -> Result<Option<String>> {
     let comparisons = load.volume_names.iter().map(async |name| {
         let response = api.send(&format!("/v1/volumes/{name}/verify"), Some(&json!({}))).await?;
         let result = &response.body;
         if response.status == 200 && result["mismatched_block_count"] != 0 {
             report::add_violation("replicas-differ", result.to_string());
         }
+        report::add_count("corrupt_blocks", result["corrupt_block_count"].as_u64().unwrap_or(0));
         // Corrupt blocks are repaired after a comparison finds them, so the next one must be clean.
         let is_complete = result["identical"] == true && get_items(&result["compared_nodes"]).len() >= 3;
         report::add_count("replica_comparisons", u64::from(is_complete));
