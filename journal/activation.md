@@ -49,3 +49,10 @@ alternating runs on an otherwise idle machine (32 EPYC vCPUs, ext4 on virtio, sy
 The node's own figure improves, mostly in the tail, and the host sees nothing of it. The likely reason is
 that the fence cuts off the old target's acknowledgements, so those writes are sent and logged a second time.
 Not kept. Waiting already costs only 1.0 to 1.4 write latencies (p50 1.5 to 1.7 ms in these runs).
+
+## A sole required replica
+
+With `min_copies` 1, "all required members have answered" could mean one restarted replica, and its old disk lost
+acknowledged writes in a scripted test. A stale replica is no help, because the disk may be from after that one left.
+The volume now waits for the operator, as I9 says. The cost is manual repair after a restart of the last replica,
+for a setting that is not the default.

@@ -10,5 +10,9 @@ Random simulation missed it because its load soon overwrites every block.
 | Copy it as corrupt once all in-sync members have reported it corrupt | Tried. Seed 1647 lost a write: the absent members were removed once the new replicas were in sync |
 | Narrow the block's gap to the corrupt write, ask every member, and copy it as corrupt only when none can hold it | **Chosen.** A delta can now supply the block too |
 
-That one block, and with it the promotion, still waits while a member that may hold the write is absent or refuses the scan, and when the
-block's stamp is unreadable. Writing the block again ends the wait.
+Two new replicas then waited for each other for ever, because a replica with a gap refused the scan as an absent one
+would. It now answers that it lacks the write.
+
+That one block, and with it the promotion, still waits while a member that may hold the write is absent, and when the
+block's stamp is unreadable. The volume names the absent node. Starting or deleting that node ends the first wait, and
+writing the block again ends both.

@@ -43,3 +43,8 @@ trip of its own. ALPN was rejected because loopback links have no TLS.
 - Identity names first allowed a leading dot. Once names became directories, `node/..` was a path.
 - rustls deprecates its ring provider for lacking post-quantum key exchange. It stays because it builds with
   a C compiler alone and is small, which matters for `cargo install`. aws-lc-rs was not measured.
+
+**Which volumes a node may reach.** Any authenticated node could open a session on any volume, or scan it. Allowing
+only the record's target would make every switchover wait until each member has the new record, which puts the
+controller's streams inside the pause. A new target was a full member in the previous record, so full members may claim
+another epoch, and only the target the current one. Appends are bound to their session's connection already, and skip the check.

@@ -58,5 +58,20 @@ still failed after the faults had "stopped":
 
 *Independent review, by a model, of these changes and the one for store rollbacks:* they cannot hide a wrong result, because violations persist and every block is still read back, but they can hide a failure to heal: the first wait's error (a busy loop too) is discarded even if no disk is replaced, which doubles the timeout to 600 s; "no node is eligible" is accepted without checking that the members that fill the nodes are needed; a comparison after a rollback may wait for the failed replica needlessly; and the replacement can also release another volume that is stuck.
 
-The first wait's error is now returned unless a disk is replaced. The other three points stand: they apply only
-while a replica is still failed and the volume's message gives a cause.
+**An exact healing check.** The second million seeds (commit d41d74c) left three unhealed. Each had a volume with
+two required members that had both restarted, one of them with failed storage, so I9 requires the wait.
+
+| Seed | Why the operator did not act | Change |
+|---|---|---|
+| 1229103 | The message also named the healthy replica, from the report of a target that had ended | A fault in the product, fixed |
+| 1448665, 1581587 | A writeback error surfaced after the last restart, and the leader's view from before that restart passed as healed | A volume is healed only when the nodes themselves hold verified replicas |
+
+The product could heal some of these if a failed replica still reported its position. That was not built: after a
+failed sync or with a corrupt header, the store cannot say what the disk holds.
+
+The operator now repairs a disk only if *every* unhealed volume must wait for it, judged from the nodes' state, so a
+repair cannot release a volume that is stuck for another reason. "No node is eligible" is no longer accepted, because
+a delta can become a full replica ([delta-backfill.md](delta-backfill.md)). The wait during a comparison after a
+rollback stays accepted: the roles are unknown, so the failed replica and one old disk may be the two that were required.
+
+These changes alter what each seed does, so the three seeds no longer replay their faults. The first has a scripted test.

@@ -34,7 +34,34 @@ The quarantine is stored as an epoch with a run that no process has, so it fence
 change of leader. The simulator's rollbacks found two more faults: a target did not choose its log when the only
 member that had not answered was removed, and adopting a delta could leave too few required members.
 
-**Not solved.** A leader that hears only from nodes which saw nothing after the backup cannot detect the
-rollback, so the simulator pauses those nodes until it is detected. A node that joined after the backup is not
-waited for if it is down and no running node lists it. A volume created after the backup has no record once all
-its nodes have restarted, so its replicas are kept and not adopted.
+**An undetected rollback.** A leader that heard only from nodes which had seen nothing after the backup handed
+out used epochs and served old data. To those nodes this is the same as a power loss after which the others do
+not return, so any rule trades waiting against detection.
+
+| Option | Outcome |
+|---|---|
+| Evidence in the store: etcd's cluster identifier, or the inode of the embedded file | A restore from a disk snapshot changes neither. Not built |
+| Any node that has kept running vouches | A node that was frozen or cut off since the backup would. Rejected |
+| A majority of the nodes | Two zones of three that were down while the third carried on pass it. Rejected |
+| Each volume waits for all its members | Exact, but one dead node needs an operator after every power loss, and the leader would allocate identifiers that the lost history used. Rejected |
+| A running node with a heartbeat from the last 30 s; or all nodes with a required member; or all but one node, or a tenth | **Chosen**, for the whole cluster, with an override |
+
+A write needs two copies, so below 20 nodes the one missing node cannot have carried on. The tenth is a judgement:
+at 300 nodes a power loss will leave more than one node dead. The heartbeat carries the leader's clock, because
+a node's own clock would make a heartbeat that waited in the socket of a frozen process look new.
+
+Two more changes were needed. Heartbeats carry the revision, because a node that no update was addressed to was
+no witness. And the cluster record lists the nodes that have not connected since an election, with the revision
+at that time: a second leader used to compare a late node with its own, higher, starting revision.
+
+*Wrong guess:* that the periodic heartbeat was enough. A fault test killed the controller 150 ms after the nodes
+had joined, and the next one waited for ever. A heartbeat now follows each snapshot.
+
+**Saved inventories.** A node that joined after the backup was not waited for, and a volume created after it had
+no record, once the nodes that knew of them had restarted. The option rejected above became cheap in a smaller
+form: a node saves its records without the hosts, and only when the set of nodes or a volume's size or attachments
+change, so a patch cycle writes nothing. A saved record confirms nothing, and its volume is quarantined. The first
+version ignored `recover volume` on such a volume, because a record saved at creation counts as still being created.
+
+**Not solved.** docs/recovery.md lists what remains undetectable. A leader could refuse to commit while a tenth of
+the nodes or fewer are in contact, which would make the two quorums intersect. That was not built.

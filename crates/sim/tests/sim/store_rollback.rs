@@ -100,17 +100,17 @@ fn rollback_that_the_operator_declares_quarantines_the_volume() {
 }
 
 #[test]
-fn nodes_that_have_been_frozen_since_the_backup_do_not_attest_it() {
+fn nodes_that_have_been_cut_off_since_the_backup_do_not_attest_it() {
     check_script(|world| {
         world.run_for(seconds(2))?;
         world.back_up_store();
-        (1..3).for_each(|index| world.set_paused(Node(index), true));
+        world.isolate(&[Node(1), Node(2)]);
         write_block(world, 0)?;
         world.run_for(seconds(15))?;
         [0, 3, 4, 5].into_iter().for_each(|index| world.cut_power(index));
-        (1..3).for_each(|index| world.reset_connections(Node(index)));
         world.replace_store(seconds(30))?;
-        (1..3).for_each(|index| world.set_paused(Node(index), false));
+        // Beyond the timeout after which a leader declares most of the nodes offline.
+        world.run_for(seconds(40))?;
         check_stall(world, 1, Operation::Read)?;
         world.start_node(0);
         world.wait_for_rollback_detection()?;

@@ -62,3 +62,13 @@ async fn host_isolated_with_its_target_gets_no_stale_read_and_no_acknowledgement
     fixture.host.check_stall().await;
     check_write_is_lost(network, fixture, new_host, write).await;
 }
+
+#[tokio::test]
+async fn target_fails_over_when_only_its_data_ports_are_blocked() {
+    let (network, mut fixture) = Network::start_fixture().await;
+    network.block(&["node-0"], &["node-1", "node-2", "node-3", HOST_NQN]);
+    fixture.host.write(0..100).await;
+    assert_ne!(get_volume(&fixture.workspace).await["target_node"], "node-0");
+    network.reconnect_daemons();
+    fixture.check_recovery().await;
+}
