@@ -16,3 +16,6 @@ would. It now answers that it lacks the write.
 That one block, and with it the promotion, still waits while a member that may hold the write is absent, and when the
 block's stamp is unreadable. The volume names the absent node. Starting or deleting that node ends the first wait, and
 writing the block again ends both.
+
+Seed 2022838 lost a block after a store rollback: the resync ran during the quarantine, when the record did not yet
+list the delta that had the intact copy. No block is copied as corrupt until the quarantine ends.

@@ -9,18 +9,15 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use voldrain_types::control::{Hello, Inventory, UnassignedReplica};
-use voldrain_types::{Member, MemberKind, NodeId, Role, RunId, VolumeId, VolumeRecord};
+use voldrain_types::{Member, MemberKind, NodeId, Role, VolumeId, VolumeRecord};
 
 use crate::Reconciler;
 use crate::commit::Priority;
 use crate::volume::Volume;
 
-/// The `target_run` of a quarantined volume. No process has it.
-pub(crate) const QUARANTINE_RUN: RunId = RunId(0);
-
 impl Volume {
     pub fn is_quarantined(&self) -> bool {
-        self.get_record().requires_full_comparison && self.get_record().target_run == QUARANTINE_RUN
+        self.get_record().is_quarantined()
     }
 }
 

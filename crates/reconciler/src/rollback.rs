@@ -9,12 +9,11 @@ use std::time::Duration;
 use voldrain_api::{ApiError, ErrorKind, RecoverStoreRequest};
 use voldrain_types::control::{Hello, Peer};
 use voldrain_types::{
-    Epoch, Member, MembershipVersion, NodeId, ReplicaId, StoreRevision, Timestamp, VolumeId,
+    Epoch, Member, MembershipVersion, NodeId, QUARANTINE_RUN, ReplicaId, StoreRevision, Timestamp, VolumeId,
 };
 
 use crate::commit::Priority;
 use crate::liveness::FailureDetector;
-use crate::quarantine::QUARANTINE_RUN;
 use crate::{ClusterRecord, Reconciler, RecordKey, StorePosition, StoreRecovery};
 
 /// Exceeds the number of lost transactions that no connected node has seen.

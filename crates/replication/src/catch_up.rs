@@ -241,7 +241,7 @@ impl CatchUp {
 
     /// Whether every member other than `replica` has reported `block` corrupt or lacking, or is a delta that
     /// starts after the write `stamp`. An absent member may have the last intact copy, and would be removed
-    /// once this replica is in sync.
+    /// once this replica is in sync. So may a replica that a quarantined record does not list.
     fn is_write_lost(
         &self,
         record: &VolumeRecord,
@@ -249,11 +249,12 @@ impl CatchUp {
         block: u64,
         stamp: SequenceNumber,
     ) -> bool {
-        record.members.iter().filter(|member| member.replica != replica).all(|member| {
-            self.corrupt_sources.contains(&(member.replica, block))
-                || self.lacking_sources.contains(&(member.replica, block))
-                || member.get_delta_start().is_some_and(|start| start.sequence >= stamp)
-        })
+        !record.is_quarantined()
+            && record.members.iter().filter(|member| member.replica != replica).all(|member| {
+                self.corrupt_sources.contains(&(member.replica, block))
+                    || self.lacking_sources.contains(&(member.replica, block))
+                    || member.get_delta_start().is_some_and(|start| start.sequence >= stamp)
+            })
     }
 
     /// Removes the blocks below `next_block` from the first range of the backfill.

@@ -5,6 +5,9 @@ use uuid::Uuid;
 
 use crate::{Epoch, HostId, MembershipVersion, NodeId, Position, ReplicaId, RunId, VolumeId};
 
+/// The `target_run` of a quarantined volume. No process has it.
+pub const QUARANTINE_RUN: RunId = RunId(0);
+
 /// What the target may assume about a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -114,6 +117,11 @@ impl VolumeRecord {
         let get_placement = |member: &Member| (member.node, member.is_full());
         self.attachments == other.attachments
             && self.members.iter().map(get_placement).eq(other.members.iter().map(get_placement))
+    }
+
+    /// Whether replicas may exist that `members` does not list, because the store was restored.
+    pub fn is_quarantined(&self) -> bool {
+        self.requires_full_comparison && self.target_run == QUARANTINE_RUN
     }
 
     pub fn find_member(&self, node: NodeId) -> Option<&Member> {

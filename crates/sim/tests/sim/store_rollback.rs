@@ -117,3 +117,29 @@ fn nodes_that_have_been_cut_off_since_the_backup_do_not_attest_it() {
         world.recover_store()
     });
 }
+
+#[test]
+fn quarantined_volume_copies_no_block_as_corrupt_that_an_unlisted_delta_holds() -> Outcome {
+    (0..5).try_for_each(|seed| {
+        let mut world = World::new(create_settings(seed));
+        world.create_volumes(&[create_shape(&[0, 1])])?;
+        world.run_for(seconds(2))?;
+        world.back_up_store();
+        world.kill_node(1);
+        write_blocks(&mut world, 0..BLOCK_COUNT)?;
+        let delta_node = find_delta_node(&world);
+        world.run_for(seconds(2))?;
+        world.kill_node(delta_node);
+        corrupt_block(&mut world, 0);
+        // The resync of node 1 waits for the delta, which the backup does not list.
+        world.start_node(1);
+        world.run_for(seconds(5))?;
+        for index in (0..6).filter(|index| *index != delta_node) {
+            world.kill_node(index);
+            world.start_node(index);
+        }
+        restore_and_recover(&mut world)?;
+        world.run_for(seconds(10))?;
+        world.check_recovery()
+    })
+}
