@@ -22,11 +22,7 @@ use crate::error::add_context;
 /// folio visits all its blocks. See journal/storage-write-path.md.
 const MAX_WRITE_BYTES: u64 = 64 << 10;
 
-/// A write of this size is queued on the device at once. It is rarely overwritten before the next
-/// checkpoint, whose sync would otherwise queue all that was written meanwhile ahead of the log.
-const MIN_WRITE_THROUGH_BYTES: usize = 256 << 10;
-
-/// The byte ranges of a file that a checkpoint has to write back, in any order.
+/// The byte ranges of a file that were written since its last sync, in any order.
 pub type DirtyRanges = Vec<Range<u64>>;
 
 /// Applies `changes`, which are ascending and disjoint, and returns the new index.
@@ -242,10 +238,7 @@ impl Writer<'_> {
                 range.start,
             )?;
         }
-        // A failure to start is left to the checkpoint, which reports it.
-        if data.len() < MIN_WRITE_THROUGH_BYTES || self.descriptor.start_writeback(offset..end).is_err() {
-            self.dirty_ranges.push(offset..end);
-        }
+        self.dirty_ranges.push(offset..end);
         self.index.file_length = self.index.file_length.max(end);
         Ok(())
     }
