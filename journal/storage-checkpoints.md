@@ -21,6 +21,17 @@ Step size by itself, in design 2, as p99 of three runs: 3.2, 1,449 and 3,783 ms 
 
 Flushes are sliced in the same way, so a writer that outruns them waits for one job of 2 MiB.
 
+## The sync is not paced
+
+Flushes continue during a checkpoint, and its `fdatasync` writes their pages too, all at once. This is the likely reason why saturated 1 MiB writes had a p99 of 90 to 151 ms, and 54 to 64 ms with direct files (storage-write-path.md).
+
+| Option | Outcome |
+|---|---|
+| **More steps at once if the log is over half full**, so that less is flushed meanwhile | With three at all times (4f55516), idle machine, three runs: 25,500 to 34,900 saturated 4 KiB writes a second against 21,200 to 26,500. A depth-1 writer beside bulk writers had a p99 of 21 to 27 ms against 39 to 66. The store uses four, and only above half, so that the usual checkpoint stays gentle |
+| Start the writeback of writes of 256 KiB or more when they are flushed (998c871, removed by 5cb3bd3) | Measured only on a disk that other work kept busy: 74, 173 and 66 writes of 1 MiB a second against 153, 172 and 55, with no consistent change of the tail |
+| Hold flushes until the syncs end | Not built: the changes would have to wait in memory, up to 256 MiB a shard |
+| Sync only the old ranges, with `sync_file_range` and a small synced write | Not built: Linux does not promise that this persists their extents |
+
 ## Removing segments
 
 Timing every job in a patch cycle showed log syncs of up to 70 ms during a checkpoint's last step, which took 223 ms to remove 23 surplus segments. The file system was mounted with `discard`. A checkpoint now removes one segment at most.
