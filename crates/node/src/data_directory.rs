@@ -140,8 +140,11 @@ impl DataDirectory {
     }
 
     /// Overwrites part of one sector, which is atomic and needs no file system journal commit.
-    pub fn save_revision(&self, revision: StoreRevision) -> std::io::Result<()> {
-        self.revision_file.write_all_at(format!("{:020}\n", revision.0).as_bytes(), 0)?;
+    pub fn write_revision(&self, revision: StoreRevision) -> std::io::Result<()> {
+        self.revision_file.write_all_at(format!("{:020}\n", revision.0).as_bytes(), 0)
+    }
+
+    pub fn sync_revision(&self) -> std::io::Result<()> {
         self.revision_file.sync_data()
     }
 }
@@ -210,7 +213,7 @@ mod tests {
         let (root, cluster) = (create_directory(), Uuid::new_v4());
         let directory = DataDirectory::open(root.path(), "a", None).unwrap();
         directory.save_cluster(cluster).unwrap();
-        directory.save_revision(StoreRevision(42)).unwrap();
+        directory.write_revision(StoreRevision(42)).unwrap();
         drop(directory);
         let directory = DataDirectory::open(root.path(), "a", None).unwrap();
         assert_eq!(directory.get_initial_cluster(), Some(cluster));

@@ -171,7 +171,10 @@ pub(crate) async fn serve(
         result = handle_shard_events(&node, events) => result,
         result = wait_for_shutdown(&node) => result,
     };
-    let saved = node.directory.save_revision(*node.seen_revision.borrow());
+    let saved = node
+        .directory
+        .write_revision(*node.seen_revision.borrow())
+        .and_then(|()| node.directory.sync_revision());
     result.and(saved.context("cannot save the seen revision"))
 }
 
@@ -215,16 +218,33 @@ async fn handle_shard_events(node: &Rc<Node>, mut events: mpsc::UnboundedReceive
     bail!("a shard thread exited")
 }
 
-/// The first change after an idle interval is saved at once, and no update waits for the disk.
+/// Writes each revision at once, so that a killed process still exposes a restored store. Only the sync
+/// is limited to one in `SAVE_INTERVAL`. No update waits for the disk.
 async fn save_revisions(node: Rc<Node>) {
     let mut revisions = node.seen_revision.subscribe();
-    while revisions.changed().await.is_ok() {
-        let (directory, revision) = (node.directory.clone(), *revisions.borrow_and_update());
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || directory.save_revision(revision)).await {
-            tracing::error!(%error, %revision, "cannot save the seen revision");
+    let written = Notify::new();
+    let write_revisions = async {
+        while revisions.changed().await.is_ok() {
+            let (directory, revision) = (node.directory.clone(), *revisions.borrow_and_update());
+            if let Ok(Err(error)) =
+                tokio::task::spawn_blocking(move || directory.write_revision(revision)).await
+            {
+                tracing::error!(%error, %revision, "cannot write the seen revision");
+            }
+            written.notify_one();
         }
-        tokio::time::sleep(SAVE_INTERVAL).await;
-    }
+    };
+    let sync_revisions = async {
+        loop {
+            written.notified().await;
+            let directory = node.directory.clone();
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || directory.sync_revision()).await {
+                tracing::error!(%error, "cannot sync the seen revision");
+            }
+            tokio::time::sleep(SAVE_INTERVAL).await;
+        }
+    };
+    tokio::join!(write_revisions, sync_revisions);
 }
 
 /// Saves what a restored control store needs to list the nodes and volumes that are newer than its backup.
