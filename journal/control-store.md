@@ -29,12 +29,29 @@ We chose the heartbeat key. A standby counts only time in which its own reads su
 
 Fencing commits is not enough. A leader cut off from etcd would go on answering `ok-to-stop` from old state. It therefore answers only within `leader_timeout` of its last successful write, and after three timeouts closes its node streams so that the nodes find its successor.
 
+## A commit is one log entry
+
+At first a transaction wrote each record to its own key, and a copy of the batch to one of 128 `log/` keys for the standbys. etcd allows 128 operations, so a node with 1,500 targets needed 50 serial transactions to fail over ([failover-cost.md](failover-cost.md)).
+
+| Option | Outcome |
+|---|---|
+| Raise etcd's `--max-txn-ops` | Needs a setting on a store that may be shared, and etcd still indexes every key inside the pause. Not built |
+| Several transactions in flight | Each is conditional on its predecessor's head, and etcd does not order concurrent calls. Not built |
+| Many records under one key | A node's volumes are spread over all such keys. Not built |
+| Commit the log entry alone, and copy it to the records' keys later | **Chosen**. Two operations for any number of records. Alone it took the pause on etcd from 294 to 118 ms (one run each) |
+
+A `checkpoint` key says which entries are still needed. Flushes start 200 ms after the last commit, or when half of the ring is used, and write a record once however often it changed. A commit that finds the ring full flushes first, which bounds the backlog. Flushes and commits take turns. Running them concurrently was rejected: a flush could then not be conditional on the head, and would write newer records into a store that was restored under the leader. The cost is that a commit can wait for one flush, or for those of the oldest entry when the ring is full.
+
+Without the limit of 128, planned work could use larger transactions too. They hold one record for each node, from 120 to 1,024, so that each gives a node the same work in any fleet. Retiring a wave takes 17 transactions at 300 nodes and 18 at 1,000, where it took 131.
+
 ## Warm standbys
 
-Each transaction also writes its batch to one of 128 `log/` keys, with the head before and after. A standby replays the ring, and scans again if the chain breaks. This doubles the bytes written and needs no watch. A log of keys alone would be smaller, but the standby would then read values newer than its position, and a restore in between would leave it with a record that the store never had.
+A standby replays the ring, and scans again if the chain breaks. This needs no watch. A log of keys alone would be smaller, but the standby would then read values newer than its position, and a restore in between would leave it with a record that the store never had.
 
 ## Size
 
 The event log is a ring of 314 chunks that are overwritten. One record for each transaction was the first plan, but with deletions limited by the 128 operations, 20,000 small batches followed by large ones would have held more than a million events. The leader compacts etcd's history every minute to the revision of the minute before.
 
 With compaction every 5 s and 48,000 moves of 1,620 volumes, etcd's database grew from 12 MB to 16 MB over the first 32,000 moves and then stayed there. With 1,350 volumes under the same drains, the redb file stayed at 6.4 MiB from the second sample on.
+
+With commits in the log, 900 waves on 60 emulated nodes with 9,000 volumes ran at about one a second. The leader stayed at 47 to 50 MiB and the standby at 25 to 28 MiB. etcd's database was 122 MiB in every sample from wave 340 on. etcd's own memory grew steadily to 1.4 GiB, because its default keeps 100,000 Raft entries; docs/install.md sets 5,000.

@@ -40,8 +40,34 @@ A pass now handles node messages for 10 ms, and one step builds 8 snapshots. Col
 | 25 ms and 32 snapshots, 2 runs | 0.5 s | 1.8, 2.0 |
 | The second, without reconciling a node's volumes at its admission, 2 runs | 0.25 s | 1.7, 1.8 |
 
-Smaller batches cost about a quarter more CPU. The last variant was expected to halve the work, and was dropped because it barely changed it. At 1,000 nodes the longest pass is now below 0.25 s, but a takeover took 8.8 s, so the goal of 5 s is still missed there.
+Smaller batches cost about a quarter more CPU. The last variant was expected to halve the work, and was dropped because it barely changed it. At 1,000 nodes the longest pass is now below 0.25 s, but a takeover took 8.8 s, so the goal of 5 s was still missed there, until the changes below.
 
-## Creating volumes
+## Creation and takeover at 1,000 nodes
 
-Creation grows faster than the fleet: 0.7 s, 10 to 20 s and 60 to 104 s for 4,500, 45,000 and 150,000 volumes. The likely cause, not confirmed by a profile, is that each new path of a host changes the discovery log on all its other nodes. It is within the goal of 60 s for 45,000 and was left alone.
+Creation grew faster than the fleet: 0.7 s, 10 to 20 s and 60 to 104 s for 4,500, 45,000 and 150,000 volumes. A profile confirmed that each new path of a host sends its whole path list to all its other nodes, and that each new connection reconciled all of the host's volumes. In a takeover, every volume was reconciled seven times: at the load, and at the admission and the first report of each member.
+
+Each row includes those above it. Two runs with a load average of 110 to 135, so only large differences count:
+
+| Change | Create | CPU seconds in a cold start |
+|---|---|---|
+| Before | 106, 97 s | 8.7, 8.5 |
+| Commits in the log with larger batches, and path lists as sorted vectors | 34, 30 s | 8.9, 6.8 |
+| The client splits a large apply by host, and a connection dirties only the volumes on its node | 37, 15 s | 7.0, 7.8 |
+| Volumes are reconciled only when no node waits for its snapshot | 29, 21 s | 5.7, 5.3 |
+
+The first two changes were not measured apart under equal load. On an idle machine, three alternating runs of all of them together:
+
+| | Before | After |
+|---|---|---|
+| Create 150,000 volumes | 46 to 51 s | 8.1 to 8.8 s |
+| Retire 34 nodes | 1.0 to 1.3 s | 0.42 to 0.48 s |
+| Restart them, until healthy | 1.8 to 2.3 s | 0.64 to 0.84 s |
+| Leader killed, until the drain resumes | 6.2 to 8.0 s | 4.2 to 4.4 s |
+| Cold start | 4.7 to 5.6 s | 2.5 to 2.8 s |
+| Peak memory | 313 to 323 MiB | 355 to 362 MiB |
+
+The benchmark had used the C library's allocator and not the binary's. This table's "before" still does, and the previous table's does not.
+
+**A stall that the benchmark found.** Once a new leader waited for nine tenths of the nodes to attest its store, a cold start at 300 nodes took 11 s. Only 128 nodes could send `Hello` before a snapshot went out, and the others waited for those to time out. A node now gives its permit back while the store is not attested.
+
+**Listing.** Encoding a chunk while the next is built, and parsing a page while the next is fetched, took 45,000 volumes from 0.47 s to 0.39 and 0.42 s, and gained nothing on a loaded machine. Not kept. The 1.5 s on separate machines is unexplained. Compression is the next thing to try there.
