@@ -65,3 +65,7 @@ version ignored `recover volume` on such a volume, because a record saved at cre
 
 **Not solved.** docs/recovery.md lists what remains undetectable. A leader could refuse to commit while a tenth of
 the nodes or fewer are in contact, which would make the two quorums intersect. That was not built.
+
+**A delta in place of the last in-sync member.** Seed 3008433 stayed quarantined: the node of the backup's only in-sync
+replica held a newer delta instead, so no member could be the target. Any full member now takes that role, because the
+comparison ignores roles.

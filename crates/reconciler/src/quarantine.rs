@@ -67,7 +67,7 @@ impl Reconciler {
         self.adopt_unassigned_replicas(id);
     }
 
-    /// Makes the reported replicas members. Returns false if that would leave no in-sync member.
+    /// Makes the reported replicas members. Returns false if that would leave no full member.
     fn adopt_unassigned_replicas(&mut self, id: VolumeId) -> bool {
         let record = self.volumes[&id].get_record();
         let mut members = record.members.clone();
@@ -86,6 +86,13 @@ impl Reconciler {
                 Some(_) => {}
                 None => members.push(candidate),
             }
+        }
+        // A delta has replaced the last in-sync member, so another full member caught up after the backup.
+        // The comparison ignores roles, and finds out which.
+        if members.iter().all(|member| member.role != Role::InSync)
+            && let Some(member) = members.iter_mut().find(|member| member.is_full())
+        {
+            member.role = Role::InSync;
         }
         let in_sync = members.iter().filter(|member| member.role == Role::InSync);
         let Some(target_node) =

@@ -51,6 +51,11 @@ impl World {
         Ok(())
     }
 
+    /// Deletes the inventory that a node which is not running has saved.
+    pub fn erase_inventory(&mut self, index: usize) {
+        self.offline_disks.get_mut(&index).expect("the node is not running").inventory = None;
+    }
+
     fn pause_only(&mut self, is_paused: impl Fn(usize) -> bool) {
         for machine in self.list_machines() {
             self.set_paused(machine, matches!(machine, Machine::Node(index) if is_paused(index)));

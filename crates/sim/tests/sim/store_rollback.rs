@@ -2,7 +2,7 @@
 
 use voldrain_history::Operation;
 use voldrain_sim::Machine::Node;
-use voldrain_sim::World;
+use voldrain_sim::{Settings, World};
 
 use crate::script::*;
 
@@ -140,6 +140,39 @@ fn quarantined_volume_copies_no_block_as_corrupt_that_an_unlisted_delta_holds() 
         }
         restore_and_recover(&mut world)?;
         world.run_for(seconds(10))?;
+        world.check_recovery()
+    })
+}
+
+#[test]
+fn recovery_continues_when_a_delta_has_replaced_the_only_in_sync_replica_of_the_backup() -> Outcome {
+    (0..5).try_for_each(|seed| {
+        let mut world = World::new(Settings { node_count: 4, ..create_settings(seed) });
+        world.create_volumes(&[create_shape(&[0, 1])])?;
+        world.kill_node(1);
+        write_blocks(&mut world, 0..BLOCK_COUNT)?;
+        world.run_for(seconds(2))?;
+        world.back_up_store();
+        world.start_node(1);
+        world.evacuate(&[0])?;
+        world.wait_for_volume(|volume| volume.replicas.iter().all(|replica| replica.node != "node-0"))?;
+        world.wait_for_healthy_volumes()?;
+        // Node 0 is then the only node that can take a delta.
+        let replicas = world.get_volume(0).unwrap().replicas;
+        let new_node = if replicas.iter().any(|replica| replica.node == "node-2") { 2 } else { 3 };
+        world.drain(&[5 - new_node], false)?;
+        world.cancel_evacuation(&[0])?;
+        world.kill_node(new_node);
+        write_blocks(&mut world, 0..4)?;
+        assert_eq!(find_delta_node(&world), 0);
+        // Without its saved records, the recovery has only the backup's.
+        for index in 0..4 {
+            world.kill_node(index);
+            world.erase_inventory(index);
+        }
+        world.erase_disk(new_node);
+        (0..4).for_each(|index| world.start_node(index));
+        restore_and_recover(&mut world)?;
         world.check_recovery()
     })
 }
