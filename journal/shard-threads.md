@@ -44,6 +44,8 @@ Runs on a loaded machine vary by 30%. Running both versions at the same moment o
 | Transparent huge pages for the heap | 0 to 6% less | No: every node would hold more memory |
 | [io_uring](io-uring.md) | No gain | No |
 
+Together, *idle* and without LTO, d2cb3b6 took 192, 203 and 239 µs against 203, 210 and 216 µs for 944ec05, so the kept changes are within the noise. Two and a half round trips between sleeping threads cost 180 µs by themselves.
+
 Confirming a read with only one other member would save a third of the messages. It was not built, because a failover to the third member alone could then miss a read of the old target.
 
 ## Congestion control
