@@ -36,18 +36,28 @@ pub async fn interrupt_catch_up(
     }
     let overwrites = load.overwrite_volumes(&volume_names);
     timeout(STEP_TIMEOUT, overwrites).await.ok();
-    for _ in 0..rng.random_range(1..=3) {
+    // Only a shard without host I/O writes copies straight to the replica files.
+    let is_idle = rng.random_bool(0.5);
+    report::add_count("idle_catch_ups", u64::from(is_idle));
+    let catch_up = async {
+        for _ in 0..rng.random_range(1..=3) {
+            node.start()?;
+            wait_for_catch_up(node).await?;
+            sleep(draw_duration(rng, 0..80)).await;
+            node.stop(Signal::KILL).await?;
+            let other_node = cluster.nodes.choose(rng).filter(|_| rng.random_bool(0.3));
+            restart_unlocked_daemons(other_node.into_iter(), || Duration::ZERO).await?;
+        }
         node.start()?;
-        wait_for_catch_up(node).await?;
-        sleep(draw_duration(rng, 0..80)).await;
-        node.stop(Signal::KILL).await?;
-        let other_node = cluster.nodes.choose(rng).filter(|_| rng.random_bool(0.3));
-        restart_unlocked_daemons(other_node.into_iter(), || Duration::ZERO).await?;
-    }
-    node.start()?;
-    drop(guard);
+        drop(guard);
+        api.wait_until(json!({"condition": "nodes-in-sync", "nodes": [node.name]}), STEP_TIMEOUT).await
+    };
+    if is_idle {
+        load.run_while_idle(catch_up).await?
+    } else {
+        catch_up.await?
+    };
 
-    api.wait_until(json!({"condition": "nodes-in-sync", "nodes": [node.name]}), STEP_TIMEOUT).await?;
     for name in volume_names {
         api.send(&format!("/v1/volumes/{name}/move"), Some(&json!({"to": node.name}))).await?;
     }

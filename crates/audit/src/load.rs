@@ -66,6 +66,8 @@ struct Worker {
     last_submission: Cell<Instant>,
     last_write_submission: Cell<Instant>,
     max_latency: Cell<Duration>,
+    /// The number of callers of `Load::run_while_idle` that have paused this worker.
+    pause_count: Cell<u32>,
 }
 
 pub struct Load {
@@ -159,6 +161,7 @@ impl Load {
                     last_submission: Cell::new(Instant::now()),
                     last_write_submission: Cell::new(Instant::now()),
                     max_latency: Cell::default(),
+                    pause_count: Cell::default(),
                 });
                 let max_delay_ms = if is_hot { 2 } else { 2 * volume.index as u64 };
                 tokio::task::spawn_local(worker.clone().run(
@@ -221,6 +224,14 @@ impl Load {
         }
     }
 
+    /// The workers submit no requests until `operation` completes.
+    pub async fn run_while_idle<T>(&self, operation: impl Future<Output = T>) -> T {
+        self.workers.iter().for_each(|worker| worker.pause_count.update(|count| count + 1));
+        let output = operation.await;
+        self.workers.iter().for_each(|worker| worker.pause_count.update(|count| count - 1));
+        output
+    }
+
     /// Reads every block of every volume.
     pub async fn read_all_blocks(&self) {
         let workers_by_volume = self.workers.chunk_by(|left, right| left.volume.index == right.volume.index);
@@ -248,6 +259,9 @@ pub fn find_nsid(volume: &Value, host_index: usize) -> Result<u32> {
 impl Worker {
     async fn run(self: Rc<Self>, mut rng: SmallRng, write_probability: f64, max_delay_ms: u64) {
         loop {
+            while self.pause_count.get() > 0 {
+                sleep(Duration::from_millis(20)).await;
+            }
             let length = match rng.random_range(0..200) {
                 0 if rng.random_bool(0.03) => rng.random_range(33..=MAX_REQUEST_BLOCK_COUNT),
                 0 => rng.random_range(5..=32),
