@@ -145,6 +145,13 @@ fn linux_6_12_connects_only_with_the_secret() {
     fixture.run(&format!("{set_secret} --generate"));
     fixture.guest.run("kill $(busybox pidof voldrain)");
     fixture.start_agent("--secret-file /share/secret --digests");
+    // The kernel can hang a controller whose connection closes during re-authentication. It logs only
+    // that of the admin queue, so a further iteration of fio covers the I/O queues.
+    fixture.guest.run(
+        "has_reauthenticated() { [ $(dmesg | sed -n '/re-authenticating/,$p' | grep -c 'authenticated with') = 3 ]; }
+         wait_until has_reauthenticated
+         for _ in 1 2; do rm -f /tmp/*.count; wait_for_loops; done",
+    );
     fixture.run(&format!(
         "voldrain cluster stop --dir $DIR {0}; voldrain cluster start --dir $DIR {0}",
         volume.target_node
