@@ -20,6 +20,8 @@ struct Cluster {
     now: Timestamp,
     /// Messages to and from this node are lost, and it hears nothing from the controller.
     isolated_index: Option<usize>,
+    /// This node's disk completes nothing.
+    stalled_index: Option<usize>,
     responses: Vec<HostResponse>,
     /// The requests that have been sent to other nodes.
     request_count: usize,
@@ -82,6 +84,7 @@ impl Cluster {
             records: [0, 1].map(build_record),
             now: Timestamp::ZERO,
             isolated_index: None,
+            stalled_index: None,
             responses: Vec::new(),
             request_count: 0,
             connect_times: Vec::new(),
@@ -118,7 +121,9 @@ impl Cluster {
     fn run_engine(&mut self, index: usize) {
         let (now, isolated_index) = (self.now, self.isolated_index);
         let is_connected = |other: usize| isolated_index != Some(index) && isolated_index != Some(other);
-        self.engines[index].get_store_mut().run_jobs();
+        if self.stalled_index != Some(index) {
+            self.engines[index].get_store_mut().run_jobs();
+        }
         self.engines[index].process(now);
         while let Some(output) = self.engines[index].poll_output() {
             match output {
@@ -358,4 +363,28 @@ fn links_of_a_target_open_at_once_and_the_others_within_a_second() {
     assert_eq!(standby.len(), 4);
     assert!(standby.iter().all(|(_, time)| *time <= 1200 * MILLISECOND), "{standby:?}");
     assert!(standby.iter().any(|(_, time)| *time > 200 * MILLISECOND), "{standby:?}");
+}
+
+/// A restoring target's disk stalls, so its own session is closed while the other members commit.
+#[test]
+fn target_reads_a_write_that_was_committed_while_its_own_session_was_closed() {
+    let mut cluster = Cluster::start(false, None);
+    assert!(cluster.try_request(0, 1, build_write(4096)));
+    (cluster.isolated_index, cluster.stalled_index) = (Some(0), Some(1));
+    cluster.records[0].members[1].role = Role::Syncing;
+    cluster.move_target(1, None);
+    // The session opens, and then the disk stalls again until the session has timed out.
+    cluster.engines[1].get_store_mut().run_jobs();
+    cluster.run_for(6000 * MILLISECOND);
+    cluster.isolated_index = None;
+    cluster.send_records();
+    cluster.run_for(1500 * MILLISECOND);
+
+    cluster.stalled_index = None;
+    let data = (0..5000).find_map(|_| {
+        cluster.submit_request(1, 2, 0, READ);
+        cluster.run_for(MILLISECOND);
+        cluster.responses.drain(..).find_map(|response| response.result.ok())
+    });
+    assert_eq!(data.map(|data| data[0]), Some(1));
 }

@@ -225,6 +225,11 @@ impl Session {
         for entry in log.entries.iter().filter(|entry| entry.position.sequence > start) {
             self.send_entry(scope, entry, log.committed.sequence);
         }
+        // The log may have committed the local replica's tail while this session was closed, and reads
+        // see only what that replica has committed.
+        if self.link.is_none() {
+            self.send_commit(scope, log.committed.sequence);
+        }
     }
 
     /// Returns whether this completed a latency measurement.
