@@ -75,3 +75,11 @@ a delta can become a full replica ([delta-backfill.md](delta-backfill.md)). The 
 rollback stays accepted: the roles are unknown, so the failed replica and one old disk may be the two that were required.
 
 These changes alter what each seed does, so the three seeds no longer replay their faults. The first has a scripted test.
+
+## A stale read in the third million
+
+Seeds 6,000,000 to 6,999,999 ran at d2cb3b6, and seed 6008937 returned a stale read. Two earlier millions and 350 million requests of the independent check had missed it.
+
+A restore put the target on a syncing replica with a slow disk. Its own session timed out and was closed, with an acknowledged write still in the replica's uncommitted tail. The other members then committed that write. When the session reopened, the logs matched, so there was no entry to send, and the commit position travels with entries. The replica became ready, and the target read blocks that lacked the write, for up to the 1 s after which an idle commit is sent.
+
+The target had relied on "the local replica commits before any acknowledgement", which holds only while its session is open. It now sends the commit position when that session resumes. `target_reads_a_write_that_was_committed_while_its_own_session_was_closed` fails without the change. The first suspect was the new checksum cache, because the fault appeared after it; the code at fault is older.
