@@ -12,7 +12,7 @@
 | 8 cores, 7,800 IOPS | 23 and 58 ms on two machines, control 7 and 40 ms | Usable for comparing mechanisms |
 | Separate 2-core machines | The control's slowest request is 40 to 100 ms in every 100 ms | Good for time, transactions and faults. Cannot resolve 50 ms |
 
-So the 10 ms and 50 ms goals at 300 nodes are still open. They need dedicated machines.
+What bounded the pause on one machine is in [synchronized-bursts.md](synchronized-bursts.md).
 
 ## Three faults found, none in the switchover
 
@@ -34,10 +34,26 @@ The median hold rose from 10.3 to 15.1 ms between those runs, and the write late
 
 - **Pauses of 230 to 250 ms**, on moved volumes in the run and in the control, looked like Linux's 200 ms minimum retransmission timeout. The later runs set `net.ipv4.tcp_rto_min_us=20000`, but the load changed too, so its gain alone is unknown. The sockets do not set it.
 - **A returning node still loses some first resyncs.** At 306,000 IOPS, 161 replicas were dropped and retried 2 to 4 s after their nodes returned. The likely cause is link setup outlasting the 2 s grace of a syncing member. It costs catch-up time, and may explain part of the 42 s at 1,000 nodes.
-- **Stopping and starting ten of 300 nodes on one machine** pauses every volume for about 200 ms. Hosts and peers reconnect without any limit on their total rate. On separate machines that work lands on the returning node, which serves nothing yet.
-- **Just after the 1,000-node run ended**, one status call showed only 501 nodes online, while 5,000 hosts disconnected and the cleanup began. All were online again within a minute, and no volume was degraded.
+- **Just after the 1,000-node run ended**, one status call showed only 501 nodes online, while 5,000 hosts disconnected and the cleanup began. All were online again within a minute, and no volume was degraded. At the same point of a later 300-machine run, 7 nodes were offline for 30 to 60 ms. The leader shared its machine with the benchmark, which was collecting results.
 - The benchmark first waited for the whole cluster to be healthy before its control. One overloaded node among 300 blocks that forever, so it now waits 10 s and says how many volumes are degraded.
 
 ## Mechanisms on a second machine
 
-The table in docs/benchmarks.md is from the quieter of two 8-core machines. On the other, the worst pause of moved volumes in the move was 9 to 16 ms by default, 27 to 28 without pacing, 13 to 50 with a window of 8, 7 to 19 without batching, 15 to 24 without preparation and 17 to 25 without the handoff. In the shutdown it was 21 to 28 ms by default and 76 to 101 without retirement. Turning batching off shortens the hold because it paces moves one at a time; on etcd, at 16 ms a transaction, 1,500 moves would take 24 s.
+Before preparations were spread, on an 8-core machine, the worst pause of moved volumes in the move was 9 to 16 ms by default, 27 to 28 without pacing, 13 to 50 with a window of 8, 7 to 19 without batching, 15 to 24 without preparation and 17 to 25 without the handoff. In the shutdown it was 21 to 28 ms by default and 76 to 101 without retirement. Turning batching off shortens the hold because it paces moves one at a time; on etcd, at 16 ms a transaction, 1,500 moves would take 24 s.
+
+## Three waves on 300 machines, at d2cb3b6
+
+The first attempt to create the volumes was refused, because one machine's links were failing. That machine then had 42% steal time and a synced write of 7 ms, and holds a replica of every one of the ten longest pauses, in the run (1.2 to 1.8 s) and in the control (0.8 to 1.1 s). The run before it, at the same rate on other machines, had 533 ms in the waves and 553 ms in the control. So these runs compare machines more than versions.
+
+| | Before the bursts were spread | After |
+|---|---|---|
+| Drain | 1.3 to 1.7 s | 1.5 to 1.7 s |
+| New host connections | 2 to 3 | 0 |
+| Retirement | 1.0 to 1.3 s | 0.7 to 0.8 s |
+| Creating the volumes | 27 s | 12 s |
+
+The benchmark chose the victim on which the fewest volumes depend alone. That was a node of the first wave, so it had all its replicas but only 36 targets.
+
+## Moves that nobody needed
+
+With 1,000 nodes and 150 hosts on one machine, 9,000 targets moved outside the wave. The likely cause: a host took over 3 s to connect to all nodes, so targets were sent toward nodes that it had reached, and nothing cancelled such a move when the host arrived. It is now cancelled.
