@@ -69,3 +69,9 @@ the nodes or fewer are in contact, which would make the two quorums intersect. T
 **A delta in place of the last in-sync member.** Seed 3008433 stayed quarantined: the node of the backup's only in-sync
 replica held a newer delta instead, so no member could be the target. Any full member now takes that role, because the
 comparison ignores roles.
+
+## A replica without a file
+
+The independent check (seed 307, at c2b44bc) found a volume that waited after a recovery until an operator would act. No data was wrong. A node's disk had been full, so its store removed the file of a replaced replica and could not log the deletion. After a restart the replica existed again, as failed. It was newer than a backup, so the node kept it, and at the next restore the volume adopted it. The comparison of all members then waited for a replica that could never answer.
+
+Not adopting any failed replica was rejected: after a failed sync it may be one of the two that hold the latest writes, and a restart can bring it back. A replica whose file is gone is the same as an empty disk, so the node now neither reports nor keeps it.

@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use voldrain_replication::message::*;
 use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkClass, LinkKey, Output, Safeguard};
-use voldrain_storage::{DiskStore, MemoryFileSystem, ScanMode, StoreConfig};
+use voldrain_storage::{
+    DiskStore, Entry, FileSystem, MemoryFileSystem, Operation, Record, ReplicaStore, ScanMode, StoreConfig,
+};
 use voldrain_types::control::{Assignment, Peer, Update};
 use voldrain_types::*;
 
@@ -387,4 +389,34 @@ fn target_reads_a_write_that_was_committed_while_its_own_session_was_closed() {
         cluster.responses.drain(..).find_map(|response| response.result.ok())
     });
     assert_eq!(data.map(|data| data[0]), Some(1));
+}
+
+#[test]
+fn unassigned_replica_is_offered_after_a_store_rollback_unless_its_file_is_gone() {
+    for has_file in [true, false] {
+        let (disk, replica) = (Arc::new(MemoryFileSystem::new(1)), ReplicaId(1));
+        let mut store = DiskStore::open(disk.clone(), StoreConfig::default()).unwrap();
+        let position = Position { epoch: Epoch(1), sequence: SequenceNumber(1) };
+        let operation = Operation::Write { first_block: 0, data: vec![1; 4096].into() };
+        store.create_replica(replica, VolumeId(0));
+        store.submit_record(
+            replica,
+            Record::Append { entry: Entry { position, operation }, committed: position.sequence },
+        );
+        store.request_checkpoint();
+        store.run_jobs();
+        drop(store);
+        if !has_file {
+            let name = disk.list_files().unwrap().into_iter().find(|name| name.starts_with("replica-"));
+            disk.remove_file(&name.unwrap()).unwrap();
+        }
+
+        let store = DiskStore::open(disk, StoreConfig::default()).unwrap();
+        let mut engine = Engine::new(EngineConfig::new(RunId(1), 0, 1), store);
+        let snapshot = Update { preserved_replicas: Some(replica..=replica), ..Default::default() };
+        engine.handle_snapshot(Timestamp::ZERO, NodeId(0), &snapshot);
+        let mut outputs = std::iter::from_fn(|| engine.poll_output());
+        assert_eq!(outputs.any(|output| matches!(output, Output::UnassignedReplica(_))), has_file);
+        assert_eq!(engine.get_store().get_state(replica).is_some(), has_file);
+    }
 }

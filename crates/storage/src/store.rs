@@ -65,6 +65,10 @@ pub trait ReplicaStore {
 
     fn get_state(&self, replica: ReplicaId) -> Option<&ReplicaState>;
 
+    /// Whether the replica's file was gone when the store opened. A failed store leaves such a replica
+    /// when it removes a file and cannot log the deletion.
+    fn is_file_missing(&self, replica: ReplicaId) -> bool;
+
     /// Creates an empty replica.
     fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId);
 

@@ -41,8 +41,10 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         self.preserved_replicas = None;
     }
 
+    /// A replica without a file has nothing to preserve, and a volume that adopted it would wait for it.
     fn is_preserved(&self, replica: ReplicaId) -> bool {
         self.preserved_replicas.as_ref().is_some_and(|range| range.contains(&replica))
+            && !self.context.store.is_file_missing(replica)
     }
 
     fn report_unassigned_replica(&mut self, replica: ReplicaId) {

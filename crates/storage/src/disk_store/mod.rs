@@ -239,6 +239,10 @@ impl ReplicaStore for DiskStore {
         self.replicas.get(&replica).map(|replica| &replica.state)
     }
 
+    fn is_file_missing(&self, replica: ReplicaId) -> bool {
+        self.replicas.get(&replica).is_some_and(|replica| replica.is_file_missing)
+    }
+
     fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId) {
         if !self.replicas.contains_key(&replica) {
             self.submit_log_record(LogRecord::Create { replica, volume }, true);

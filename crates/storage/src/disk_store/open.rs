@@ -90,6 +90,8 @@ impl DiskStore {
                 store.flusher.dirty_replicas.push(image.replica);
             }
             let check_result = replica.file.check_integrity(&store.disk, &replica.index);
+            replica.is_file_missing =
+                check_result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
             store.replicas.insert(image.replica, replica);
             if let Err(error) = check_result {
                 store.fail_replica(image.replica, &error.to_string());

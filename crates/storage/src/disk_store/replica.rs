@@ -31,6 +31,7 @@ pub struct Replica {
     pub used_blocks: UsedBlocks,
     pub cache_owner: CacheOwner,
     pub is_failed: bool,
+    pub is_file_missing: bool,
 }
 
 impl Replica {
@@ -55,6 +56,7 @@ impl Replica {
             unsynced_ranges: None,
             cache_owner: CacheOwner::default(),
             is_failed: false,
+            is_file_missing: false,
         }
     }
 
