@@ -48,3 +48,7 @@ trip of its own. ALPN was rejected because loopback links have no TLS.
 only the record's target would make every switchover wait until each member has the new record, which puts the
 controller's streams inside the pause. A new target was a full member in the previous record, so full members may claim
 another epoch, and only the target the current one. Appends are bound to their session's connection already, and skip the check.
+
+## Which volumes a node may reach
+
+Any authenticated node could open a session on any volume. A replica now serves only the volume's members, by its own record. Requiring the target of that record would make each new target wait until the replica has the new record, inside the pause, so any full member may claim another epoch. The cost of the check was not measured by itself.

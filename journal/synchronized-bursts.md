@@ -34,3 +34,11 @@ The first three changes landed together, but each acts on its own column, except
 ## Connections of trapped volumes
 
 A drain opened 2 to 4 host connections, for the new replicas of volumes wholly inside the wave. Each also changed the host's discovery log on about 78 nodes. Those replicas now go to a node that the host already uses, if one is in a free failure domain.
+
+## What is left
+
+On an idle machine the worst pause was 34 to 43 ms, against 91 to 100 ms for the baseline. One run with 3 minutes away had 114 ms after the move, and 1,000 nodes had 150 to 198 ms. Neither was profiled. Sending some of the 16 steps of an association's setup together would shorten the return, and was not built.
+
+## Measuring hosts without standing paths
+
+The switch `standing_paths` makes the controller list only a volume's target as a path, so the unchanged client connects on demand. Moved volumes then paused for 6.8 to 7.6 ms instead of 4.2 to 4.6. The first run paused for 7.3 s and opened no connection: the publisher skipped a record whose members had not changed, so the path never followed the target.
