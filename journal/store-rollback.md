@@ -63,8 +63,18 @@ form: a node saves its records without the hosts, and only when the set of nodes
 change, so a patch cycle writes nothing. A saved record confirms nothing, and its volume is quarantined. The first
 version ignored `recover volume` on such a volume, because a record saved at creation counts as still being created.
 
-**Not solved.** docs/recovery.md lists what remains undetectable. A leader could refuse to commit while a tenth of
-the nodes or fewer are in contact, which would make the two quorums intersect. That was not built.
+**Marking the backup.** No rule on the nodes' evidence is exact. In the simulator, two nodes that were cut off just
+after a backup attested it with their recent heartbeats, and served a stale read.
+
+| Option | Outcome |
+|---|---|
+| Refuse to commit while a tenth of the nodes or fewer are in contact, so that the two quorums intersect | Closes one of four cases, and a node that counts as in contact may not have the revision yet. Not built |
+| A flag of `controller run` | Left in a unit file, it would demand a recovery after every election. Rejected |
+| `controller mark-restored`, a step of the restore | **Chosen**. Whoever restores a backup knows it, so the procedure needs no evidence |
+
+The mark is an incomplete recovery in the cluster record, which every leader already treats as a rollback, so the
+store's format is unchanged. Half of the simulator's restores are marked, and recover with a random set of nodes
+frozen. The attestation remains for a backup that nobody marked.
 
 **A delta in place of the last in-sync member.** Seed 3008433 stayed quarantined: the node of the backup's only in-sync
 replica held a newer delta instead, so no member could be the target. Any full member now takes that role, because the

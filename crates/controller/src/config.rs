@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,7 +10,7 @@ use serde::Deserialize;
 use voldrain_transport::{check_listen_address, read_config_file, resolve_config_path};
 use voldrain_types::control::HEARTBEAT_INTERVAL;
 
-use crate::store::EtcdConfig;
+use crate::store::{Backend, EmbeddedBackend, EtcdBackend, EtcdConfig};
 
 const DEFAULT_API_PORT: u16 = 7400;
 const DEFAULT_NODE_PORT: u16 = 7401;
@@ -115,6 +116,15 @@ pub struct Config {
     pub compaction_interval: Duration,
     pub leader_timeout: Duration,
     pub policy: voldrain_reconciler::Config,
+}
+
+impl StoreConfig {
+    pub(crate) fn open_backend(&self) -> Result<Arc<dyn Backend>> {
+        Ok(match self {
+            Self::Embedded { data_directory } => Arc::new(EmbeddedBackend::open(data_directory)?),
+            Self::Etcd(etcd) => Arc::new(EtcdBackend::new(etcd.clone())?),
+        })
+    }
 }
 
 impl RunArgs {

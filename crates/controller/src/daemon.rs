@@ -15,15 +15,12 @@ use voldrain_transport::{Credentials, Identity, TlsFiles};
 
 use crate::leader::{Leader, LeaderHandle};
 use crate::listener::accept_connections;
-use crate::store::{
-    Backend, Election, EmbeddedBackend, EtcdBackend, Leadership, Records, Standby, StoreError,
-};
-use crate::{Config, RunArgs, StoreConfig, http, node_stream};
+use crate::store::{Backend, Election, Leadership, Records, Standby, StoreError};
+use crate::{Config, RunArgs, http, node_stream};
 
 const WORKER_THREAD_COUNT: usize = 2;
 /// All nodes connect at once after an election.
 const LISTEN_BACKLOG: u32 = 4096;
-const OBSERVATIONS_PER_TIMEOUT: u32 = 10;
 const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
@@ -79,10 +76,7 @@ impl Controller {
         let api_listener = bind_listener(&http_runtime, config.api_listen)?;
         let node_listener = bind_listener(&control_runtime, config.node_listen)?;
         let (api_address, node_address) = (api_listener.local_addr()?, node_listener.local_addr()?);
-        let backend: Arc<dyn Backend> = match &config.store {
-            StoreConfig::Embedded { data_directory } => Arc::new(EmbeddedBackend::open(data_directory)?),
-            StoreConfig::Etcd(etcd) => Arc::new(EtcdBackend::new(etcd.clone())?),
-        };
+        let backend = config.store.open_backend()?;
         tracing::info!(name = config.name, %api_address, %node_address, tls = credentials.is_some(), "listening");
 
         let (role_sender, role) = watch::channel(Role::Unready { reason: "starting".to_owned() });
@@ -192,7 +186,7 @@ impl Supervisor {
                 Err(error @ StoreError::Fatal(_)) => return Err(error),
                 Err(error) => self.set_role(Role::Unready { reason: error.to_string() }),
             }
-            sleep(self.config.leader_timeout / OBSERVATIONS_PER_TIMEOUT).await;
+            sleep(self.config.leader_timeout / Standby::POLLS_PER_TIMEOUT).await;
         }
     }
 

@@ -9,8 +9,10 @@ mod http;
 mod leader;
 mod listener;
 mod node_stream;
+mod restore;
 pub mod store;
 
 pub use config::{Config, RunArgs, Settings, StoreConfig, StoreKind};
 pub use daemon::{Controller, run};
 pub use http::build_openapi_document;
+pub use restore::mark_store_restored;

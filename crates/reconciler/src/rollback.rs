@@ -78,6 +78,20 @@ impl RollbackState {
     }
 }
 
+impl ClusterRecord {
+    /// Records an incomplete recovery, so that a leader needs no evidence from nodes to distrust the store.
+    pub fn mark_restored(&mut self) {
+        if self.recovery.as_ref().is_some_and(|recovery| !recovery.is_complete) {
+            return;
+        }
+        let next_replica = self.last_replica.next();
+        let preserved_replicas =
+            self.recovery.take().map_or(next_replica..=next_replica, |recovery| recovery.preserved_replicas);
+        self.recovery =
+            Some(StoreRecovery { backup_revision: self.revision, preserved_replicas, is_complete: false });
+    }
+}
+
 impl Reconciler {
     pub(crate) fn mark_nodes_unheard(&mut self) {
         let previous = &self.cluster.unheard_nodes;
@@ -165,7 +179,7 @@ impl Reconciler {
 
     pub(crate) fn check_interrupted_recovery(&mut self) {
         if self.cluster.recovery.as_ref().is_some_and(|recovery| !recovery.is_complete) {
-            self.stop_committing("its recovery was interrupted".into());
+            self.stop_committing("it is marked as restored, or its recovery was interrupted".into());
         }
     }
 

@@ -47,7 +47,9 @@ fn inject_store_rollback(world: &mut World, unreliable_node: usize) -> Result<()
             world.start_node(index);
         }
     }
-    if world.restore_store()? {
+    if world.environment.random.random_bool(0.5) {
+        world.recover_marked_store()?;
+    } else if world.restore_store()? {
         world.recover_store()?;
     }
     world.store_backup = None;

@@ -4,8 +4,9 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use voldrain_api as api;
-use voldrain_reconciler::{ClusterRecord, Command, RECENT_CONTACT_DURATION, Record};
+use voldrain_reconciler::{ClusterRecord, Command, RECENT_CONTACT_DURATION, Record, RecordKey};
 use voldrain_types::StoreRevision;
 
 use crate::{Failure, Machine, World};
@@ -34,6 +35,17 @@ impl World {
                 (*index, node.disk.inventory.as_ref().is_some_and(|saved| has_required_member(saved.node)))
             })
             .collect()
+    }
+
+    /// Does to the backup what `voldrain controller mark-restored` does to a restored store.
+    pub fn mark_backup_restored(&mut self) {
+        let backup = self.store_backup.as_mut().expect("the store was backed up");
+        if let Some(bytes) = backup.get_mut(&RecordKey::Cluster)
+            && let Ok(Record::Cluster(mut cluster)) = Record::decode(bytes)
+        {
+            cluster.mark_restored();
+            *bytes = Record::Cluster(cluster).encode();
+        }
     }
 
     /// Replaces the store by the backup while the controllers are down for `downtime`.
@@ -99,6 +111,19 @@ impl World {
         }
         self.pause_only(|_| false);
         self.wait_for_rollback_detection().map(|()| true)
+    }
+
+    /// Restarts the controllers on the marked backup, and recovers while only random nodes run.
+    pub fn recover_marked_store(&mut self) -> Result<(), Failure> {
+        self.mark_backup_restored();
+        self.replace_store(Duration::ZERO)?;
+        let paused_mask: u64 = self.environment.random.random();
+        self.pause_only(|index| paused_mask >> index & 1 == 1);
+        self.wait_for_rollback_detection()?;
+        self.recover_store()?;
+        self.run_for(Duration::from_secs(8))?;
+        self.pause_only(|_| false);
+        Ok(())
     }
 
     pub fn wait_for_rollback_detection(&mut self) -> Result<(), Failure> {

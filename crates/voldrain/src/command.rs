@@ -51,10 +51,10 @@ enum Command {
     Client(ClientCommand),
     /// The controller daemon
     #[command(subcommand)]
-    Controller(DaemonCommand<voldrain_controller::RunArgs>),
+    Controller(ControllerCommand),
     /// The storage node daemon
     #[command(subcommand)]
-    Node(DaemonCommand<voldrain_node::NodeArgs>),
+    Node(NodeCommand),
     /// Connect a Linux host to its volumes, and list their devices
     #[command(subcommand)]
     Host(host::HostCommand),
@@ -71,9 +71,17 @@ enum Command {
 }
 
 #[derive(Subcommand)]
-enum DaemonCommand<Arguments: clap::Args> {
+enum ControllerCommand {
     /// Run the daemon in the foreground until SIGTERM
-    Run(Box<Arguments>),
+    Run(Box<voldrain_controller::RunArgs>),
+    /// Mark the store as restored from a backup, before any controller starts on it
+    MarkRestored(Box<voldrain_controller::RunArgs>),
+}
+
+#[derive(Subcommand)]
+enum NodeCommand {
+    /// Run the daemon in the foreground until SIGTERM
+    Run(Box<voldrain_node::NodeArgs>),
 }
 
 /// The commands that run on this module's tokio runtime.
@@ -117,11 +125,17 @@ impl CommandLine {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
                 runtime.block_on(command.run(&context))?;
             }
-            Command::Controller(DaemonCommand::Run(arguments)) => {
+            Command::Controller(ControllerCommand::Run(arguments)) => {
                 initialize_logging(self.log_format);
                 voldrain_controller::run(*arguments)?;
             }
-            Command::Node(DaemonCommand::Run(arguments)) => {
+            Command::Controller(ControllerCommand::MarkRestored(arguments)) => {
+                voldrain_controller::mark_store_restored(*arguments)?;
+                eprintln!(
+                    "marked; start the controllers, then run `voldrain recover store --accept-rollback`"
+                );
+            }
+            Command::Node(NodeCommand::Run(arguments)) => {
                 initialize_logging(self.log_format);
                 crate::start_memory_release()?;
                 voldrain_node::run(*arguments)?;

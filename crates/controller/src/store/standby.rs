@@ -49,6 +49,9 @@ pub struct Standby {
 }
 
 impl Standby {
+    /// How often to call [`Self::poll_election`] in each leader timeout.
+    pub const POLLS_PER_TIMEOUT: u32 = 10;
+
     pub fn new(backend: Arc<dyn Backend>, name: String, leader_timeout: Duration) -> Self {
         Self {
             backend,

@@ -1,5 +1,7 @@
 //! A control store that is restored from a backup after the volume has left the backup's replicas.
 
+use std::time::Duration;
+
 use voldrain_history::Operation;
 use voldrain_sim::Machine::Node;
 use voldrain_sim::{Settings, World};
@@ -99,23 +101,46 @@ fn rollback_that_the_operator_declares_quarantines_the_volume() {
     });
 }
 
+/// Nodes 1 and 2 are cut off 15 s before the controllers stop for `downtime`, and miss a write.
+fn restore_beside_isolated_nodes(world: &mut World, downtime: Duration, is_marked: bool) -> Outcome {
+    world.run_for(seconds(2))?;
+    world.back_up_store();
+    world.isolate(&[Node(1), Node(2)]);
+    write_block(world, 0)?;
+    world.run_for(seconds(15))?;
+    [0, 3, 4, 5].into_iter().for_each(|index| world.cut_power(index));
+    if is_marked {
+        world.mark_backup_restored();
+    }
+    world.replace_store(downtime)?;
+    // Beyond the timeout after which a leader declares most of the nodes offline.
+    world.run_for(seconds(40))
+}
+
 #[test]
 fn nodes_that_have_been_cut_off_since_the_backup_do_not_attest_it() {
     check_script(|world| {
-        world.run_for(seconds(2))?;
-        world.back_up_store();
-        world.isolate(&[Node(1), Node(2)]);
-        write_block(world, 0)?;
-        world.run_for(seconds(15))?;
-        [0, 3, 4, 5].into_iter().for_each(|index| world.cut_power(index));
-        world.replace_store(seconds(30))?;
-        // Beyond the timeout after which a leader declares most of the nodes offline.
-        world.run_for(seconds(40))?;
+        restore_beside_isolated_nodes(world, seconds(30), false)?;
         check_stall(world, 1, Operation::Read)?;
         world.start_node(0);
         world.wait_for_rollback_detection()?;
         world.recover_store()
     });
+}
+
+#[test]
+fn marked_store_serves_no_old_data_beside_nodes_that_would_attest_it() {
+    check_script(|world| {
+        restore_beside_isolated_nodes(world, Duration::ZERO, true)?;
+        world.recover_store()?;
+        check_stall(world, 1, Operation::Read)
+    });
+    let unmarked = run_script(create_settings(0), |world| {
+        restore_beside_isolated_nodes(world, Duration::ZERO, false)?;
+        read_block(world, 1)
+    });
+    let failure = unmarked.unwrap_err();
+    assert!(failure.is_safety_violation, "{failure}");
 }
 
 #[test]

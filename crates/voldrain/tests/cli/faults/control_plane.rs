@@ -91,6 +91,45 @@ async fn restored_store_serves_nothing_beside_nodes_that_were_down_since_the_bac
     fixture.check_recovery().await;
 }
 
+fn build_mark_command(workspace: &Workspace) -> String {
+    let config_path = workspace.open_cluster().get_daemon("controller-0").unwrap().get_config_path();
+    format!("controller mark-restored --config-file {}", config_path.display())
+}
+
+#[tokio::test]
+async fn marked_store_serves_nothing_beside_nodes_that_were_frozen_since_the_backup() {
+    let mut fixture = Fixture::new("--nodes 4").await;
+    // Their recent heartbeats would attest the backup.
+    fixture.control("freeze", "node-1 node-2").await;
+    back_up_store(&mut fixture).await;
+    fixture.host.write(0..100).await;
+    fixture.control("kill", "controller-0 node-0 node-3").await;
+    fixture.restore_disk("controller-0");
+    fixture.workspace.run_ok(&build_mark_command(&fixture.workspace)).await;
+    fixture.workspace.open_cluster().spawn(&["controller-0"]).unwrap();
+    fixture.control("thaw", "node-1 node-2").await;
+    wait_for_warning(&fixture, "marked as restored").await;
+    fixture.workspace.run_ok("recover store --accept-rollback").await;
+    fixture.host.check_stall().await;
+    fixture.workspace.open_cluster().spawn(&["node-0", "node-3"]).unwrap();
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn store_is_marked_only_while_no_controller_runs() {
+    let fixture = Fixture::new("--nodes 3 --store etcd").await;
+    let (workspace, command) = (&fixture.workspace, build_mark_command(&fixture.workspace));
+    workspace.run(&command).await.expect_error("controller controller-0 is running");
+    workspace.run(&format!("{command} --etcd-prefix /other")).await.expect_error("the store is empty");
+    fixture.control("kill", "controller-0").await;
+    workspace.run_ok(&command).await;
+    workspace.open_cluster().spawn(&["controller-0"]).unwrap();
+    wait_for_warning(&fixture, "marked as restored").await;
+    workspace.run_ok("recover store --accept-rollback").await;
+    fixture.check_recovery().await;
+}
+
 #[tokio::test]
 async fn operator_resumes_a_cluster_that_lost_half_its_nodes_in_a_power_loss() {
     let fixture = Fixture::new("--nodes 4").await;
