@@ -8,10 +8,11 @@ mod load;
 mod machine;
 mod testbed;
 
+use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Serialize;
 
 pub use check_history::{CheckHistoryArgs, run_check_history};
@@ -67,12 +68,20 @@ fn print_result(
     text: &str,
     failures: &[String],
 ) -> Result<ExitCode> {
-    use std::io::Write;
-
     let output = if invocation.is_json { &serde_json::to_string_pretty(value)? } else { text };
-    writeln!(std::io::stdout(), "{}", output.trim_end())?;
-    failures.iter().for_each(|failure| eprintln!("FAILED: {failure}"));
+    match writeln!(std::io::stdout(), "{}", output.trim_end()) {
+        // The exit code is the result of the checks, also if the reader has closed the pipe.
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => {}
+        result => result.context("cannot write to stdout")?,
+    }
+    failures.iter().for_each(|failure| print_message(format_args!("FAILED: {failure}")));
     Ok(if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::from(EXIT_NOT_SAFE) })
+}
+
+/// Prints one line on stderr. `eprintln!` panics if stderr is closed, and a release build then aborts
+/// without stopping its daemons or removing its labels.
+fn print_message(message: impl std::fmt::Display) {
+    let _ = writeln!(std::io::stderr(), "{message}");
 }
 
 /// Formats a table whose first `text_column_count` columns are aligned left and the others right.

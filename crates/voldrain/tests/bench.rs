@@ -40,9 +40,8 @@ fn start_cluster(directory: &Path, node_count: usize) -> ClusterGuard {
     runtime.block_on(LocalCluster::up(directory, &ClusterSpec::new(BINARY, node_count))).unwrap().into_guard()
 }
 
-fn count_entries(directory: &Path, prefix: &str) -> usize {
-    let names = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().file_name());
-    names.filter(|name| name.to_string_lossy().starts_with(prefix)).count()
+fn count_entries(directory: &Path) -> usize {
+    std::fs::read_dir(directory).unwrap().count()
 }
 
 #[test]
@@ -50,7 +49,16 @@ fn demo_moves_targets_and_leaves_no_files() {
     let directory = TempDir::new().unwrap();
     let report = run_benchmark(directory.path(), "demo");
     assert!(report["counts"]["switchover_count"].as_u64() > Some(0));
-    assert_eq!(count_entries(directory.path(), "voldrain-bench-"), 0);
+    assert_eq!(count_entries(directory.path()), 0);
+}
+
+#[test]
+fn demo_whose_output_is_closed_completes_and_leaves_no_files() {
+    let directory = TempDir::new().unwrap();
+    let (_, writer) = std::io::pipe().unwrap();
+    let mut demo = build_command(directory.path(), "demo");
+    assert!(demo.stdout(writer.try_clone().unwrap()).stderr(writer).status().unwrap().success());
+    assert_eq!(count_entries(directory.path()), 0);
 }
 
 #[test]
@@ -67,7 +75,7 @@ fn interrupted_demo_stops_its_daemons_and_leaves_no_files() {
     for status in statuses {
         assert!(!Path::new(&format!("/proc/{}", status.pid.unwrap())).exists(), "{} still runs", status.name);
     }
-    assert_eq!(count_entries(directory.path(), "voldrain-bench-"), 0);
+    assert_eq!(count_entries(directory.path()), 0);
 }
 
 #[test]

@@ -24,6 +24,7 @@ use voldrain_cluster::{ClusterSpec, LocalCluster, StoreKind};
 pub use self::outage::{Outage, RestartOptions};
 pub use self::usage::DaemonUsage;
 use crate::machine::Machine;
+use crate::print_message;
 
 /// The longest wait for one step of a scenario.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(300);
@@ -67,7 +68,7 @@ pub struct ClusterOptions {
 
 pub fn log_progress(message: impl std::fmt::Display) {
     static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
-    eprintln!("{:7.1}s  {message}", START_TIME.elapsed().as_secs_f64());
+    print_message(format_args!("{:7.1}s  {message}", START_TIME.elapsed().as_secs_f64()));
 }
 
 pub struct Testbed {
@@ -89,7 +90,7 @@ impl Drop for TemporaryCluster {
         if LocalCluster::exists(self.0.path())
             && let Err(error) = LocalCluster::open(self.0.path()).and_then(|cluster| cluster.down())
         {
-            eprintln!("cannot stop the cluster in {}: {error:#}", self.0.path().display());
+            print_message(format_args!("cannot stop the cluster in {}: {error:#}", self.0.path().display()));
         }
     }
 }
@@ -156,7 +157,10 @@ pub fn run_on_testbed<T>(
         testbed.client.get_cluster().await?;
         let result = run_until_signal(body(&testbed)).await;
         if let Err(error) = run_until_signal(testbed.remove_own_objects()).await {
-            eprintln!("cannot remove the volumes and labels named {}*: {error:#}", testbed.prefix);
+            print_message(format_args!(
+                "cannot remove the volumes and labels named {}*: {error:#}",
+                testbed.prefix
+            ));
         }
         result
     })

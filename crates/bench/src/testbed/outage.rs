@@ -13,6 +13,7 @@ use voldrain_api::{Node, NodeQuery};
 use voldrain_cluster::LocalCluster;
 
 use super::{STEP_TIMEOUT, Testbed, log_progress};
+use crate::print_message;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The classic BPF instruction `BPF_RET | BPF_K`. Returning 0 drops the packet.
@@ -193,7 +194,7 @@ impl Testbed {
                 cluster.thaw(&nodes)?;
                 cluster.start(&nodes).await?;
             }
-            None => eprintln!("these nodes may still be down: {}", nodes.join(", ")),
+            None => print_message(format_args!("these nodes may still be down: {}", nodes.join(", "))),
         }
         Ok(())
     }

@@ -1,13 +1,6 @@
-//! The demo and the shipped example configurations.
+//! The shipped example configurations.
 
 use crate::harness::Workspace;
-
-#[tokio::test]
-async fn demo_succeeds_outside_the_checkout_and_leaves_no_files() {
-    let workspace = Workspace::new().await;
-    workspace.run_ok("demo").await;
-    assert_eq!(std::fs::read_dir(workspace.get_path("")).unwrap().count(), 0);
-}
 
 #[tokio::test]
 async fn every_key_of_the_example_configurations_is_accepted() {
