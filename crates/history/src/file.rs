@@ -2,7 +2,7 @@
 //!
 //! An 8-byte magic number and a 32-bit format version are followed by chunks: a 32-bit length, the
 //! CRC-32C of the payload, and postcard-encoded pairs of a time increment and an [`Event`]. An empty
-//! chunk ends the file, so a truncated history is never taken for a complete one.
+//! chunk ends the file and no byte may follow it, so part of a history is never taken for all of it.
 
 use std::io::{self, Read, Write};
 use std::time::Duration;
@@ -24,6 +24,8 @@ pub enum HistoryError {
     Truncated,
     #[error("the history chunk at byte offset {0} is corrupt")]
     CorruptChunk(u64),
+    #[error("data follows the end marker at byte offset {0}: the file is damaged or concatenated")]
+    TrailingData(u64),
     #[error(transparent)]
     Io(io::Error),
 }
@@ -115,7 +117,13 @@ impl<R: Read> HistoryReader<R> {
         if self.consumed_bytes == self.chunk.len() {
             self.read_chunk()?;
             if self.chunk.is_empty() {
-                return Ok(None);
+                // A range of zeros reads as an end marker too.
+                let has_trailing_data = self.input.by_ref().take(1).read_to_end(&mut Vec::new())? > 0;
+                return if has_trailing_data {
+                    Err(HistoryError::TrailingData(self.chunk_offset))
+                } else {
+                    Ok(None)
+                };
             }
         }
         let ((increment_us, event), remainder) =

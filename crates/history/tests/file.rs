@@ -35,6 +35,18 @@ fn a_file_without_its_end_marker_is_truncated() {
 }
 
 #[test]
+fn zeros_in_place_of_the_chunks_are_not_an_end_marker() {
+    let mut bytes = encode_history();
+    bytes[12..].fill(0);
+    assert!(matches!(decode_history(&bytes), Err(HistoryError::TrailingData(12))));
+}
+
+#[test]
+fn concatenated_files_are_refused() {
+    assert!(matches!(decode_history(&encode_history().repeat(2)), Err(HistoryError::TrailingData(_))));
+}
+
+#[test]
 fn a_flipped_bit_is_a_corrupt_chunk() {
     let mut bytes = encode_history();
     bytes[100] ^= 1;
