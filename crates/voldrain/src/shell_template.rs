@@ -17,6 +17,8 @@ impl ShellTemplate {
     pub fn new(template: &str) -> Self {
         let mut script = String::new();
         let mut open_quote = None;
+        // The quoting around each open parenthesis. A command substitution has quoting of its own.
+        let mut outer_quotes = Vec::new();
         let mut characters = template.chars();
         loop {
             if let Some(rest) = characters.as_str().strip_prefix(PLACEHOLDER) {
@@ -29,6 +31,8 @@ impl ShellTemplate {
                 continue;
             }
             let Some(character) = characters.next() else { return Self { script } };
+            let is_word_start =
+                script.chars().next_back().is_none_or(|previous| " \t\n;&|(".contains(previous));
             script.push(character);
             match (open_quote, character) {
                 (None, '\'' | '"') => open_quote = Some(character),
@@ -37,6 +41,16 @@ impl ShellTemplate {
                 // `${node}` is the operator's own shell variable.
                 (None | Some('"'), '$') if characters.as_str().starts_with('{') => {
                     script.extend(characters.next())
+                }
+                (None | Some('"'), '$') if characters.as_str().starts_with('(') => {
+                    script.extend(characters.next());
+                    outer_quotes.push(open_quote.take());
+                }
+                (None, '(') => outer_quotes.push(None),
+                (None, ')') => open_quote = outer_quotes.pop().flatten(),
+                (None, '#') if is_word_start => {
+                    script.extend(characters.by_ref().take_while(|character| *character != '\n'));
+                    script.push('\n');
                 }
                 _ => {}
             }
@@ -71,6 +85,17 @@ mod tests {
     async fn escaped_and_nested_quotes_do_not_change_the_quoting() {
         let output = run_template(r#"printf '[%s]' \' "it's \"{node}" '"' {node}"#, "a b").await;
         assert_eq!(output, r#"['][it's "a b]["][a b]"#);
+    }
+
+    #[tokio::test]
+    async fn command_substitution_has_its_own_quoting() {
+        let template = r#"printf '[%s]' "$( (printf '<%s>' '{node}'); printf '<%s>' {node}) '{node}'""#;
+        assert_eq!(run_template(template, "a b").await, "[<a b><a b> 'a b']");
+    }
+
+    #[tokio::test]
+    async fn apostrophe_in_a_comment_opens_no_quote() {
+        assert_eq!(run_template("# the node's name\nprintf %s x#{node}", "a").await, "x#a");
     }
 
     #[tokio::test]
