@@ -112,10 +112,16 @@ impl IssuedCertificate {
     }
 }
 
-fn build_parameters(common_name: &str, validity: Duration) -> Result<CertificateParams, AuthorityError> {
+/// Refuses a `validity` that no certificate can have.
+pub fn check_validity(validity: Duration) -> Result<(), AuthorityError> {
     if !(Duration::from_secs(1)..=MAX_VALIDITY).contains(&validity) {
         return Err(AuthorityError::Validity(validity));
     }
+    Ok(())
+}
+
+fn build_parameters(common_name: &str, validity: Duration) -> Result<CertificateParams, AuthorityError> {
+    check_validity(validity)?;
     let now = SystemTime::now();
     let mut parameters = CertificateParams::default();
     parameters.distinguished_name.push(DnType::CommonName, common_name);

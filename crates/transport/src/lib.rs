@@ -16,7 +16,9 @@ mod preamble;
 mod stream;
 mod verifier;
 
-pub use authority::{AuthorityError, CertificateAuthority, IssuedCertificate, write_file_atomically};
+pub use authority::{
+    AuthorityError, CertificateAuthority, IssuedCertificate, check_validity, write_file_atomically,
+};
 pub use config_file::{ConfigFileError, read_config_file, resolve_config_path};
 pub use credentials::{ClientAuthentication, Credentials, CredentialsError, TlsFiles, get_server_name};
 pub use directory::{CertificateDirectory, CertificateSummary};

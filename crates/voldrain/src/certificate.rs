@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use serde::Serialize;
-use voldrain_transport::{CertificateDirectory, Identity};
+use voldrain_transport::{CertificateDirectory, Identity, check_validity};
 
 use crate::context::Context;
 use crate::output::{format_list, print_message};
@@ -100,6 +100,9 @@ impl CertificateCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         let (Self::Issue { location, .. } | Self::List(location) | Self::RotateCa { location, .. }) = &self;
         let directory = CertificateDirectory::new(&location.directory);
+        if let Self::Issue { validity, .. } | Self::RotateCa { validity, .. } = &self {
+            check_validity(validity.valid_for)?;
+        }
         match &self {
             Self::Issue { identities, host_names, renew, validity, .. } => {
                 if directory.create_authority_if_missing()? {

@@ -22,6 +22,19 @@ async fn wrong_usage_exits_with_2_and_names_the_argument() {
 }
 
 #[tokio::test]
+async fn invalid_validity_neither_creates_nor_replaces_the_ca() {
+    let workspace = Workspace::new().await;
+    workspace.run("certificate issue --dir pki controller --valid-for 0s").await.expect_error("validity");
+    assert!(!workspace.get_path("pki").exists());
+
+    workspace.run_ok("certificate issue --dir pki controller").await;
+    workspace.run_ok("certificate rotate-ca --dir pki prepare").await;
+    let ca_certificate = workspace.read_file("pki/ca.crt");
+    workspace.run("certificate rotate-ca --dir pki activate --valid-for 200y").await.expect_error("validity");
+    assert_eq!(workspace.read_file("pki/ca.crt"), ca_certificate);
+}
+
+#[tokio::test]
 async fn missing_configuration_file_is_named() {
     Workspace::new().await.run("get nodes").await.expect_error("cluster/config.toml");
 }
