@@ -27,6 +27,14 @@ pub struct Endpoint {
     pub port: u16,
 }
 
+impl std::fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { address, port } = self;
+        let is_ipv6 = address.contains(':');
+        if is_ipv6 { write!(formatter, "[{address}]:{port}") } else { write!(formatter, "{address}:{port}") }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     pub name: String,

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use voldrain_host_agent::{LinuxKernel, RunArgs, Sysfs, VolumeDevice, list_volumes};
+use voldrain_types::control::Endpoint;
 
 use crate::context::Context;
 use crate::output::{TableRow, format_list, format_size};
@@ -44,7 +45,7 @@ impl TableRow for VolumeDevice {
             self.device.clone(),
             format_size(self.size_bytes),
             format!("{}/{}", iter_live_paths().count(), self.paths.len()),
-            format_list(targets.map(|path| format!("{}:{}", path.address, path.port))),
+            format_list(targets.map(|path| Endpoint { address: path.address.clone(), port: path.port })),
             self.uuid.clone(),
         ]
     }

@@ -1,10 +1,11 @@
 //! The columns of each listing.
 
 use voldrain_api::{
-    Attachment, Blocker, DestinationLoad, Drain, Event, Host, Node, Path, PlannedMove, Replica, Role,
-    Rollout, RolloutNode, RolloutNodePhase, Verification, Volume,
+    Attachment, Blocker, DestinationLoad, Drain, Event, Host, Node, PlannedMove, Replica, Role, Rollout,
+    RolloutNode, RolloutNodePhase, Verification, Volume,
 };
 use voldrain_cluster::DaemonStatus;
+use voldrain_types::control::Endpoint;
 
 use crate::output::{format_boolean, format_list, format_size, format_time};
 
@@ -58,7 +59,7 @@ define_table!(Attachment, |attachment| {
     "HOST" => attachment.host_nqn,
     "SUBSYSTEM" => attachment.subsystem_nqn,
     "NSID" => attachment.nsid,
-    "PATHS" => format_list(attachment.paths.iter().map(format_path)),
+    "PATHS" => format_list(attachment.paths.iter().map(|path| Endpoint { address: path.address.clone(), port: path.port })),
 });
 
 define_table!(Drain, |drain| {
@@ -154,13 +155,5 @@ fn format_role(role: Role) -> &'static str {
         Role::Syncing => "syncing",
         Role::Stale => "stale",
         Role::Delta => "delta",
-    }
-}
-
-fn format_path(path: &Path) -> String {
-    if path.address.contains(':') {
-        format!("[{}]:{}", path.address, path.port)
-    } else {
-        format!("{}:{}", path.address, path.port)
     }
 }

@@ -135,7 +135,7 @@ impl HostMachine {
                 Failure::Broken(_) => self.shared.statistics.lost_association_count += 1,
             }
         }
-        self.last_error = Some(format!("{}:{}: {failure}", peer.endpoint.address, peer.endpoint.port));
+        self.last_error = Some(format!("{}: {failure}", peer.endpoint));
         if let PeerKind::Discovery { log } = &mut peer.kind {
             log.clear();
         }

@@ -21,10 +21,6 @@ fn get_range_after(after: Option<&String>) -> (Bound<String>, Bound<String>) {
     (after.cloned().map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
 }
 
-fn format_endpoint(Endpoint { address, port }: &Endpoint) -> String {
-    if address.contains(':') { format!("[{address}]:{port}") } else { format!("{address}:{port}") }
-}
-
 impl Reconciler {
     pub fn get_volume(&self, name: &str) -> Result<api::Volume, ApiError> {
         Ok(self.build_volume_view(&self.volumes[&self.find_volume(name)?]))
@@ -219,8 +215,8 @@ impl Reconciler {
             evacuating: record.is_evacuating,
             run_id: format!("{:016x}", record.run.0),
             software_version: record.software_version.clone(),
-            replication_endpoint: format_endpoint(&record.replication_endpoint),
-            nvme_endpoint: format_endpoint(&record.nvme_endpoint),
+            replication_endpoint: record.replication_endpoint.to_string(),
+            nvme_endpoint: record.nvme_endpoint.to_string(),
             single_copy_write_count: node.statistics.single_copy_write_count,
             accepted_association_count: node.statistics.accepted_association_count,
         }
