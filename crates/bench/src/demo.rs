@@ -7,7 +7,7 @@ use clap::Parser;
 
 use crate::check_history::format_summary;
 use crate::cycle::{CycleArgs, run_cycle};
-use crate::{Invocation, machine, print_result};
+use crate::{Invocation, print_result};
 
 const CYCLE_FLAGS: &str = "patch-cycle --nodes 6 --failure-domains 3 --volumes 60 --volume-size 512KiB --hosts 4 \
     --iops 600 --probes 1 --wave-size 2 --away 2s --warm-up 1s --closed-ports";
@@ -17,7 +17,6 @@ const CYCLE_FLAGS: &str = "patch-cycle --nodes 6 --failure-domains 3 --volumes 6
 pub struct DemoArgs {}
 
 pub fn run_demo(_: DemoArgs, invocation: &Invocation) -> Result<ExitCode> {
-    machine::raise_descriptor_limit()?;
     let mut args = CycleArgs::try_parse_from(CYCLE_FLAGS.split_whitespace())?;
     args.worker.is_in_process = true;
     let report = run_cycle(&args, None)?;

@@ -17,7 +17,7 @@ use serde::Serialize;
 
 pub use check_history::{CheckHistoryArgs, run_check_history};
 pub use demo::{DemoArgs, run_demo};
-pub use load::{LoadOptions, LoadOutcome, Progress, VerifiedLoad};
+pub use load::{LoadOptions, VerifiedLoad};
 
 /// The exit code of a run whose checks found a fault.
 const EXIT_NOT_SAFE: u8 = 3;
@@ -46,7 +46,6 @@ enum BenchCommand {
 
 /// Runs a benchmark to completion. Must not be called inside a tokio runtime.
 pub fn run_bench(args: BenchArgs, invocation: &Invocation) -> Result<ExitCode> {
-    machine::raise_descriptor_limit()?;
     match args.command {
         BenchCommand::PatchCycle(args) => {
             let report = cycle::run_cycle(&args, invocation.config.as_deref())?;

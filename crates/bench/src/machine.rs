@@ -10,16 +10,10 @@ use procfs::process::Process;
 use procfs::{CpuInfo, Current, Meminfo};
 use rand::prelude::*;
 use rustix::fs::OFlags;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use voldrain_types::BLOCK_SIZE;
 
 use crate::load::LatencyHistogram;
-
-pub fn raise_descriptor_limit() -> std::io::Result<()> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
-}
 
 /// The machine on which the benchmark's coordinator ran.
 #[derive(Clone, Debug, Serialize)]

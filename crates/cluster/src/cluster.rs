@@ -136,11 +136,6 @@ impl LocalCluster {
         self.layout.get_client_config_path()
     }
 
-    /// With TLS: the CA's directory, with operator credentials in `admin/local` and `read-only/local`.
-    pub fn get_authority_directory(&self) -> PathBuf {
-        self.layout.get_authority_directory()
-    }
-
     pub fn get_client_config(&self) -> ClientConfig {
         self.layout.build_client_config()
     }
@@ -241,7 +236,7 @@ impl LocalCluster {
     }
 
     fn get_subdirectories(&self) -> impl Iterator<Item = PathBuf> {
-        let authority_directory = self.layout.spec.has_tls.then(|| self.get_authority_directory());
+        let authority_directory = self.layout.spec.has_tls.then(|| self.layout.get_authority_directory());
         self.layout.daemons.iter().map(|daemon| daemon.directory.clone()).chain(authority_directory)
     }
 

@@ -28,7 +28,7 @@ pub enum DaemonKind {
 }
 
 impl DaemonKind {
-    pub fn as_str(self) -> &'static str {
+    pub(crate) fn as_str(self) -> &'static str {
         match self {
             Self::Etcd => "etcd",
             Self::Controller => "controller",
@@ -57,7 +57,7 @@ impl Daemon {
     }
 
     /// Returns `None` for an etcd member.
-    pub fn get_identity(&self) -> Option<Identity> {
+    pub(crate) fn get_identity(&self) -> Option<Identity> {
         match self.kind {
             DaemonKind::Etcd => None,
             DaemonKind::Controller => Some(Identity::Controller),
@@ -65,7 +65,7 @@ impl Daemon {
         }
     }
 
-    pub fn get_config_path(&self) -> PathBuf {
+    pub(crate) fn get_config_path(&self) -> PathBuf {
         self.directory.join("config.toml")
     }
 

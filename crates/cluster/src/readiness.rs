@@ -19,7 +19,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) type NodeRuns = HashMap<String, String>;
 
 /// Returns `None` if no leader answers promptly.
-pub(crate) async fn get_node_runs(client: &Client) -> Option<NodeRuns> {
+async fn get_node_runs(client: &Client) -> Option<NodeRuns> {
     let nodes =
         tokio::time::timeout(PROBE_TIMEOUT, client.list_nodes(&NodeQuery::default())).await.ok()?.ok()?;
     Some(nodes.into_iter().filter(|node| node.online).map(|node| (node.name, node.run_id)).collect())

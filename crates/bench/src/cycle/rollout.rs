@@ -21,13 +21,13 @@ async fn churn_volume(testbed: &Testbed, round: u64, busy_volume: &Volume) -> Re
     let client = &testbed.client;
     let names = testbed.create_volumes(&format!("churn{round}"), 1 << 20, [(Vec::new(), 0)]).await?;
     let volume = client.get_volume(&names[0]).await?;
-    let options = LoadOptions { iops: 100.0, seed: round, ..LoadOptions::default() };
+    let options = LoadOptions { iops: 100.0, seed: round };
     let mut load = VerifiedLoad::start(std::slice::from_ref(&volume), options).await?;
     let host_nqn = busy_volume.attachments[0].host_nqn.clone();
     client.attach(&volume.name, &AttachRequest { host_nqn: host_nqn.clone() }).await?;
     testbed.wait_until(Condition::VolumesReady { volumes: names.clone() }).await?;
     load.wait_for_requests(50, STEP_TIMEOUT).await?;
-    load.finish().await?.ensure_success()?;
+    load.finish().await?;
     for host_nqn in [host_nqn, volume.attachments[0].host_nqn.clone()] {
         client.detach(&volume.name, &DetachRequest { host_nqn, force: false }).await?;
     }

@@ -5,47 +5,23 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rand::prelude::*;
 use voldrain_api::Volume;
-use voldrain_history::Summary;
 
 use super::{Load, Mix, PhasePlan, Progress, VolumePhasePlan, WorkerOptions, create_skewed_workloads};
+
+/// The first this many volumes also carry a probe.
+const PROBED_VOLUME_COUNT: usize = 2;
 
 /// The settings of a [`VerifiedLoad`].
 #[derive(Clone, Debug)]
 pub struct LoadOptions {
     /// The open-loop rate over all volumes, skewed as in `bench patch-cycle`.
     pub iops: f64,
-    /// The first this many volumes also carry a request every 5 ms.
-    pub probed_volume_count: usize,
-    /// Writes every block before the load starts.
-    pub should_prefill: bool,
     pub seed: u64,
 }
 
 impl Default for LoadOptions {
     fn default() -> Self {
-        Self { iops: 500.0, probed_volume_count: 2, should_prefill: false, seed: 1 }
-    }
-}
-
-/// What the hosts of a [`VerifiedLoad`] saw.
-#[derive(Clone, Debug)]
-pub struct LoadOutcome {
-    /// The checker's verdict on every request, the final read-back included.
-    pub summary: Summary,
-    pub error_count: u64,
-    /// The first I/O errors.
-    pub errors: Vec<String>,
-    /// The longest pause of each volume, in the order given to [`VerifiedLoad::start`].
-    pub pauses: Vec<Duration>,
-    failures: Vec<String>,
-}
-
-impl LoadOutcome {
-    /// Fails if there was an I/O error or a violation, or if no read was checked.
-    pub fn ensure_success(&self) -> Result<()> {
-        ensure!(self.failures.is_empty(), "{}", self.failures.join("; "));
-        ensure!(self.summary.read_count > 0, "the load completed no read");
-        Ok(())
+        Self { iops: 500.0, seed: 1 }
     }
 }
 
@@ -59,7 +35,7 @@ impl LoadOutcome {
 /// let mut load = VerifiedLoad::start(&volumes, LoadOptions::default()).await?;
 /// // Stop, kill or drain nodes here.
 /// load.wait_for_requests(1000, std::time::Duration::from_secs(60)).await?;
-/// load.finish().await?.ensure_success()
+/// load.finish().await
 /// # }
 /// ```
 pub struct VerifiedLoad {
@@ -72,33 +48,26 @@ impl VerifiedLoad {
     pub async fn start(volumes: &[Volume], options: LoadOptions) -> Result<Self> {
         let worker_options = WorkerOptions { is_in_process: true, ..WorkerOptions::default() };
         let mut load = Load::connect(volumes, options.iops, options.seed, &worker_options).await?;
-        if options.should_prefill {
-            load.prefill_volumes().await?;
-        }
         let mut random = StdRng::seed_from_u64(options.seed);
         let workloads = create_skewed_workloads(volumes.len(), options.iops, Mix::Applications, &mut random);
         let volumes = (workloads.into_iter().enumerate())
             .map(|(index, workload)| VolumePhasePlan {
                 workload,
                 group: 0,
-                is_probed: index < options.probed_volume_count,
+                is_probed: index < PROBED_VOLUME_COUNT,
             })
             .collect();
         load.begin_phase(&PhasePlan { volumes, ..PhasePlan::default() }).await?;
         Ok(Self { load })
     }
 
-    pub async fn get_progress(&mut self) -> Result<Progress> {
-        self.load.get_progress().await
-    }
-
     /// Waits until `request_count` further requests have succeeded.
     pub async fn wait_for_requests(&mut self, request_count: u64, timeout: Duration) -> Result<()> {
         let deadline = Instant::now() + timeout;
         let count_requests = |progress: Progress| progress.read_count + progress.write_count;
-        let initial_count = count_requests(self.get_progress().await?);
+        let initial_count = count_requests(self.load.get_progress().await?);
         loop {
-            let completed_count = count_requests(self.get_progress().await?) - initial_count;
+            let completed_count = count_requests(self.load.get_progress().await?) - initial_count;
             if completed_count >= request_count {
                 return Ok(());
             }
@@ -111,15 +80,12 @@ impl VerifiedLoad {
     }
 
     /// Stops the load, waits for its requests, and reads back every block that was written.
-    pub async fn finish(self) -> Result<LoadOutcome> {
+    /// Fails if there was an I/O error or a violation, or if no read was checked.
+    pub async fn finish(self) -> Result<()> {
         let result = self.load.finish().await?;
-        let volumes = result.phases.iter().flat_map(|phase| &phase.volumes);
-        Ok(LoadOutcome {
-            pauses: volumes.map(|volume| Duration::from_micros(volume.pause_us.into())).collect(),
-            failures: result.list_failures(),
-            summary: result.summary,
-            error_count: result.error_count,
-            errors: result.errors,
-        })
+        let failures = result.list_failures();
+        ensure!(failures.is_empty(), "{}", failures.join("; "));
+        ensure!(result.summary.read_count > 0, "the load completed no read");
+        Ok(())
     }
 }

@@ -12,10 +12,9 @@ mod protocol;
 mod worker;
 mod workload;
 
-pub use background::{LoadOptions, LoadOutcome, VerifiedLoad};
+pub use background::{LoadOptions, VerifiedLoad};
 pub(crate) use coordinator::{Load, WorkerOptions};
 pub(crate) use meter::{LatencyHistogram, PhaseResult, TIMELINE_INTERVAL, TimelineBucket};
-pub use protocol::Progress;
-pub(crate) use protocol::{GROUP_COUNT, PhasePlan, VolumePhasePlan};
+pub(crate) use protocol::{GROUP_COUNT, PhasePlan, Progress, VolumePhasePlan};
 pub(crate) use worker::{WorkerArgs, run_worker};
 pub(crate) use workload::{Mix, Pacing, Pattern, Workload, create_skewed_workloads};

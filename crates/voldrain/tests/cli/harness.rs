@@ -159,7 +159,7 @@ impl Workspace {
     /// replicas end up identical.
     pub async fn finish_load(&self, mut load: VerifiedLoad) {
         load.wait_for_requests(50, TIMEOUT).await.unwrap();
-        load.finish().await.unwrap().ensure_success().unwrap();
+        load.finish().await.unwrap();
         self.run_ok("wait").await;
         self.run_ok("verify --all").await;
     }
