@@ -21,7 +21,7 @@ use crate::testbed::{ClusterOptions, DaemonUsage, Testbed, log_progress, run_on_
 
 const SEQUENTIAL_BLOCK_COUNT: u32 = 256;
 const SEQUENTIAL_DEPTH: u32 = 8;
-const WARM_UP: Duration = Duration::from_millis(500);
+const WARM_UP_DURATION: Duration = Duration::from_millis(500);
 const DISK_FILE_BYTES: usize = 256 << 20;
 const DISK_DURATION: Duration = Duration::from_secs(1);
 /// The volumes that compete with the first one in the contended shape.
@@ -192,7 +192,7 @@ impl Shape {
         let parameters =
             self.get_parameters(depth.min(128)).filter(|_| !matches!(self, Self::Mixed | Self::Contended));
         let measure = |(read_percent, block_count, depth): (u32, u32, u32)| {
-            file.measure(read_percent == 0, block_count as usize * BLOCK_SIZE, depth, DISK_DURATION)
+            file.measure_requests(read_percent == 0, block_count as usize * BLOCK_SIZE, depth, DISK_DURATION)
         };
         parameters.map(measure).transpose()
     }
@@ -262,7 +262,7 @@ async fn run_shapes(args: &IoArgs, testbed: &Testbed) -> Result<IoReport> {
         log_progress(shape.get_name());
         // Each shape is two phases, of which the first is its warm-up.
         load.begin_phase(&shape.create_plan(args, &mut random)).await?;
-        sleep(WARM_UP).await;
+        sleep(WARM_UP_DURATION).await;
         let usage_meter = testbed.start_usage_meter();
         load.begin_phase(&PhasePlan::default()).await?;
         let start_time = Instant::now();
@@ -276,7 +276,7 @@ async fn run_shapes(args: &IoArgs, testbed: &Testbed) -> Result<IoReport> {
             let latencies: LatencyHistogram =
                 [&phase.read_latencies[0], &phase.write_latencies[0]].into_iter().collect();
             let [p50_ms, p99_ms, p999_ms, max_ms] =
-                [0.5, 0.99, 0.999, 1.0].map(|q| latencies.get_quantile_ms(q));
+                [0.5, 0.99, 0.999, 1.0].map(|quantile| latencies.get_quantile_ms(quantile));
             let request_count = phase.iter_latencies().map(LatencyHistogram::get_count).sum::<u64>() as f64;
             let server_cores = daemon_usage.map(|usage| usage.node_cores).filter(|cores| *cores > 0.0);
             ShapeResult {

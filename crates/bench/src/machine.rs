@@ -40,7 +40,7 @@ impl Machine {
             core_count: std::thread::available_parallelism()?.get(),
             memory_bytes: Meminfo::current()?.mem_total,
             kernel: procfs::sys::kernel::Version::current()
-                .map(|v| format!("Linux {}.{}", v.major, v.minor))?,
+                .map(|version| format!("Linux {}.{}", version.major, version.minor))?,
             medium: data_directory.map(inspect_medium).transpose()?,
         })
     }
@@ -60,7 +60,7 @@ fn inspect_medium(directory: &Path) -> Result<Medium> {
     let mounts =
         Process::myself()?.mountinfo()?.into_iter().filter(|mount| directory.starts_with(&mount.mount_point));
     let mount = mounts.max_by_key(|mount| mount.mount_point.as_os_str().len());
-    let result = DiskFile::create(&directory, 1 << 20, false)?.measure(
+    let result = DiskFile::create(&directory, 1 << 20, false)?.measure_requests(
         true,
         BLOCK_SIZE,
         1,
@@ -108,7 +108,7 @@ impl DiskFile {
     }
 
     /// Runs random requests of `length_bytes` from `depth` threads.
-    pub fn measure(
+    pub fn measure_requests(
         &self,
         is_write: bool,
         length_bytes: usize,

@@ -31,7 +31,7 @@ fn main() {
         let (volume, first_block) =
             (random.random_range(0..VOLUME_COUNT), random.random_range(0..VOLUME_BLOCKS));
         let request = Request { volume, id, operation, first_block, block_count: 1 };
-        checker.begin(request);
+        checker.begin_request(request);
         in_flight.push_back(request);
         if in_flight.len() > DEPTH
             && let Some(Request { volume, id, operation, first_block, .. }) = in_flight.pop_front()

@@ -159,7 +159,7 @@ impl Checker {
 
     pub fn apply_event(&mut self, event: &Event) {
         match *event {
-            Event::Begin(request) => self.begin(request),
+            Event::Begin(request) => self.begin_request(request),
             Event::WriteCompleted { volume, id, outcome } => self.complete_write(volume, id, outcome),
             Event::ReadCompleted { volume, id, ref observations } => {
                 self.complete_read(volume, id, observations)
@@ -169,7 +169,7 @@ impl Checker {
     }
 
     /// Records that `request` is about to be sent.
-    pub fn begin(&mut self, request: Request) {
+    pub fn begin_request(&mut self, request: Request) {
         let Request { volume, id, operation, first_block, block_count } = request;
         self.now += 1;
         let is_valid = id != ZEROS && !self.pending_requests.contains_key(&(volume, id));

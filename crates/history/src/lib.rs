@@ -12,11 +12,11 @@
 //! let mut checker = Checker::default();
 //! let mut data = vec![0; 8192];
 //!
-//! checker.begin(Request { volume, id: 1, operation: Operation::Write, first_block, block_count });
+//! checker.begin_request(Request { volume, id: 1, operation: Operation::Write, first_block, block_count });
 //! fill_blocks(&mut data, 4096, volume, first_block, 1);
 //! checker.complete_write(volume, 1, WriteOutcome::Acknowledged);
 //!
-//! checker.begin(Request { volume, id: 2, operation: Operation::Read, first_block, block_count });
+//! checker.begin_request(Request { volume, id: 2, operation: Operation::Read, first_block, block_count });
 //! checker.complete_read(volume, 2, &observe_blocks(&data, 4096, volume, first_block));
 //! assert_eq!(checker.get_summary().violation_count, 0);
 //! ```

@@ -17,7 +17,7 @@ struct History {
 impl History {
     fn begin(&mut self, operation: Operation) -> u64 {
         self.last_id += 1;
-        self.checker.begin(Request {
+        self.checker.begin_request(Request {
             volume: VOLUME,
             id: self.last_id,
             operation,

@@ -142,7 +142,7 @@ impl HostProcess {
         let volume = info.uuid.as_u64_pair().0 ^ info.uuid.as_u64_pair().1;
         let request = Request { volume, id, operation, first_block, block_count };
         tracing::trace!(?request);
-        environment.monitor.checker.begin(request);
+        environment.monitor.checker.begin_request(request);
         let is_displaced_write = !operation.is_read() && self.displaced_volumes.contains(&info.uuid);
         let imposed_outcome = is_displaced_write.then_some(WriteOutcome::Rejected);
         if let Some(outcome) = imposed_outcome {

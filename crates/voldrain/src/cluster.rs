@@ -122,16 +122,20 @@ impl ClusterCommand {
             }
             Self::Status(location) => location.open_cluster()?.get_status()?,
             Self::Stop(selection) => {
-                selection.apply(async |cluster, names| cluster.stop(names).await).await?
+                selection.run_operation(async |cluster, names| cluster.stop(names).await).await?
             }
             Self::Kill(selection) => {
-                selection.apply(async |cluster, names| cluster.kill(names).await).await?
+                selection.run_operation(async |cluster, names| cluster.kill(names).await).await?
             }
             Self::Start(selection) => {
-                selection.apply(async |cluster, names| cluster.start(names).await).await?
+                selection.run_operation(async |cluster, names| cluster.start(names).await).await?
             }
-            Self::Freeze(selection) => selection.apply(async |cluster, names| cluster.freeze(names)).await?,
-            Self::Thaw(selection) => selection.apply(async |cluster, names| cluster.thaw(names)).await?,
+            Self::Freeze(selection) => {
+                selection.run_operation(async |cluster, names| cluster.freeze(names)).await?
+            }
+            Self::Thaw(selection) => {
+                selection.run_operation(async |cluster, names| cluster.thaw(names)).await?
+            }
         };
         context.output.print_rows(&statuses)
     }
@@ -145,7 +149,7 @@ impl Location {
 
 impl Selection {
     /// Returns the status of the selected daemons after `operation`.
-    async fn apply(
+    async fn run_operation(
         &self,
         operation: impl AsyncFnOnce(&LocalCluster, &[String]) -> Result<()>,
     ) -> Result<Vec<DaemonStatus>> {

@@ -97,7 +97,7 @@ impl RolloutRunner {
         let mut outage_start = None;
         loop {
             let expired_timeout = timeout.filter(|timeout| start.elapsed() >= *timeout);
-            match self.synchronize(expired_timeout.is_none()).await {
+            match self.synchronize_rollout(expired_timeout.is_none()).await {
                 Ok(()) => outage_start = None,
                 Err(error) if error.is_transient() || error.get_kind() == Some(ErrorKind::Timeout) => {
                     let outage_start = outage_start.get_or_insert_with(|| {
@@ -130,7 +130,7 @@ impl RolloutRunner {
         }
     }
 
-    async fn synchronize(&mut self, may_start_commands: bool) -> Result<(), ClientError> {
+    async fn synchronize_rollout(&mut self, may_start_commands: bool) -> Result<(), ClientError> {
         while let Some((node, action)) = self.unreported_results.front().cloned() {
             if let Some(refusal) = self.send_action(&action).await? {
                 print_message(format!("{node}: the command's result was not recorded: {refusal}"));

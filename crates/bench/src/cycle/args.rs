@@ -50,7 +50,7 @@ impl Scenario {
 pub enum Layout {
     /// A volume's replicas are in different failure domains, and waves follow the domains
     Domains,
-    /// Random and uneven, with volumes planted to have two and three replicas in each wave
+    /// Random and uneven, with some volumes that have two and three replicas in each wave
     Uneven,
 }
 

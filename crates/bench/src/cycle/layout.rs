@@ -13,8 +13,8 @@ use super::args::Layout;
 const REPLICA_COUNT: usize = 3;
 /// In an uneven layout the fullest nodes get about twice the replicas of the emptiest.
 const NODE_WEIGHTS: std::ops::Range<f64> = 0.65..1.35;
-/// The replicas inside the wave of each volume that is planted there.
-const PLANTED_OVERLAPS: [usize; 6] = [2, 2, 2, 2, 3, 3];
+/// For each wave, one volume is placed with each of these numbers of replicas inside it.
+const FORCED_OVERLAPS: [usize; 6] = [2, 2, 2, 2, 3, 3];
 
 #[derive(Clone, Debug)]
 pub struct NodeLocation {
@@ -99,11 +99,11 @@ pub fn place_replicas(
     );
     let get_weight = |_| if layout == Layout::Uneven { random.random_range(NODE_WEIGHTS) } else { 1.0 };
     let weights = WeightedIndex::new(locations.iter().map(get_weight).collect::<Vec<_>>())?;
-    let mut planted = (waves.iter().filter(|_| layout == Layout::Uneven))
-        .flat_map(|wave| PLANTED_OVERLAPS.map(|overlap| (wave, overlap)))
+    let mut forced_overlaps = (waves.iter().filter(|_| layout == Layout::Uneven))
+        .flat_map(|wave| FORCED_OVERLAPS.map(|overlap| (wave, overlap)))
         .take(volume_count / 2);
     let place_volume = |index: usize| {
-        let mut nodes: Vec<usize> = match (planted.next(), layout) {
+        let mut nodes: Vec<usize> = match (forced_overlaps.next(), layout) {
             (Some((wave, overlap)), _) => wave.choose_multiple(random, overlap).copied().collect(),
             (None, Layout::Domains) => vec![index % locations.len()],
             (None, Layout::Uneven) => Vec::new(),

@@ -24,7 +24,7 @@ use self::layout::NodeLocation;
 pub use self::report::Report;
 use self::report::{Settings, Setup};
 use self::run::Run;
-use crate::load::{Load, create_skewed_workloads};
+use crate::load::{Load, PROBE_INTERVAL, create_skewed_workloads};
 use crate::testbed::{Testbed, log_progress, run_on_testbed};
 
 const VOLUMES_PER_NODE: usize = 150;
@@ -82,7 +82,7 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
 
     log_progress("connecting the hosts");
     let start_time = Instant::now();
-    let probe_iops = (args.probes * layout::Group::ALL.len() * 200) as f64;
+    let probe_iops = (args.probes * layout::Group::ALL.len()) as f64 / PROBE_INTERVAL.as_secs_f64();
     let mut load = Load::connect(&volumes, f64::from(args.iops) + probe_iops, seed, &args.worker).await?;
     let connect_s = start_time.elapsed().as_secs_f64();
     let start_time = Instant::now();

@@ -41,7 +41,7 @@ impl Run<'_> {
         let volumes = self.list_volumes().await?;
         let nodes: Vec<String> =
             testbed.list_usable_nodes().await?.into_iter().map(|node| node.name).collect();
-        self.warm_up(&volumes, &nodes).await?;
+        self.run_warm_up(&volumes, &nodes).await?;
         self.begin_phase("rollout").await?;
         let is_finished = Cell::new(false);
         let churn = async {
@@ -100,9 +100,9 @@ impl Run<'_> {
             for node in wave.iter().cloned() {
                 client.update_rollout(&label, &RolloutAction::CommandStarted { node }).await?;
             }
-            let absence = testbed.take_down(&wave, Outage::Stop, restart).await?;
+            let active_outage = testbed.begin_outage(&wave, Outage::Stop, restart).await?;
             sleep(self.args.away).await;
-            testbed.bring_back(absence, restart).await?;
+            testbed.end_outage(active_outage, restart).await?;
             for node in wave {
                 client.update_rollout(&label, &RolloutAction::CommandSucceeded { node }).await?;
             }

@@ -104,7 +104,7 @@ impl<'a> Run<'a> {
     }
 
     /// Groups the volumes for the absence of `nodes`, moves the probes, and runs the warm-up.
-    pub async fn warm_up(&mut self, volumes: &[Volume], nodes: &[String]) -> Result<()> {
+    pub async fn run_warm_up(&mut self, volumes: &[Volume], nodes: &[String]) -> Result<()> {
         let nodes: HashSet<&str> = nodes.iter().map(String::as_str).collect();
         let groups: Vec<_> = volumes.iter().map(|volume| layout::classify_volume(volume, &nodes)).collect();
         let overlaps: Vec<_> = volumes.iter().map(|volume| layout::count_overlap(volume, &nodes)).collect();
@@ -188,7 +188,7 @@ impl<'a> Run<'a> {
     }
 
     pub async fn run_steady_load(&mut self) -> Result<()> {
-        self.warm_up(&self.list_volumes().await?, &[]).await?;
+        self.run_warm_up(&self.list_volumes().await?, &[]).await?;
         log_progress(format_args!("measuring for {:?}", self.args.duration));
         let usage_meter = self.testbed.start_usage_meter();
         self.begin_phase("steady").await?;

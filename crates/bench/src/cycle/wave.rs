@@ -49,7 +49,7 @@ impl Run<'_> {
             .then(|| self.args.victim.clone().or_else(|| choose_victim(&volumes, nodes)))
             .flatten();
         let absent_nodes: Vec<String> = nodes.iter().cloned().chain(victim.clone()).collect();
-        self.warm_up(&volumes, &absent_nodes).await?;
+        self.run_warm_up(&volumes, &absent_nodes).await?;
         let mut report = WaveReport::new(nodes, victim.clone(), &volumes);
         let initial_counts = self.sample_counts().await?;
         let label = testbed.get_name("kernel");
@@ -76,7 +76,7 @@ impl Run<'_> {
             report.retire_s = Some(start_time.elapsed().as_secs_f64());
         }
         log_step(&format!("{} for {:?}", outage.describe(), self.args.away));
-        let mut absences = vec![testbed.take_down(nodes, outage, restart).await?];
+        let mut outages = vec![testbed.begin_outage(nodes, outage, restart).await?];
         sleep(TRAILING_TIME).await;
 
         self.begin_phase("away").await?;
@@ -85,14 +85,14 @@ impl Run<'_> {
             log_step(&format!("killing {victim}"));
             self.sample_counts().await?;
             self.begin_phase("node-failure").await?;
-            absences.push(testbed.take_down(&[victim], Outage::Kill, restart).await?);
+            outages.push(testbed.begin_outage(&[victim], Outage::Kill, restart).await?);
         }
         sleep(self.args.away / 2).await;
 
         log_step("restarting and catching up");
         self.begin_phase("catch-up").await?;
         futures::future::try_join_all(
-            absences.into_iter().map(|absence| testbed.bring_back(absence, restart)),
+            outages.into_iter().map(|active_outage| testbed.end_outage(active_outage, restart)),
         )
         .await?;
         let start_time = Instant::now();

@@ -60,7 +60,7 @@ struct WorkerLink {
 }
 
 impl WorkerLink {
-    async fn call(&mut self, command: Command) -> Result<Reply> {
+    async fn send_command(&mut self, command: Command) -> Result<Reply> {
         self.channel.send(command).await.context("a load worker has exited")?;
         match self.channel.try_next().await?.context("a load worker has exited")? {
             Reply::Failed(message) => bail!("{message}"),
@@ -75,20 +75,25 @@ impl WorkerLink {
             socket.set_nodelay(true)?;
             (open_channel(socket), None)
         } else if options.is_in_process {
-            let (near_end, far_end) = tokio::io::duplex(1 << 16);
+            let (coordinator_stream, worker_stream) = tokio::io::duplex(1 << 16);
             let history_directory = options.history_dir.clone();
-            std::thread::spawn(|| serve_coordinator(history_directory, async { Ok(open_channel(far_end)) }));
-            (open_channel(near_end), None)
+            std::thread::spawn(|| {
+                serve_coordinator(history_directory, async { Ok(open_channel(worker_stream)) })
+            });
+            (open_channel(coordinator_stream), None)
         } else {
-            let (near_end, far_end) = UnixStream::pair()?;
+            let (coordinator_stream, worker_stream) = UnixStream::pair()?;
             let mut command = tokio::process::Command::new(std::env::current_exe()?);
-            command.args(["bench", "worker"]).stdin(OwnedFd::from(far_end.into_std()?)).stdout(Stdio::null());
+            command
+                .args(["bench", "worker"])
+                .stdin(OwnedFd::from(worker_stream.into_std()?))
+                .stdout(Stdio::null());
             if let Some(directory) = &options.history_dir {
                 command.arg("--history-dir").arg(directory);
             }
             let process =
                 command.process_group(0).kill_on_drop(true).spawn().context("cannot start a worker")?;
-            (open_channel(near_end), Some(process))
+            (open_channel(coordinator_stream), Some(process))
         };
         Ok(Self { channel, volume_indexes: Vec::new(), _process: process })
     }
@@ -166,9 +171,9 @@ impl Load {
             plans[index % worker_count].hosts.push(host);
             load.workers[index % worker_count].volume_indexes.extend(volume_indexes);
         }
-        load.broadcast(|_| Command::CheckVersion(PROTOCOL_VERSION)).await?;
+        load.broadcast_command(|_| Command::CheckVersion(PROTOCOL_VERSION)).await?;
         let mut plans = plans.into_iter();
-        load.broadcast(|_| Command::Connect(plans.next().expect("each worker has a plan"))).await?;
+        load.broadcast_command(|_| Command::Connect(plans.next().expect("each worker has a plan"))).await?;
         Ok(load)
     }
 
@@ -176,11 +181,14 @@ impl Load {
         self.workers.len()
     }
 
-    async fn broadcast(&mut self, mut create_command: impl FnMut(&[usize]) -> Command) -> Result<Progress> {
+    async fn broadcast_command(
+        &mut self,
+        mut create_command: impl FnMut(&[usize]) -> Command,
+    ) -> Result<Progress> {
         let calls: Vec<_> = self
             .workers
             .iter_mut()
-            .map(|worker| worker.call(create_command(&worker.volume_indexes)))
+            .map(|worker| worker.send_command(create_command(&worker.volume_indexes)))
             .collect();
         let replies = future::try_join_all(calls).await?;
         let get_progress = |reply| if let Reply::Progress(progress) = reply { Some(progress) } else { None };
@@ -188,16 +196,16 @@ impl Load {
     }
 
     pub async fn prefill_volumes(&mut self) -> Result<Progress> {
-        self.broadcast(|_| Command::Prefill).await
+        self.broadcast_command(|_| Command::Prefill).await
     }
 
     pub async fn get_progress(&mut self) -> Result<Progress> {
-        self.broadcast(|_| Command::GetProgress).await
+        self.broadcast_command(|_| Command::GetProgress).await
     }
 
     /// Returns once every worker is in the new phase.
     pub async fn begin_phase(&mut self, plan: &PhasePlan) -> Result<Progress> {
-        self.broadcast(|indexes| {
+        self.broadcast_command(|indexes| {
             let volumes = indexes.iter().filter_map(|index| plan.volumes.get(*index).copied()).collect();
             Command::BeginPhase(PhasePlan { volumes, resets_distinct_blocks: plan.resets_distinct_blocks })
         })
@@ -207,7 +215,8 @@ impl Load {
     /// Stops the load and reads back every block that was written.
     pub async fn finish(mut self) -> Result<LoadResult> {
         let replies =
-            future::try_join_all(self.workers.iter_mut().map(|worker| worker.call(Command::Finish))).await?;
+            future::try_join_all(self.workers.iter_mut().map(|worker| worker.send_command(Command::Finish)))
+                .await?;
         let mut total = LoadResult::default();
         for (worker, reply) in self.workers.iter().zip(replies) {
             let Reply::Finished(result) = reply else { bail!("a worker answered Finish with {reply:?}") };
@@ -222,7 +231,7 @@ impl Load {
             total.error_count += result.error_count;
             total.errors.extend(result.errors);
         }
-        total.errors.truncate(20);
+        total.errors.truncate(MAX_KEPT_ERRORS);
         Ok(total)
     }
 }

@@ -24,14 +24,12 @@ use voldrain_history::{
 use voldrain_types::BLOCK_SIZE;
 
 use super::meter::{PauseMeter, VolumePhaseResult, convert_to_microseconds};
-use super::protocol::{VolumePlan, WorkerResult};
+use super::protocol::{MAX_KEPT_ERRORS, PROBE_INTERVAL, VolumePlan, WorkerResult};
 use super::workload::Access;
 use super::{Pacing, PhasePlan, PhaseResult, Progress, VolumePhasePlan};
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(5);
 /// Bounds the memory of a stalled open-loop volume. Later requests wait, and keep their due times.
 const MAX_IN_FLIGHT_PER_SOURCE: u32 = 64;
-const MAX_KEPT_ERRORS: usize = 20;
 /// Bounds the interval of a workload whose rate is nearly zero.
 const MAX_ARRIVAL_INTERVAL_S: f64 = 1e6;
 

@@ -15,6 +15,6 @@ mod workload;
 pub use background::{LoadOptions, VerifiedLoad};
 pub(crate) use coordinator::{Load, WorkerOptions};
 pub(crate) use meter::{LatencyHistogram, PhaseResult, TIMELINE_INTERVAL, TimelineBucket};
-pub(crate) use protocol::{GROUP_COUNT, PhasePlan, Progress, VolumePhasePlan};
+pub(crate) use protocol::{GROUP_COUNT, PROBE_INTERVAL, PhasePlan, Progress, VolumePhasePlan};
 pub(crate) use worker::{WorkerArgs, run_worker};
 pub(crate) use workload::{Mix, Pacing, Pattern, Workload, create_skewed_workloads};

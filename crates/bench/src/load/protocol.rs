@@ -17,6 +17,10 @@ pub const PROTOCOL_VERSION: u32 = 1;
 /// Latency is recorded separately for this many groups of volumes.
 pub const GROUP_COUNT: usize = 3;
 
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(5);
+/// I/O errors after this many are counted but not kept.
+pub const MAX_KEPT_ERRORS: usize = 20;
+
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 

@@ -60,7 +60,7 @@ impl Outage {
 }
 
 /// Nodes that are down.
-pub struct Absence {
+pub struct ActiveOutage {
     outage: Outage,
     /// The run of each node before it went down.
     runs: HashMap<String, String>,
@@ -78,7 +78,7 @@ fn bind_silent_socket(address: SocketAddr) -> std::io::Result<Socket> {
     Ok(socket)
 }
 
-async fn take_down_process(
+async fn stop_process(
     cluster: &LocalCluster,
     node: &str,
     outage: Outage,
@@ -138,12 +138,12 @@ impl Testbed {
         }
     }
 
-    pub async fn take_down(
+    pub async fn begin_outage(
         &self,
         nodes: &[String],
         outage: Outage,
         options: &RestartOptions,
-    ) -> Result<Absence> {
+    ) -> Result<ActiveOutage> {
         let all_nodes = self.client.list_nodes(&NodeQuery::default()).await?.into_iter();
         let runs: HashMap<_, _> = all_nodes
             .filter(|node| nodes.contains(&node.name))
@@ -154,8 +154,7 @@ impl Testbed {
         let mut silent_sockets = Vec::new();
         if let Some(cluster) = self.get_signalled_cluster(options) {
             let sockets =
-                try_join_all(nodes.iter().map(|node| take_down_process(cluster, node, outage, options)))
-                    .await?;
+                try_join_all(nodes.iter().map(|node| stop_process(cluster, node, outage, options))).await?;
             silent_sockets.extend(sockets.into_iter().flatten());
         } else if let Some(command) = &options.stop_command {
             try_join_all(nodes.iter().map(|node| run_command(command, node, outage))).await?;
@@ -163,12 +162,12 @@ impl Testbed {
             log_progress(format_args!("waiting for you to {} {}", outage.get_name(), nodes.join(", ")));
             self.wait_for_nodes(&runs, "down", |node, has_restarted| !node.online || has_restarted).await?;
         }
-        Ok(Absence { outage, runs, silent_sockets })
+        Ok(ActiveOutage { outage, runs, silent_sockets })
     }
 
     /// Returns once the controller reports the nodes online.
-    pub async fn bring_back(&self, absence: Absence, options: &RestartOptions) -> Result<()> {
-        let Absence { outage, runs, silent_sockets } = absence;
+    pub async fn end_outage(&self, active_outage: ActiveOutage, options: &RestartOptions) -> Result<()> {
+        let ActiveOutage { outage, runs, silent_sockets } = active_outage;
         drop(silent_sockets);
         let nodes: Vec<&str> = runs.keys().map(String::as_str).collect();
         match (self.get_signalled_cluster(options), &options.start_command) {
