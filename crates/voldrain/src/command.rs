@@ -10,7 +10,8 @@ use voldrain_transport::{LogFormat, initialize_logging};
 use crate::context::Context;
 use crate::output::{OutputFormat, write_stdout};
 use crate::{
-    certificate, cluster, describe, drain, get, host, host_secret, node_maintenance, rollout, volume,
+    certificate, cluster, delete, describe, drain, get, host, host_secret, node_maintenance, recover,
+    rollout, volume,
 };
 
 const OVERVIEW: &str = "\
@@ -97,6 +98,12 @@ enum ClientCommand {
     Describe(describe::DescribeCommand),
     #[command(flatten)]
     Volume(volume::VolumeCommand),
+    /// Delete a volume, or remove a node
+    #[command(subcommand)]
+    Delete(delete::DeleteCommand),
+    /// Override a safety check after a disaster. Can lose data
+    #[command(subcommand)]
+    Recover(recover::RecoverCommand),
     #[command(flatten)]
     Drain(drain::DrainCommand),
     /// Drain, restart and uncordon nodes in waves
@@ -167,6 +174,8 @@ impl ClientCommand {
             Self::Get(command) => command.run(context).await,
             Self::Describe(command) => command.run(context).await,
             Self::Volume(command) => command.run(context).await,
+            Self::Delete(command) => command.run(context).await,
+            Self::Recover(command) => command.run(context).await,
             Self::Drain(command) => command.run(context).await,
             Self::Rollout(command) => command.run(context).await,
             Self::NodeMaintenance(command) => command.run(context).await,

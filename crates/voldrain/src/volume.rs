@@ -5,8 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context as _, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use voldrain_api::{
-    AttachRequest, Client, Condition, DetachRequest, GrowRequest, MoveRequest, RecoverRequest,
-    RecoverStoreRequest, Size, VolumeQuery, VolumeSpec,
+    AttachRequest, Client, Condition, DetachRequest, GrowRequest, MoveRequest, Size, VolumeQuery, VolumeSpec,
 };
 
 use crate::Incomplete;
@@ -44,9 +43,6 @@ pub enum VolumeCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
-    /// Delete a volume, or remove a node
-    #[command(subcommand)]
-    Delete(DeleteCommand),
     /// Enlarge a volume while it is in use
     #[command(after_help = "Example:\n  voldrain grow db-1 --size 2GiB")]
     Grow {
@@ -96,9 +92,6 @@ pub enum VolumeCommand {
         #[arg(long, conflicts_with = "volumes")]
         all: bool,
     },
-    /// Override a safety check after a disaster. Can lose data
-    #[command(subcommand)]
-    Recover(RecoverCommand),
 }
 
 #[derive(clap::Subcommand)]
@@ -108,165 +101,98 @@ pub enum CreateCommand {
         after_help = "Examples:\n  voldrain create volume db-1 --size 10GiB\n  voldrain create volume db-2 --size 64MiB --replica-nodes node-0,node-1,node-2"
     )]
     Volume {
-        name: String,
-        /// A multiple of 4KiB, such as 64MiB
-        #[arg(long, value_parser = parse_size)]
-        size: Size,
-        /// The number of full replicas [default: the length of --replica-nodes, or else 3]
-        #[arg(long, value_name = "COUNT")]
-        replicas: Option<u8>,
-        /// Where to place the replicas [default: spread over failure domains]
-        #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
-        replica_nodes: Vec<String>,
-        /// Where to place the target at first
-        #[arg(long, value_name = "NODE")]
-        target_node: Option<String>,
-        /// The fewest copies on which a write is acknowledged [default: 2, or 1 for one replica]
-        #[arg(long, value_name = "COUNT")]
-        min_copies: Option<u8>,
-        /// 512 or 4096 [default: 4096]
-        #[arg(long, value_name = "BYTES")]
-        logical_block_size: Option<u32>,
-        /// Also attach this host. May be repeated
-        #[arg(long = "host", value_name = "NQN")]
-        hosts: Vec<String>,
+        #[command(flatten)]
+        spec: SpecArguments,
         #[command(flatten)]
         wait: WaitOptions,
     },
 }
 
-#[derive(clap::Subcommand)]
-pub enum DeleteCommand {
-    /// Delete a detached volume and all its data
-    Volume {
-        name: String,
-        /// Also delete a volume that is attached. Its hosts get I/O errors
-        #[arg(long)]
-        force: bool,
-    },
-    /// Forget a node that has been evacuated and stopped
-    #[command(
-        after_help = "Example:\n  voldrain evacuate node-3\n  ssh node-3 systemctl disable --now voldrain-node\n  voldrain delete node node-3"
-    )]
-    Node {
-        name: String,
-        /// Also forget the stale replicas of a node whose disk is lost. They are rebuilt elsewhere
-        #[arg(long)]
-        force: bool,
-    },
+#[derive(clap::Args)]
+pub struct SpecArguments {
+    name: String,
+    /// A multiple of 4KiB, such as 64MiB
+    #[arg(long, value_parser = parse_size)]
+    size: Size,
+    /// The number of full replicas [default: the length of --replica-nodes, or else 3]
+    #[arg(long, value_name = "COUNT")]
+    replicas: Option<u8>,
+    /// Where to place the replicas [default: spread over failure domains]
+    #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
+    replica_nodes: Vec<String>,
+    /// Where to place the target at first
+    #[arg(long, value_name = "NODE")]
+    target_node: Option<String>,
+    /// The fewest copies on which a write is acknowledged [default: 2, or 1 for one replica]
+    #[arg(long, value_name = "COUNT")]
+    min_copies: Option<u8>,
+    /// 512 or 4096 [default: 4096]
+    #[arg(long, value_name = "BYTES")]
+    logical_block_size: Option<u32>,
+    /// Also attach this host. May be repeated
+    #[arg(long = "host", value_name = "NQN")]
+    hosts: Vec<String>,
 }
 
-#[derive(clap::Subcommand)]
-pub enum RecoverCommand {
-    /// Continue an unavailable volume from one replica, and discard the others
-    #[command(after_help = "Example:\n  voldrain recover volume db-1 --from-node node-2 --accept-data-loss")]
-    Volume {
-        name: String,
-        #[arg(long, value_name = "NODE")]
-        from_node: String,
-        /// Confirm that acknowledged writes which this replica lacks are lost
-        #[arg(long)]
-        accept_data_loss: bool,
-        #[command(flatten)]
-        wait: WaitOptions,
-    },
-    /// Continue from a control store that is, or may be, a backup
-    Store {
-        /// Confirm that changes made after the backup are not in the store
-        #[arg(long)]
-        accept_rollback: bool,
-        /// Confirm that the store is not a backup, and stop waiting for nodes to show that
-        #[arg(long, conflicts_with = "accept_rollback")]
-        assume_current: bool,
-    },
+impl From<SpecArguments> for VolumeSpec {
+    fn from(arguments: SpecArguments) -> Self {
+        Self {
+            name: arguments.name,
+            size: arguments.size,
+            replicas: arguments.replicas,
+            replica_nodes: arguments.replica_nodes,
+            target_node: arguments.target_node,
+            min_copies: arguments.min_copies,
+            logical_block_size: arguments.logical_block_size,
+            hosts: arguments.hosts,
+        }
+    }
 }
 
 impl VolumeCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = &context.create_client()?;
-        let (name, wait) = match self {
-            Self::Create(CreateCommand::Volume {
-                name,
-                size,
-                replicas,
-                replica_nodes,
-                target_node,
-                min_copies,
-                logical_block_size,
-                hosts,
-                wait,
-            }) => {
-                let spec = VolumeSpec {
-                    name,
-                    size,
-                    replicas,
-                    replica_nodes,
-                    target_node,
-                    min_copies,
-                    logical_block_size,
-                    hosts,
-                };
-                client.create_volume(&spec).await?;
-                (spec.name, wait)
+        match self {
+            Self::Create(CreateCommand::Volume { spec, wait }) => {
+                let volume = client.create_volume(&spec.into()).await?;
+                print_ready_volume(context, client, &wait, &volume.name).await
             }
             Self::Grow { volume, size, wait } => {
                 client.grow_volume(&volume, &GrowRequest { size }).await?;
-                (volume, wait)
+                print_ready_volume(context, client, &wait, &volume).await
             }
             Self::Attach { volume, host, wait } => {
                 client.attach(&volume, &AttachRequest { host_nqn: host }).await?;
                 wait_until_ready(client, &wait, vec![volume.clone()]).await?;
                 let volume = client.get_volume(&volume).await?;
-                return context.output.print(&volume, || format_rows(&volume.attachments));
+                context.output.print(&volume, || format_rows(&volume.attachments))
             }
             Self::Detach { volume, host, force, wait } => {
                 client.detach(&volume, &DetachRequest { host_nqn: host, force }).await?;
-                (volume, wait)
-            }
-            Self::Recover(RecoverCommand::Volume { name, from_node, accept_data_loss, wait }) => {
-                client.recover_volume(&name, &RecoverRequest { from_node, accept_data_loss }).await?;
-                (name, wait)
-            }
-            Self::Recover(RecoverCommand::Store { accept_rollback, assume_current }) => {
-                let summary =
-                    client.recover_store(&RecoverStoreRequest { accept_rollback, assume_current }).await?;
-                return context
-                    .output
-                    .print(&summary, || format!("the store is at revision {}", summary.revision));
+                print_ready_volume(context, client, &wait, &volume).await
             }
             Self::Move { volume, to, wait } => {
                 client.move_volume(&volume, &MoveRequest { to: to.clone() }).await?;
                 let goal = format!("volume {volume} to move to {to}");
                 wait.wait_until(client, Condition::VolumeMoved { volume: volume.clone(), node: to }, &goal)
                     .await?;
-                return context.output.print_row(&client.get_volume(&volume).await?);
+                context.output.print_row(&client.get_volume(&volume).await?)
             }
-            Self::Apply { file, dry_run, wait } => {
-                return apply_manifest(context, client, file, dry_run, wait).await;
-            }
-            Self::Delete(command) => return command.run(context, client).await,
-            Self::Verify { volumes, all } => return verify_volumes(context, client, volumes, all).await,
-        };
-        wait_until_ready(client, &wait, vec![name.clone()]).await?;
-        context.output.print_row(&client.get_volume(&name).await?)
+            Self::Apply { file, dry_run, wait } => apply_manifest(context, client, file, dry_run, wait).await,
+            Self::Verify { volumes, all } => verify_volumes(context, client, volumes, all).await,
+        }
     }
 }
 
-impl DeleteCommand {
-    async fn run(self, context: &Context, client: &Client) -> Result<()> {
-        let (kind, deletion, name) = match self {
-            Self::Volume { name, force } => (
-                "volume",
-                client.delete_volume(&name, &voldrain_api::DeleteVolumeQuery { force }).await?,
-                name,
-            ),
-            Self::Node { name, force } => {
-                ("node", client.remove_node(&name, &voldrain_api::RemoveNodeQuery { force }).await?, name)
-            }
-        };
-        let outcome = if deletion.existed { "deleted" } else { "does not exist" };
-        context.output.print(&deletion, || format!("{kind} {name:?} {outcome}"))
-    }
+/// Waits until the volume can take I/O, and prints it.
+pub async fn print_ready_volume(
+    context: &Context,
+    client: &Client,
+    wait: &WaitOptions,
+    name: &str,
+) -> Result<()> {
+    wait_until_ready(client, wait, vec![name.to_owned()]).await?;
+    context.output.print_row(&client.get_volume(name).await?)
 }
 
 async fn wait_until_ready(client: &Client, wait: &WaitOptions, volumes: Vec<String>) -> Result<()> {

@@ -8,6 +8,7 @@ mod layout;
 mod report;
 mod rollout;
 mod run;
+mod statistics;
 mod text;
 mod wave;
 

@@ -14,6 +14,7 @@ use super::args::{CycleArgs, Scenario};
 use super::counters::{CounterSampler, Counts};
 use super::layout::{self, Group};
 use super::report::{Report, Settings, Setup, WaveReport};
+use super::statistics::summarize_phases;
 use crate::load::{Load, PhasePlan, VolumePhasePlan, Workload};
 use crate::testbed::{DaemonUsage, Testbed, log_progress};
 
@@ -224,7 +225,7 @@ impl<'a> Run<'a> {
             daemon_usage: self.daemon_usage,
             waves: self.waves,
             failures: self.failures,
-            measurements: super::report::summarize_phases(&self.phases, &result.phases),
+            measurements: summarize_phases(&self.phases, &result.phases),
             io_error_count: result.error_count,
             history: result.summary.clone(),
             settings,

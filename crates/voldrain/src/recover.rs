@@ -1,0 +1,49 @@
+//! `recover`: the operator's overrides of the checks that protect data.
+
+use anyhow::Result;
+use voldrain_api::{RecoverRequest, RecoverStoreRequest};
+
+use crate::context::{Context, WaitOptions};
+use crate::volume::print_ready_volume;
+
+#[derive(clap::Subcommand)]
+pub enum RecoverCommand {
+    /// Continue an unavailable volume from one replica, and discard the others
+    #[command(after_help = "Example:\n  voldrain recover volume db-1 --from-node node-2 --accept-data-loss")]
+    Volume {
+        name: String,
+        #[arg(long, value_name = "NODE")]
+        from_node: String,
+        /// Confirm that acknowledged writes which this replica lacks are lost
+        #[arg(long)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Continue from a control store that is, or may be, a backup
+    Store {
+        /// Confirm that changes made after the backup are not in the store
+        #[arg(long)]
+        accept_rollback: bool,
+        /// Confirm that the store is not a backup, and stop waiting for nodes to show that
+        #[arg(long, conflicts_with = "accept_rollback")]
+        assume_current: bool,
+    },
+}
+
+impl RecoverCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = &context.create_client()?;
+        match self {
+            Self::Volume { name, from_node, accept_data_loss, wait } => {
+                client.recover_volume(&name, &RecoverRequest { from_node, accept_data_loss }).await?;
+                print_ready_volume(context, client, &wait, &name).await
+            }
+            Self::Store { accept_rollback, assume_current } => {
+                let summary =
+                    client.recover_store(&RecoverStoreRequest { accept_rollback, assume_current }).await?;
+                context.output.print(&summary, || format!("the store is at revision {}", summary.revision))
+            }
+        }
+    }
+}
