@@ -67,7 +67,8 @@ async fn write_fixture(path: &Path) {
     write_block(3, BLOCK_VALUES[3]).await;
     workspace.run_ok("cluster down --dir cluster").await;
 
-    let mut archive = tar::Builder::new(GzEncoder::new(File::create(path).unwrap(), Compression::best()));
+    let file = File::create_new(path).expect("the fixture of a release is never replaced");
+    let mut archive = tar::Builder::new(GzEncoder::new(file, Compression::best()));
     archive.mode(tar::HeaderMode::Deterministic);
     for daemon in workspace.open_cluster().get_daemons() {
         archive.append_dir_all(format!("{}/data", daemon.name), daemon.get_data_directory()).unwrap();
