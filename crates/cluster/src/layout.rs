@@ -65,7 +65,7 @@ impl Daemon {
         }
     }
 
-    pub(crate) fn get_config_path(&self) -> PathBuf {
+    pub fn get_config_path(&self) -> PathBuf {
         self.directory.join("config.toml")
     }
 
