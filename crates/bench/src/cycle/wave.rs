@@ -1,5 +1,6 @@
 //! The scenarios that take waves of nodes away and bring them back.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
@@ -16,17 +17,23 @@ use crate::testbed::{Outage, log_progress};
 /// Hosts follow a change after the controller has seen it, so a phase runs on for this long.
 const TRAILING_TIME: Duration = Duration::from_millis(200);
 
-/// Returns the node outside `wave` that is the last replica of the fewest volumes while `wave` is away.
+/// Returns the node outside `wave` that is the last replica of the fewest volumes while `wave` is away,
+/// and among those the one with the most targets.
 fn choose_victim(volumes: &[Volume], wave: &[String]) -> Option<String> {
     let wave: HashSet<&str> = wave.iter().map(String::as_str).collect();
-    let mut dependent_counts = BTreeMap::<&str, usize>::new();
+    let mut counts = BTreeMap::<&str, (usize, usize)>::new();
     for volume in volumes {
         let is_last_replica = count_overlap(volume, &wave) + 1 == volume.replicas.len();
         for replica in volume.replicas.iter().filter(|replica| !wave.contains(&*replica.node)) {
-            *dependent_counts.entry(&replica.node).or_default() += usize::from(is_last_replica);
+            let (dependent_count, target_count) = counts.entry(&replica.node).or_default();
+            *dependent_count += usize::from(is_last_replica);
+            *target_count += usize::from(replica.node == volume.target_node);
         }
     }
-    dependent_counts.into_iter().min_by_key(|(_, count)| *count).map(|(node, _)| node.to_owned())
+    let victim = counts
+        .into_iter()
+        .min_by_key(|&(_, (dependent_count, target_count))| (dependent_count, Reverse(target_count)));
+    victim.map(|(node, _)| node.to_owned())
 }
 
 impl Run<'_> {
