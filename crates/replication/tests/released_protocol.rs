@@ -1,0 +1,110 @@
+//! Every message of protocol version 1, against the bytes that release 0.1.0 sends. The encoding follows
+//! the order of fields and variants, also of the storage types that the messages contain.
+
+use std::fmt::Debug;
+
+use bytes::{Bytes, BytesMut};
+use voldrain_replication::WireMessage;
+use voldrain_replication::message::*;
+use voldrain_storage::{Entry, Extent, ExtentContent, Operation, ScanMode, ScanResult};
+use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
+
+const ADDRESS: Address = Address { volume: VolumeId(1), replica: ReplicaId(1 << 40), epoch: Epoch(3) };
+
+fn build_position(sequence: u64) -> Position {
+    Position { epoch: Epoch(4), sequence: SequenceNumber(sequence) }
+}
+
+fn build_entries() -> [Entry; 3] {
+    let operations = [
+        Operation::StartEpoch,
+        Operation::Write { first_block: 5, data: Bytes::from(vec![6; BLOCK_SIZE]) },
+        Operation::Zero { first_block: 7, block_count: 8 },
+    ];
+    operations.map(|operation| Entry { position: build_position(9), operation })
+}
+
+fn build_requests() -> Vec<Request> {
+    let mut bodies = vec![
+        SessionRequest::Open(OpenMode::Describe),
+        SessionRequest::Open(OpenMode::ReturnTail),
+        SessionRequest::Open(OpenMode::ResumeAt(build_position(10))),
+        SessionRequest::Resume { keep_through: SequenceNumber(11), verified_at: SequenceNumber(12) },
+        SessionRequest::Skip {
+            to: build_position(13),
+            delta_start: Some(build_position(14)),
+            known_committed: vec![build_position(15)],
+            verified_at: SequenceNumber(16),
+        },
+        SessionRequest::Commit(SequenceNumber(17)),
+        SessionRequest::Close,
+        SessionRequest::ReleaseLease,
+    ];
+    bodies
+        .extend(build_entries().map(|entry| SessionRequest::Append { entry, committed: SequenceNumber(18) }));
+    let changes = ScanMode::Changes { after: SequenceNumber(19), through: SequenceNumber(20) };
+    let scans = [changes, ScanMode::Contents, ScanMode::Checksums].map(|mode| Request::Scan {
+        address: ADDRESS,
+        tag: 21,
+        scan: ScanRequest { blocks: 22..u64::MAX, mode, known_committed: build_position(23), max_bytes: 24 },
+    });
+    (bodies.into_iter().map(|body| Request::Session { address: ADDRESS, session: SessionId(25), body }))
+        .chain(scans)
+        .chain([Request::Barrier(26), Request::Handoff { volume: VolumeId(27), epoch: Epoch(28) }])
+        .collect()
+}
+
+fn build_replies() -> Vec<Reply> {
+    let summaries = [0, 1, 2].map(|flag_index| LogSummary {
+        committed: build_position(10),
+        tail_positions: vec![build_position(11)],
+        tail_entries: vec![build_entries()[flag_index].clone()],
+        has_gaps: flag_index == 0,
+        is_verified: flag_index == 1,
+        is_resumed: flag_index == 2,
+    });
+    let revocations =
+        [Revocation::Fenced, Revocation::UnknownReplica, Revocation::StorageFailed, Revocation::Superseded];
+    let mut bodies = vec![
+        SessionReply::Durable(SequenceNumber(12)),
+        SessionReply::Complete { delta_start: Some(build_position(13)) },
+        SessionReply::Contended,
+    ];
+    bodies.extend(summaries.map(|summary| SessionReply::Opened(Box::new(summary))));
+    bodies.extend(revocations.map(SessionReply::Revoked));
+    let contents = [
+        ExtentContent::Data(Bytes::from(vec![14; BLOCK_SIZE])),
+        ExtentContent::Zeros,
+        ExtentContent::Checksums(vec![u32::MAX]),
+        ExtentContent::Corrupt,
+    ];
+    let extents =
+        contents.map(|content| Extent { blocks: 15..16, stamp: SequenceNumber(17), content }).into();
+    let scan =
+        ScanReply { result: ScanResult { extents, next_block: 18 }, covered_through: SequenceNumber(19) };
+    (bodies.into_iter().map(|body| Reply::Session { volume: VolumeId(20), session: SessionId(21), body }))
+        .chain([Some(scan), None].map(|result| Reply::Scan { tag: 22, result }))
+        .chain([Reply::Barrier(23), Reply::LeasedBarrier(24)])
+        .chain([Reply::HandoffFinished { volume: VolumeId(25), epoch: Epoch(26) }])
+        .collect()
+}
+
+fn check_encoding<Message: WireMessage + Debug + PartialEq>(messages: Vec<Message>, released_bytes: &[u8]) {
+    let (mut input, mut output) = (BytesMut::from(released_bytes), BytesMut::new());
+    for message in messages {
+        assert_eq!(Message::decode(&mut input).unwrap().as_ref(), Some(&message));
+        let payload = message.encode(&mut output);
+        output.extend_from_slice(&payload.unwrap_or_default());
+    }
+    assert!(output == released_bytes, "the encoding differs from that of the release");
+}
+
+#[test]
+fn requests_have_the_encoding_of_version_1() {
+    check_encoding(build_requests(), include_bytes!("fixtures/version-1-requests.bin"));
+}
+
+#[test]
+fn replies_have_the_encoding_of_version_1() {
+    check_encoding(build_replies(), include_bytes!("fixtures/version-1-replies.bin"));
+}
