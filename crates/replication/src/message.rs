@@ -42,6 +42,21 @@ pub enum Request {
     },
 }
 
+impl Request {
+    /// Returns the reply of a node that does not have the replica, if the sender waits for one.
+    pub(crate) fn build_refusal(&self) -> Option<Reply> {
+        match *self {
+            Self::Session { address, session, body: SessionRequest::Open(_) } => {
+                let body = SessionReply::Revoked(Revocation::UnknownReplica);
+                Some(Reply::Session { volume: address.volume, session, body })
+            }
+            Self::Handoff { volume, epoch } => Some(Reply::HandoffFinished { volume, epoch }),
+            Self::Scan { tag, .. } => Some(Reply::Scan { tag, result: None }),
+            Self::Session { .. } | Self::Barrier(_) => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SessionRequest {
     /// Fences older epochs and starts a session.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use voldrain_storage::ExtentContent;
 use voldrain_types::control::Assignment;
 use voldrain_types::{
-    Epoch, HostError, HostRequest, Member, NodeId, PathState, ReplicaStatus, Timestamp, VolumeRecord,
+    Epoch, HostError, HostRequest, Member, NodeId, PathState, ReplicaStatus, Timestamp, VolumeId,
+    VolumeRecord,
 };
 
 use crate::catch_up::CatchUp;
@@ -73,7 +74,14 @@ impl Volume {
         }
     }
 
-    fn split<'a>(&'a mut self, context: &'a mut Context) -> (&'a mut Option<Box<Target>>, Scope<'a>) {
+    /// Adds this volume to `woken_volumes`, unless it is there.
+    pub fn mark_woken(&mut self, woken_volumes: &mut Vec<VolumeId>) {
+        if !std::mem::replace(&mut self.is_woken, true) {
+            woken_volumes.push(self.record.id);
+        }
+    }
+
+    fn split_borrow<'a>(&'a mut self, context: &'a mut Context) -> (&'a mut Option<Box<Target>>, Scope<'a>) {
         let Self { target, replica, catch_up, path_state, .. } = self;
         (target, Scope { context, replica, catch_up, path_state })
     }
@@ -84,7 +92,7 @@ impl Volume {
         context: &mut Context,
         action: impl FnOnce(&mut Target, &mut Scope) -> T,
     ) -> Option<T> {
-        let (target, mut scope) = self.split(context);
+        let (target, mut scope) = self.split_borrow(context);
         target.as_mut().map(|target| action(target, &mut scope))
     }
 
@@ -141,7 +149,7 @@ impl Volume {
             let is_own_run = record.target_run == context.config.run
                 || !context.config.has_safeguard(Safeguard::EpochPerRun);
             if record.target_node == context.node && is_own_run {
-                let (target, mut scope) = self.split(context);
+                let (target, mut scope) = self.split_borrow(context);
                 *target = Some(Box::new(Target::start(&mut scope, record.clone())));
             }
         }
@@ -157,7 +165,7 @@ impl Volume {
     pub fn shut_down(&mut self, context: &mut Context, revocation: Revocation) {
         self.with_target(context, Target::stop);
         self.prepare_barrier = None;
-        self.split(context).1.set_path_state(PathState::Inaccessible);
+        self.split_borrow(context).1.set_path_state(PathState::Inaccessible);
         self.replica.revoke_session(context, revocation);
         self.replica.is_failed = true;
         self.replica.has_status_change = true;
@@ -238,7 +246,7 @@ impl Volume {
             None if self.is_prepared(context) => PathState::NonOptimized,
             None => PathState::Inaccessible,
         };
-        self.split(context).1.set_path_state(state);
+        self.split_borrow(context).1.set_path_state(state);
         deadline.flatten()
     }
 

@@ -6,8 +6,8 @@
 use voldrain_storage::ReplicaStore;
 
 use super::Engine;
-use crate::message::{Revocation, SessionReply, SessionRequest};
-use crate::{ConnectionId, Reply, Request};
+use crate::message::SessionRequest;
+use crate::{ConnectionId, Request};
 
 impl<Store: ReplicaStore + 'static> Engine<Store> {
     pub(super) fn is_permitted(&self, connection: ConnectionId, request: &Request) -> bool {
@@ -33,20 +33,5 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             Some(_) => member.is_full(),
             None => true,
         })
-    }
-
-    /// Answers as if the volume were not here. A new member retries until its record has arrived.
-    pub(super) fn refuse_request(&mut self, connection: ConnectionId, request: Request) {
-        let reply = match request {
-            Request::Session { address, session, body: SessionRequest::Open(_) } => Reply::Session {
-                volume: address.volume,
-                session,
-                body: SessionReply::Revoked(Revocation::UnknownReplica),
-            },
-            Request::Handoff { volume, epoch } => Reply::HandoffFinished { volume, epoch },
-            Request::Scan { tag, .. } => Reply::Scan { tag, result: None },
-            Request::Session { .. } | Request::Barrier(_) => return,
-        };
-        self.context.send_reply(connection, reply);
     }
 }

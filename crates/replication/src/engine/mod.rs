@@ -100,10 +100,13 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         action: impl FnOnce(&mut Volume, &mut Context) -> T,
     ) -> Option<T> {
         let volume = self.volumes.get_mut(&id)?;
-        if !std::mem::replace(&mut volume.is_woken, true) {
-            self.woken_volumes.push(id);
-        }
+        volume.mark_woken(&mut self.woken_volumes);
         Some(action(volume, &mut self.context))
+    }
+
+    /// Has `process` act on the volume, if it is here.
+    fn wake_volume(&mut self, id: VolumeId) {
+        self.with_volume(id, |_, _| ());
     }
 
     /// Calls `action` with each volume that has a member on `node`.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use voldrain_storage::{ReplicaStore, StoreEvent};
-use voldrain_types::Timestamp;
+use voldrain_types::{ReplicaId, Timestamp};
 
 use super::Engine;
 use crate::context::Context;
@@ -33,7 +33,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
     pub fn process(&mut self, now: Timestamp) {
         self.context.now = now;
         while let Some(id) = self.context.deferred_readers.pop() {
-            self.with_volume(id, |_, _| ());
+            self.wake_volume(id);
         }
         self.process_store_events();
         self.retry_lease_waiters();
@@ -47,7 +47,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         loop {
             self.advance_woken_volumes();
             for id in self.copy_scheduler.start_copies(&mut self.context, &mut self.volumes) {
-                self.with_volume(id, |_, _| ());
+                self.wake_volume(id);
             }
             self.process_store_events();
             self.process_local_messages();
@@ -138,36 +138,36 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
                         Reply::Scan { tag: scan.request_tag, result: Some(reply) },
                     );
                 }
-                StoreEvent::Failed { replica, reason } => {
-                    tracing::error!(%replica, reason, "replica failed");
-                    match self
-                        .volumes
-                        .values()
-                        .find(|volume| volume.replica.id == replica)
-                        .map(|volume| volume.record.id)
-                    {
-                        Some(id) => {
-                            _ = self.with_volume(id, |volume, context| {
-                                volume.shut_down(context, Revocation::StorageFailed)
-                            })
-                        }
-                        None => _ = self.failed_replicas.insert(replica),
-                    }
-                }
+                StoreEvent::Failed { replica, reason } => self.handle_replica_failure(replica, &reason),
             }
+        }
+    }
+
+    fn handle_replica_failure(&mut self, replica: ReplicaId, reason: &str) {
+        tracing::error!(%replica, reason, "replica failed");
+        if let Some((&id, _)) = self.volumes.iter().find(|(_, volume)| volume.replica.id == replica) {
+            self.with_volume(id, |volume, context| volume.shut_down(context, Revocation::StorageFailed));
+        } else {
+            self.failed_replicas.insert(replica);
         }
     }
 
     fn handle_tick(&mut self) {
         for id in std::mem::take(&mut self.ticking_volumes) {
             let Some(volume) = self.volumes.get_mut(&id) else { continue };
-            volume.is_ticking = volume.handle_tick(&mut self.context);
-            if volume.is_ticking || volume.needs_advance() {
+            volume.is_ticking = false;
+            if volume.handle_tick(&mut self.context) || volume.needs_advance() {
                 // `advance_woken_volumes` lists it for the next tick.
-                volume.is_ticking = false;
-                self.with_volume(id, |_, _| ());
+                self.wake_volume(id);
             }
         }
+        self.apply_link_timeouts();
+        if std::mem::take(&mut self.are_links_outdated) {
+            self.update_standing_links();
+        }
+    }
+
+    fn apply_link_timeouts(&mut self) {
         let Context { now, resumed_at, .. } = self.context;
         if now >= self.next_probe {
             self.next_probe = now + PROBE_INTERVAL;
@@ -190,16 +190,16 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             self.context.outputs.push_back(Output::Disconnect(key));
             self.handle_link_down(now, key);
         }
-        if std::mem::take(&mut self.are_links_outdated) {
-            let links = &self.context.links;
-            let keys = (self.shared_volumes.iter())
-                .flat_map(|(node, volumes)| {
-                    volumes.iter().map(|id| links.get_key(*node, *id, LinkClass::Live))
-                })
-                .collect();
-            for key in self.context.links.set_standing_links(now, &keys) {
-                self.close_link(key);
-            }
+    }
+
+    /// Keeps a live link to exactly the shards that share a volume with this one.
+    fn update_standing_links(&mut self) {
+        let links = &self.context.links;
+        let keys = (self.shared_volumes.iter())
+            .flat_map(|(node, volumes)| volumes.iter().map(|id| links.get_key(*node, *id, LinkClass::Live)))
+            .collect();
+        for key in self.context.links.set_standing_links(self.context.now, &keys) {
+            self.close_link(key);
         }
     }
 }

@@ -5,8 +5,9 @@ use voldrain_types::{HostError, HostRequest, NodeId, Timestamp, VolumeId};
 
 use super::Engine;
 use crate::lease::HONOURED_DURATION;
-use crate::message::{Revocation, ScanReply, SessionReply, SessionRequest};
+use crate::message::ScanReply;
 use crate::target::Target;
+use crate::volume::Scope;
 use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply, Request};
 
 impl<Store: ReplicaStore + 'static> Engine<Store> {
@@ -81,52 +82,61 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         self.context.granted_leases.remove(&connection);
     }
 
+    /// A request that is not permitted is refused as if the volume were not here, so a new member retries
+    /// until its record has arrived.
     pub fn handle_request(&mut self, now: Timestamp, connection: ConnectionId, request: Request) {
         self.context.now = now;
-        if !self.is_permitted(connection, &request) {
-            return self.refuse_request(connection, request);
+        let refusal = request.build_refusal();
+        let is_accepted =
+            self.is_permitted(connection, &request) && self.dispatch_request(connection, request);
+        if let Some(reply) = refusal.filter(|_| !is_accepted) {
+            self.context.send_reply(connection, reply);
         }
-        let refusal = match request {
-            Request::Barrier(barrier) if self.context.config.has_read_leases => {
-                self.context.granted_leases.insert(connection, now + HONOURED_DURATION);
-                Some(Reply::LeasedBarrier(barrier))
+    }
+
+    /// Returns false if nothing here will answer `request`.
+    fn dispatch_request(&mut self, connection: ConnectionId, request: Request) -> bool {
+        let is_accepted = match request {
+            Request::Barrier(barrier) => {
+                self.answer_barrier(connection, barrier);
+                return true;
             }
-            Request::Barrier(barrier) => Some(Reply::Barrier(barrier)),
             Request::Session { address, session, body } => {
-                let is_open = matches!(body, SessionRequest::Open(_));
-                let is_known = self.with_volume(address.volume, |volume, context| {
+                self.with_volume(address.volume, |volume, context| {
                     let is_known = volume.replica.id == address.replica;
                     if is_known {
                         volume.replica.handle_request(context, connection, address.epoch, session, body);
                     }
                     is_known
-                });
-                let body = SessionReply::Revoked(Revocation::UnknownReplica);
-                (is_open && is_known != Some(true)).then_some(Reply::Session {
-                    volume: address.volume,
-                    session,
-                    body,
                 })
             }
-            Request::Handoff { volume, epoch } => {
-                let is_pending = self.with_volume(volume, |volume, context| {
-                    volume.get_target_epoch().filter(|target_epoch| *target_epoch < epoch)?;
-                    volume
-                        .with_target(context, |target, scope| target.handle_handoff(scope, connection, epoch))
-                });
-                is_pending.flatten().is_none().then_some(Reply::HandoffFinished { volume, epoch })
-            }
-            Request::Scan { address, tag, scan } => {
-                let is_started = self.with_volume(address.volume, |volume, context| {
-                    volume.replica.id == address.replica
-                        && volume.replica.serve_scan(context, connection, address.epoch, tag, scan)
-                });
-                (is_started != Some(true)).then_some(Reply::Scan { tag, result: None })
-            }
+            Request::Handoff { volume, epoch } => self.with_volume(volume, |volume, context| {
+                let has_older_target =
+                    volume.get_target_epoch().is_some_and(|target_epoch| target_epoch < epoch);
+                if has_older_target {
+                    volume.with_target(context, |target, scope| {
+                        target.handle_handoff(scope, connection, epoch)
+                    });
+                }
+                has_older_target
+            }),
+            Request::Scan { address, tag, scan } => self.with_volume(address.volume, |volume, context| {
+                volume.replica.id == address.replica
+                    && volume.replica.serve_scan(context, connection, address.epoch, tag, scan)
+            }),
         };
-        if let Some(reply) = refusal {
-            self.context.send_reply(connection, reply);
-        }
+        is_accepted.unwrap_or(false)
+    }
+
+    fn answer_barrier(&mut self, connection: ConnectionId, barrier: u64) {
+        let context = &mut self.context;
+        let reply = if context.config.has_read_leases {
+            context.granted_leases.insert(connection, context.now + HONOURED_DURATION);
+            Reply::LeasedBarrier(barrier)
+        } else {
+            Reply::Barrier(barrier)
+        };
+        context.send_reply(connection, reply);
     }
 
     pub fn handle_reply(&mut self, now: Timestamp, key: LinkKey, reply: Reply) {
@@ -138,20 +148,12 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         match reply {
             Reply::Barrier(barrier) | Reply::LeasedBarrier(barrier) => {
                 let Some(key) = link else { return };
-                self.context.links.handle_barrier_reply(
-                    key,
-                    barrier,
-                    matches!(reply, Reply::LeasedBarrier(_)),
-                    |id| {
-                        if self
-                            .volumes
-                            .get_mut(&id)
-                            .is_some_and(|volume| !std::mem::replace(&mut volume.is_woken, true))
-                        {
-                            self.woken_volumes.push(id);
-                        }
-                    },
-                );
+                let has_lease = matches!(reply, Reply::LeasedBarrier(_));
+                self.context.links.handle_barrier_reply(key, barrier, has_lease, |id| {
+                    if let Some(volume) = self.volumes.get_mut(&id) {
+                        volume.mark_woken(&mut self.woken_volumes);
+                    }
+                });
             }
             Reply::Session { volume, session, body } => {
                 self.with_target(volume, |target, scope| target.handle_session_reply(scope, session, body));
@@ -163,11 +165,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         }
     }
 
-    pub(super) fn with_target(
-        &mut self,
-        id: VolumeId,
-        action: impl FnOnce(&mut Target, &mut crate::volume::Scope),
-    ) {
+    pub(super) fn with_target(&mut self, id: VolumeId, action: impl FnOnce(&mut Target, &mut Scope)) {
         self.with_volume(id, |volume, context| volume.with_target(context, action));
     }
 

@@ -45,7 +45,7 @@ impl Target {
     /// Chooses the most advanced log among the members that have answered, once they are enough.
     pub(super) fn try_choose_log(&mut self, scope: &mut Scope) {
         let summaries: Vec<Option<&LogSummary>> = self
-            .iter_voters()
+            .iter_candidate_sessions()
             .map(|session| match &session.state {
                 SessionState::Described(summary) => Some(&**summary),
                 _ => None,
@@ -53,17 +53,18 @@ impl Target {
             .collect();
         let have_all_answered = summaries.iter().all(Option::is_some);
         let answers = summaries.iter().flatten();
-        let witnesses =
+        let usable_logs =
             answers.clone().filter(|summary| !summary.has_gaps && summary.get_last_position().sequence.0 > 0);
         // At most one disk is old or empty, so one of any two members has every acknowledged write.
         // Only a single-replica volume trusts a restarted replica alone.
         let is_conclusive = if have_all_answered {
             let is_comparable = summaries.len() >= 2 || self.record.replica_count == 1;
-            witnesses.clone().any(|summary| is_comparable || summary.is_verified)
+            usable_logs.clone().any(|summary| is_comparable || summary.is_verified)
                 || !self.record.is_initialized
         } else {
             !self.record.requires_full_comparison
-                && (witnesses.clone().count() >= 2 || witnesses.clone().any(|summary| summary.is_verified))
+                && (usable_logs.clone().count() >= 2
+                    || usable_logs.clone().any(|summary| summary.is_verified))
         };
         let Some(source) =
             answers.max_by_key(|summary| summary.get_last_position()).filter(|_| is_conclusive)
@@ -101,7 +102,7 @@ impl Target {
     }
 
     /// Returns the members whose logs may be chosen.
-    fn iter_voters(&self) -> impl Iterator<Item = &Session> {
+    fn iter_candidate_sessions(&self) -> impl Iterator<Item = &Session> {
         self.sessions
             .iter()
             .filter(|session| session.member.role.is_required() || self.record.requires_full_comparison)
@@ -111,6 +112,10 @@ impl Target {
         let is_settled = |session: &Session| {
             session.failure.is_some() || matches!(session.state, SessionState::Described(_))
         };
-        if self.iter_voters().all(is_settled) { TargetPhase::Unverified } else { TargetPhase::Activating }
+        if self.iter_candidate_sessions().all(is_settled) {
+            TargetPhase::Unverified
+        } else {
+            TargetPhase::Activating
+        }
     }
 }

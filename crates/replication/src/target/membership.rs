@@ -1,4 +1,4 @@
-//! Follows the record's members, and judges their health for the controller (I4).
+//! Follows the record's members, and assesses their health for the controller (I4).
 //!
 //! The target never drops a member on its own. It waits for every member that the store may require,
 //! and reports which of them keep it waiting.
@@ -22,7 +22,7 @@ const SLOW_LATENCY_FACTOR: u32 = 10;
 /// On a quiet volume, two unrelated latency spikes can be consecutive samples `slow_duration` apart.
 const MIN_SLOW_SAMPLE_COUNT: u8 = 8;
 /// How many times `slow_duration` a member that was dropped as slow waits to be awaited again.
-const SLOW_QUARANTINE_FACTOR: u32 = 6;
+const SLOW_EXCLUSION_FACTOR: u32 = 6;
 
 impl Target {
     /// Follows a record of this target's epoch.
@@ -77,7 +77,7 @@ impl Target {
             SessionReply::Durable(sequence) => {
                 self.has_status_change |= !session.member.role.is_required();
                 if session.handle_durable(now, sequence) {
-                    self.judge_latency(scope, index);
+                    self.check_latency(scope, index);
                 }
                 return;
             }
@@ -104,7 +104,7 @@ impl Target {
     }
 
     /// Updates the health of `self.sessions[index]` from the latency just measured.
-    fn judge_latency(&mut self, scope: &mut Scope, index: usize) {
+    fn check_latency(&mut self, scope: &mut Scope, index: usize) {
         let (config, now) = (&scope.context.config, scope.context.now);
         let latency = self.sessions[index].latency;
         let is_much_faster =
@@ -118,8 +118,8 @@ impl Target {
             && session.slow_since.is_some_and(|since| now > since + config.slow_duration);
         let failure = (is_persistently_slow && session.is_awaited()).then_some(FailureReason::Slow);
         if failure.is_some() {
-            self.quarantine =
-                Some((session.member.replica, now + config.slow_duration * SLOW_QUARANTINE_FACTOR));
+            self.excluded_member =
+                Some((session.member.replica, now + config.slow_duration * SLOW_EXCLUSION_FACTOR));
         }
         self.has_status_change |= session.failure != failure;
         session.failure = failure;
@@ -136,14 +136,14 @@ impl Target {
             awaited_sessions.clone().map(|session| session.latency).max().unwrap_or_default();
         let is_blocked =
             awaited_sessions.clone().any(|session| session.failure.is_some() || !session.is_complete);
-        self.quarantine.take_if(|(_, until)| context.now >= *until);
+        self.excluded_member.take_if(|(_, until)| context.now >= *until);
         for session in self.sessions.iter_mut().filter(|session| session.member.role == Role::Syncing) {
-            let is_quarantined =
-                self.quarantine.is_some_and(|(replica, _)| replica == session.member.replica);
+            let is_excluded =
+                self.excluded_member.is_some_and(|(replica, _)| replica == session.member.replica);
             let keeps_up = session.durable >= self.log.committed.sequence
                 || session.latency < context.config.slow_latency.min(awaited_latency * 4);
             let is_healthy = session.is_complete && session.failure.is_none();
-            if !session.is_awaited() && is_healthy && keeps_up && (is_blocked || !is_quarantined) {
+            if !session.is_awaited() && is_healthy && keeps_up && (is_blocked || !is_excluded) {
                 session.provisional_version = Some(self.record.membership_version);
             }
         }

@@ -54,7 +54,7 @@ pub(crate) struct Target {
     /// Where to report that the writes in flight have finished.
     handoff_requester: Option<(ConnectionId, Epoch)>,
     /// A member that was reported slow, and until when it is not awaited again.
-    quarantine: Option<(ReplicaId, Timestamp)>,
+    excluded_member: Option<(ReplicaId, Timestamp)>,
     committed_at: Timestamp,
     contended_until: Timestamp,
     pub has_status_change: bool,
@@ -80,7 +80,7 @@ impl Target {
             is_stalled: false,
             is_handing_off: false,
             handoff_requester: None,
-            quarantine: None,
+            excluded_member: None,
             committed_at: context.now,
             contended_until: Timestamp::ZERO,
             has_status_change: true,
@@ -341,7 +341,7 @@ impl Target {
             }
             is_waiting |= session.sent_committed < committed;
         }
-        self.has_status_change |= self.quarantine.is_some();
-        is_waiting || self.quarantine.is_some()
+        self.has_status_change |= self.excluded_member.is_some();
+        is_waiting || self.excluded_member.is_some()
     }
 }

@@ -1,0 +1,215 @@
+//! Copies blocks into a replica: to fill its gaps (resync, rebuild and restore), to repair blocks that
+//! failed a checksum, and to backfill a delta.
+//!
+//! Only committed blocks are copied, and the store keeps whichever version has the higher stamp. So
+//! copies need no ordering with live writes, and any member that covers a gap can be the source.
+
+mod sources;
+mod task;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use voldrain_storage::{ALL_BLOCKS, Extent, LogIndex, Record, ReplicaState};
+use voldrain_types::{Member, ReplicaId, Role, Timestamp, VolumeRecord};
+
+use self::sources::SourceHistory;
+use self::task::Task;
+use crate::context::Context;
+use crate::message::ScanReply;
+use crate::replica::Replica;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Further corrupt ranges are found again by the next read or verification.
+const MAX_REPAIR_COUNT: usize = 1024;
+
+/// A scan whose reply has yet to arrive.
+struct PendingCopy {
+    tag: u64,
+    task: Task,
+    source: ReplicaId,
+    destination: ReplicaId,
+    first_block: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct CatchUp {
+    copy: Option<PendingCopy>,
+    /// Gaps are filled from this block on, so that a corrupt block does not delay the later ones.
+    first_gap_block: u64,
+    repairs: VecDeque<Range<u64>>,
+    is_backfilling: bool,
+    /// What a backfill has yet to copy. It is no gap, because the delta stays complete and required
+    /// meanwhile, so a restart begins again.
+    backfill_ranges: VecDeque<Range<u64>>,
+    sources: SourceHistory,
+    retry_delay: Duration,
+    pub retry_at: Timestamp,
+}
+
+impl CatchUp {
+    pub fn request_repair(&mut self, blocks: Range<u64>) {
+        if self.repairs.iter().any(|repair| repair.start <= blocks.start && blocks.end <= repair.end) {
+            return;
+        }
+        let is_full = self.repairs.len() >= MAX_REPAIR_COUNT;
+        match self.repairs.back_mut() {
+            Some(last) if last.end == blocks.start => last.end = blocks.end,
+            _ if is_full => {}
+            _ => self.repairs.push_back(blocks),
+        }
+    }
+
+    pub fn set_backfilling(&mut self, is_backfilling: bool) {
+        self.is_backfilling = is_backfilling;
+        if is_backfilling && self.backfill_ranges.is_empty() {
+            self.backfill_ranges.push_back(ALL_BLOCKS);
+        }
+    }
+
+    pub fn has_repairs(&self) -> bool {
+        !self.repairs.is_empty()
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.copy.is_some()
+    }
+
+    pub fn is_awaiting(&self, tag: u64) -> bool {
+        self.copy.as_ref().is_some_and(|copy| copy.tag == tag)
+    }
+
+    /// Whether several rounds over all members have made no progress.
+    pub fn has_no_source(&self) -> bool {
+        self.retry_delay == MAX_RETRY_DELAY
+    }
+
+    pub fn has_work(&self, context: &Context, replica: &Replica) -> bool {
+        replica.get_state(context).is_some_and(|state| {
+            self.has_repairs()
+                || !state.gaps.is_empty()
+                || (self.is_backfilling && state.delta_start.is_some())
+        })
+    }
+
+    /// Requests the next copy of at most `max_bytes`. Returns its tag, if a source is available.
+    pub fn start_copy(
+        &mut self,
+        context: &mut Context,
+        record: &VolumeRecord,
+        replica: &Replica,
+        max_bytes: usize,
+    ) -> Option<u64> {
+        let state = replica.get_state(context)?;
+        let (task, blocks) = self.select_task(state)?;
+        let (first_block, epoch) = (blocks.start, record.epoch.max(state.fenced_epoch));
+        if matches!(task, Task::Repair { .. })
+            && self.sources.is_corrupt_on_full_members(record, replica.id, first_block)
+        {
+            tracing::error!(volume = %record.name, block = first_block, "block is corrupt on every replica");
+            self.sources.forget_failures();
+            self.sources.forget_corrupt_blocks();
+            advance_first_range(&mut self.repairs, first_block + 1);
+            return None;
+        }
+        let get_rank = |member: &Member| {
+            (
+                !context.links.is_peer_online(member.node),
+                member.role != Role::InSync,
+                member.node == record.target_node,
+            )
+        };
+        let is_corrupt = self.sources.is_corrupt_on_any(first_block);
+        let candidates = (record.members.iter())
+            .filter(|member| member.replica != replica.id && !self.sources.has_failed(member.replica))
+            .filter_map(|member| Some((member, task.limit_blocks(member, blocks.clone(), is_corrupt)?)));
+        let Some((source, blocks)) = candidates.min_by_key(|(member, _)| get_rank(member)) else {
+            self.schedule_retry(context.now, task, is_corrupt.then_some(first_block));
+            return None;
+        };
+        let tag = context.request_scan(record.id, epoch, source, task.build_scan(blocks, max_bytes));
+        self.copy =
+            Some(PendingCopy { tag, task, source: source.replica, destination: replica.id, first_block });
+        Some(tag)
+    }
+
+    /// Gaps come first: a repair needs a complete source, which may not exist until they are filled.
+    fn select_task(&mut self, state: &ReplicaState) -> Option<(Task, Range<u64>)> {
+        if state.gaps.last().is_none_or(|gap| gap.blocks.end <= self.first_gap_block) {
+            self.first_gap_block = 0;
+        }
+        if let Some(gap) = state.gaps.iter().find(|gap| gap.blocks.end > self.first_gap_block) {
+            let blocks = gap.blocks.start.max(self.first_gap_block)..gap.blocks.end;
+            Some((Task::FillGap { after: gap.after, end: state.gap_end }, blocks))
+        } else if let Some(blocks) = self.repairs.front() {
+            Some((Task::Repair { committed: state.committed }, blocks.clone()))
+        } else {
+            let end = state.delta_start.filter(|_| self.is_backfilling)?;
+            Some((Task::Backfill { end }, self.backfill_ranges.front()?.clone()))
+        }
+    }
+
+    /// Ends a round in which every source failed. The next round takes `corrupt_block` last.
+    fn schedule_retry(&mut self, now: Timestamp, task: Task, corrupt_block: Option<u64>) {
+        match (task, corrupt_block) {
+            (Task::Backfill { .. }, Some(block)) => {
+                advance_first_range(&mut self.backfill_ranges, block + 1);
+                self.backfill_ranges.push_back(block..block + 1);
+            }
+            (Task::Backfill { .. }, None) => {}
+            (Task::FillGap { .. } | Task::Repair { .. }, _) => {
+                self.first_gap_block = corrupt_block.map_or(0, |block| block + 1);
+            }
+        }
+        self.sources.forget_failures();
+        self.retry_delay = (self.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        self.retry_at = now + self.retry_delay;
+    }
+
+    /// Installs the reply to the pending copy. Returns the index of the record, if one was submitted.
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        record: &VolumeRecord,
+        replica: &mut Replica,
+        reply: Option<ScanReply>,
+    ) -> Option<LogIndex> {
+        let copy = self.copy.take()?;
+        let Some((result, progress)) =
+            reply.and_then(|reply| copy.accept_reply(&mut self.sources, record, reply))
+        else {
+            self.sources.note_failure(copy.source);
+            return None;
+        };
+        self.sources = SourceHistory::default();
+        self.retry_delay = Duration::ZERO;
+        let data_bytes = result.extents.iter().map(Extent::get_data_length).sum::<usize>() as u64;
+        let index = replica.submit(context, Record::Install { extents: result.extents, progress });
+        match copy.task {
+            Task::FillGap { .. } => context.statistics.catch_up_bytes += data_bytes,
+            Task::Repair { .. } => {
+                context.statistics.repaired_block_count += result.next_block - copy.first_block;
+                advance_first_range(&mut self.repairs, result.next_block);
+            }
+            Task::Backfill { .. } => {
+                context.statistics.catch_up_bytes += data_bytes;
+                advance_first_range(&mut self.backfill_ranges, result.next_block);
+                if self.backfill_ranges.is_empty() {
+                    replica.finish_backfill(context);
+                }
+            }
+        }
+        replica.check_completion(context);
+        Some(index)
+    }
+}
+
+/// Removes the blocks below `next_block` from the first of `ranges`.
+fn advance_first_range(ranges: &mut VecDeque<Range<u64>>, next_block: u64) {
+    if let Some(range) = ranges.front_mut() {
+        range.start = next_block;
+    }
+    ranges.pop_front_if(|range| range.is_empty());
+}

@@ -1,0 +1,123 @@
+//! The three kinds of copy: what each requests, from which members, and what it accepts of a reply.
+
+use std::ops::Range;
+
+use voldrain_storage::{Extent, ExtentContent, Gap, ScanMode, ScanResult};
+use voldrain_types::{Member, Position, Role, SequenceNumber, VolumeRecord};
+
+use super::PendingCopy;
+use super::sources::SourceHistory;
+use crate::message::{ScanReply, ScanRequest};
+
+#[derive(Clone, Copy)]
+pub(super) enum Task {
+    /// Copies the writes above `after` and up to `end`. Several sources may each cover a part of them.
+    FillGap { after: SequenceNumber, end: Position },
+    /// Copies corrupt blocks from a complete replica that has reached `committed`.
+    Repair { committed: Position },
+    /// Copies the writes up to `end`, the start of this delta. No gap records its progress, so one
+    /// source must cover all of them.
+    Backfill { end: Position },
+}
+
+impl Task {
+    /// Returns the part of `blocks` that `source` may supply. `is_corrupt` says that some source has
+    /// reported the first block corrupt.
+    pub fn limit_blocks(self, source: &Member, blocks: Range<u64>, is_corrupt: bool) -> Option<Range<u64>> {
+        match self {
+            // A stale replica's blocks may be older than the delta's, and would replace one whose stamp
+            // is unreadable.
+            Self::Backfill { .. } if source.role != Role::InSync => {
+                is_corrupt.then(|| blocks.start..blocks.start + 1)
+            }
+            _ => Some(blocks),
+        }
+    }
+
+    pub fn build_scan(self, blocks: Range<u64>, max_bytes: usize) -> ScanRequest {
+        let (mode, known_committed) = match self {
+            Self::FillGap { after, end } => (ScanMode::Changes { after, through: end.sequence }, end),
+            Self::Repair { committed } => (ScanMode::Contents, committed),
+            Self::Backfill { end } => {
+                (ScanMode::Changes { after: SequenceNumber(0), through: end.sequence }, end)
+            }
+        };
+        ScanRequest { blocks, mode, known_committed, max_bytes: max_bytes as u32 }
+    }
+}
+
+impl PendingCopy {
+    /// Returns the blocks to install and the progress of the gaps, or `None` if `reply` makes no progress.
+    pub(super) fn accept_reply(
+        &self,
+        sources: &mut SourceHistory,
+        record: &VolumeRecord,
+        reply: ScanReply,
+    ) -> Option<(ScanResult, Option<Gap>)> {
+        let ScanReply { mut result, mut covered_through } = reply;
+        let block = self.first_block;
+        let is_lacking = result.next_block == block && result.extents.is_empty();
+        let corrupt_stamp = self.truncate_at_corrupt_block(sources, &mut result);
+        // A corrupt block without its stamp may be older than an intact copy that the destination has.
+        // Its stamp is then 0, which is above no `after`.
+        let progress = match self.task {
+            Task::FillGap { after, end } => {
+                match corrupt_stamp {
+                    Some(stamp) if stamp > after.next() => {
+                        // Older writes of the block are obsolete, so a delta may cover the rest of its gap.
+                        result.next_block = block + 1;
+                        covered_through = SequenceNumber(stamp.0 - 1);
+                    }
+                    Some(stamp) if stamp > after => {
+                        self.copy_block_if_lost(sources, record, stamp, &mut result)
+                    }
+                    None if is_lacking => sources.note_lacking_block(self.source, block),
+                    _ => {}
+                }
+                Some(Gap { blocks: block..result.next_block, after: covered_through.min(end.sequence) })
+            }
+            Task::Repair { .. } => None,
+            Task::Backfill { end } if covered_through < end.sequence => return None,
+            Task::Backfill { .. } => {
+                if let Some(stamp) = corrupt_stamp.filter(|stamp| stamp.0 > 0) {
+                    self.copy_block_if_lost(sources, record, stamp, &mut result);
+                }
+                None
+            }
+        };
+        (result.next_block > block).then_some((result, progress))
+    }
+
+    /// Ends `result` before its first corrupt block. Returns that block's stamp if it is `first_block`.
+    fn truncate_at_corrupt_block(
+        &self,
+        sources: &mut SourceHistory,
+        result: &mut ScanResult,
+    ) -> Option<SequenceNumber> {
+        let index = result.extents.iter().position(|extent| extent.content == ExtentContent::Corrupt)?;
+        let Extent { blocks: Range { start: block, .. }, stamp, .. } = result.extents[index];
+        result.next_block = block;
+        result.extents.truncate(index);
+        if block != self.first_block {
+            return None;
+        }
+        sources.note_corrupt_block(self.source, block);
+        Some(stamp)
+    }
+
+    /// Adds `first_block` to `result` as corrupt if no member has its write `stamp`, so that the copy can end.
+    fn copy_block_if_lost(
+        &self,
+        sources: &SourceHistory,
+        record: &VolumeRecord,
+        stamp: SequenceNumber,
+        result: &mut ScanResult,
+    ) {
+        let block = self.first_block;
+        if sources.is_write_lost(record, self.destination, block, stamp) {
+            tracing::error!(volume = %record.name, block, "copying a block as corrupt: no member has an intact copy");
+            result.next_block = block + 1;
+            result.extents.push(Extent { blocks: block..block + 1, stamp, content: ExtentContent::Corrupt });
+        }
+    }
+}
