@@ -9,7 +9,8 @@ use tokio_util::either::Either;
 use voldrain_nvme::target::{ConnectionOptions, Handshake};
 use voldrain_transport::HANDSHAKE_TIMEOUT;
 
-use super::{Node, enable_keepalive};
+use super::Node;
+use super::listeners::enable_keepalive;
 use crate::shard::{HostConnection, ShardMessage};
 use crate::socket::Socket;
 

@@ -18,7 +18,8 @@ use voldrain_replication::{LinkClass, LinkKey, PROTOCOL_VERSION};
 use voldrain_transport::{HANDSHAKE_TIMEOUT, Identity, Preamble, Protocol, Stream};
 use voldrain_types::NodeId;
 
-use super::{ClusterView, Node, enable_keepalive, log_connection_error};
+use super::listeners::{enable_keepalive, log_connection_error};
+use super::{ClusterView, Node};
 use crate::shard::{ConnectRequest, ShardMessage};
 use crate::socket::Socket;
 
@@ -37,6 +38,7 @@ struct LinkHello {
     destination: NodeId,
     shard_index: u16,
     shard_count: u16,
+    /// Part of protocol version 1. The destination treats both classes of link alike.
     is_bulk: bool,
 }
 

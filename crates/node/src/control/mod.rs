@@ -6,6 +6,8 @@
 mod endpoint;
 mod hosts;
 mod links;
+mod listeners;
+mod persistence;
 mod report;
 mod service_manager;
 mod stream;
@@ -13,32 +15,22 @@ mod stream;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rustc_hash::FxHashMap;
-use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{Notify, Semaphore, mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_local;
 use uuid::Uuid;
 use voldrain_transport::Credentials;
 use voldrain_types::control::{Hello, Inventory, Peer, Update};
 use voldrain_types::{HostId, NodeId, RunId, StoreRevision};
 
+pub(crate) use self::listeners::Listeners;
+use self::listeners::accept_connections;
 use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
 use crate::shard::{ShardEvent, ShardSet};
-
-/// Connections of one listener whose handshake is in progress. Further ones wait in the listen queue.
-const MAX_HANDSHAKE_COUNT: usize = 1024;
-const LISTEN_BACKLOG: u32 = 4096;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-const KEEPALIVE_TIME: Duration = Duration::from_secs(30);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
-const KEEPALIVE_PROBE_COUNT: u32 = 3;
 
 /// What the controller has said about the cluster, as far as connection set-up needs it.
 #[derive(Default)]
@@ -80,37 +72,6 @@ struct Node {
     has_controller: Cell<bool>,
     is_shutting_down: Cell<bool>,
     shutdown_permitted: Notify,
-}
-
-pub(crate) struct Listeners {
-    replication: TcpListener,
-    nvme: TcpListener,
-    metrics: Option<TcpListener>,
-}
-
-impl Listeners {
-    pub fn bind(config: &NodeConfig) -> Result<Self> {
-        let bind_listener = |key: &str, address: std::net::SocketAddr| {
-            let listen = || {
-                let socket = match address.is_ipv4() {
-                    true => tokio::net::TcpSocket::new_v4()?,
-                    false => tokio::net::TcpSocket::new_v6()?,
-                };
-                socket.set_reuseaddr(true)?;
-                socket.bind(address)?;
-                socket.listen(LISTEN_BACKLOG)
-            };
-            listen().with_context(|| format!("cannot listen on {key} {address}"))
-        };
-        Ok(Self {
-            replication: bind_listener("replication_listen", config.replication.address)?,
-            nvme: bind_listener("nvme_listen", config.nvme.address)?,
-            metrics: config
-                .metrics_listen
-                .map(|address| bind_listener("metrics_listen", address))
-                .transpose()?,
-        })
-    }
 }
 
 /// Serves until the node may exit. Must run inside a `LocalSet`.
@@ -163,8 +124,8 @@ pub(crate) async fn serve(
     if let Some(listener) = listeners.metrics {
         spawn_local(accept_connections(node.clone(), listener, endpoint::serve_connection));
     }
-    spawn_local(save_revisions(node.clone()));
-    spawn_local(save_inventories(node.clone()));
+    spawn_local(persistence::save_revisions(node.clone()));
+    spawn_local(persistence::save_inventories(node.clone()));
     service_manager::notify("READY=1\nSTATUS=Waiting for a controller");
     let result = tokio::select! {
         result = stream::follow_controllers(&node, hello) => result,
@@ -216,103 +177,4 @@ async fn handle_shard_events(node: &Rc<Node>, mut events: mpsc::UnboundedReceive
         }
     }
     bail!("a shard thread exited")
-}
-
-/// Writes each revision at once, so that a killed process still exposes a restored store. Only the sync
-/// is limited to one in `SAVE_INTERVAL`. No update waits for the disk.
-async fn save_revisions(node: Rc<Node>) {
-    let mut revisions = node.seen_revision.subscribe();
-    let written = Notify::new();
-    let write_revisions = async {
-        while revisions.changed().await.is_ok() {
-            let (directory, revision) = (node.directory.clone(), *revisions.borrow_and_update());
-            if let Ok(Err(error)) =
-                tokio::task::spawn_blocking(move || directory.write_revision(revision)).await
-            {
-                tracing::error!(%error, %revision, "cannot write the seen revision");
-            }
-            written.notify_one();
-        }
-    };
-    let sync_revisions = async {
-        loop {
-            written.notified().await;
-            let directory = node.directory.clone();
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || directory.sync_revision()).await {
-                tracing::error!(%error, "cannot sync the seen revision");
-            }
-            tokio::time::sleep(SAVE_INTERVAL).await;
-        }
-    };
-    tokio::join!(write_revisions, sync_revisions);
-}
-
-/// Saves what a restored control store needs to list the nodes and volumes that are newer than its backup.
-async fn save_inventories(node: Rc<Node>) {
-    let mut views = node.view.subscribe();
-    let mut saved = views.borrow().inventory.clone();
-    while views.changed().await.is_ok() {
-        let changed = views
-            .borrow_and_update()
-            .inventory
-            .as_ref()
-            .and_then(|inventory| inventory.build_saved_form(saved.as_ref()));
-        if let Some(inventory) = changed {
-            let directory = node.directory.clone();
-            match tokio::task::spawn_blocking(move || {
-                directory.save_inventory(&inventory).map(|()| inventory)
-            })
-            .await
-            {
-                Ok(Ok(inventory)) => saved = Some(inventory),
-                Ok(Err(error)) => tracing::error!(%error, "cannot save the inventory"),
-                Err(_) => return,
-            }
-        }
-        tokio::time::sleep(SAVE_INTERVAL).await;
-    }
-}
-
-async fn accept_connections(
-    node: Rc<Node>,
-    listener: TcpListener,
-    handle_connection: impl AsyncFn(&Node, TcpStream) -> Result<()> + Copy + 'static,
-) {
-    let permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((socket, peer)) => {
-                let node = node.clone();
-                spawn_local(async move {
-                    if let Err(error) = handle_connection(&node, socket).await {
-                        log_connection_error(&error, &peer);
-                    }
-                    drop(permit);
-                });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
-    }
-}
-
-/// A peer that is down is routine and the controller reports it. A refusal needs an operator.
-fn log_connection_error(error: &anyhow::Error, peer: &dyn std::fmt::Display) {
-    let kind = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
-    if matches!(kind, None | Some(std::io::ErrorKind::InvalidData | std::io::ErrorKind::Other)) {
-        tracing::warn!(%peer, error = format!("{error:#}"), "connection set-up failed");
-    } else {
-        tracing::debug!(%peer, error = format!("{error:#}"), "connection set-up failed");
-    }
-}
-
-/// Frees the connection of a peer that lost power while the connection was idle.
-fn enable_keepalive(socket: &TcpStream) -> std::io::Result<()> {
-    let keepalive = TcpKeepalive::new()
-        .with_time(KEEPALIVE_TIME)
-        .with_interval(KEEPALIVE_INTERVAL)
-        .with_retries(KEEPALIVE_PROBE_COUNT);
-    SockRef::from(socket).set_tcp_keepalive(&keepalive)
 }

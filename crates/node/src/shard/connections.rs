@@ -160,7 +160,9 @@ impl Connections {
     pub fn take_receive_list(&mut self, slots: &mut Vec<usize>) {
         std::mem::swap(&mut self.receive_list, slots);
         slots.retain(|slot| {
-            self.slots.get_mut(*slot).is_some_and(|c| std::mem::take(&mut c.is_listed_for_receive))
+            self.slots
+                .get_mut(*slot)
+                .is_some_and(|connection| std::mem::take(&mut connection.is_listed_for_receive))
         });
     }
 
@@ -168,7 +170,9 @@ impl Connections {
     pub fn take_send_list(&mut self, slots: &mut Vec<usize>) {
         std::mem::swap(&mut self.send_list, slots);
         slots.retain(|slot| {
-            self.slots.get_mut(*slot).is_some_and(|c| std::mem::take(&mut c.is_listed_for_send))
+            self.slots
+                .get_mut(*slot)
+                .is_some_and(|connection| std::mem::take(&mut connection.is_listed_for_send))
         });
     }
 

@@ -2,7 +2,7 @@
 //!
 //! One iteration reads each ready socket once, runs the state machines over the whole batch, and writes
 //! each socket once. Store reads that wait for a barrier follow in a second pass. Batches therefore grow
-//! with load, and an idle shard blocks without a timer.
+//! with load, and an idle shard wakes only for the deadlines of its state machines.
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -23,8 +23,9 @@ use voldrain_types::control::Update;
 use voldrain_types::{NodeId, Timestamp};
 
 use super::connections::{ConnectionRole, Connections};
+use super::counters::Counters;
 use super::load_meter::LoadMeter;
-use super::replica_side::{PublishedCounters, RequestOrigin};
+use super::replica_side::RequestOrigin;
 use super::reporter::Reporter;
 use super::{ShardEvent, ShardMessage, ShardSet};
 use crate::socket::{ReceiveBuffer, Socket};
@@ -59,7 +60,8 @@ pub(super) struct Shard {
     pub shard_batches: Vec<Vec<ShardMessage>>,
     pub reporter: Reporter,
     pub load_meter: LoadMeter,
-    pub counters: PublishedCounters,
+    pub counters: Counters,
+    pub has_reported_store_failure: bool,
     receive_buffer: ReceiveBuffer,
     has_snapshot: bool,
     pub is_stopping: bool,
@@ -93,7 +95,8 @@ impl Shard {
             connections: Connections::default(),
             request_origins: Slab::new(),
             load_meter: LoadMeter::default(),
-            counters: PublishedCounters::default(),
+            counters: Counters::default(),
+            has_reported_store_failure: false,
             receive_buffer: ReceiveBuffer::default(),
             has_snapshot: false,
             is_stopping: false,

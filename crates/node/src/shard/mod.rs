@@ -1,6 +1,7 @@
 //! Shard threads, and the messages to and from them.
 
 mod connections;
+mod counters;
 mod event_loop;
 mod host_side;
 mod load_meter;
@@ -174,7 +175,7 @@ impl Drop for ExitNotifier {
     }
 }
 
-/// Recovers the stores in parallel, and then starts one thread for each.
+/// Recovers the stores in parallel, and then starts the threads of each shard.
 pub(crate) fn start_shards(
     config: &NodeConfig,
     directory: &DataDirectory,

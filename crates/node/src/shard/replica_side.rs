@@ -1,53 +1,22 @@
 //! Feeds the shard's replication engine and carries out its outputs.
 
-use std::time::Duration;
-
-use prometheus_client::metrics::counter::Counter;
-use voldrain_replication::{EngineStatistics, LinkKey, Output, WireMessage};
+use voldrain_replication::{LinkKey, Output, WireMessage};
 use voldrain_types::control::NodeMessage;
-use voldrain_types::{HostError, HostOperation, HostRequest, HostResponse, PathState, Timestamp, VolumeId};
+use voldrain_types::{HostError, HostRequest, HostResponse, PathState, VolumeId};
 
 use super::connections::ConnectionRole;
 use super::event_loop::Shard;
 use super::{ConnectRequest, ShardEvent, ShardMessage};
 use crate::socket::Socket;
 
-/// How often a busy shard adds its request counts to the metrics that all shards share.
-const PUBLISH_INTERVAL: Duration = Duration::from_millis(10);
-
 pub(super) struct RequestOrigin {
     shard_index: u16,
     tag: u64,
 }
 
-#[derive(Default)]
-pub(super) struct PublishedCounters {
-    /// The values that the metrics include.
-    engine: EngineStatistics,
-    is_store_failed: bool,
-    connection_count: usize,
-    /// The amounts that the metrics do not include yet.
-    read_count: u64,
-    read_bytes: u64,
-    write_count: u64,
-    written_bytes: u64,
-    published_at: Timestamp,
-}
-
 impl Shard {
     pub fn submit_request(&mut self, origin_index: u16, mut request: HostRequest) {
-        let counters = &mut self.counters;
-        match &request.operation {
-            HostOperation::Read { length_bytes, .. } => {
-                counters.read_count += 1;
-                counters.read_bytes += u64::from(*length_bytes);
-            }
-            HostOperation::Write { data, .. } => {
-                counters.write_count += 1;
-                counters.written_bytes += data.len() as u64;
-            }
-            HostOperation::Zero { .. } => counters.write_count += 1,
-        }
+        self.counters.count_request(&request.operation);
         self.load_meter.note_request(self.now);
         request.tag =
             self.request_origins.insert(RequestOrigin { shard_index: origin_index, tag: request.tag }) as u64;
@@ -152,26 +121,15 @@ impl Shard {
                 self.reporter.get_pending().volume_loads = changes;
             }
         }
-        let (metrics, counters) = (self.shards.get_metrics(), &mut self.counters);
-        let add_increase = |counter: &Counter, published: &mut u64, current: u64| {
-            if current != *published {
-                counter.inc_by(current - std::mem::replace(published, current));
-            }
-        };
-        let (statistics, published) = (self.engine.get_statistics(), &mut counters.engine);
-        add_increase(&metrics.catch_up_bytes, &mut published.catch_up_bytes, statistics.catch_up_bytes);
-        add_increase(
-            &metrics.repaired_blocks,
-            &mut published.repaired_block_count,
-            statistics.repaired_block_count,
-        );
-        add_increase(
-            &metrics.single_copy_writes,
-            &mut published.single_copy_write_count,
-            statistics.single_copy_write_count,
-        );
+        let metrics = self.shards.get_metrics();
+        self.counters.publish_engine_statistics(metrics, self.engine.get_statistics());
+        self.counters.publish_connection_count(metrics, self.connections.get_count());
+        // The load meter's timer publishes the last requests before the shard goes idle.
+        if is_sample_due || self.counters.are_requests_due(self.now) {
+            self.counters.publish_requests(metrics, self.now);
+        }
         if let Some(reason) = self.engine.get_store().get_failure()
-            && !std::mem::replace(&mut counters.is_store_failed, true)
+            && !std::mem::replace(&mut self.has_reported_store_failure, true)
         {
             tracing::error!(
                 shard = self.index,
@@ -179,18 +137,6 @@ impl Shard {
                 "the store failed: repair the disk and restart the node"
             );
             metrics.failed_stores.inc();
-        }
-        let connection_count = self.connections.get_count();
-        if connection_count != counters.connection_count {
-            metrics.connections.inc_by(connection_count as i64 - counters.connection_count as i64);
-            counters.connection_count = connection_count;
-        }
-        if is_sample_due || self.now >= counters.published_at + PUBLISH_INTERVAL {
-            counters.published_at = self.now;
-            metrics.host_reads.inc_by(std::mem::take(&mut counters.read_count));
-            metrics.host_read_bytes.inc_by(std::mem::take(&mut counters.read_bytes));
-            metrics.host_writes.inc_by(std::mem::take(&mut counters.write_count));
-            metrics.host_written_bytes.inc_by(std::mem::take(&mut counters.written_bytes));
         }
         if let Some(report) = self.reporter.take_report() {
             self.send_event(ShardEvent::Report(report));

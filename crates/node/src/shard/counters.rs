@@ -1,0 +1,70 @@
+//! A shard's share of the metrics. All shards share the metrics, so each updates them only on a change,
+//! and adds its request counts in batches.
+
+use std::mem::{replace, take};
+use std::time::Duration;
+
+use voldrain_replication::EngineStatistics;
+use voldrain_types::{HostOperation, Timestamp};
+
+use crate::metrics::Metrics;
+
+const REQUEST_PUBLISH_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(super) struct Counters {
+    published_statistics: EngineStatistics,
+    published_connection_count: usize,
+    requests_published_at: Timestamp,
+    /// This and the following are the amounts since `requests_published_at`.
+    read_count: u64,
+    read_bytes: u64,
+    write_count: u64,
+    written_bytes: u64,
+}
+
+impl Counters {
+    pub fn count_request(&mut self, operation: &HostOperation) {
+        match operation {
+            HostOperation::Read { length_bytes, .. } => {
+                self.read_count += 1;
+                self.read_bytes += u64::from(*length_bytes);
+            }
+            HostOperation::Write { data, .. } => {
+                self.write_count += 1;
+                self.written_bytes += data.len() as u64;
+            }
+            HostOperation::Zero { .. } => self.write_count += 1,
+        }
+    }
+
+    pub fn are_requests_due(&self, now: Timestamp) -> bool {
+        now >= self.requests_published_at + REQUEST_PUBLISH_INTERVAL
+    }
+
+    pub fn publish_requests(&mut self, metrics: &Metrics, now: Timestamp) {
+        self.requests_published_at = now;
+        metrics.host_reads.inc_by(take(&mut self.read_count));
+        metrics.host_read_bytes.inc_by(take(&mut self.read_bytes));
+        metrics.host_writes.inc_by(take(&mut self.write_count));
+        metrics.host_written_bytes.inc_by(take(&mut self.written_bytes));
+    }
+
+    pub fn publish_engine_statistics(&mut self, metrics: &Metrics, current: EngineStatistics) {
+        let previous = replace(&mut self.published_statistics, current);
+        if current != previous {
+            metrics.catch_up_bytes.inc_by(current.catch_up_bytes - previous.catch_up_bytes);
+            metrics.repaired_blocks.inc_by(current.repaired_block_count - previous.repaired_block_count);
+            metrics
+                .single_copy_writes
+                .inc_by(current.single_copy_write_count - previous.single_copy_write_count);
+        }
+    }
+
+    pub fn publish_connection_count(&mut self, metrics: &Metrics, connection_count: usize) {
+        let previous_count = replace(&mut self.published_connection_count, connection_count);
+        if connection_count != previous_count {
+            metrics.connections.inc_by(connection_count as i64 - previous_count as i64);
+        }
+    }
+}
