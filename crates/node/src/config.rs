@@ -1,6 +1,6 @@
 //! Flags and the configuration file. A flag overrides the key of the same name.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -161,7 +161,12 @@ impl ListenerConfig {
     ) -> Result<Self> {
         let advertised = match (advertised_endpoint, advertised_address) {
             (Some(text), _) => parse_endpoint(&text).with_context(|| format!("invalid {key}_advertise"))?,
-            (None, Some(host)) => Endpoint { address: host.clone(), port: 0 },
+            (None, Some(text)) => match parse_host(text) {
+                Some(address) => Endpoint { address, port: 0 },
+                None => {
+                    bail!("advertise_address {text:?} is not a host name or an IP address without a port")
+                }
+            },
             (None, None) if address.ip().is_unspecified() => {
                 bail!("{key}_listen is the wildcard address {address}: set advertise_address")
             }
@@ -276,13 +281,22 @@ fn read_file(path: &Path) -> Result<NodeArgs> {
 }
 
 fn parse_endpoint(text: &str) -> Result<Endpoint> {
-    let parts = text.trim().rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
-    match parts {
-        Some((host, port)) if !host.is_empty() && !host.contains('/') && port != 0 => {
-            Ok(Endpoint { address: host.trim_matches(['[', ']']).to_owned(), port })
-        }
-        _ => bail!("{text:?} is not of the form HOST:PORT"),
-    }
+    let endpoint = text.trim().rsplit_once(':').and_then(|(host, port)| {
+        Some(Endpoint { address: parse_host(host)?, port: port.parse().ok().filter(|port| *port != 0)? })
+    });
+    endpoint.with_context(|| format!("{text:?} is not of the form HOST:PORT"))
+}
+
+/// Returns a host name or an IP address, without the brackets of an IPv6 address.
+fn parse_host(text: &str) -> Option<String> {
+    let text = text.trim();
+    let host = text.strip_prefix('[').and_then(|text| text.strip_suffix(']')).unwrap_or(text);
+    let is_valid = match host.contains(':') {
+        // The standard parser takes no zone, such as `%eth0`.
+        true => host.split('%').next()?.parse::<Ipv6Addr>().is_ok(),
+        false => !host.is_empty() && !host.contains(['/', ' ']),
+    };
+    is_valid.then(|| host.to_owned())
 }
 
 #[cfg(test)]
@@ -333,6 +347,34 @@ mod tests {
     fn wildcard_listener_needs_an_advertised_address() {
         let error = load_with_line("tls_dir = '/tls'\nnvme_listen = '0.0.0.0:4420'").unwrap_err();
         assert!(error.contains("advertise_address"), "{error}");
+    }
+
+    #[test]
+    fn advertise_address_that_is_no_host_is_refused() {
+        for text in ["", "node-0:7422", "192.0.2.1:7422", "[::1]:7422", "http://node-0"] {
+            let error = load_with_line(&format!("advertise_address = '{text}'")).unwrap_err();
+            assert!(error.contains("advertise_address") && error.contains(text), "{error}");
+        }
+    }
+
+    #[test]
+    fn advertise_address_is_a_host_name_or_an_ip_address() {
+        let cases =
+            [("node-0", "node-0"), ("::1", "::1"), ("[::1]", "::1"), ("fe80::1%eth0", "fe80::1%eth0")];
+        for (text, expected) in cases {
+            let config = load_with_line(&format!("advertise_address = '{text}'")).unwrap();
+            assert_eq!(
+                config.nvme.get_advertised_endpoint(9),
+                Endpoint { address: expected.into(), port: 9 }
+            );
+        }
+    }
+
+    #[test]
+    fn endpoint_without_a_host_or_a_port_is_refused() {
+        for text in ["node-0", "node-0:0", ":7401", "::1", "2001:db8::1", "http://node-0:7401"] {
+            assert!(parse_endpoint(text).unwrap_err().to_string().contains("HOST:PORT"), "{text}");
+        }
     }
 
     #[test]
