@@ -324,3 +324,29 @@ impl ReplicaStore for DiskStore {
         self.events.pop_front()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use voldrain_types::{BLOCK_SIZE, Epoch, Position, SequenceNumber};
+
+    use super::*;
+    use crate::{MemoryFileSystem, StoreConfig};
+
+    #[test]
+    fn deleted_replicas_do_not_accumulate_in_the_list_of_open_files() {
+        let mut store = DiskStore::open(Arc::new(MemoryFileSystem::new(1)), StoreConfig::default()).unwrap();
+        for replica in (0..10).map(ReplicaId) {
+            let position = Position { epoch: Epoch(1), sequence: SequenceNumber(1) };
+            let operation = Operation::Write { first_block: 0, data: vec![1; BLOCK_SIZE].into() };
+            let entry = Entry { position, operation };
+            store.create_replica(replica, VolumeId(0));
+            store.submit_record(replica, Record::Append { entry, committed: position.sequence });
+            store.request_checkpoint();
+            store.run_jobs();
+            assert_eq!(store.disk.open_files.lock().len(), 1, "with replica {replica}");
+            store.delete_replica(replica);
+            store.request_checkpoint();
+            store.run_jobs();
+        }
+    }
+}

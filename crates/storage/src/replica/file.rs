@@ -93,10 +93,9 @@ impl ReplicaFile {
         let previous = self.descriptor.lock().replace(descriptor.clone());
         if previous.is_none() {
             let mut open_files = disk.open_files.lock();
+            // The entry of a deleted replica keeps the allocation of its `ReplicaFile`.
+            open_files.retain(|file| file.strong_count() > 0);
             open_files.push_back(Arc::downgrade(self));
-            if open_files.len() > disk.config.max_open_files {
-                open_files.retain(|file| file.strong_count() > 0);
-            }
             if open_files.len() > disk.config.max_open_files
                 && let Some(oldest) = open_files.pop_front().and_then(|file| file.upgrade())
             {
