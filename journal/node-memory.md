@@ -37,5 +37,5 @@ in each run above, once for a node that restarts in every rollout and so cannot 
 
 ## The controller
 
-The controller keeps a record for every host NQN that was ever attached, up to 100,000. In the run above, 24,000 NQNs
+The controller keeps a host's record until [an operator deletes it](host-records.md), up to 100,000. In the run above, 24,000 NQNs
 and a full event log took it from 8 to 56 MiB.

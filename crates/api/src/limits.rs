@@ -1,8 +1,8 @@
 //! Limits on requests. A request beyond one is refused before it changes anything.
 
-use crate::{ApiError, ErrorKind};
-
 use std::time::Duration;
+
+use crate::{ApiError, ErrorKind};
 
 pub const MAX_BODY_BYTES: usize = 4 << 20;
 /// Names of volumes, nodes and failure domains.
@@ -17,6 +17,8 @@ pub const MAX_VOLUMES_PER_REQUEST: usize = 2_000;
 pub const MAX_NODES_PER_REQUEST: usize = 2_000;
 pub const MAX_REPLICA_COUNT: u8 = 7;
 pub const MAX_HOSTS_PER_VOLUME: usize = 16;
+/// Hosts in the cluster, with or without attachments.
+pub const MAX_HOST_COUNT: usize = 100_000;
 pub const MAX_VOLUME_SIZE_BYTES: u64 = 8 << 40;
 pub const DEFAULT_PAGE_SIZE: usize = 500;
 pub const MAX_PAGE_SIZE: usize = 10_000;

@@ -1,7 +1,7 @@
 //! Volumes, attachments and hosts.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
 use crate::{HostSecret, Role};
@@ -206,11 +206,21 @@ pub struct HostSecretRequest {
 }
 
 /// The parameters of `DELETE /v1/volumes/{name}`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::IntoParams)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct DeleteVolumeQuery {
     /// Also deletes a volume that is attached. Its hosts get I/O errors.
+    #[serde(default)]
+    pub force: bool,
+}
+
+/// The parameters of `DELETE /v1/hosts/{nqn}`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteHostQuery {
+    /// Also deletes a host that has a secret. An attached host is refused in any case.
     #[serde(default)]
     pub force: bool,
 }

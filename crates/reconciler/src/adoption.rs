@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use voldrain_api::limits::MAX_NQN_BYTES;
 use voldrain_types::control::{Hello, HostEntry, Peer};
-use voldrain_types::{NodeId, Role, VolumeId, VolumeRecord};
+use voldrain_types::{HostId, NodeId, Role, VolumeId, VolumeRecord};
 
 use crate::commit::Priority;
 use crate::volume::Volume;
@@ -65,11 +66,26 @@ impl Reconciler {
     fn adopt_host(&mut self, HostEntry { id, host_nqn, subsystem_nqn, secret, .. }: HostEntry) {
         if let Some(host) = self.hosts.get_mut(&id) {
             host.record.secret = secret;
-        } else if self.host_names.contains_key(&host_nqn) {
-            return;
         } else {
+            match self.host_names.get(&host_nqn) {
+                Some(&other) if other > id => return,
+                Some(&other) => self.rename_deleted_host(other),
+                None => {}
+            }
+            self.cluster.last_host = self.cluster.last_host.max(id);
             self.insert_host(HostRecord { id, host_nqn, subsystem_nqn, secret, last_nsid: 0 });
         }
+        self.writes.enqueue(RecordKey::Host(id), Priority::Urgent);
+    }
+
+    /// Frees the NQN of a host that was deleted after the backup. An operator deletes it again.
+    fn rename_deleted_host(&mut self, id: HostId) {
+        let nqn = &mut self.hosts.get_mut(&id).expect("indexed hosts exist").record.host_nqn;
+        self.host_names.remove(nqn);
+        let suffix = format!(".deleted-{id}");
+        nqn.truncate(nqn.floor_char_boundary(MAX_NQN_BYTES - suffix.len()));
+        nqn.push_str(&suffix);
+        self.host_names.insert(nqn.clone(), id);
         self.writes.enqueue(RecordKey::Host(id), Priority::Urgent);
     }
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use voldrain_api::{self as api, limits};
-use voldrain_types::{NodeId, StoreRevision, Timestamp, VolumeId};
+use voldrain_types::{HostId, NodeId, StoreRevision, Timestamp, VolumeId};
 
 use crate::{Reconciler, Record, RecordKey};
 
@@ -84,8 +84,11 @@ impl WriteQueue {
 
     /// Whether a put of `key` is queued or in the transaction in flight.
     pub fn is_uncommitted(&self, key: RecordKey) -> bool {
-        let mut puts = self.in_flight.iter().flat_map(|(transaction, _)| &transaction.puts);
-        self.is_pending(key) || puts.any(|record| record.get_key() == key)
+        self.is_pending(key) || self.iter_puts_in_flight().any(|record| record.get_key() == key)
+    }
+
+    fn iter_puts_in_flight(&self) -> impl Iterator<Item = &Record> {
+        self.in_flight.iter().flat_map(|(transaction, _)| &transaction.puts)
     }
 
     pub fn list_pending(&self, predicate: impl Fn(RecordKey) -> bool) -> Vec<RecordKey> {
@@ -126,6 +129,13 @@ impl Reconciler {
     /// transaction gives each node about the same work, and a wave takes about the same number of them.
     fn get_batch_size(&self) -> usize {
         self.nodes.len().clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE)
+    }
+
+    /// Whether a committed volume record, or one in the transaction in flight, is attached to `host`.
+    pub(crate) fn is_host_referenced_in_store(&self, host: HostId) -> bool {
+        let is_attached =
+            |record: &Record| matches!(record, Record::Volume(stored) if stored.record.is_attached(host));
+        !self.publisher.list_path_nodes(host).is_empty() || self.writes.iter_puts_in_flight().any(is_attached)
     }
 
     /// The limit bounds the age of a planned decision when it is committed.

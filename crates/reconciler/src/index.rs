@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use voldrain_api::{VolumeCounts, VolumeHealth};
-use voldrain_types::{Member, NodeId, ReplicaId, Role, RunId, VolumeId, VolumeRecord};
+use voldrain_types::{HostId, Member, NodeId, ReplicaId, Role, RunId, VolumeId, VolumeRecord};
 
 use crate::commit::Priority;
 use crate::host::Host;
@@ -72,6 +72,14 @@ impl Reconciler {
             record.id,
             Host { record, namespaces: Default::default(), connection_change_times: Default::default() },
         );
+    }
+
+    /// No record of a volume may refer to the host, in memory or in the store.
+    pub(crate) fn remove_host(&mut self, id: HostId) {
+        let host = self.hosts.remove(&id).expect("the caller found the host");
+        self.host_names.remove(&host.record.host_nqn);
+        // No priority is higher, so the store never holds this record beside a later one with its NQN.
+        self.writes.enqueue(RecordKey::Host(id), Priority::Metadata);
     }
 
     pub(crate) fn insert_volume(&mut self, volume: Volume) {

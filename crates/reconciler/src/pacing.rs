@@ -109,7 +109,11 @@ impl Pacer {
     pub fn release(&mut self, volume: VolumeId) -> bool {
         let Some(resources) = self.slots.remove(&volume) else { return false };
         for resource in resources {
-            self.usage.entry(resource).and_modify(|count| *count -= 1);
+            let count = self.usage.get_mut(&resource).expect("the slot is counted");
+            *count -= 1;
+            if *count == 0 {
+                self.usage.remove(&resource);
+            }
         }
         true
     }

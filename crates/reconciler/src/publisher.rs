@@ -131,7 +131,11 @@ impl Publisher {
                 self.changed_peers.insert(id);
             }
             RecordKey::Volume(id) => self.replace_volume(id, None),
-            RecordKey::Cluster | RecordKey::Host(_) | RecordKey::Rollout(_) => {}
+            RecordKey::Host(id) => {
+                self.hosts.remove(&id);
+                self.changed_hosts.remove(&id);
+            }
+            RecordKey::Cluster | RecordKey::Rollout(_) => {}
         }
     }
 
@@ -269,9 +273,9 @@ impl Publisher {
             }
         }
         for id in &selection.hosts {
-            let host = &self.hosts[id];
-            match host.record.as_ref().filter(|_| host.path_nodes.binary_search(&node).is_ok()) {
-                Some(record) => update.hosts.push(HostEntry {
+            let host = self.hosts.get(id).filter(|host| host.path_nodes.binary_search(&node).is_ok());
+            match host.and_then(|host| Some((host, host.record.as_ref()?))) {
+                Some((host, record)) => update.hosts.push(HostEntry {
                     id: *id,
                     host_nqn: record.host_nqn.clone(),
                     subsystem_nqn: record.subsystem_nqn.clone(),

@@ -98,7 +98,7 @@ enum ClientCommand {
     Describe(describe::DescribeCommand),
     #[command(flatten)]
     Volume(volume::VolumeCommand),
-    /// Delete a volume, or remove a node
+    /// Delete a volume or a host, or remove a node
     #[command(subcommand)]
     Delete(delete::DeleteCommand),
     /// Override a safety check after a disaster. Can lose data

@@ -1,9 +1,13 @@
-//! `delete`: volumes and nodes.
+//! `delete`: volumes, hosts and nodes.
 
 use anyhow::Result;
-use voldrain_api::{DeleteVolumeQuery, RemoveNodeQuery};
+use futures::{StreamExt, TryStreamExt};
+use voldrain_api::{Client, DeleteHostQuery, DeleteVolumeQuery, ErrorKind, Host, HostQuery, RemoveNodeQuery};
 
 use crate::context::Context;
+
+/// Concurrent deletions share store transactions.
+const DELETE_CONCURRENCY: usize = 64;
 
 #[derive(clap::Subcommand)]
 pub enum DeleteCommand {
@@ -13,6 +17,18 @@ pub enum DeleteCommand {
         /// Also delete a volume that is attached. Its hosts get I/O errors
         #[arg(long)]
         force: bool,
+    },
+    /// Delete the record of a host that has no volume. Its next attach gets a new subsystem NQN
+    #[command(after_help = "Examples:\n  voldrain delete host NQN\n  voldrain delete host --unused")]
+    Host {
+        #[arg(required_unless_present = "unused")]
+        nqn: Option<String>,
+        /// Also delete a host that has a secret
+        #[arg(long)]
+        force: bool,
+        /// Delete every host that has neither a volume nor a secret
+        #[arg(long, conflicts_with_all = ["nqn", "force"])]
+        unused: bool,
     },
     /// Forget a node that has been evacuated and stopped
     #[command(
@@ -33,6 +49,10 @@ impl DeleteCommand {
             Self::Volume { name, force } => {
                 ("volume", client.delete_volume(&name, &DeleteVolumeQuery { force }).await?, name)
             }
+            Self::Host { nqn: Some(nqn), force, .. } => {
+                ("host", client.delete_host(&nqn, &DeleteHostQuery { force }).await?, nqn)
+            }
+            Self::Host { nqn: None, .. } => return delete_unused_hosts(context, &client).await,
             Self::Node { name, force } => {
                 ("node", client.remove_node(&name, &RemoveNodeQuery { force }).await?, name)
             }
@@ -40,4 +60,19 @@ impl DeleteCommand {
         let outcome = if deletion.existed { "deleted" } else { "does not exist" };
         context.output.print(&deletion, || format!("{kind} {name:?} {outcome}"))
     }
+}
+
+async fn delete_unused_hosts(context: &Context, client: &Client) -> Result<()> {
+    let mut hosts = client.list_hosts(&HostQuery::default()).await?;
+    hosts.retain(|host| host.volume_count == 0 && !host.has_secret);
+    let delete_host =
+        async |host: Host| match client.delete_host(&host.host_nqn, &DeleteHostQuery::default()).await {
+            // It got a volume or a secret after the listing.
+            Err(error) if error.get_kind() == Some(ErrorKind::Unsafe) => Ok(None),
+            result => result.map(|_| Some(host.host_nqn)),
+        };
+    let results: Vec<_> =
+        futures::stream::iter(hosts).map(delete_host).buffered(DELETE_CONCURRENCY).try_collect().await?;
+    let nqns = Vec::from_iter(results.into_iter().flatten());
+    context.output.print(&nqns, || format!("{} unused hosts deleted", nqns.len()))
 }

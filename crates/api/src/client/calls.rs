@@ -154,6 +154,10 @@ impl Client {
         self.call_route(Method::PUT, &["host-secret"], |builder| builder.json(request)).await
     }
 
+    pub async fn delete_host(&self, host_nqn: &str, query: &DeleteHostQuery) -> Result<Deletion> {
+        self.call_route(Method::DELETE, &["hosts", host_nqn], |request| request.query(query)).await
+    }
+
     pub async fn cordon(&self, request: &LabelRequest) -> Result<Vec<Node>> {
         self.post_json(&["cordon"], request).await
     }

@@ -21,6 +21,7 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
         .routes(routes!(verify_volume))
         .routes(routes!(recover_volume))
         .routes(routes!(list_hosts))
+        .routes(routes!(delete_host))
         .routes(routes!(set_host_secret))
 }
 
@@ -130,6 +131,17 @@ async fn list_hosts(session: Session, Parameters(query): Parameters<HostQuery>) 
         Ok(state.reconciler.iter_hosts(&HostQuery { after, ..query.clone() }).take(count).collect())
     })
     .await
+}
+
+/// Delete the record of a host that has no attachment
+#[utoipa::path(delete, path = "/v1/hosts/{nqn}", tag = "hosts", params(("nqn" = String, Path), DeleteHostQuery),
+    responses((status = OK, body = Deletion)))]
+async fn delete_host(
+    session: Session,
+    Name(host_nqn): Name,
+    Parameters(query): Parameters<DeleteHostQuery>,
+) -> HttpResult<Deletion> {
+    respond_to_command!(session, Command::DeleteHost { host_nqn, force: query.force }, Deleted)
 }
 
 /// Set or remove a host's DH-HMAC-CHAP secret

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ApplyRequest, ApplyResult, ErrorKind, VolumeSpec, limits};
 use voldrain_types::{
-    Attachment, BLOCK_SIZE, Epoch, HostId, Member, MemberKind, MembershipVersion, NodeId, Role, VolumeId,
+    Attachment, BLOCK_SIZE, Epoch, Member, MemberKind, MembershipVersion, NodeId, Role, VolumeId,
     VolumeRecord,
 };
 
@@ -18,11 +18,10 @@ use crate::commit::Priority;
 use crate::load::generate_uuid;
 use crate::placement::Placement;
 use crate::volume::Volume;
-use crate::{HostRecord, MAX_VOLUMES_PER_HOST, Reconciler, RecordKey, StoredVolume};
+use crate::{MAX_VOLUMES_PER_HOST, Reconciler, RecordKey, StoredVolume};
 
 const DEFAULT_REPLICA_COUNT: u8 = 3;
 const DEFAULT_MIN_COPIES: u8 = 2;
-const MAX_HOST_COUNT: usize = 100_000;
 
 enum Step {
     Create { nodes: Vec<NodeId>, target: NodeId, min_copies: u8 },
@@ -90,10 +89,6 @@ impl Reconciler {
             }
         }
         Ok(Accepted { reply: PendingReply::Fixed(Reply::Applied(result)), keys })
-    }
-
-    pub(super) fn check_host_count(&self, new_count: usize) -> Result<(), ApiError> {
-        check_limit("the number of hosts", self.hosts.len() + new_count, MAX_HOST_COUNT)
     }
 
     fn is_attached(&self, id: VolumeId, nqn: &str) -> bool {
@@ -348,23 +343,5 @@ impl Reconciler {
             });
             self.log_event("attach", Some(actor), None, Some(id), format!("attached to {nqn}"));
         }
-    }
-
-    /// Returns the host with this NQN, which is created if necessary. The caller queues its record.
-    pub(super) fn register_host(&mut self, nqn: &str) -> HostId {
-        if let Some(&id) = self.host_names.get(nqn) {
-            return id;
-        }
-        self.cluster.last_host = self.cluster.last_host.next();
-        let id = self.cluster.last_host;
-        let subsystem_nqn = format!("nqn.2014-08.org.nvmexpress:uuid:{}", generate_uuid(&mut self.rng));
-        self.insert_host(HostRecord {
-            id,
-            host_nqn: nqn.to_owned(),
-            subsystem_nqn,
-            secret: None,
-            last_nsid: 0,
-        });
-        id
     }
 }

@@ -1,6 +1,7 @@
 //! Operator commands. Each is validated before it changes anything, and answered after its commit.
 
 mod apply;
+mod hosts;
 mod nodes;
 mod validation;
 mod verify;
@@ -9,7 +10,7 @@ mod volumes;
 use std::collections::BTreeMap;
 
 use voldrain_api::{self as api, ApiError, ErrorKind};
-use voldrain_types::{HostId, NodeId, Timestamp};
+use voldrain_types::{NodeId, Timestamp};
 
 use crate::rebalance::Requester;
 use crate::{CommandId, Output, Reconciler, RecordKey};
@@ -49,6 +50,11 @@ pub enum Command {
         volume: String,
     },
     SetHostSecret(api::HostSecretRequest),
+    /// With `force`, also if it has a secret.
+    DeleteHost {
+        host_nqn: String,
+        force: bool,
+    },
     Cordon(api::LabelRequest),
     Uncordon(api::LabelRequest),
     Drain(api::DrainRequest),
@@ -85,7 +91,7 @@ pub enum Reply {
 pub(crate) enum PendingReply {
     Fixed(Reply),
     Volume(String),
-    Host(HostId),
+    Host(String),
     Nodes(Vec<NodeId>),
     Drains(Vec<NodeId>),
     Rollout(String),
@@ -120,6 +126,13 @@ impl Reconciler {
         self.commands.uncommitted.push((id, transaction_index, accepted));
     }
 
+    /// Accepts a deletion. The reply waits for every queued key that `is_deleted`, because a repeated
+    /// request must not be answered before the deletion of the first is durable.
+    fn accept_deletion(&self, existed: bool, is_deleted: impl Fn(RecordKey) -> bool) -> Accepted {
+        let reply = PendingReply::Fixed(Reply::Deleted(api::Deletion { existed }));
+        Accepted { reply, keys: self.writes.list_pending(is_deleted) }
+    }
+
     /// Sends `reply` once a transaction has confirmed leadership.
     pub(crate) fn confirm_reply(&mut self, id: CommandId, reply: Reply) {
         self.accept_command(id, Accepted { reply: PendingReply::Fixed(reply), keys: Vec::new() });
@@ -152,6 +165,7 @@ impl Reconciler {
             Command::Recover { volume, request } => self.recover_volume(actor, volume, &request),
             Command::Verify { volume } => return self.start_verify(id, &volume).map(|()| None),
             Command::SetHostSecret(request) => self.set_host_secret(actor, request),
+            Command::DeleteHost { host_nqn, force } => self.delete_host(actor, &host_nqn, force),
             Command::Cordon(request) => self.cordon_nodes(actor, &request),
             Command::Uncordon(request) => self.uncordon_nodes(actor, &request),
             Command::Drain(request) => self.drain_nodes(actor, &request),
@@ -206,7 +220,7 @@ impl Reconciler {
         Ok(match reply {
             PendingReply::Fixed(reply) => reply,
             PendingReply::Volume(name) => Reply::Volume(Box::new(self.get_volume(&name)?)),
-            PendingReply::Host(id) => Reply::Host(self.build_host_view(&self.hosts[&id])),
+            PendingReply::Host(nqn) => Reply::Host(self.build_host_view(&self.hosts[&self.find_host(&nqn)?])),
             PendingReply::Nodes(ids) => {
                 Reply::Nodes(find_nodes(ids).map(|node| self.build_node_view(node)).collect())
             }

@@ -1,11 +1,12 @@
-//! Commands on nodes: labels, evacuation, removal and rebalancing.
+//! Commands on nodes: labels, evacuation and removal.
 
 use voldrain_api::limits::check_limit;
 use voldrain_api::{self as api, ApiError, ErrorKind, limits};
 use voldrain_types::{NodeId, Role};
 
-use super::{Accepted, PendingReply, Reply, validate_label};
+use super::{Accepted, PendingReply, validate_label};
 use crate::commit::Priority;
+use crate::volume::Volume;
 use crate::{Reconciler, RecordKey};
 
 fn accept_nodes(
@@ -147,19 +148,17 @@ impl Reconciler {
             self.node_names.remove(name);
             self.writes.enqueue_last(RecordKey::Node(id), Priority::Command);
         }
-        let keys = self
-            .writes
-            .list_pending(|key| matches!(key, RecordKey::Node(id) if !self.nodes.contains_key(&id)));
-        Ok(Accepted {
-            reply: PendingReply::Fixed(Reply::Deleted(api::Deletion { existed: id.is_some() })),
-            keys,
-        })
+        Ok(self.accept_deletion(id.is_some(), |key| self.is_key_of_removed_node(key)))
+    }
+
+    pub(crate) fn is_key_of_removed_node(&self, key: RecordKey) -> bool {
+        matches!(key, RecordKey::Node(id) if !self.nodes.contains_key(&id))
     }
 
     fn check_removable(&self, id: NodeId, force: bool) -> Result<(), ApiError> {
         let node = &self.nodes[&id];
         let name = &node.record.name;
-        let is_needed = |volume: &&crate::volume::Volume| {
+        let is_needed = |volume: &&Volume| {
             let record = volume.get_record();
             // A full comparison waits for every member, so no target can drop this one.
             let in_sync = record.members.iter().filter(|member| member.role == Role::InSync);

@@ -3,7 +3,7 @@
 use bytesize::ByteSize;
 use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ErrorKind, limits};
-use voldrain_types::{BLOCK_SIZE, NodeId, VolumeId};
+use voldrain_types::{BLOCK_SIZE, HostId, NodeId, VolumeId};
 
 use crate::Reconciler;
 
@@ -88,6 +88,11 @@ impl Reconciler {
             }
         }
         Ok(ids)
+    }
+
+    pub(crate) fn find_host(&self, nqn: &str) -> Result<HostId, ApiError> {
+        let id = self.host_names.get(nqn).copied();
+        id.ok_or_else(|| ApiError::new(ErrorKind::NotFound, format!("host {} not found", quote_text(nqn))))
     }
 
     pub(crate) fn find_volume(&self, name: &str) -> Result<VolumeId, ApiError> {

@@ -1,9 +1,9 @@
-//! Commands on one existing volume or host.
+//! Commands on one existing volume.
 
 use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::{Member, Role, VolumeId};
 
-use super::{Accepted, PendingReply, Reply, reject_argument, validate_host_nqn};
+use super::{Accepted, PendingReply, reject_argument, validate_host_nqn};
 use crate::commit::Priority;
 use crate::moves::{MoveReason, MoveStage};
 use crate::{Reconciler, RecordKey};
@@ -39,14 +39,10 @@ impl Reconciler {
             self.log_event("delete", Some(actor), None, Some(id), message);
             self.remove_volume(id);
         }
-        // A repeated request must not be answered before the deletion of the first is durable.
-        let keys = self
-            .writes
-            .list_pending(|key| matches!(key, RecordKey::Volume(id) if !self.volumes.contains_key(&id)));
-        Ok(Accepted {
-            reply: PendingReply::Fixed(Reply::Deleted(api::Deletion { existed: id.is_some() })),
-            keys,
-        })
+        Ok(self.accept_deletion(
+            id.is_some(),
+            |key| matches!(key, RecordKey::Volume(id) if !self.volumes.contains_key(&id)),
+        ))
     }
 
     fn apply_to_existing(
@@ -204,31 +200,5 @@ impl Reconciler {
             "continuing from this replica alone".into(),
         );
         accept_volume(id, name)
-    }
-
-    pub(super) fn set_host_secret(
-        &mut self,
-        actor: &str,
-        request: api::HostSecretRequest,
-    ) -> Result<Accepted, ApiError> {
-        validate_host_nqn(&request.host_nqn)?;
-        if let Some(Err(error)) =
-            request.secret.as_ref().map(|secret| voldrain_nvme::auth::Secret::parse(&secret.0))
-        {
-            return reject_argument(format!("the secret is invalid: {error}"));
-        }
-        self.check_host_count(usize::from(!self.host_names.contains_key(&request.host_nqn)))?;
-        let id = self.register_host(&request.host_nqn);
-        let action = if request.secret.is_some() { "set" } else { "removed" };
-        self.hosts.get_mut(&id).expect("the host is registered").record.secret = request.secret;
-        self.writes.enqueue(RecordKey::Host(id), Priority::Command);
-        self.log_event(
-            "host-secret",
-            Some(actor),
-            None,
-            None,
-            format!("{action} the secret of {}", request.host_nqn),
-        );
-        Ok(Accepted { reply: PendingReply::Host(id), keys: vec![RecordKey::Host(id)] })
     }
 }

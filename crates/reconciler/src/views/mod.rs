@@ -93,7 +93,7 @@ impl Reconciler {
             pending_move_count: self.count_pending_moves(),
             counters: self.counters,
             store_rollback: self.describe_rollback(),
-            warnings: Vec::from_iter(self.describe_attestation()),
+            warnings: self.describe_attestation().into_iter().chain(self.describe_host_count()).collect(),
             ..Default::default()
         };
         for node in self.node_names.values().map(|id| &self.nodes[id]) {

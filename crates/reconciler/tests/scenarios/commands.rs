@@ -9,13 +9,6 @@ use voldrain_types::control::NodeMessage;
 use crate::model::{Model, NODE_CAPACITY};
 use crate::operator::*;
 
-fn build_detach(force: bool) -> Command {
-    Command::Detach {
-        volume: "volume".into(),
-        request: api::DetachRequest { host_nqn: get_host_nqn(0), force },
-    }
-}
-
 #[test]
 fn replicas_are_spread_evenly_and_over_failure_domains() {
     let mut model = Model::new(40, 4);
@@ -131,12 +124,7 @@ fn namespace_identifier_is_not_reused_after_a_detach_and_a_restart() {
     model.execute(build_detach(false)).unwrap();
     model.restart_controller();
     model.wait_until_healthy();
-    model
-        .execute(Command::Attach {
-            volume: "volume".into(),
-            request: api::AttachRequest { host_nqn: get_host_nqn(0) },
-        })
-        .unwrap();
+    model.execute(build_attach()).unwrap();
     assert_eq!((model.get_volume().attachments[0].nsid, model.get_volume().epoch), (2, 1));
 }
 
@@ -259,15 +247,6 @@ fn verification_returns_the_report_or_fails_with_the_stream() {
     model.step();
     assert!(matches!(&model.results[&ids[0]], Ok(Reply::Verified(verification)) if !verification.identical));
     assert_eq!(model.results[&ids[1]].as_ref().unwrap_err().kind, ErrorKind::Unavailable);
-}
-
-#[test]
-fn malformed_host_secret_is_refused_without_being_repeated() {
-    let mut model = Model::new(1, 1);
-    let request =
-        api::HostSecretRequest { host_nqn: get_host_nqn(0), secret: Some(api::HostSecret("hunter2".into())) };
-    let error = model.execute(Command::SetHostSecret(request)).unwrap_err();
-    assert!(error.kind == ErrorKind::InvalidArgument && !error.message.contains("hunter2"));
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod commands;
 mod drain;
 mod failover_cost;
 mod failures;
+mod hosts;
 mod model;
 mod operator;
 mod planning;

@@ -148,3 +148,18 @@ async fn host_secret_is_set_and_never_printed_or_logged() {
         false
     );
 }
+
+#[tokio::test]
+async fn host_is_deleted_once_it_has_no_volume_and_with_its_secret_only_by_force() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    let [attached, unused, authenticated] =
+        ["attached", "un/used%", "secret"].map(|name| format!("nqn.{name}"));
+    workspace.run_ok(&format!("create volume a --size 1MiB --host {attached} --host {unused}")).await;
+    workspace.run_ok(&format!("detach a --host {unused}")).await;
+    workspace.run_ok(&format!("host-secret set --host {authenticated} --file secret --generate")).await;
+    assert_eq!(workspace.get_json("delete host --unused").await, serde_json::json!([unused]));
+    workspace.run(&format!("delete host {attached} --force")).await.expect_exit_code(3);
+    workspace.run(&format!("delete host {authenticated}")).await.expect_exit_code(3);
+    assert_eq!(workspace.get_json(&format!("delete host {authenticated} --force")).await["existed"], true);
+    assert_eq!(workspace.get_json("status").await["host_count"], 1);
+}
