@@ -21,6 +21,7 @@ mod rollout;
 mod rollout_runner;
 mod shell_template;
 mod tables;
+mod verify;
 mod volume;
 
 use std::process::ExitCode;

@@ -2,19 +2,15 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context as _, Result, ensure};
-use futures::{StreamExt, TryStreamExt};
+use anyhow::Result;
 use voldrain_api::{
-    AttachRequest, Client, Condition, DetachRequest, GrowRequest, MoveRequest, Size, VolumeQuery, VolumeSpec,
+    AttachRequest, Client, Condition, DetachRequest, GrowRequest, MoveRequest, Size, VolumeSpec,
 };
 
-use crate::Incomplete;
 use crate::context::{Context, WaitOptions, parse_size};
 use crate::manifest::read_manifest;
-use crate::output::{format_list, format_rows, format_size, print_message};
-
-/// Each comparison reads all replicas of a volume, in competition with host I/O.
-const VERIFY_CONCURRENCY: usize = 8;
+use crate::output::format_rows;
+use crate::verify::verify_volumes;
 
 const APPLY_EXAMPLE: &str = "\
 Example manifest. Only name and size are required:
@@ -223,29 +219,4 @@ async fn apply_manifest(
             result.created_count, result.updated_count, result.unchanged_count
         )
     })
-}
-
-async fn verify_volumes(context: &Context, client: &Client, mut names: Vec<String>, all: bool) -> Result<()> {
-    if all {
-        let volumes = client.list_volumes(&VolumeQuery::default()).await?;
-        let size = format_size(volumes.iter().map(|volume| volume.size_bytes).sum());
-        print_message(format!("verifying {} volumes of {size} in total", volumes.len()));
-        names = volumes.into_iter().map(|volume| volume.name).collect();
-    }
-    let verifications: Vec<_> = futures::stream::iter(&names)
-        .map(async |name| client.verify_volume(name).await.with_context(|| format!("cannot verify {name}")))
-        .buffered(VERIFY_CONCURRENCY)
-        .try_collect()
-        .await?;
-    context.output.print_rows(&verifications)?;
-    let (identical, differing): (Vec<_>, Vec<_>) = verifications.iter().partition(|result| result.identical);
-    let names = format_list(differing.iter().map(|result| &result.volume));
-    ensure!(differing.is_empty(), Incomplete(format!("replicas differ or are corrupt in: {names}")));
-    let partial: Vec<_> = identical.iter().filter(|result| !result.skipped_nodes.is_empty()).collect();
-    let names = format_list(partial.iter().map(|result| &result.volume));
-    ensure!(
-        partial.is_empty(),
-        Incomplete(format!("replicas that are not in sync were not compared in: {names}"))
-    );
-    Ok(())
 }

@@ -72,6 +72,18 @@ async fn verify_exits_with_3_while_a_replica_cannot_be_compared() {
 }
 
 #[tokio::test]
+async fn unavailable_volume_does_not_hide_the_verification_of_the_others() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    workspace.run_ok("create volume a --size 1MiB --replica-nodes node-0").await;
+    workspace.run_ok("create volume b --size 1MiB --replica-nodes node-1,node-2").await;
+    workspace.run_ok("cluster kill --dir cluster node-0").await;
+    wait_until("node-0 is offline", async || workspace.get_node("node-0").await["online"] == false).await;
+    let outcome = workspace.run("verify --all -o json").await.expect_exit_code(1);
+    assert!(outcome.stderr.contains("cannot verify a"), "{outcome:?}");
+    assert_eq!(select_field(&outcome.parse_json(), "volume"), json!(["b"]));
+}
+
+#[tokio::test]
 async fn node_is_removed_only_after_its_evacuation() {
     let workspace = Workspace::with_cluster("--nodes 4").await;
     workspace.create_volumes(8).await;
