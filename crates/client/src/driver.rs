@@ -23,6 +23,7 @@ type ResultSender = oneshot::Sender<Result<Bytes, Error>>;
 pub(crate) enum Message {
     Submit { volume: VolumeKey, operation: Operation, reply: ResultSender },
     GetStatus(oneshot::Sender<HostStatus>),
+    HasPath(VolumeKey, oneshot::Sender<bool>),
     RefreshDiscovery,
     Close,
 }
@@ -93,6 +94,9 @@ impl Driver {
                     self.machine.submit(now, tag, volume, operation);
                 }
                 Poll::Ready(Some(Message::RefreshDiscovery)) => self.machine.refresh_discovery(now),
+                Poll::Ready(Some(Message::HasPath(volume, reply))) => {
+                    let _ = reply.send(self.machine.has_path(volume));
+                }
                 Poll::Ready(Some(Message::GetStatus(reply))) => {
                     let _ = reply.send(self.machine.get_status());
                 }

@@ -6,7 +6,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use uuid::Uuid;
 
 use crate::driver::{Driver, Message, Topology};
-use crate::machine::HostMachine;
+use crate::machine::{HostMachine, VolumeKey};
 use crate::{Error, HostConfig, HostStatus, Volume};
 
 /// One NVMe host. Clones share it, and it closes when the last `Host` and [`Volume`] are dropped.
@@ -38,35 +38,30 @@ impl Host {
 
     /// Waits up to `io_timeout` until a node reports namespace `nsid`.
     pub async fn open_volume(&self, nsid: u32) -> Result<Volume, Error> {
-        let key = self
-            .wait_for_topology(&format!("no node reported NSID {nsid}"), |topology| {
-                topology.keys_by_nsid.get(&nsid).copied()
-            })
-            .await?;
-        Ok(Volume::new(self.clone(), key))
+        let wait = self.wait_for_volume(|topology| topology.keys_by_nsid.get(&nsid).copied());
+        self.apply_timeout(&format!("no node reported NSID {nsid}"), wait).await
     }
 
     /// Waits up to `io_timeout` until a node reports a namespace with `uuid`.
     pub async fn open_volume_by_uuid(&self, uuid: Uuid) -> Result<Volume, Error> {
-        let key = self
-            .wait_for_topology(&format!("no node reported UUID {uuid}"), |topology| {
-                topology.volumes.iter().filter(|(_, info)| info.uuid == uuid).map(|(key, _)| *key).max()
-            })
-            .await?;
-        Ok(Volume::new(self.clone(), key))
+        let wait = self.wait_for_volume(|topology| {
+            topology.volumes.iter().filter(|(_, info)| info.uuid == uuid).map(|(key, _)| *key).max()
+        });
+        self.apply_timeout(&format!("no node reported UUID {uuid}"), wait).await
     }
 
     /// Waits up to `io_timeout` until every node in the discovery log is connected.
     pub async fn wait_until_connected(&self) -> Result<(), Error> {
-        self.wait_for_topology("not every node was connected", |topology| topology.is_connected.then_some(()))
-            .await
+        let mut topology = self.topology.clone();
+        let wait = async {
+            topology.wait_for(|topology| topology.is_connected).await.map(drop).map_err(|_| Error::Closed)
+        };
+        self.apply_timeout("not every node was connected", wait).await
     }
 
     /// Returns the volumes, their paths and the counters.
     pub async fn get_status(&self) -> Result<HostStatus, Error> {
-        let (reply, status) = oneshot::channel();
-        self.messages.send(Message::GetStatus(reply)).map_err(|_| Error::Closed)?;
-        status.await.map_err(|_| Error::Closed)
+        self.call_driver(Message::GetStatus).await
     }
 
     /// Closes all connections and fails the requests in progress with [`Error::Closed`].
@@ -76,18 +71,40 @@ impl Host {
         }
     }
 
-    async fn wait_for_topology<T>(
+    /// Sends the message that `create_message` builds around a reply channel, and returns the reply.
+    async fn call_driver<T>(
+        &self,
+        create_message: impl FnOnce(oneshot::Sender<T>) -> Message,
+    ) -> Result<T, Error> {
+        let (sender, reply) = oneshot::channel();
+        self.messages.send(create_message(sender)).map_err(|_| Error::Closed)?;
+        reply.await.map_err(|_| Error::Closed)
+    }
+
+    /// The topology also holds detached volumes, whose NSID never returns, so a path is required.
+    async fn wait_for_volume(
+        &self,
+        find_key: impl Fn(&Topology) -> Option<VolumeKey>,
+    ) -> Result<Volume, Error> {
+        let mut topology = self.topology.clone();
+        loop {
+            let key = find_key(&topology.borrow_and_update());
+            if let Some(key) = key
+                && self.call_driver(|reply| Message::HasPath(key, reply)).await?
+            {
+                return Ok(Volume::new(self.clone(), key));
+            }
+            topology.changed().await.map_err(|_| Error::Closed)?;
+        }
+    }
+
+    async fn apply_timeout<T>(
         &self,
         failure: &str,
-        find_value: impl Fn(&Topology) -> Option<T>,
+        wait: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let mut topology = self.topology.clone();
-        let wait = async {
-            let current = topology.wait_for(|current| find_value(current).is_some()).await.ok()?;
-            find_value(&current)
-        };
-        if let Ok(value) = tokio::time::timeout(self.io_timeout, wait).await {
-            return value.ok_or(Error::Closed);
+        if let Ok(result) = tokio::time::timeout(self.io_timeout, wait).await {
+            return result;
         }
         let cause = self.get_status().await?.last_error.unwrap_or_else(|| "none".into());
         Err(Error::Unavailable(format!(

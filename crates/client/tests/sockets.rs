@@ -8,9 +8,9 @@ use voldrain_client::{Error, Host, HostConfig, Volume};
 use voldrain_nvme_fixture::{HOST_NQN, SocketCluster, VOLUME_SIZE_BYTES};
 use voldrain_types::{HostError, PathState};
 
-async fn wait_until(is_done: impl Fn() -> bool) {
+async fn wait_until(is_done: impl AsyncFn() -> bool) {
     let wait = async {
-        while !is_done() {
+        while !is_done().await {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
     };
@@ -44,7 +44,7 @@ async fn grown_volume_is_zeroed_beyond_the_block_count_of_one_command() {
     let (cluster, _host, volume) = start_host().await;
     let size_bytes = 5 * VOLUME_SIZE_BYTES;
     cluster.update_cluster(|cluster| cluster.grow_volume(1, size_bytes));
-    wait_until(|| volume.get_info().size_bytes == size_bytes).await;
+    wait_until(async || volume.get_info().size_bytes == size_bytes).await;
     for should_deallocate in [false, true] {
         volume.write(size_bytes - 1024, vec![1; 1024].into()).await.unwrap();
         match should_deallocate {
@@ -79,7 +79,7 @@ async fn concurrent_writers_read_their_data_through_switchovers_and_resets() {
     let writers: Vec<_> = writers.collect();
     let get_request_count = || cluster.update_cluster(|cluster| cluster.request_count);
     for index in 1..=30 {
-        wait_until(|| get_request_count() >= index * 50).await;
+        wait_until(async || get_request_count() >= index * 50).await;
         cluster.update_cluster(|cluster| cluster.set_path_state(1, index % 3, PathState::NonOptimized));
         cluster.update_cluster(|cluster| cluster.switch_over(1, index % 3));
         if index % 10 == 0 {
@@ -96,6 +96,21 @@ async fn volume_opens_by_uuid() {
 }
 
 #[tokio::test]
+async fn reattached_volume_opens_under_its_new_nsid() {
+    let (cluster, host, volume) = start_host().await;
+    volume.write(0, create_data(1, 512)).await.unwrap();
+    cluster.update_cluster(|cluster| cluster.set_replicas(1, &[]));
+    wait_until(async || host.get_status().await.unwrap().volumes.is_empty()).await;
+    cluster.update_cluster(|cluster| {
+        cluster.reattach_volume(1, 2);
+        cluster.set_replicas(2, &[0, 1, 2]);
+    });
+    let volume = host.open_volume_by_uuid(volume.get_info().uuid).await.unwrap();
+    assert_eq!(volume.get_info().nsid, 2);
+    assert_eq!(volume.read(0, 512).await.unwrap(), create_data(1, 512));
+}
+
+#[tokio::test]
 async fn unattached_volume_is_unavailable_and_the_error_names_it() {
     let cluster = SocketCluster::start(1).await.unwrap();
     let mut config = HostConfig::new(HOST_NQN, cluster.endpoints.clone());
@@ -109,7 +124,7 @@ async fn closing_the_host_fails_its_requests() {
     let (cluster, host, volume) = start_host().await;
     cluster.update_cluster(|cluster| cluster.hold_requests(1));
     let close_host = async {
-        wait_until(|| cluster.update_cluster(|cluster| cluster.get_held_request_count(1) == 1)).await;
+        wait_until(async || cluster.update_cluster(|cluster| cluster.get_held_request_count(1) == 1)).await;
         host.close().await;
     };
     assert_eq!(tokio::join!(volume.read(0, 512), close_host).0, Err(Error::Closed));
@@ -122,5 +137,5 @@ async fn dropping_the_last_handle_closes_all_connections() {
     drop(host);
     volume.read(0, 512).await.unwrap();
     drop(volume);
-    wait_until(|| cluster.get_connection_count() == 0).await;
+    wait_until(async || cluster.get_connection_count() == 0).await;
 }

@@ -85,6 +85,17 @@ impl MemoryCluster {
         self.publish_state();
     }
 
+    /// Detaches the volume and attaches it again, which gives it `new_nsid`.
+    pub fn reattach_volume(&mut self, nsid: u32, new_nsid: u32) {
+        let mut volume = self.volumes.remove(&nsid).expect("the test added the volume");
+        volume.record.id = VolumeId(new_nsid.into());
+        volume.record.attachments[0].nsid = new_nsid;
+        let node = volume.record.target_node.0 as usize;
+        self.volumes.insert(new_nsid, volume);
+        self.publish_state();
+        self.fail_over(new_nsid, node);
+    }
+
     pub fn set_replicas(&mut self, nsid: u32, nodes: &[usize]) {
         let create_member = |&node: &usize| Member {
             replica: ReplicaId(node as u64),

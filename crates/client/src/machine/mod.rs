@@ -81,7 +81,7 @@ pub enum Event {
     Transmit { connection: ConnectionId },
     /// The request submitted with `tag` ended. `result` holds the data of a read.
     Completed { tag: u64, result: Result<Bytes, Error> },
-    /// `volume` appeared or grew.
+    /// `volume` appeared, grew, or regained a path after it had none.
     VolumeChanged { volume: VolumeKey, info: VolumeInfo },
     /// `is_connected` tells whether every node in the discovery log is now connected.
     ConnectivityChanged { is_connected: bool },
@@ -235,6 +235,11 @@ impl HostMachine {
             last_error: self.last_error.clone(),
             statistics: self.shared.statistics,
         }
+    }
+
+    /// Whether a connected node reports `volume` now.
+    pub(crate) fn has_path(&self, volume: VolumeKey) -> bool {
+        !self.volumes[volume.0].paths.is_empty()
     }
 
     fn find_association(&mut self, connection: ConnectionId) -> Option<&mut Association> {

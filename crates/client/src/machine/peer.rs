@@ -100,7 +100,10 @@ impl HostMachine {
     ) {
         let Some(association) = self.peers[peer_index].association.as_deref_mut() else { return };
         let mut result = update(association, &mut self.shared);
-        self.timers.schedule(association.get_deadline(&self.shared));
+        // An association whose setup has just failed has no deadline.
+        if result.is_ok() {
+            self.timers.schedule(association.get_deadline(&self.shared));
+        }
         while let Some(notice) = self.shared.notices.pop_front() {
             match notice {
                 Notice::Completed { request_index, result } => self.complete_request(request_index, result),
@@ -157,7 +160,7 @@ impl HostMachine {
             if self.peers[peer_index].is_io() { 1 } else { self.count_discovery_candidates() };
         let now = self.shared.now;
         let max_interval = self.shared.settings.config.max_reconnect_interval;
-        let is_standby = was_ready && self.is_standby(peer_index);
+        let is_standby = self.is_standby(peer_index);
         let peer = &mut self.peers[peer_index];
         let was_stable = was_ready && now >= peer.last_attempt_at + max_interval;
         peer.failure_count = if was_stable { 0 } else { peer.failure_count.saturating_add(1) };

@@ -2,7 +2,9 @@
 
 mod discovery;
 mod failover;
+mod memory;
 mod network;
 mod random_faults;
+mod setup;
 mod switchover;
 mod transfers;
