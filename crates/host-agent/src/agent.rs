@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytes::BytesMut;
 use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -38,14 +39,20 @@ pub struct Agent<K> {
     resolved: BTreeMap<(String, u16), (SocketAddr, Instant)>,
     connect_tasks: JoinSet<(SocketAddr, anyhow::Result<()>)>,
     connecting: BTreeSet<SocketAddr>,
-    unlisted_since: BTreeMap<SocketAddr, Instant>,
+    /// Since when each controller has been unlisted or hung.
+    removable_since: BTreeMap<SocketAddr, Instant>,
     warned_at: BTreeMap<String, Instant>,
-    has_applied_secret: bool,
+    /// The controllers of an earlier run that still have another secret. `None` before the first pass.
+    outdated_controllers: Option<BTreeSet<String>>,
 }
 
 /// Checks that a node answers. The kernel connects under one global lock, so an attempt on a
 /// silent node would delay the connections to all others by minutes.
 async fn probe_node(address: SocketAddr) -> anyhow::Result<()> {
+    timeout(NETWORK_TIMEOUT, exchange_initialization(address)).await.context("the node does not answer")?
+}
+
+async fn exchange_initialization(address: SocketAddr) -> anyhow::Result<()> {
     let mut stream = TcpStream::connect(address).await?;
     let mut output = TransmitQueue::default();
     output.push(Pdu::InitializeRequest(ConnectionParameters::default()));
@@ -59,10 +66,20 @@ async fn probe_node(address: SocketAddr) -> anyhow::Result<()> {
 }
 
 async fn connect_node(kernel: Arc<impl Kernel>, address: SocketAddr, options: String) -> anyhow::Result<()> {
-    timeout(NETWORK_TIMEOUT, probe_node(address)).await.context("the node does not answer")??;
+    probe_node(address).await?;
     spawn_blocking(move || kernel.connect_controller(&options))
         .await?
         .context("the kernel refused the connection (dmesg has the reason)")
+}
+
+/// Linux hangs a controller whose connection ends during a re-authentication, and a new secret starts
+/// one only on a live controller. On a hung controller the write itself would block.
+async fn can_take_secret(controller: &NvmeController) -> bool {
+    if controller.is_live() {
+        probe_node(controller.address).await.is_ok()
+    } else {
+        !controller.is_resetting()
+    }
 }
 
 async fn resolve_endpoint(endpoint: &Endpoint) -> anyhow::Result<SocketAddr> {
@@ -89,9 +106,9 @@ impl<K: Kernel> Agent<K> {
             resolved: BTreeMap::new(),
             connect_tasks: JoinSet::new(),
             connecting: BTreeSet::new(),
-            unlisted_since: BTreeMap::new(),
+            removable_since: BTreeMap::new(),
             warned_at: BTreeMap::new(),
-            has_applied_secret: false,
+            outdated_controllers: None,
         })
     }
 
@@ -148,9 +165,9 @@ impl<K: Kernel> Agent<K> {
         if has_stalled_namespace(&controllers) {
             self.watcher.refresh_connection();
         }
-        self.apply_secret(&controllers);
+        self.apply_secret(&controllers).await;
         if is_complete {
-            self.remove_unlisted_controllers(&nodes.subsystem_nqn, &controllers, &listed).await?;
+            self.remove_controllers(&nodes.subsystem_nqn, &controllers, &listed).await?;
         }
         Ok(())
     }
@@ -188,32 +205,43 @@ impl<K: Kernel> Agent<K> {
     }
 
     /// Gives the controllers of an earlier run the current secret, which they need to reconnect.
-    fn apply_secret(&mut self, controllers: &[NvmeController]) {
-        if std::mem::replace(&mut self.has_applied_secret, true) {
-            return;
-        }
+    async fn apply_secret(&mut self, controllers: &[NvmeController]) {
         let Some(secret) = self.settings.secret.as_ref().map(|secret| secret.to_text()) else { return };
-        for controller in controllers {
-            if let Err(error) = self.sysfs.write_attribute(&controller.name, "dhchap_secret", &secret) {
+        let previous_names = self.outdated_controllers.take();
+        let mut checks: FuturesUnordered<_> = (controllers.iter())
+            .filter(|controller| previous_names.as_ref().is_none_or(|names| names.contains(&controller.name)))
+            .filter(|controller| !self.sysfs.has_secret(&controller.name, &secret))
+            .map(|controller| async move { (&controller.name, can_take_secret(controller).await) })
+            .collect();
+        let mut remaining_names = BTreeSet::new();
+        while let Some((name, can_take_secret)) = checks.next().await {
+            if !can_take_secret {
+                remaining_names.insert(name.clone());
+            } else if let Err(error) = self.sysfs.set_secret(name, &secret) {
                 self.log_warning(format!("cannot update the secret: {error:#}"));
             }
         }
+        self.outdated_controllers = Some(remaining_names);
     }
 
-    async fn remove_unlisted_controllers(
+    /// Removes the controllers of unlisted nodes, and those that hang in a re-authentication, which
+    /// only their deletion ends (journal/secret-rotation.md). A later pass connects a listed node again.
+    async fn remove_controllers(
         &mut self,
         subsystem_nqn: &str,
         controllers: &[NvmeController],
         listed: &BTreeSet<SocketAddr>,
     ) -> anyhow::Result<()> {
-        let unlisted: BTreeSet<SocketAddr> = controllers
-            .iter()
+        let has_secret = self.settings.secret.is_some();
+        let removable: BTreeSet<SocketAddr> = (controllers.iter())
+            .filter(|controller| {
+                !listed.contains(&controller.address) || (has_secret && controller.is_resetting())
+            })
             .map(|controller| controller.address)
-            .filter(|address| !listed.contains(address))
             .collect();
-        self.unlisted_since.retain(|address, _| unlisted.contains(address));
-        for address in unlisted {
-            if self.unlisted_since.entry(address).or_insert_with(Instant::now).elapsed()
+        self.removable_since.retain(|address, _| removable.contains(address));
+        for address in removable {
+            if self.removable_since.entry(address).or_insert_with(Instant::now).elapsed()
                 < self.settings.args.removal_delay
             {
                 continue;
@@ -223,16 +251,15 @@ impl<K: Kernel> Agent<K> {
             let Some(controller) = controllers.iter().find(|controller| controller.address == address) else {
                 continue;
             };
+            let reason = if listed.contains(&address) { "hung in a reset with" } else { "to unlisted" };
+            let description = format!("{} {reason} node {address}", controller.name);
             if let Some(device) = find_dependent_device(controller, &controllers, listed) {
-                self.log_warning(format!(
-                    "keeping {} to unlisted node {address}: /dev/{device} needs it",
-                    controller.name
-                ));
+                self.log_warning(format!("keeping {description}: /dev/{device} needs it"));
                 continue;
             }
             let (sysfs, name) = (self.sysfs.clone(), controller.name.clone());
-            spawn_blocking(move || sysfs.write_attribute(&name, "delete_controller", "1")).await??;
-            tracing::info!(%address, controller = controller.name, "disconnected");
+            spawn_blocking(move || sysfs.delete_controller(&name)).await??;
+            tracing::info!("disconnected {description}");
             // One removal a pass, so that new connections are not kept waiting.
             break;
         }

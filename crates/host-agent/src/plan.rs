@@ -9,7 +9,7 @@ fn is_optimized(controller: &NvmeController, path: &NamespacePath) -> bool {
     controller.is_live() && path.ana_state == "optimized"
 }
 
-/// Returns a device that still needs `controller`, although the discovery log no longer lists it.
+/// Returns a device that still needs `controller`, which is a candidate for removal.
 ///
 /// Removing a namespace's last path deletes its device and fails its I/O. So each of its namespaces
 /// must also be on a live controller that is `listed`, and must not be served through this one.

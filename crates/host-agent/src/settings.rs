@@ -39,7 +39,7 @@ pub struct RunArgs {
     /// Protect PDU headers and data with CRC-32C, for networks where the TCP checksum is not trusted
     #[arg(long, env = "VOLDRAIN_DIGESTS")]
     pub digests: bool,
-    /// How long a node must be absent from the discovery log before its connection is removed
+    /// How long a node must be absent from the discovery log, or its connection hung in a reset, before the connection is removed
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
     pub removal_delay: Duration,
 }

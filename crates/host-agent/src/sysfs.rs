@@ -8,6 +8,7 @@ use anyhow::{Context, bail};
 
 /// The unit of a block device's `size` attribute, whatever its block size.
 const SECTOR_BYTES: u64 = 512;
+const SECRET_ATTRIBUTE: &str = "dhchap_secret";
 
 /// One namespace as seen through one controller.
 #[derive(Clone, Debug)]
@@ -35,6 +36,10 @@ pub(crate) struct NvmeController {
 impl NvmeController {
     pub fn is_live(&self) -> bool {
         self.state == "live"
+    }
+
+    pub fn is_resetting(&self) -> bool {
+        self.state == "resetting"
     }
 
     pub fn is_voldrain(&self) -> bool {
@@ -155,9 +160,26 @@ impl Sysfs {
         Ok(controllers)
     }
 
-    /// Blocks until the kernel has acted on the value.
-    pub(crate) fn write_attribute(&self, controller: &str, name: &str, value: &str) -> anyhow::Result<()> {
-        let path = self.root.join("class/nvme").join(controller).join(name);
+    pub(crate) fn has_secret(&self, controller: &str, secret: &str) -> bool {
+        read_attribute(&self.get_directory(controller), SECRET_ATTRIBUTE).is_ok_and(|text| text == secret)
+    }
+
+    /// Makes a live controller authenticate again, even if `secret` is the one that it has.
+    pub(crate) fn set_secret(&self, controller: &str, secret: &str) -> anyhow::Result<()> {
+        self.write_attribute(controller, SECRET_ATTRIBUTE, secret)
+    }
+
+    /// Blocks until the controller and its paths are gone.
+    pub(crate) fn delete_controller(&self, controller: &str) -> anyhow::Result<()> {
+        self.write_attribute(controller, "delete_controller", "1")
+    }
+
+    fn get_directory(&self, controller: &str) -> PathBuf {
+        self.root.join("class/nvme").join(controller)
+    }
+
+    fn write_attribute(&self, controller: &str, name: &str, value: &str) -> anyhow::Result<()> {
+        let path = self.get_directory(controller).join(name);
         (fs::OpenOptions::new().write(true).truncate(true).open(&path))
             .and_then(|mut file| io::Write::write_all(&mut file, value.as_bytes()))
             .with_context(|| format!("cannot write {}", path.display()))

@@ -82,6 +82,13 @@ impl FakeKernel {
         self.read_attribute(port, "delete_controller") == "1"
     }
 
+    /// Writes a secret file and returns the secret and the flag that names the file.
+    fn create_secret(&self) -> (String, String) {
+        let (secret, path) = (Secret::from_key([1; 32]).to_text(), self.root.path().join("secret"));
+        fs::write(&path, format!("{secret}\r\n")).unwrap();
+        (secret, format!("--secret-file={}", path.display()))
+    }
+
     fn get_sysfs(&self) -> Sysfs {
         Sysfs::new(self.root.path())
     }
@@ -205,17 +212,72 @@ async fn restarted_agent_discovers_through_connected_nodes_when_its_endpoint_has
 #[tokio::test]
 async fn secret_from_the_file_reaches_new_and_existing_controllers() {
     let (_cluster, ports, kernel) = start_cluster().await;
-    let secret = Secret::from_key([1; 32]).to_text();
-    let secret_path = kernel.root.path().join("secret");
-    fs::write(&secret_path, format!("{secret}\r\n")).unwrap();
+    let (secret, secret_flag) = kernel.create_secret();
     kernel.add_controller(ports[0], SUBSYSTEM_NQN, "live", &[]);
-    let _agent = kernel.start_agent(ports[0], &["--digests", "--secret-file", secret_path.to_str().unwrap()]);
+    let _agent = kernel.start_agent(ports[0], &["--digests", &secret_flag]);
     wait_until(|| kernel.get_directory(ports[1]).exists()).await;
     assert!(
         kernel.connect_lines.lock().unwrap()[0]
             .ends_with(&format!(",hdr_digest,data_digest,dhchap_secret={secret}"))
     );
-    assert_eq!(kernel.read_attribute(ports[0], "dhchap_secret"), secret);
+    wait_until(|| kernel.read_attribute(ports[0], "dhchap_secret") == secret).await;
+}
+
+#[tokio::test]
+async fn unchanged_secret_starts_no_reauthentication() {
+    let (_cluster, mut ports, kernel) = start_cluster().await;
+    let (secret, secret_flag) = kernel.create_secret();
+    // Controllers are updated in port order.
+    ports[..2].sort_unstable();
+    ports[..2].iter().for_each(|port| kernel.add_controller(*port, SUBSYSTEM_NQN, "live", &[]));
+    write_attributes(&kernel.get_directory(ports[0]), &[("dhchap_secret", &secret)]);
+    let _agent = kernel.start_agent(ports[0], &[&secret_flag]);
+    wait_until(|| kernel.read_attribute(ports[1], "dhchap_secret") == secret).await;
+    // The agent would write no line end.
+    assert!(
+        fs::read_to_string(kernel.get_directory(ports[0]).join("dhchap_secret")).unwrap().ends_with('\n')
+    );
+}
+
+#[tokio::test]
+async fn controller_of_a_silent_node_gets_the_secret_only_once_it_reconnects() {
+    let (cluster, ports, kernel) = start_cluster().await;
+    let (secret, secret_flag) = kernel.create_secret();
+    let silent_listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let silent_port = silent_listener.local_addr().unwrap().port();
+    cluster.update_cluster(|cluster| {
+        cluster.endpoints[1].port = silent_port;
+        cluster.set_replicas(1, &[0, 1]);
+    });
+    kernel.add_controller(ports[0], SUBSYSTEM_NQN, "live", &[]);
+    kernel.add_controller(silent_port, SUBSYSTEM_NQN, "live", &[]);
+    let _agent = kernel.start_agent(ports[0], &[&secret_flag]);
+    wait_until(|| kernel.read_attribute(ports[0], "dhchap_secret") == secret).await;
+    assert_eq!(kernel.read_attribute(silent_port, "dhchap_secret"), "none");
+
+    write_attributes(&kernel.get_directory(silent_port), &[("state", "connecting")]);
+    wait_until(|| kernel.read_attribute(silent_port, "dhchap_secret") == secret).await;
+}
+
+#[tokio::test]
+async fn controller_that_stays_resetting_is_removed_unless_it_holds_a_last_path() {
+    let (cluster, mut ports, kernel) = start_cluster().await;
+    cluster.update_cluster(|cluster| cluster.set_replicas(1, &[0, 1, 2, 3]));
+    ports.sort_unstable();
+    let [live, connecting, last_path, removable] = ports[..].try_into().unwrap();
+    kernel.add_controller(live, SUBSYSTEM_NQN, "live", &[(1, "optimized")]);
+    kernel.add_controller(connecting, SUBSYSTEM_NQN, "connecting", &[(1, "inaccessible")]);
+    kernel.add_controller(last_path, SUBSYSTEM_NQN, "resetting", &[(1, "inaccessible"), (2, "optimized")]);
+    kernel.add_controller(removable, SUBSYSTEM_NQN, "resetting", &[(1, "optimized")]);
+
+    let _agent = kernel.start_agent(live, &[&kernel.create_secret().1]);
+    wait_until(|| kernel.is_deleted(removable)).await;
+    assert_eq!([live, connecting, last_path].map(|port| kernel.is_deleted(port)), [false; 3]);
+    // The write would block until the reset ends.
+    assert_eq!(kernel.read_attribute(last_path, "dhchap_secret"), "none");
+
+    fs::rename(kernel.get_directory(removable), kernel.root.path().join("deleted")).unwrap();
+    wait_until(|| kernel.get_directory(removable).exists()).await;
 }
 
 #[test]

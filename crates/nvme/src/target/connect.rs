@@ -5,7 +5,7 @@ use voldrain_types::{HostId, MAX_TRANSFER_BYTES, NodeId, Timestamp};
 
 use super::association::{Association, Subsystem};
 use super::connection::Phase;
-use super::{ConnectionKey, MAX_QUEUE_SIZE, Target};
+use super::{ConnectionKey, HOLD_TIMEOUT, MAX_QUEUE_SIZE, Target};
 use crate::auth::{self, AuthenticationError, Transaction};
 use crate::codec::{
     CONNECT_AUTHENTICATION_REQUIRED, Command, ConnectData, DISCOVERY_NQN, Operation, QueueKind, Status,
@@ -235,9 +235,13 @@ impl Target {
             }
             Authentication::Failed(message) => {
                 let message = message.clone();
-                // The state stays `Failed`. The delay lets the host read the reason.
-                connection.phase_deadline =
-                    Some(connection.phase_deadline.unwrap_or(Timestamp::MAX).min(now + super::HOLD_TIMEOUT));
+                match &mut connection.phase_deadline {
+                    // The state stays `Failed`. The delay lets the host read the reason.
+                    Some(deadline) => *deadline = (now + HOLD_TIMEOUT).min(*deadline),
+                    // A working queue need not authenticate again, so closing it would protect nothing.
+                    // Linux would reconnect, be refused, and delete the controller with its devices.
+                    None => connection.authentication = Authentication::Idle,
+                }
                 message
             }
         };

@@ -308,9 +308,9 @@ impl Target {
         };
         host.namespaces.remove(&nsid);
         if let Some(key) = host.association {
-            self.associations
-                .get_mut(&key)
-                .map(|association| association.identified_namespaces.remove(&nsid));
+            if let Some(association) = self.associations.get_mut(&key) {
+                association.identified_namespaces.remove(&nsid);
+            }
             self.notify_namespace_change(now, host_id, nsid);
             self.readmit_held_commands(now, key);
         }

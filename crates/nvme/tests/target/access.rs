@@ -2,7 +2,7 @@
 
 use voldrain_nvme::auth::{AuthenticationError, Secret, Transaction};
 use voldrain_nvme::codec::*;
-use voldrain_nvme::target::{ConnectionKey, TRANSFER_TIMEOUT};
+use voldrain_nvme::target::{ConnectionKey, HOLD_TIMEOUT, TRANSFER_TIMEOUT};
 use voldrain_types::control::{HostEntry, HostSecret, Update};
 use voldrain_types::*;
 
@@ -113,6 +113,17 @@ fn working_queue_authenticates_again_with_a_rotated_secret() {
     assert_eq!(authenticate_queue(&mut fixture, io, &secret), Ok(()));
     fixture.send_write(io, 1);
     assert_eq!(fixture.requests.len(), 1);
+}
+
+#[test]
+fn working_queue_survives_a_failed_reauthentication_and_can_repeat_it() {
+    let (mut fixture, Queues { io, .. }) = Fixture::new_serving();
+    let (secret, wrong_secret) = (Secret::from_key([1; 32]), Secret::from_key([2; 32]));
+    set_secret(&mut fixture, secret.to_text());
+    assert_eq!(authenticate_queue(&mut fixture, io, &wrong_secret), Err(AuthenticationError::Failed));
+    fixture.advance_time(2 * HOLD_TIMEOUT);
+    assert!(!fixture.is_closed(io));
+    assert_eq!(authenticate_queue(&mut fixture, io, &secret), Ok(()));
 }
 
 #[test]

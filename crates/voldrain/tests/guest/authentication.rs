@@ -5,8 +5,10 @@ use crate::guest::{HOST_NQN, Kernel};
 
 const AGENT_FLAGS: &str = "--secret-file /share/secret --digests";
 
-fn start_fixture() -> Fixture {
-    Fixture::start(Kernel::Linux6_12, 3, &[describe_volume("private", "16MiB")])
+fn start_fixture(replica_count: u8) -> Fixture {
+    let mut volume = describe_volume("private", "16MiB");
+    volume["replicas"] = replica_count.into();
+    Fixture::start(Kernel::Linux6_12, 3, &[volume])
 }
 
 fn set_secret(fixture: &Fixture, flags: &str) {
@@ -15,8 +17,8 @@ fn set_secret(fixture: &Fixture, flags: &str) {
 }
 
 /// Returns a fixture whose guest runs the agent with a secret, and fio with verification.
-fn start_authenticated_load() -> Fixture {
-    let mut fixture = start_fixture();
+fn start_authenticated_load(replica_count: u8) -> Fixture {
+    let mut fixture = start_fixture(replica_count);
     set_secret(&fixture, "--generate");
     fixture.start_agent(AGENT_FLAGS);
     let device = fixture.find_device("private");
@@ -49,7 +51,7 @@ fn assert_path_recovers(fixture: &mut Fixture, node: &str) {
 #[test]
 #[ignore = "boots a QEMU guest"]
 fn host_connects_only_with_the_secret() {
-    let mut fixture = start_fixture();
+    let mut fixture = start_fixture(3);
     // A transformed 64-byte key from nvme-cli. The other tests use voldrain's own.
     let generate_key =
         format!("nvme gen-dhchap-key --hmac=0 --key-length=64 --nqn={HOST_NQN} | sed s/:00:/:03:/");
@@ -73,7 +75,7 @@ fn host_connects_only_with_the_secret() {
 #[test]
 #[ignore = "boots a QEMU guest"]
 fn node_restarts_while_the_secret_is_rotated() {
-    let mut fixture = start_authenticated_load();
+    let mut fixture = start_authenticated_load(3);
     let node = fixture.get_volume("private").target_node;
     rotate_secret(&mut fixture);
     fixture
@@ -84,7 +86,7 @@ fn node_restarts_while_the_secret_is_rotated() {
 #[test]
 #[ignore = "boots a QEMU guest"]
 fn wrong_secret_leaves_the_connections_in_place_until_it_is_corrected() {
-    let mut fixture = start_authenticated_load();
+    let mut fixture = start_authenticated_load(3);
     fixture.guest.run(&format!("nvme gen-dhchap-key --hmac=0 --nqn={HOST_NQN} >/share/secret; dmesg -C"));
     restart_agent(&mut fixture);
     // The node closes a queue 2 s after it has refused it, unless that queue was working.
@@ -97,19 +99,40 @@ fn wrong_secret_leaves_the_connections_in_place_until_it_is_corrected() {
     fixture.assert_consistent();
 }
 
-/// See journal/secret-rotation.md. The guest writes to sysfs itself, because the agent would not start
-/// a re-authentication with a silent node.
-#[test]
-#[ignore = "boots a QEMU guest"]
-fn agent_replaces_a_controller_that_hangs_in_reauthentication() {
-    let mut fixture = start_authenticated_load();
+/// Interrupts a re-authentication with the target, and returns that node (journal/secret-rotation.md).
+/// The guest writes to sysfs itself, because the agent would not start one with a silent node.
+fn hang_target_controller(fixture: &mut Fixture) -> String {
     let volume = fixture.get_volume("private");
-    let (node, port) = (&volume.target_node, get_port(&volume, &volume.target_node));
+    let (port, node) = (get_port(&volume, &volume.target_node), volume.target_node);
     let directory =
         fixture.guest.run(&format!("dirname $(grep -lw trsvcid={port} /sys/class/nvme/*/address)"));
-    fixture.cluster.freeze(&[node]).unwrap();
+    fixture.cluster.freeze(&[&node]).unwrap();
     fixture.guest.run(&format!("printf %s $(</share/secret) >{directory}/dhchap_secret"));
     fixture
         .run(&format!("voldrain cluster kill --dir $DIR {node}; voldrain cluster start --dir $DIR {node}"));
-    assert_path_recovers(&mut fixture, node);
+    node
+}
+
+#[test]
+#[ignore = "boots a QEMU guest"]
+fn agent_replaces_a_controller_that_hangs_in_reauthentication() {
+    let mut fixture = start_authenticated_load(3);
+    let node = hang_target_controller(&mut fixture);
+    assert_path_recovers(&mut fixture, &node);
+}
+
+#[test]
+#[ignore = "boots a QEMU guest"]
+fn device_whose_only_controller_hangs_is_kept_and_resumes_after_a_drain() {
+    let mut fixture = start_authenticated_load(1);
+    let device = fixture.find_device("private");
+    let node = hang_target_controller(&mut fixture);
+    // A kernel without the deadlock reconnects.
+    fixture.guest.run(
+        "until grep -q 'keeping nvme. hung' /tmp/agent.log || has_logged 1 reconnected; do sleep 1; done",
+    );
+    fixture.run(&format!("voldrain drain {node} --label replace"));
+    fixture.guest.run("wait_for_new_iteration; stop_loops; wait_until are_controllers_live");
+    assert_eq!(fixture.find_device("private"), device);
+    fixture.assert_consistent();
 }

@@ -28,6 +28,11 @@ are_controllers_live() {
     ! grep -qv live /sys/class/nvme/*/state
 }
 
+# Whether the kernel log has at least $1 lines that match $2.
+has_logged() {
+    [ "$(dmesg | grep -c "$2")" -ge "$1" ]
+}
+
 has_size() {
     [ "$(blockdev --getsize64 "$1")" = "$2" ]
 }
@@ -57,6 +62,11 @@ has_finished_iteration() {
 wait_for_loops() {
     local name
     for name in $(</tmp/loops); do wait_until has_finished_iteration "$name"; done
+}
+
+# The first wait may end with an iteration that began before this call.
+wait_for_new_iteration() {
+    for _ in 1 2; do rm -f /tmp/*.count; wait_for_loops; done
 }
 
 stop_loops() {

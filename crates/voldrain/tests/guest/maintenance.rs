@@ -31,8 +31,7 @@ fn fio_and_postgres_survive_a_rollout_and_a_killed_target(kernel: Kernel) {
     for name in ["database", "raw"] {
         let target_node = fixture.get_volume(name).target_node;
         fixture.run(&format!("voldrain cluster kill --dir $DIR {target_node}"));
-        // The second wait covers an iteration that began after the kill.
-        fixture.guest.run("for _ in 1 2; do rm -f /tmp/*.count; wait_for_loops; done");
+        fixture.guest.run("wait_for_new_iteration");
         fixture.run(&format!("voldrain cluster start --dir $DIR {target_node}"));
         fixture.wait_until_healthy();
     }
@@ -105,10 +104,7 @@ fn io_waits_through_a_restart_of_the_only_node(kernel: Kernel) {
     // in a way that makes it try again.
     fixture.run("voldrain cluster kill --dir $DIR controller-0 node-0");
     fixture.cluster.spawn(&["node-0"]).unwrap();
-    fixture.guest.run(
-        "has_retried() { [ $(dmesg | grep -c 'Failed reconnect') -ge 3 ]; }
-         wait_until has_retried",
-    );
+    fixture.guest.run("wait_until has_logged 3 'Failed reconnect'");
     fixture.run("voldrain cluster start --dir $DIR controller-0");
     fixture.guest.run("stop_loops");
     assert_eq!(fixture.find_device("single"), device);
