@@ -22,7 +22,7 @@ Each waits for the other. It reproduces at will: freeze a node, write the secret
 | Write only a secret that differs, and to a live controller only after its node has answered a probe | Chosen. Leaves the milliseconds of the exchange itself, at a rotation only |
 | Delete a controller that stays `resetting`, and connect again | Chosen. The state `deleting` fails the requeued command. The deletion took 64 ms, and the agent had reconnected 0.4 s after it |
 
-The deletion follows the rule for unlisted nodes: never a namespace's last live path. A hung controller with a single-replica volume therefore stays, and that volume's I/O waits. A second controller cannot take its place first, because a node has one controller ID and the kernel refuses a duplicate. Moving the volume to another node should release it; that was not run.
+The deletion follows the rule for unlisted nodes: never a namespace's last live path. A hung controller with a single-replica volume therefore stays, and that volume's I/O waits. A second controller cannot take its place first, because a node has one controller ID and the kernel refuses a duplicate. Draining the node gives the volume a new path, on which its I/O resumes.
 
 ## A refused re-authentication
 
