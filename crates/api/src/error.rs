@@ -8,7 +8,7 @@ define_string_enum! {
         InvalidArgument = "invalid-argument",
         LimitExceeded = "limit-exceeded",
         NotFound = "not-found",
-        /// The request contradicts existing state, such as a volume of that name with another size.
+        /// The request contradicts existing state, such as a volume of that name with another replica count.
         Conflict = "conflict",
         /// Too few eligible nodes, or too little capacity on them.
         InsufficientCapacity = "insufficient-capacity",

@@ -26,14 +26,14 @@ define_string_enum! {
         Draining = "draining",
         /// Its whole wave is retired. The client may run the command.
         Ready = "ready",
-        /// The client has reported `started`.
+        /// The client has reported `command-started`.
         Executing = "executing",
         /// The command succeeded, and the node's process has not restarted yet.
         Restarting = "restarting",
         CatchingUp = "catching-up",
         Done = "done",
         Failed = "failed",
-        /// Left behind because it was late.
+        /// Left behind: it was late, was skipped by the operator, or was removed from the cluster.
         Skipped = "skipped",
     }
 }
@@ -57,7 +57,7 @@ pub struct RolloutRequest {
 pub struct RolloutNode {
     pub name: String,
     pub phase: RolloutNodePhase,
-    /// Counts from 1. Absent until the node's wave is chosen.
+    /// Counts from 1. Always present, because all waves are chosen at the start.
     pub wave: Option<u32>,
     pub message: Option<String>,
 }

@@ -14,5 +14,4 @@ pub mod store;
 
 pub use config::{Config, RunArgs, Settings, StoreConfig, StoreKind};
 pub use daemon::{Controller, run};
-pub use http::build_openapi_document;
 pub use restore::mark_store_restored;

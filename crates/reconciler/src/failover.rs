@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use voldrain_types::{Member, MemberHealth, NodeId, Role, TargetPhase, VolumeId};
+use voldrain_types::{Member, MemberHealth, Role, TargetPhase, VolumeId};
 
 use crate::commit::Priority;
 use crate::volume::Volume;
@@ -193,11 +193,5 @@ impl Reconciler {
             node.get_projected_target_count(),
             member.node,
         )
-    }
-
-    pub(crate) fn count_connected_hosts(&self, volume: &Volume, node: NodeId) -> usize {
-        let connected_hosts = &self.nodes[&node].connected_hosts;
-        let attachments = volume.get_record().attachments.iter();
-        attachments.filter(|attachment| connected_hosts.contains(&attachment.host)).count()
     }
 }

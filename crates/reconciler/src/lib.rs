@@ -54,7 +54,6 @@ pub use attestation::RECENT_CONTACT_DURATION;
 pub use commands::{Command, Reply};
 pub use commit::{MAX_TRANSACTION_OPERATIONS, Transaction};
 pub use config::{Config, Mechanisms, PacingConfig};
-pub use host::{MAX_NSID, MAX_VOLUMES_PER_HOST};
 pub use records::*;
 
 /// Identifies a connection from a node. Chosen by the driver and never reused.
@@ -142,7 +141,7 @@ impl Reconciler {
     /// Whether `process` has left snapshots or dirty volumes to its next call, which is due at once.
     /// Until then views may describe those volumes as they were before a node failed or joined.
     pub fn has_unfinished_work(&self) -> bool {
-        self.has_waiting_snapshots || (self.work.is_stepwise && !self.rollback.is_detected())
+        self.has_waiting_snapshots || (self.work.is_stepwise() && !self.rollback.is_detected())
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

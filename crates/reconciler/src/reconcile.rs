@@ -19,14 +19,22 @@ const RESYNC_SLOT_TIMEOUT: Duration = Duration::from_secs(10);
 /// the first decisions while the others are still being made. The same applies while many nodes join.
 const VOLUMES_PER_STEP: usize = 128;
 
+/// How the dirty volumes are reconciled, until none is left.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Mode {
+    /// All in one call.
+    #[default]
+    Immediate,
+    /// In steps, once no node waits for its snapshot.
+    AfterSnapshots,
+    /// In steps, without waiting for snapshots, and in the order in which I/O is likely to wait for them.
+    AfterFailure { is_sorted: bool },
+}
+
 #[derive(Default)]
 pub(crate) struct WorkQueues {
     dirty_volumes: VecDeque<VolumeId>,
-    /// A node has failed since `dirty_volumes` was last empty.
-    has_node_failure: bool,
-    /// The same, or nodes have waited for their snapshots.
-    pub is_stepwise: bool,
-    is_sort_needed: bool,
+    mode: Mode,
     timers: BTreeSet<(Timestamp, VolumeId)>,
     /// Nodes whose state may have changed.
     pub changed_nodes: BTreeSet<NodeId>,
@@ -44,9 +52,13 @@ impl WorkQueues {
         self.timers.first().map(|&(time, _)| time)
     }
 
-    /// Has the dirty volumes reconciled in steps, in the order in which I/O is likely to wait for them.
+    /// Whether one call may leave dirty volumes to the next.
+    pub fn is_stepwise(&self) -> bool {
+        self.mode != Mode::Immediate
+    }
+
     pub fn record_node_failure(&mut self) {
-        (self.has_node_failure, self.is_stepwise, self.is_sort_needed) = (true, true, true);
+        self.mode = Mode::AfterFailure { is_sorted: false };
     }
 
     fn mark_dirty(&mut self, volume: &mut Volume) {
@@ -148,19 +160,18 @@ impl Reconciler {
 
     /// Returns false if some are left for the next call.
     fn reconcile_dirty_volumes(&mut self) -> bool {
-        if self.has_waiting_snapshots {
-            self.work.is_stepwise = true;
+        if self.has_waiting_snapshots && !matches!(self.work.mode, Mode::AfterFailure { .. }) {
             // Each member's admission and first report dirty a volume again, so waiting merges that work.
-            if !self.work.has_node_failure {
-                return false;
-            }
+            self.work.mode = Mode::AfterSnapshots;
+            return false;
         }
         let mut count = 0;
         while !self.work.dirty_volumes.is_empty() {
-            if self.work.is_stepwise && count >= VOLUMES_PER_STEP {
+            if self.work.is_stepwise() && count >= VOLUMES_PER_STEP {
                 return false;
             }
-            if std::mem::take(&mut self.work.is_sort_needed) {
+            if let Mode::AfterFailure { is_sorted: is_sorted @ false } = &mut self.work.mode {
+                *is_sorted = true;
                 self.sort_dirty_volumes();
             }
             let id = self.work.dirty_volumes.pop_front().expect("the queue is not empty");
@@ -170,7 +181,7 @@ impl Reconciler {
             }
             count += 1;
         }
-        (self.work.has_node_failure, self.work.is_stepwise) = (false, false);
+        self.work.mode = Mode::Immediate;
         true
     }
 

@@ -225,11 +225,7 @@ fn check_path(path: &[&str]) -> Result<(), ApiError> {
         if matches!(*segment, "" | "." | "..") {
             return Err(ApiError::new(ErrorKind::InvalidArgument, format!("invalid name {segment:?}")));
         }
-        if segment.len() > limits::MAX_NAME_BYTES {
-            let message =
-                format!("a name has {} bytes, the limit is {}", segment.len(), limits::MAX_NAME_BYTES);
-            return Err(ApiError::new(ErrorKind::LimitExceeded, message));
-        }
+        limits::check_limit("the name's size in bytes", segment.len(), limits::MAX_NAME_BYTES)?;
     }
     Ok(())
 }

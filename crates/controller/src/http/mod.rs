@@ -75,11 +75,6 @@ fn build_api() -> (Router<ServerState>, utoipa::openapi::OpenApi) {
     (router, document)
 }
 
-/// Returns the document that `GET /v1/openapi.json` serves.
-pub fn build_openapi_document() -> utoipa::openapi::OpenApi {
-    build_api().1
-}
-
 pub async fn serve(
     listener: TcpListener,
     credentials: Option<Credentials>,
@@ -91,7 +86,7 @@ pub async fn serve(
     };
     let router = build_api()
         .0
-        .route("/v1/openapi.json", get(async || Json(build_openapi_document())))
+        .route("/v1/openapi.json", get(async || Json(build_api().1)))
         .merge(web::build_router())
         .fallback(refuse_route)
         .method_not_allowed_fallback(refuse_route)

@@ -87,7 +87,9 @@ impl LeaderHandle {
         let build_deposed_error =
             || ApiError::new(ErrorKind::NotLeader, "this controller is no longer the leader");
         self.requests.try_send(request).map_err(|error| match error {
-            mpsc::error::TrySendError::Full(_) => build_overload_error(),
+            mpsc::error::TrySendError::Full(_) => {
+                ApiError::new(ErrorKind::Unavailable, "the controller has too many requests in progress")
+            }
             mpsc::error::TrySendError::Closed(_) => build_deposed_error(),
         })?;
         let result = receiver.await.map_err(|_| build_deposed_error())?;
@@ -99,7 +101,3 @@ impl LeaderHandle {
 }
 
 pub const EXPIRED_LEASE_MESSAGE: &str = "the leader cannot renew its leadership in the store";
-
-pub(super) fn build_overload_error() -> ApiError {
-    ApiError::new(ErrorKind::Unavailable, "the controller has too many requests in progress")
-}

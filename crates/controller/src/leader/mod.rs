@@ -24,7 +24,7 @@ use voldrain_types::control::NodeMessage;
 use self::distribution::DurationRecorder;
 use self::event_log::EventLog;
 pub use self::handle::{EXPIRED_LEASE_MESSAGE, LeaderHandle, NodeEvent, NodeSender, QueuedMessage};
-use self::handle::{ReplySender, Request, build_overload_error};
+use self::handle::{ReplySender, Request};
 use self::warm_up::WarmUp;
 use crate::Config;
 use crate::store::{Leadership, Records, StoreError, Write};
@@ -35,7 +35,6 @@ const NODE_EVENT_QUEUE_LENGTH: usize = 4096;
 /// Bounds the snapshots that are in memory when all nodes join at once.
 const MAX_JOINING_NODE_COUNT: usize = 128;
 const REQUEST_QUEUE_LENGTH: usize = 1024;
-const MAX_PENDING_COMMAND_COUNT: usize = 1024;
 const NODE_EVENT_TIME_PER_PASS: Duration = Duration::from_millis(10);
 const REQUEST_TIME_PER_PASS: Duration = Duration::from_millis(1);
 
@@ -74,6 +73,7 @@ pub struct Leader {
     requests: mpsc::Receiver<Request>,
     changes: watch::Sender<u64>,
     streams: HashMap<StreamId, NodeSender>,
+    /// The reconciler bounds their number.
     pending_commands: HashMap<CommandId, ReplySender>,
     next_command_id: u64,
     /// At most one. Each yields its latency.
@@ -208,11 +208,6 @@ impl Leader {
         while let Some(request) = first_request.take().or_else(|| self.requests.try_recv().ok()) {
             match request {
                 Request::Read(read) => read(&self.state),
-                Request::Command { reply_sender, .. }
-                    if self.pending_commands.len() >= MAX_PENDING_COMMAND_COUNT =>
-                {
-                    _ = reply_sender.send(Err(build_overload_error()));
-                }
                 Request::Command { actor, command, reply_sender } => {
                     let id = CommandId(self.next_command_id);
                     self.next_command_id += 1;

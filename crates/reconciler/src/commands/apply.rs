@@ -15,10 +15,11 @@ use super::{
     Accepted, PendingReply, Reply, reject_argument, validate_host_nqn, validate_name, validate_size,
 };
 use crate::commit::Priority;
+use crate::host::MAX_VOLUMES_PER_HOST;
 use crate::load::generate_uuid;
 use crate::placement::Placement;
 use crate::volume::Volume;
-use crate::{MAX_VOLUMES_PER_HOST, Reconciler, RecordKey, StoredVolume};
+use crate::{Reconciler, RecordKey, StoredVolume};
 
 const DEFAULT_REPLICA_COUNT: u8 = 3;
 const DEFAULT_MIN_COPIES: u8 = 2;
@@ -207,11 +208,10 @@ impl Reconciler {
             self.reserve_capacity(id, spec.size.0, reservations)?;
         }
         while nodes.len() < usize::from(replica_count) {
-            let chosen = nodes.as_slice().into();
             let placement = Placement {
                 size_bytes: spec.size.0,
                 excluded_nodes: nodes.as_slice().into(),
-                peer_nodes: chosen,
+                peer_nodes: nodes.as_slice().into(),
                 ..Placement::default()
             };
             let Some(id) = self.choose_node(&placement) else {

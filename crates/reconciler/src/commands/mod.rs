@@ -16,7 +16,7 @@ use crate::rebalance::Requester;
 use crate::{CommandId, Output, Reconciler, RecordKey};
 pub(crate) use validation::*;
 
-const MAX_PENDING_COMMANDS: usize = 4096;
+const MAX_PENDING_COMMANDS: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub enum Command {

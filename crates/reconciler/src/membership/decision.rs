@@ -227,7 +227,8 @@ impl<'a> Decision<'a> {
         retiring.sort_by_key(|member| member.node);
         let is_stalled = self.is_stalled();
         for member in retiring {
-            if if member.role.is_required() { may_drop_required } else { !is_stalled } {
+            let may_leave = if member.role.is_required() { may_drop_required } else { !is_stalled };
+            if may_leave {
                 self.try_make_stale(member.replica);
             }
         }
@@ -314,7 +315,7 @@ impl<'a> Decision<'a> {
     }
 
     fn reconcile_deltas(&mut self) {
-        let deltas: SmallVec<[Member; 2]> =
+        let mut deltas: SmallVec<[Member; 2]> =
             self.change.members.iter().filter(|member| !member.is_full()).copied().collect();
         let is_staying = |decision: &Self, member: &Member| {
             let is_faulty = decision.is_down(member)
@@ -329,9 +330,8 @@ impl<'a> Decision<'a> {
             self.phase == TargetPhase::Serving && self.count_ready_full() >= self.min_copies;
         // After a store rollback, a delta that the record shows as unused may hold acknowledged writes.
         let are_roles_trusted = !self.volume.get_record().requires_full_comparison;
-        let mut by_preference = deltas;
-        by_preference.sort_by_key(|member| !member.role.is_required());
-        for member in by_preference {
+        deltas.sort_by_key(|member| !member.role.is_required());
+        for member in deltas {
             if member.role != Role::Stale && needed_count > 0 && is_staying(self, &member) {
                 needed_count -= 1;
             } else if member.role == Role::Stale
@@ -386,15 +386,17 @@ impl<'a> Decision<'a> {
         }
     }
 
-    fn find_rebuild_reason(&mut self) -> Option<&'static str> {
-        let unfinished = self.volume.get_record().members.iter();
-        for member in
-            unfinished.filter(|member| self.volume.stored.unfinished_replicas.contains(&member.replica))
-        {
-            if self.get_node(member).is_offline() {
-                self.is_due(self.get_node(member).liveness_since + REBUILD_OFFLINE_TIMEOUT);
+    /// Sets the timer for when a rebuild on an offline node counts as lost.
+    fn set_rebuild_timer(&mut self) {
+        for member in &self.volume.get_record().members {
+            let node = self.get_node(member);
+            if node.is_offline() && self.volume.stored.unfinished_replicas.contains(&member.replica) {
+                self.is_due(node.liveness_since + REBUILD_OFFLINE_TIMEOUT);
             }
         }
+    }
+
+    fn find_rebuild_reason(&self) -> Option<&'static str> {
         let record = self.volume.get_record();
         if matches!(self.phase, TargetPhase::Activating | TargetPhase::Unverified) && record.is_initialized {
             None
@@ -422,6 +424,7 @@ impl<'a> Decision<'a> {
         {
             self.remove_member(surplus);
         }
+        self.set_rebuild_timer();
         self.change.rebuild_reason = self.find_rebuild_reason();
         let is_building_destination = self.is_target_draining()
             && !self.volume.lacks_node_for_replica

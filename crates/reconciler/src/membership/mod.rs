@@ -55,10 +55,12 @@ impl Reconciler {
             || initializes
             || ends_comparison;
         let adds_members = change.missing_delta_count > 0 || change.rebuild_reason.is_some();
-        let priority = match () {
-            () if change.is_urgent => Priority::Urgent,
-            () if initializes => Priority::Command,
-            () => Priority::Planned,
+        let priority = if change.is_urgent {
+            Priority::Urgent
+        } else if initializes {
+            Priority::Command
+        } else {
+            Priority::Planned
         };
         if priority == Priority::Planned
             && (changes_record || adds_members)

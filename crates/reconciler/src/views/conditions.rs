@@ -3,6 +3,7 @@
 use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, Blocker, Condition, NodeState, VolumeHealth, WaitResult, limits};
 
+use super::blockers::Obstacle;
 use crate::Reconciler;
 use crate::node::Node;
 use crate::volume::Volume;
@@ -104,8 +105,7 @@ impl Reconciler {
         let (reason, message) = if let Some(planned) = &volume.planned_move {
             match self.find_host_without_path(volume, record.target_node, planned.destination) {
                 Some(host) => {
-                    let obstacle =
-                        super::blockers::Obstacle::HostHasNoPath { host, destination: planned.destination };
+                    let obstacle = Obstacle::HostHasNoPath { host, destination: planned.destination };
                     return self.build_blocker(volume, obstacle);
                 }
                 None => {
@@ -115,7 +115,7 @@ impl Reconciler {
         } else if let Some(message) = self.describe_volume(volume) {
             (volume.health.as_str(), message)
         } else if volume.lacks_node_for_replica {
-            return self.build_blocker(volume, super::blockers::Obstacle::NoDestination);
+            return self.build_blocker(volume, Obstacle::NoDestination);
         } else {
             (
                 "pending",

@@ -1,4 +1,4 @@
-//! Read-only views in the API's types. Each costs time in proportion to what it returns.
+//! Read-only views in the API's types. Only a filtered listing visits more than it returns.
 
 mod blockers;
 mod conditions;
@@ -67,8 +67,12 @@ impl Reconciler {
 
     /// Returns the matching hosts in the order of their NQNs. The caller applies `query.limit`.
     pub fn iter_hosts<'a>(&'a self, query: &'a api::HostQuery) -> impl Iterator<Item = api::Host> + 'a {
-        (self.host_names.range(get_range_after(query.after.as_ref())))
-            .filter(|(nqn, _)| query.host.as_ref().is_none_or(|host| host == *nqn))
+        let range = match &query.host {
+            Some(nqn) => (Bound::Included(nqn.clone()), Bound::Included(nqn.clone())),
+            None => get_range_after(query.after.as_ref()),
+        };
+        (self.host_names.range(range))
+            .filter(|(nqn, _)| query.after.as_ref().is_none_or(|after| after < *nqn))
             .map(|(_, id)| self.build_host_view(&self.hosts[id]))
     }
 

@@ -114,16 +114,13 @@ impl Reconciler {
         plan
     }
 
+    /// A volume is at risk unless `min_copies` ready replicas remain. A delta that would be added
+    /// after the stop does not count, because the volume would be unavailable until then.
     pub fn check_ok_to_stop(&self, request: &api::OkToStopRequest) -> Result<api::OkToStop, ApiError> {
         if let Some(description) = &self.rollback.description {
             return Err(ApiError::new(api::ErrorKind::Conflict, description.clone()));
         }
-        Ok(self.assess_stop(&self.find_nodes(&request.nodes)?))
-    }
-
-    /// A volume is at risk unless `min_copies` ready replicas remain. A delta that would be added
-    /// after the stop does not count, because the volume would be unavailable until then.
-    pub(crate) fn assess_stop(&self, nodes: &[NodeId]) -> api::OkToStop {
+        let nodes = &self.find_nodes(&request.nodes)?;
         let mut result = api::OkToStop {
             nodes: nodes.iter().map(|&id| self.get_node_name(id).to_owned()).collect(),
             ..Default::default()
@@ -165,6 +162,6 @@ impl Reconciler {
             result.at_risk.push(Blocker { volume: record.name.clone(), reason: reason.to_owned(), message });
         }
         result.ok = result.at_risk.is_empty();
-        result
+        Ok(result)
     }
 }
