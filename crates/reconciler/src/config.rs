@@ -23,7 +23,7 @@ pub struct Config {
     #[serde(with = "humantime_serde")]
     pub election_grace: Duration,
     /// The replicas of a node that is offline for this long are rebuilt elsewhere.
-    #[serde(skip)]
+    #[serde(with = "humantime_serde")]
     pub rebuild_timeout: Duration,
     /// Drain commands less than this far apart are planned as one wave.
     #[serde(with = "humantime_serde")]

@@ -83,6 +83,10 @@ impl Reconciler {
         }
         let known_id = self.node_names.get(&hello.name).copied();
         self.check_node_history(known_id, &hello)?;
+        // A new node's record would overtake the deletion, and the store might then hold a name twice.
+        if known_id.is_none() && !self.list_pending_node_deletions().is_empty() {
+            return Err("the removal of a node is not committed yet; the node must connect again".into());
+        }
         let id = known_id.unwrap_or_else(|| {
             self.cluster.last_node = self.cluster.last_node.next();
             let id = self.cluster.last_node;

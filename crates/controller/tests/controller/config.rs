@@ -27,6 +27,17 @@ fn flags_override_a_file_with_crlf_and_a_byte_order_mark() {
 }
 
 #[test]
+fn rebuild_after_overrides_the_rebuild_timeout_of_the_policy() {
+    let directory = TempDir::new().unwrap();
+    let text = "data_dir = \"a\"\n[policy]\nrebuild_timeout = \"7s\"";
+    for (rebuild_after, expected_seconds) in [(None, 7), (Some(Duration::from_secs(9)), 9)] {
+        let config =
+            load_config(&directory, text, Settings { rebuild_after, ..Settings::default() }).unwrap();
+        assert_eq!(config.policy.rebuild_timeout.as_secs(), expected_seconds);
+    }
+}
+
+#[test]
 fn invalid_settings_are_refused_with_their_cause() {
     let directory = TempDir::new().unwrap();
     for (text, expected) in [

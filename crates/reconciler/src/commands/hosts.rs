@@ -7,7 +7,7 @@ use voldrain_api::limits::{MAX_HOST_COUNT, check_limit};
 use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::HostId;
 
-use super::{Accepted, PendingReply, reject_argument, validate_host_nqn};
+use super::{Accepted, PendingReply, Reply, accept_deletion, reject_argument, validate_host_nqn};
 use crate::commit::Priority;
 use crate::load::generate_uuid;
 use crate::{HostRecord, Reconciler, RecordKey};
@@ -58,7 +58,15 @@ impl Reconciler {
         {
             return reject_argument(format!("the secret is invalid: {error}"));
         }
-        self.check_host_count(usize::from(!self.host_names.contains_key(&request.host_nqn)))?;
+        let is_new = !self.host_names.contains_key(&request.host_nqn);
+        if is_new && request.secret.is_none() {
+            let reply = Reply::Host(api::Host { host_nqn: request.host_nqn, ..api::Host::default() });
+            return Ok(Accepted {
+                reply: PendingReply::Fixed(reply),
+                keys: self.list_pending_host_deletions(),
+            });
+        }
+        self.check_host_count(usize::from(is_new))?;
         let id = self.register_host(&request.host_nqn);
         let action = if request.secret.is_some() { "set" } else { "removed" };
         self.hosts.get_mut(&id).expect("the host is registered").record.secret = request.secret;
@@ -82,10 +90,11 @@ impl Reconciler {
             self.log_event("delete-host", Some(actor), None, None, format!("deleted {nqn}{suffix}"));
             self.remove_host(id);
         }
-        Ok(self.accept_deletion(
-            id.is_some(),
-            |key| matches!(key, RecordKey::Host(id) if !self.hosts.contains_key(&id)),
-        ))
+        Ok(accept_deletion(id.is_some(), self.list_pending_host_deletions()))
+    }
+
+    fn list_pending_host_deletions(&self) -> Vec<RecordKey> {
+        self.writes.list_pending(|key| matches!(key, RecordKey::Host(id) if !self.hosts.contains_key(&id)))
     }
 
     fn check_host_deletable(&self, id: HostId, force: bool) -> Result<(), ApiError> {

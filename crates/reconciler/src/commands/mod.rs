@@ -103,6 +103,12 @@ pub(crate) struct Accepted {
     pub keys: Vec<RecordKey>,
 }
 
+/// `keys` are all queued deletions of the same kind, because a repeated request must not be answered
+/// before the deletion of the first is durable.
+fn accept_deletion(existed: bool, keys: Vec<RecordKey>) -> Accepted {
+    Accepted { reply: PendingReply::Fixed(Reply::Deleted(api::Deletion { existed })), keys }
+}
+
 #[derive(Default)]
 pub(crate) struct PendingCommands {
     /// With the index of the first transaction that begins after the command.
@@ -124,13 +130,6 @@ impl Reconciler {
     fn accept_command(&mut self, id: CommandId, accepted: Accepted) {
         let transaction_index = self.writes.request_confirmation();
         self.commands.uncommitted.push((id, transaction_index, accepted));
-    }
-
-    /// Accepts a deletion. The reply waits for every queued key that `is_deleted`, because a repeated
-    /// request must not be answered before the deletion of the first is durable.
-    fn accept_deletion(&self, existed: bool, is_deleted: impl Fn(RecordKey) -> bool) -> Accepted {
-        let reply = PendingReply::Fixed(Reply::Deleted(api::Deletion { existed }));
-        Accepted { reply, keys: self.writes.list_pending(is_deleted) }
     }
 
     /// Sends `reply` once a transaction has confirmed leadership.

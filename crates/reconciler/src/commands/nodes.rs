@@ -4,7 +4,7 @@ use voldrain_api::limits::check_limit;
 use voldrain_api::{self as api, ApiError, ErrorKind, limits};
 use voldrain_types::{NodeId, Role};
 
-use super::{Accepted, PendingReply, validate_label};
+use super::{Accepted, PendingReply, accept_deletion, validate_label};
 use crate::commit::Priority;
 use crate::volume::Volume;
 use crate::{Reconciler, RecordKey};
@@ -148,11 +148,11 @@ impl Reconciler {
             self.node_names.remove(name);
             self.writes.enqueue_last(RecordKey::Node(id), Priority::Command);
         }
-        Ok(self.accept_deletion(id.is_some(), |key| self.is_key_of_removed_node(key)))
+        Ok(accept_deletion(id.is_some(), self.list_pending_node_deletions()))
     }
 
-    pub(crate) fn is_key_of_removed_node(&self, key: RecordKey) -> bool {
-        matches!(key, RecordKey::Node(id) if !self.nodes.contains_key(&id))
+    pub(crate) fn list_pending_node_deletions(&self) -> Vec<RecordKey> {
+        self.writes.list_pending(|key| matches!(key, RecordKey::Node(id) if !self.nodes.contains_key(&id)))
     }
 
     fn check_removable(&self, id: NodeId, force: bool) -> Result<(), ApiError> {

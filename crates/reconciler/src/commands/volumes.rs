@@ -3,7 +3,7 @@
 use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::{Member, Role, VolumeId};
 
-use super::{Accepted, PendingReply, reject_argument, validate_host_nqn};
+use super::{Accepted, PendingReply, accept_deletion, reject_argument, validate_host_nqn};
 use crate::commit::Priority;
 use crate::moves::{MoveReason, MoveStage};
 use crate::{Reconciler, RecordKey};
@@ -39,10 +39,8 @@ impl Reconciler {
             self.log_event("delete", Some(actor), None, Some(id), message);
             self.remove_volume(id);
         }
-        Ok(self.accept_deletion(
-            id.is_some(),
-            |key| matches!(key, RecordKey::Volume(id) if !self.volumes.contains_key(&id)),
-        ))
+        let is_deleted = |key| matches!(key, RecordKey::Volume(id) if !self.volumes.contains_key(&id));
+        Ok(accept_deletion(id.is_some(), self.writes.list_pending(is_deleted)))
     }
 
     fn apply_to_existing(

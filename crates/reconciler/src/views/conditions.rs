@@ -38,17 +38,17 @@ impl Reconciler {
             }
             Condition::NodesDrained { nodes, retire } => {
                 let expected = if *retire { NodeState::Retired } else { NodeState::Drained };
-                let waiting = self.filter_nodes(nodes, |node| node.get_state() < expected)?;
+                let waiting = self.list_waiting_nodes(nodes, |node| node.get_state() < expected)?;
                 build_result(waiting.len() as u64, waiting.iter().flat_map(|node| self.iter_blockers(node)))
             }
             Condition::NodesInSync { nodes } => {
-                let waiting = self.filter_nodes(nodes, |node| !self.is_node_in_sync(node))?;
+                let waiting = self.list_waiting_nodes(nodes, |node| !self.is_node_in_sync(node))?;
                 let volumes = waiting.iter().flat_map(|node| &node.volumes).map(|id| &*self.volumes[id]);
                 build_result(waiting.len() as u64, self.explain_unhealthy(volumes))
             }
             Condition::NodesEvacuated { nodes } => {
                 // The operator may erase the disks next, so the removals must outlast this leader.
-                let waiting = self.filter_nodes(nodes, |node| {
+                let waiting = self.list_waiting_nodes(nodes, |node| {
                     !node.volumes.is_empty() || self.publisher.has_volumes(node.record.id)
                 })?;
                 let volumes = waiting.iter().flat_map(|node| &node.volumes);
@@ -83,12 +83,15 @@ impl Reconciler {
             })
     }
 
-    fn filter_nodes(
+    /// Returns the nodes of `names` that are `is_waiting`, or all of them while the store may be a
+    /// backup, whose records do not show what a node holds now.
+    fn list_waiting_nodes(
         &self,
         names: &[String],
-        predicate: impl Fn(&Node) -> bool,
+        is_waiting: impl Fn(&Node) -> bool,
     ) -> Result<Vec<&Node>, ApiError> {
-        Ok(self.find_nodes(names)?.iter().map(|id| &self.nodes[id]).filter(|node| predicate(node)).collect())
+        let nodes = self.find_nodes(names)?.into_iter().map(|id| &self.nodes[&id]);
+        Ok(nodes.filter(|node| !self.is_store_trusted() || is_waiting(node)).collect())
     }
 
     fn explain_unhealthy<'a>(

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_api::{self as api, ErrorKind, Role, Size, VolumeHealth, VolumeSpec};
-use voldrain_reconciler::{Command, Reply};
+use voldrain_reconciler::{Command, RecordKey, Reply};
 use voldrain_types::VerifyReport;
 use voldrain_types::control::NodeMessage;
 
@@ -284,4 +284,20 @@ fn failover_is_committed_while_a_rebalance_is_planned() {
     });
     assert!(!model.results.contains_key(&id));
     model.wait_until("the rebalance is planned", |model| model.results.get(&id).is_some_and(Result::is_ok));
+}
+
+#[test]
+fn store_never_holds_a_removed_node_beside_a_new_one_with_its_name() {
+    let mut model = Model::new(4, 4);
+    model.create_fleet(600);
+    model.kill_node(0);
+    model.run_for(Duration::from_secs(1));
+    model.store_latency = Duration::from_millis(100);
+    model.submit(Command::RemoveNode { node: get_name(0), force: true });
+    model.erase_node(0);
+    model.start_node(0);
+    model.wait_until("the new node is online", |model| {
+        assert!(model.store.keys().filter(|key| matches!(key, RecordKey::Node(_))).count() <= 4);
+        model.core.get_node(&get_name(0)).is_ok_and(|node| node.online)
+    });
 }

@@ -133,3 +133,13 @@ fn store_recovery_adopts_a_host_that_was_deleted_and_attached_again() {
     let hosts = Vec::from_iter(list_hosts(&model).into_iter().map(|host| (host.host_nqn, host.has_secret)));
     assert_eq!(hosts, [(get_host_nqn(0), false), (get_host_nqn(0) + ".deleted-1", true)]);
 }
+
+#[test]
+fn removing_the_secret_of_an_unknown_host_registers_nothing() {
+    let mut model = Model::new(1, 1);
+    let request = api::HostSecretRequest { host_nqn: get_host_nqn(0), secret: None };
+    assert!(
+        matches!(model.execute(Command::SetHostSecret(request)), Ok(Reply::Host(host)) if !host.has_secret)
+    );
+    assert_eq!(list_hosts(&model), []);
+}

@@ -8,6 +8,7 @@ mod hosts;
 mod model;
 mod operator;
 mod planning;
+mod random_commands;
 mod random_faults;
 mod retirement;
 mod rollout;

@@ -65,6 +65,8 @@ pub struct Model {
     pub frozen_host: Option<HostId>,
     /// The highest target count of a node while a wave of a rollout was retired.
     pub peak_target_count: u64,
+    /// Off for commands that override the rules for changing roles.
+    pub checks_transitions: bool,
     pub transaction_count: usize,
     /// The number of switchovers in each transaction that has any.
     pub switchover_batches: Vec<usize>,
@@ -101,6 +103,7 @@ impl Model {
             is_copying_stalled: false,
             frozen_host: None,
             peak_target_count: 0,
+            checks_transitions: true,
             transaction_count: 0,
             switchover_batches: Vec::new(),
             volume_batches: Vec::new(),
@@ -144,6 +147,12 @@ impl Model {
                 node.inventory.take().and_then(|inventory| inventory.build_saved_form(None)).map(Box::new);
             node.last_heartbeat_ms = None;
         });
+    }
+
+    /// Empties the data directory of a node that is not running.
+    pub fn erase_node(&mut self, index: usize) {
+        let ModelNode { name, failure_domain, .. } = std::mem::take(&mut self.nodes[index]);
+        self.nodes[index] = ModelNode { name, failure_domain, ..Default::default() };
     }
 
     pub fn kill_node(&mut self, index: usize) {
@@ -255,7 +264,7 @@ impl Model {
                 && let Some(before) = self.load_volume(stored.record.id)
             {
                 // A recovery skips the transitions that the backup lacks.
-                if !stored.record.requires_full_comparison {
+                if self.checks_transitions && !stored.record.requires_full_comparison {
                     check_transition(&before, &stored.record);
                 }
                 assert!(stored.record.epoch.0 <= transaction.revision.0);

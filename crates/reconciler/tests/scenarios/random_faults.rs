@@ -94,11 +94,15 @@ fn run_seed(seed: u64) -> Model {
 }
 
 /// `SEED_COUNT` in the environment runs more seeds.
-#[test]
-fn cluster_heals_after_random_commands_and_faults() {
+pub fn run_seeds<T>(run_seed: fn(u64) -> T) {
     for seed in 0..std::env::var("SEED_COUNT").map_or(100, |count| count.parse().unwrap()) {
         assert!(std::panic::catch_unwind(|| run_seed(seed)).is_ok(), "seed {seed} failed");
     }
+}
+
+#[test]
+fn cluster_heals_after_random_commands_and_faults() {
+    run_seeds(run_seed);
 }
 
 #[test]

@@ -286,3 +286,41 @@ fn late_node_reveals_a_rollback_after_later_transactions_and_elections() {
     assert!(model.core.get_summary().store_rollback.is_some());
     assert_eq!(model.execute(build_override()).unwrap_err().kind, ErrorKind::Conflict);
 }
+
+#[test]
+fn no_node_is_drained_or_evacuated_by_the_records_of_a_backup() {
+    let mut model = create_cluster(4);
+    model.drain(&[3], "patch", true);
+    let backup = model.store.clone();
+    model.uncordon(&[3], "patch");
+    model.create_volumes(vec![build_spec("newer", &[3, 0, 1])]);
+    model.store = backup;
+    model.restart_controller();
+    let conditions = [
+        api::Condition::NodesDrained { nodes: get_names(&[3]), retire: true },
+        api::Condition::NodesEvacuated { nodes: get_names(&[3]) },
+    ];
+    model.wait_until("the rollback is detected", |model| {
+        assert!(conditions.iter().all(|condition| !model.core.check_condition(condition).unwrap().satisfied));
+        model.core.get_summary().store_rollback.is_some()
+    });
+}
+
+#[test]
+fn node_with_a_target_is_draining_after_an_interrupted_recovery() {
+    let mut model = Model::new(3, 3);
+    model.create_fleet(300);
+    model.cordon(&[1, 2], "other");
+    model.drain(&[0], "patch", true);
+    let backup = model.store.clone();
+    model.cordon(&[1], "later");
+    model.run_for(Duration::from_secs(1));
+    model.store = backup;
+    model.restart_controller();
+    model.run_for(Duration::from_secs(1));
+    model.submit(build_recovery(true));
+    model.run_for(Duration::from_millis(10));
+    model.restart_controller();
+    assert!(model.core.get_summary().store_rollback.unwrap().contains("interrupted"));
+    assert_eq!((model.get_node(0).state, model.count_unavailable()), (NodeState::Draining, 300));
+}
