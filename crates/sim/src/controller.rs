@@ -28,7 +28,7 @@ enum PendingTransaction {
 pub struct ControllerProcess {
     index: usize,
     /// Exists while this process believes that it leads.
-    pub core: Option<Reconciler>,
+    pub reconciler: Option<Reconciler>,
     term: u64,
     renewal_at: Timestamp,
     /// Until then the store does not answer, so a deposed leader does not find out.
@@ -42,7 +42,7 @@ impl ControllerProcess {
         environment.network.listening_machines.insert(Machine::Controller(index));
         Self {
             index,
-            core: None,
+            reconciler: None,
             term: 0,
             renewal_at: environment.now,
             store_outage_end: Timestamp::ZERO,
@@ -62,11 +62,11 @@ impl ControllerProcess {
     }
 
     pub fn is_leader(&self, store: &Store) -> bool {
-        self.core.is_some() && self.term == store.term
+        self.reconciler.is_some() && self.term == store.term
     }
 
     fn resign(&mut self, environment: &mut Environment) {
-        self.core = None;
+        self.reconciler = None;
         self.transaction = None;
         for socket in std::mem::take(&mut self.sockets) {
             environment.network.close(socket);
@@ -77,7 +77,7 @@ impl ControllerProcess {
         let (now, store) = (environment.now, &mut environment.store);
         if self.is_leader(store) {
             store.lease_expiry = now + LEASE_DURATION;
-        } else if self.core.is_some() {
+        } else if self.reconciler.is_some() {
             self.resign(environment);
         } else if now >= store.lease_expiry {
             store.term += 1;
@@ -88,7 +88,7 @@ impl ControllerProcess {
             let config =
                 Config { rebuild_timeout: environment.settings.rebuild_timeout, ..Config::default() };
             match Reconciler::new(config, environment.random.random(), records.collect(), now) {
-                Ok(core) => self.core = Some(core),
+                Ok(reconciler) => self.reconciler = Some(reconciler),
                 Err(error) => {
                     environment.monitor.require(false, || format!("the store does not load: {error}"))
                 }
@@ -125,7 +125,9 @@ impl ControllerProcess {
             }
             Some((_, PendingTransaction::Applied { is_committed: false })) => self.resign(environment),
             Some((_, PendingTransaction::Applied { is_committed: true })) => {
-                self.core.iter_mut().for_each(|core| core.handle_transaction_committed(now));
+                self.reconciler
+                    .iter_mut()
+                    .for_each(|reconciler| reconciler.handle_transaction_committed(now));
             }
             None => {}
         }
@@ -138,14 +140,14 @@ impl ControllerProcess {
 
 impl Process for ControllerProcess {
     fn handle_packet(&mut self, environment: &mut Environment, socket: Socket, packet: Packet) {
-        let Some(core) = &mut self.core else { return environment.network.close(socket) };
+        let Some(reconciler) = &mut self.reconciler else { return environment.network.close(socket) };
         match packet {
             Packet::Accept(_) => _ = self.sockets.insert(socket),
             Packet::Data(Message::FromNode(message)) if self.sockets.contains(&socket) => {
-                core.handle_node_message(environment.now, StreamId(socket.0), *message);
+                reconciler.handle_node_message(environment.now, StreamId(socket.0), *message);
             }
             Packet::Closed if self.sockets.remove(&socket) => {
-                core.handle_stream_closed(environment.now, StreamId(socket.0))
+                reconciler.handle_stream_closed(environment.now, StreamId(socket.0))
             }
             _ => {}
         }
@@ -156,14 +158,14 @@ impl Process for ControllerProcess {
         if now >= self.store_outage_end {
             self.use_store(environment);
         }
-        if let Some(core) = &mut self.core {
-            core.process(now);
-            if let Some(transaction) = core.poll_transaction(now) {
+        if let Some(reconciler) = &mut self.reconciler {
+            reconciler.process(now);
+            if let Some(transaction) = reconciler.poll_transaction(now) {
                 let delay = environment.choose_delay(environment.settings.max_store_delay);
                 self.transaction = Some((now + delay, PendingTransaction::Sent(transaction)));
             }
-            core.take_pauses();
-            while let Some(output) = core.poll_output() {
+            reconciler.take_pauses();
+            while let Some(output) = reconciler.poll_output() {
                 match output {
                     Output::Send { stream, message } => {
                         environment.network.send(Socket(stream.0), Message::FromController(message))
@@ -180,7 +182,7 @@ impl Process for ControllerProcess {
         }
         let store_deadline =
             self.transaction.as_ref().map_or(self.renewal_at, |(due_at, _)| self.renewal_at.min(*due_at));
-        self.core
+        self.reconciler
             .iter()
             .map(Reconciler::get_next_deadline)
             .chain([store_deadline.max(self.store_outage_end)])

@@ -120,9 +120,10 @@ impl World {
         let group_size = random.random_range(1..=machines.len() / 2);
         let group: Vec<Machine> = machines.choose_multiple(random, group_size.max(2)).copied().collect();
         let duration = Duration::from_millis(random.random_range(0..5000));
-        let flag = random.random_bool(0.5);
+        // Selects between the two forms that some faults have.
+        let is_variant = random.random_bool(0.5);
         let offline_node = self.offline_disks.keys().copied().choose(random);
-        tracing::info!(time = ?now, ?fault, node, other_node, unreliable_node, ?offline_node, controller, ?group, group_size, flag);
+        tracing::info!(time = ?now, ?fault, node, other_node, unreliable_node, ?offline_node, controller, ?group, group_size, is_variant);
         match fault {
             Fault::KillNode => self.kill_node(node),
             Fault::CutPower => self.cut_power(node),
@@ -131,10 +132,10 @@ impl World {
             Fault::TerminateNode => self.request_shutdown(node),
             Fault::Pause => self.set_paused(group[0], true),
             Fault::ResumeAll => machines.into_iter().for_each(|machine| self.set_paused(machine, false)),
-            Fault::PartitionGroup => self.isolate(&group[..group_size]),
+            Fault::PartitionGroup => self.isolate_machines(&group[..group_size]),
             Fault::BlockOneWay => group[1..].iter().for_each(|other| {
-                let (source, destination) = if flag { (group[0], *other) } else { (*other, group[0]) };
-                self.block(source, destination);
+                let (source, destination) = if is_variant { (group[0], *other) } else { (*other, group[0]) };
+                self.block_traffic(source, destination);
             }),
             Fault::BlockDataPorts => self.block_data_ports(node),
             Fault::HealNetwork => self.heal_network(),
@@ -142,7 +143,7 @@ impl World {
                 (0..group_size * 4).for_each(|_| self.environment.network.reset_random_connection())
             }
             Fault::HoldConnection => {
-                let port = if flag { Port::Nvme } else { Port::Replication };
+                let port = if is_variant { Port::Nvme } else { Port::Replication };
                 (0..group_size * 2)
                     .for_each(|_| self.environment.network.hold_random_connection(port, duration));
             }
@@ -159,12 +160,12 @@ impl World {
                     Fault::EraseDisk => self.erase_disk(unreliable_node),
                     _ => self.roll_back_disk(unreliable_node),
                 }
-                if flag {
+                if is_variant {
                     self.start_node(unreliable_node);
                 }
             }
             Fault::FillDisk => self.damage_disk(unreliable_node, |disk| disk.set_full(true)),
-            Fault::FailSync if flag => {
+            Fault::FailSync if is_variant => {
                 self.damage_disk(unreliable_node, |disk| disk.fail_writeback("replica"))
             }
             Fault::FailSync => self.damage_disk(unreliable_node, |disk| disk.fail_next_sync()),
@@ -173,7 +174,7 @@ impl World {
             }
             Fault::MoveVolume => self.submit_random_move(),
             Fault::DrainNodes => {
-                _ = self.submit_drain(&[node, other_node][..1 + usize::from(group_size > 2)], flag)
+                _ = self.submit_drain(&[node, other_node][..1 + usize::from(group_size > 2)], is_variant)
             }
             Fault::UncordonNode => _ = self.submit_uncordon(&[node]),
             // A rollback may undo these commands, so the history could not be checked across it.
@@ -181,7 +182,7 @@ impl World {
                 if self.store_backup.is_some() => {}
             Fault::CreateVolume => {
                 let volume = self.choose_temporary_volume();
-                self.submit_create(volume, if flag { vec![host] } else { vec![0, 1] });
+                self.submit_create(volume, if is_variant { vec![host] } else { vec![0, 1] });
             }
             Fault::DeleteVolume => {
                 let volume = self.choose_temporary_volume();
@@ -193,7 +194,7 @@ impl World {
             }
             Fault::DetachVolume => {
                 let volume = self.choose_volume();
-                self.submit_detach(volume, host, flag);
+                self.submit_detach(volume, host, is_variant);
             }
         }
     }

@@ -41,7 +41,7 @@ impl World {
     /// Waits until every volume has exactly its replica count, all in sync.
     pub fn wait_for_healthy_volumes(&mut self) -> Result<(), Failure> {
         self.run_until(SETTLE_TIMEOUT, |world| {
-            if world.get_core().is_none() {
+            if world.get_reconciler().is_none() {
                 return Some("there is no leader".to_owned());
             }
             let volume = world.list_volumes().into_iter().find(|volume| !world.is_healed(volume))?;

@@ -69,7 +69,7 @@ impl HostProcess {
     }
 
     /// From now on, no write of this host may take effect on `volume`.
-    pub fn displace(&mut self, monitor: &mut Monitor, volume: Uuid) {
+    pub fn displace_from_volume(&mut self, monitor: &mut Monitor, volume: Uuid) {
         self.displaced_volumes.insert(volume);
         for pending in self.requests.values_mut().filter(|pending| pending.volume == volume) {
             if !pending.request.operation.is_read() && pending.imposed_outcome.is_none() {
@@ -99,7 +99,7 @@ impl HostProcess {
     pub fn read_back(&mut self, environment: &mut Environment, nsids: &BTreeSet<u32>) {
         for (key, info) in self.volumes.clone().into_iter().filter(|(_, info)| nsids.contains(&info.nsid)) {
             let block_count = (info.size_bytes / u64::from(info.block_size)) as u32;
-            self.submit(environment, key, Operation::ReadBack, 0, block_count);
+            self.submit_request(environment, key, Operation::ReadBack, 0, block_count);
         }
     }
 
@@ -124,10 +124,10 @@ impl HostProcess {
             1..10 => Operation::Write,
             _ => Operation::Read,
         };
-        self.submit(environment, *key, operation, first_block, block_count);
+        self.submit_request(environment, *key, operation, first_block, block_count);
     }
 
-    pub fn submit(
+    pub fn submit_request(
         &mut self,
         environment: &mut Environment,
         key: VolumeKey,
@@ -196,7 +196,7 @@ impl HostProcess {
         }
     }
 
-    fn transmit(&mut self, environment: &mut Environment, connection: ConnectionId) {
+    fn send_output(&mut self, environment: &mut Environment, connection: ConnectionId) {
         let Some(socket) = self.sockets.get(&connection) else { return };
         while self.machine.has_transmit(connection) {
             let mut slices = [IoSlice::new(&[]); 16];
@@ -253,7 +253,7 @@ impl Process for HostProcess {
                         environment.network.close(socket);
                     }
                 }
-                Event::Transmit { connection } => self.transmit(environment, connection),
+                Event::Transmit { connection } => self.send_output(environment, connection),
                 Event::Completed { tag, result } => self.complete_request(environment, tag, result),
                 Event::VolumeChanged { volume, info } => _ = self.volumes.insert(volume, info),
                 _ => {}

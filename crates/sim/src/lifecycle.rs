@@ -106,7 +106,7 @@ impl World {
         let has_returned = |detach: &ForcedDetach| {
             matches!(self.environment.command_results.get(&detach.command), Some(Ok(_)))
                 && self.get_volume(detach.volume_index).is_none_or(|volume| volume.ready)
-                && self.get_core().is_some()
+                && self.get_reconciler().is_some()
         };
         let Some(index) = self.forced_detaches.iter().position(has_returned) else { return };
         let ForcedDetach { host_index, volume_index, volume, .. } = self.forced_detaches.remove(index);
@@ -116,7 +116,7 @@ impl World {
             self.hosts
                 .get_mut(&host_index)
                 .expect("the host exists")
-                .displace(&mut self.environment.monitor, volume);
+                .displace_from_volume(&mut self.environment.monitor, volume);
         }
     }
 

@@ -1,5 +1,6 @@
 //! Runs ranges of seeds in parallel, or replays one with `RUST_LOG=debug`.
 
+use std::cell::Cell;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -8,12 +9,18 @@ use voldrain_sim::{Coverage, Settings, init_logging, run_patch_cycle, run_random
 
 const MAX_PRINTED_FAILURES: usize = 40;
 
+thread_local! {
+    static CURRENT_SEED: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
 /// Simulates clusters under random faults and checks every promise and invariant.
 #[derive(Parser)]
 struct Arguments {
+    /// The lowest seed to run.
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
-    #[arg(long, default_value_t = 1)]
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     seed_count: u64,
     /// Run patch cycles without faults instead, and check the pauses.
     #[arg(long)]
@@ -23,9 +30,14 @@ struct Arguments {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     init_logging();
+    print_seed_on_panic();
     let run = if arguments.patch_cycle { run_patch_cycle } else { run_random_faults };
-    let seeds = arguments.first_seed..arguments.first_seed + arguments.seed_count;
-    let results: Vec<_> = seeds.into_par_iter().map(|seed| run(Settings::from_seed(seed))).collect();
+    let run_seed = |index| {
+        let seed = arguments.first_seed.wrapping_add(index);
+        CURRENT_SEED.set(Some(seed));
+        run(Settings::from_seed(seed))
+    };
+    let results: Vec<_> = (0..arguments.seed_count).into_par_iter().map(run_seed).collect();
     let mut coverage = Coverage::default();
     results.iter().flatten().for_each(|covered| coverage += *covered);
     let mut failures: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
@@ -33,4 +45,15 @@ fn main() -> ExitCode {
     failures.iter().take(MAX_PRINTED_FAILURES).for_each(|failure| println!("{failure}"));
     println!("{coverage:?}\n{} passed, {} failed", results.len() - failures.len(), failures.len());
     if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+/// A panic aborts a release build, so it cannot be returned as a failure of its seed.
+fn print_seed_on_panic() {
+    let default_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if let Some(seed) = CURRENT_SEED.get() {
+            eprintln!("seed {seed} panicked");
+        }
+        default_hook(panic);
+    }));
 }

@@ -13,7 +13,7 @@ use crate::{Failure, Machine, World};
 
 const LABEL: &str = "patch";
 const VOLUME_BYTES: u64 = 128 << 10;
-/// Long enough for every backoff and quarantine to end.
+/// Long enough for every backoff and exclusion of a slow member to end.
 pub(crate) const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Debug)]
@@ -57,8 +57,8 @@ impl World {
         leaders.next().map(|(index, _)| *index).filter(|index| is_available(*index))
     }
 
-    pub(crate) fn get_core(&self) -> Option<&Reconciler> {
-        self.controllers[&self.find_leader()?].core.as_ref()
+    pub(crate) fn get_reconciler(&self) -> Option<&Reconciler> {
+        self.controllers[&self.find_leader()?].reconciler.as_ref()
     }
 
     pub(crate) fn submit_command(&mut self, command: Command) -> Option<CommandId> {
@@ -66,13 +66,13 @@ impl World {
         self.command_count += 1;
         let id = CommandId(self.command_count);
         tracing::info!(time = ?self.environment.now, ?command);
-        self.controllers.get_mut(&index)?.core.as_mut()?.submit_command(
+        self.controllers.get_mut(&index)?.reconciler.as_mut()?.submit_command(
             self.environment.now,
             id,
             "operator",
             command,
         );
-        self.wake(Machine::Controller(index));
+        self.wake_machine(Machine::Controller(index));
         Some(id)
     }
 
@@ -99,12 +99,12 @@ impl World {
     }
 
     /// Waits until the leader gives no reason to wait.
-    pub(crate) fn wait_for_core(
+    pub(crate) fn wait_for_reconciler(
         &mut self,
         check: impl Fn(&Reconciler) -> Option<String>,
     ) -> Result<(), Failure> {
         self.run_until(SETTLE_TIMEOUT, |world| {
-            world.get_core().map_or(Some("there is no leader".to_owned()), &check)
+            world.get_reconciler().map_or(Some("there is no leader".to_owned()), &check)
         })
     }
 
@@ -127,25 +127,27 @@ impl World {
 
     fn wait_for_online_nodes(&mut self) -> Result<(), Failure> {
         let names = get_node_names(&Vec::from_iter(self.nodes.keys().copied()));
-        self.wait_for_core(|core| {
-            let offline_name = names.iter().find(|name| !core.get_node(name).is_ok_and(|node| node.online));
+        self.wait_for_reconciler(|reconciler| {
+            let offline_name =
+                names.iter().find(|name| !reconciler.get_node(name).is_ok_and(|node| node.online));
             offline_name.map(|name| format!("{name} is not online"))
         })
     }
 
     pub fn get_drain(&self, node: usize) -> Option<api::Drain> {
-        self.get_core()?.get_drain(&get_node_name(node)).ok()
+        self.get_reconciler()?.get_drain(&get_node_name(node)).ok()
     }
 
     pub fn get_volume(&self, index: usize) -> Option<api::Volume> {
-        self.get_core()?.get_volume(&get_volume_name(index)).ok()
+        self.get_reconciler()?.get_volume(&get_volume_name(index)).ok()
     }
 
     pub(crate) fn list_volumes(&self) -> Vec<api::Volume> {
         let query = api::VolumeQuery::default();
-        let list =
-            |core: &Reconciler| core.iter_volumes(&query).expect("the default query is valid").collect();
-        self.get_core().map(list).unwrap_or_default()
+        let list = |reconciler: &Reconciler| {
+            reconciler.iter_volumes(&query).expect("the default query is valid").collect()
+        };
+        self.get_reconciler().map(list).unwrap_or_default()
     }
 
     /// Waits until the leader's view of the first volume satisfies `is_expected`.
@@ -171,7 +173,7 @@ impl World {
                     {
                         self.run_for(Duration::from_secs(2))?;
                     }
-                    reply => return Err(self.fail(true, format!("replicas differ: {reply:?}"))),
+                    reply => return Err(self.build_failure(true, format!("replicas differ: {reply:?}"))),
                 }
             }
         }
@@ -252,8 +254,8 @@ impl World {
     }
 
     pub fn wait_for_node_state(&mut self, nodes: &[usize], state: NodeState) -> Result<(), Failure> {
-        self.wait_for_core(|core| {
-            let mut drains = get_node_names(nodes).into_iter().map(|name| core.get_drain(&name));
+        self.wait_for_reconciler(|reconciler| {
+            let mut drains = get_node_names(nodes).into_iter().map(|name| reconciler.get_drain(&name));
             let unexpected = drains.find(|drain| !drain.as_ref().is_ok_and(|drain| drain.state == state));
             unexpected.map(|drain| format!("expected {state:?}: {drain:?}"))
         })
@@ -264,23 +266,25 @@ impl World {
         self.wait_for_online_nodes()?;
         for (node, (id, is_labelled)) in &self.label_commands {
             let labels = self
-                .get_core()
-                .and_then(|core| core.get_node(&get_node_name(*node)).ok())
+                .get_reconciler()
+                .and_then(|reconciler| reconciler.get_node(&get_node_name(*node)).ok())
                 .map(|node| node.drain_labels);
             let is_confirmed = matches!(self.environment.command_results.get(id), Some(Ok(_)));
             if is_confirmed && labels.as_ref().is_some_and(|labels| labels.is_empty() == *is_labelled) {
-                return Err(
-                    self.fail(true, format!("P5: node {node} has labels {labels:?} after confirmed {id:?}"))
-                );
+                return Err(self.build_failure(
+                    true,
+                    format!("P5: node {node} has labels {labels:?} after confirmed {id:?}"),
+                ));
             }
         }
-        self.wait_for_core(|core| {
+        self.wait_for_reconciler(|reconciler| {
             let is_unsettled = |drain: &api::Drain| {
                 let is_done =
                     drain.state == NodeState::Retired || (drain.state == NodeState::Drained && !drain.retire);
                 !is_done && drain.blockers.is_empty()
             };
-            core.list_drains()
+            reconciler
+                .list_drains()
                 .into_iter()
                 .find(is_unsettled)
                 .map(|drain| format!("P5: no blocker is named in {drain:?}"))

@@ -1,4 +1,4 @@
-//! Whole runs: a loaded cluster goes through faults or patch cycles, and must then be whole again.
+//! Whole runs: a loaded cluster goes through faults or patch cycles, and must then recover.
 
 use std::time::Duration;
 
@@ -98,7 +98,7 @@ impl World {
     pub fn set_loading(&mut self, is_loading: bool) {
         for index in 0..self.hosts.len() {
             self.hosts.entry(index).and_modify(|host| host.is_loading = is_loading);
-            self.wake(Machine::Host(index));
+            self.wake_machine(Machine::Host(index));
         }
     }
 
@@ -114,8 +114,8 @@ impl World {
         let host = self.hosts.get_mut(&host_index).expect("the host exists");
         let (key, _) =
             host.volumes.iter().find(|(_, info)| info.uuid == record.uuid).expect("the host has the volume");
-        host.submit(&mut self.environment, *key, operation, block, 1);
-        self.wake(Machine::Host(host_index));
+        host.submit_request(&mut self.environment, *key, operation, block, 1);
+        self.wake_machine(Machine::Host(host_index));
     }
 
     pub fn count_requests_in_flight(&self, host_index: usize) -> usize {
@@ -127,9 +127,10 @@ impl World {
         let (latency, failed_count) =
             (self.environment.monitor.max_latency, self.environment.monitor.failed_request_count);
         if latency > limit || failed_count > 0 {
-            return Err(
-                self.fail(false, format!("P4: {failed_count} requests failed, and one took {latency:?}"))
-            );
+            return Err(self.build_failure(
+                false,
+                format!("P4: {failed_count} requests failed, and one took {latency:?}"),
+            ));
         }
         Ok(())
     }
@@ -165,12 +166,12 @@ impl World {
                 missing.map(|nsid| format!("host {index} does not find namespace {nsid}"))
             })?;
             self.hosts.get_mut(&index).expect("the host exists").read_back(&mut self.environment, &nsids);
-            self.wake(Machine::Host(index));
+            self.wake_machine(Machine::Host(index));
         }
         self.set_loading(false);
         self.wait_for_idle_hosts()?;
         if self.environment.monitor.failed_request_count > failed_count {
-            return Err(self.fail(false, "a healthy volume could not be read".to_owned()));
+            return Err(self.build_failure(false, "a healthy volume could not be read".to_owned()));
         }
         Ok(())
     }

@@ -23,14 +23,14 @@ impl World {
 
     /// Returns the running nodes that have seen a later revision than the backup's, each with whether
     /// the backup requires one of its replicas.
-    fn list_rollback_witnesses(&self, records: &[Record], revision: StoreRevision) -> Vec<(usize, bool)> {
+    fn list_nodes_ahead_of_backup(&self, records: &[Record], revision: StoreRevision) -> Vec<(usize, bool)> {
         let has_required_member = |node| {
             records.iter().any(|record| {
                 matches!(record, Record::Volume(volume) if volume.record.iter_required_members().any(|member| member.node == node))
             })
         };
-        let witnesses = self.nodes.iter().filter(|(_, node)| node.disk.seen_revision > revision);
-        witnesses
+        let nodes_ahead = self.nodes.iter().filter(|(_, node)| node.disk.seen_revision > revision);
+        nodes_ahead
             .map(|(index, node)| {
                 (*index, node.disk.inventory.as_ref().is_some_and(|saved| has_required_member(saved.node)))
             })
@@ -84,13 +84,13 @@ impl World {
         let Some(&Record::Cluster(ClusterRecord { revision, .. })) = records.first() else {
             return Ok(false);
         };
-        let witnesses = self.list_rollback_witnesses(&records, revision);
-        if witnesses.is_empty() {
+        let nodes_ahead = self.list_nodes_ahead_of_backup(&records, revision);
+        if nodes_ahead.is_empty() {
             return Ok(false);
         }
-        let is_witness = |index| witnesses.iter().any(|(other, _)| *other == index);
-        if witnesses.len() >= 2 && witnesses.iter().any(|(_, is_required)| *is_required) {
-            let has_other_nodes = witnesses.len() < self.environment.settings.node_count;
+        let is_ahead = |index| nodes_ahead.iter().any(|(other, _)| *other == index);
+        if nodes_ahead.len() >= 2 && nodes_ahead.iter().any(|(_, is_required)| *is_required) {
+            let has_other_nodes = nodes_ahead.len() < self.environment.settings.node_count;
             let downtime = if has_other_nodes {
                 RECENT_CONTACT_DURATION + Duration::from_secs(1)
             } else {
@@ -99,14 +99,14 @@ impl World {
             let outdated = self.offline_disks.iter().filter(|(_, disk)| disk.seen_revision <= revision);
             let outdated_nodes = Vec::from_iter(outdated.map(|(index, _)| *index));
             self.replace_store(downtime)?;
-            self.pause_only(is_witness);
+            self.pause_only(is_ahead);
             if has_other_nodes {
                 outdated_nodes.into_iter().for_each(|index| self.start_node(index));
                 self.run_for(Duration::from_secs(8))?;
             }
         } else {
             self.replace_store(Duration::ZERO)?;
-            self.pause_only(|index| !is_witness(index));
+            self.pause_only(|index| !is_ahead(index));
             self.wait_for_rollback_detection()?;
         }
         self.pause_only(|_| false);
@@ -127,8 +127,12 @@ impl World {
     }
 
     pub fn wait_for_rollback_detection(&mut self) -> Result<(), Failure> {
-        self.wait_for_core(|core| {
-            core.get_summary().store_rollback.is_none().then(|| "the rollback is not detected".to_owned())
+        self.wait_for_reconciler(|reconciler| {
+            reconciler
+                .get_summary()
+                .store_rollback
+                .is_none()
+                .then(|| "the rollback is not detected".to_owned())
         })
     }
 

@@ -95,7 +95,7 @@ impl World {
         }
         for index in 0..settings.host_count {
             world.hosts.insert(index, HostProcess::start(&mut world.environment, index));
-            world.wake(Machine::Host(index));
+            world.wake_machine(Machine::Host(index));
         }
         world
     }
@@ -113,7 +113,7 @@ impl World {
         coverage
     }
 
-    pub(crate) fn fail(&self, is_safety_violation: bool, message: String) -> Failure {
+    pub(crate) fn build_failure(&self, is_safety_violation: bool, message: String) -> Failure {
         Failure {
             seed: self.environment.settings.seed,
             time: self.environment.now,
@@ -122,7 +122,7 @@ impl World {
         }
     }
 
-    pub(crate) fn wake(&mut self, machine: Machine) {
+    pub(crate) fn wake_machine(&mut self, machine: Machine) {
         self.schedules.entry(machine).or_default().deadline = Some(self.environment.now);
     }
 
@@ -145,9 +145,9 @@ impl World {
             }
             self.observe_forced_detaches();
             if let Some(violation) = self.environment.monitor.get_violation() {
-                return Err(self.fail(true, violation));
+                return Err(self.build_failure(true, violation));
             } else if step_count > MAX_STEPS_PER_INSTANT {
-                return Err(self.fail(false, format!("busy loop in {next:?}")));
+                return Err(self.build_failure(false, format!("busy loop in {next:?}")));
             }
         }
     }
@@ -162,7 +162,7 @@ impl World {
         while let Some(reason) = check(self) {
             let elapsed = self.environment.now - start;
             if elapsed > timeout {
-                return Err(self.fail(false, format!("after {timeout:?}: {reason}")));
+                return Err(self.build_failure(false, format!("after {timeout:?}: {reason}")));
             }
             self.run_for((elapsed / 8).clamp(Duration::from_micros(200), Duration::from_millis(200)))?;
         }
@@ -199,7 +199,7 @@ impl World {
     pub fn start_controller(&mut self, index: usize) {
         if !self.controllers.contains_key(&index) {
             self.controllers.insert(index, ControllerProcess::start(&mut self.environment, index));
-            self.wake(Machine::Controller(index));
+            self.wake_machine(Machine::Controller(index));
         }
     }
 
@@ -220,7 +220,7 @@ impl World {
         }
         self.environment.network.silent_machines.remove(&Machine::Node(index));
         self.environment.network.retransmit();
-        self.wake(Machine::Node(index));
+        self.wake_machine(Machine::Node(index));
     }
 
     fn replace_unreadable_disk(&mut self, index: usize, is_damaged: bool, error: StoreError) {
@@ -289,12 +289,12 @@ impl World {
     }
 
     /// Blocks the traffic from `source` to `destination`.
-    pub fn block(&mut self, source: Machine, destination: Machine) {
+    pub fn block_traffic(&mut self, source: Machine, destination: Machine) {
         self.environment.network.blocked_pairs.insert((source, destination));
     }
 
     /// Lets traffic pass in both directions between two machines.
-    pub fn unblock(&mut self, first: Machine, second: Machine) {
+    pub fn unblock_traffic(&mut self, first: Machine, second: Machine) {
         let network = &mut self.environment.network;
         network.blocked_pairs.retain(|pair| *pair != (first, second) && *pair != (second, first));
         network.retransmit();
@@ -306,11 +306,11 @@ impl World {
     }
 
     /// Cuts `group` off from all other machines, in both directions.
-    pub fn isolate(&mut self, group: &[Machine]) {
+    pub fn isolate_machines(&mut self, group: &[Machine]) {
         for outside in self.list_machines().into_iter().filter(|machine| !group.contains(machine)) {
             for inside in group {
-                self.block(*inside, outside);
-                self.block(outside, *inside);
+                self.block_traffic(*inside, outside);
+                self.block_traffic(outside, *inside);
             }
         }
     }

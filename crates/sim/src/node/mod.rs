@@ -206,6 +206,7 @@ impl Process for NodeProcess {
         self.observe_replicas(environment);
         self.maintain_control_stream(environment);
         let deadlines = [
+            self.engine.get_store_mut().get_timeout().map(|timeout| environment.now + timeout),
             self.engine.get_next_deadline(),
             self.target.as_ref().and_then(nvme::Target::get_next_deadline),
             self.disk_work.keys().next().map(|(due_at, _)| *due_at),

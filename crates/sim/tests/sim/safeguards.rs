@@ -33,7 +33,7 @@ fn random_faults_expose_each_removed_safeguard() {
 #[test]
 fn an_isolated_old_target_gives_no_stale_read_and_no_acknowledgement() {
     check_counterexample(Safeguard::ReadConfirmation, |world| {
-        world.isolate(&[Node(0), Host(0)]);
+        world.isolate_machines(&[Node(0), Host(0)]);
         wait_for_failover(world)?;
         write_block(world, 1)?;
         check_stall(world, 0, Operation::Read)?;
@@ -44,8 +44,8 @@ fn an_isolated_old_target_gives_no_stale_read_and_no_acknowledgement() {
 #[test]
 fn a_barrier_reply_does_not_confirm_a_revoked_session() {
     check_counterexample(Safeguard::SessionRevocation, |world| {
-        world.isolate(&[Node(0), Host(0)]);
-        (1..3).for_each(|node| world.unblock(Node(0), Node(node)));
+        world.isolate_machines(&[Node(0), Host(0)]);
+        (1..3).for_each(|node| world.unblock_traffic(Node(0), Node(node)));
         wait_for_failover(world)?;
         write_block(world, 1)?;
         check_stall(world, 0, Operation::Read)
@@ -56,12 +56,12 @@ fn a_barrier_reply_does_not_confirm_a_revoked_session() {
 fn a_held_write_does_not_land_after_its_retry_was_overwritten() {
     check_counterexample(Safeguard::WriteRoundTrip, |world| {
         world.drain(&[2], false)?;
-        world.block(Host(0), Node(0));
-        world.block(Node(0), Controller(0));
+        world.block_traffic(Host(0), Node(0));
+        world.block_traffic(Node(0), Controller(0));
         write_block(world, 0)?;
         write_block(world, 0)?;
         // The target returns to the node that still has the abandoned association.
-        world.unblock(Node(0), Controller(0));
+        world.unblock_traffic(Node(0), Controller(0));
         world.wait_for_healthy_volumes()?;
         world.kill_node(1);
         world.wait_for_volume(|volume| volume.target_node == "node-0" && volume.ready)?;
@@ -86,16 +86,16 @@ fn an_old_disk_that_starts_first_after_a_power_loss_is_not_trusted() {
 
 /// Leaves node 0 an isolated old target whose only other required member, node 1, is off and has
 /// a disk from before the newer epochs.
-fn roll_back_the_only_witness(world: &mut World, deposes_leader: bool) -> Outcome {
+fn roll_back_the_only_other_member(world: &mut World, deposes_leader: bool) -> Outcome {
     retire_node(world, 2)?;
     write_block(world, 0)?;
     world.run_for(seconds(3))?;
     world.copy_disk(1);
     if deposes_leader {
         world.cut_off_store(0, seconds(60));
-        world.isolate(&[Controller(0), Node(0), Host(0)]);
+        world.isolate_machines(&[Controller(0), Node(0), Host(0)]);
     } else {
-        world.isolate(&[Node(0), Host(0)]);
+        world.isolate_machines(&[Node(0), Host(0)]);
     }
     world.uncordon(&[2])?;
     wait_for_role(world, 2, Role::InSync)?;
@@ -112,9 +112,9 @@ fn roll_back_the_only_witness(world: &mut World, deposes_leader: bool) -> Outcom
 #[test]
 fn an_old_disk_does_not_confirm_an_old_target() {
     check_counterexample(Safeguard::StartupFence, |world| {
-        roll_back_the_only_witness(world, false)?;
-        world.isolate(&[Node(0), Node(1), Host(0)]);
-        world.unblock(Node(1), Controller(0));
+        roll_back_the_only_other_member(world, false)?;
+        world.isolate_machines(&[Node(0), Node(1), Host(0)]);
+        world.unblock_traffic(Node(1), Controller(0));
         world.start_node(1);
         world.run_for(seconds(2))?;
         check_stall(world, 0, Operation::Read)
@@ -124,8 +124,8 @@ fn an_old_disk_does_not_confirm_an_old_target() {
 #[test]
 fn a_deposed_leader_gives_no_epoch_to_a_starting_node() {
     let outcome = run_script(Settings { controller_count: 2, ..create_settings(0) }, |world| {
-        roll_back_the_only_witness(world, true)?;
-        world.isolate(&[Controller(0), Node(0), Node(1), Host(0)]);
+        roll_back_the_only_other_member(world, true)?;
+        world.isolate_machines(&[Controller(0), Node(0), Node(1), Host(0)]);
         world.start_node(1);
         world.run_for(seconds(5))?;
         check_stall(world, 0, Operation::Read)

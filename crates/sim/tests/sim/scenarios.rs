@@ -28,9 +28,9 @@ fn run_load(world: &mut World, duration: Duration) -> Outcome {
 fn an_old_target_cannot_drop_the_replica_that_replaced_it() {
     check_script(|world| {
         world.drain(&[2], false)?;
-        world.isolate(&[Node(0), Host(0)]);
-        world.unblock(Node(0), Node(2));
-        world.block(Node(1), Node(2));
+        world.isolate_machines(&[Node(0), Host(0)]);
+        world.unblock_traffic(Node(0), Node(2));
+        world.block_traffic(Node(1), Node(2));
         world.wait_for_volume(|volume| volume.target_node != "node-0")?;
         check_stall(world, 0, Operation::Write)
     });
@@ -44,7 +44,7 @@ fn a_replica_that_fails_amid_writes_rejoins_identical() {
         world.run_for(seconds(3))?;
         world.start_node(1);
         // A second outage interrupts the catch-up, which live writes straddle.
-        wait_for_role(world, 1, Role::Syncing).or_else(|_| wait_for_role(world, 1, Role::InSync))?;
+        wait_for_role(world, 1, Role::Syncing)?;
         world.run_for(delay / 10)?;
         world.cut_power(1);
         world.run_for(seconds(1))?;
@@ -151,8 +151,8 @@ fn a_target_fails_over_when_only_its_data_ports_are_blocked() {
 fn a_target_follows_hosts_that_are_cut_off_from_its_node() {
     check_script(|world| {
         for host in 0..2 {
-            world.block(Host(host), Node(0));
-            world.block(Node(0), Host(host));
+            world.block_traffic(Host(host), Node(0));
+            world.block_traffic(Node(0), Host(host));
         }
         wait_for_failover(world)?;
         write_block(world, 0)
@@ -304,8 +304,8 @@ fn writes_of_a_displaced_host_never_take_effect() {
     check_each_step(20, Duration::from_millis(3), |world, delay| {
         run_load(world, delay)?;
         // The old target never hears of the detach, and still reaches the host and one replica.
-        world.isolate(&[Node(0), Host(0)]);
-        world.unblock(Node(0), Node(2));
+        world.isolate_machines(&[Node(0), Host(0)]);
+        world.unblock_traffic(Node(0), Node(2));
         world.force_detach(0)?;
         world.submit_request(0, 0, Operation::Write, 0);
         world.run_for(seconds(2))?;

@@ -105,7 +105,7 @@ fn rollback_that_the_operator_declares_quarantines_the_volume() {
 fn restore_beside_isolated_nodes(world: &mut World, downtime: Duration, is_marked: bool) -> Outcome {
     world.run_for(seconds(2))?;
     world.back_up_store();
-    world.isolate(&[Node(1), Node(2)]);
+    world.isolate_machines(&[Node(1), Node(2)]);
     write_block(world, 0)?;
     world.run_for(seconds(15))?;
     [0, 3, 4, 5].into_iter().for_each(|index| world.cut_power(index));
