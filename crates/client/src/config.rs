@@ -23,7 +23,8 @@ pub struct HostConfig {
     pub host_nqn: String,
     /// NVMe/TCP endpoints at which discovery starts. At least one must hold a path for this host.
     pub discovery_endpoints: Vec<Endpoint>,
-    /// The subsystem to connect to. `None` selects the first one in the discovery log.
+    /// The subsystem to connect to. `None` selects the first one in the discovery log, and selects
+    /// again if that one disappears, as when the host is deleted and created again.
     pub subsystem_nqn: Option<String>,
     /// The DH-HMAC-CHAP secret of this host, used when a node asks for authentication.
     pub secret: Option<HostSecret>,

@@ -210,6 +210,20 @@ async fn restarted_agent_discovers_through_connected_nodes_when_its_endpoint_has
 }
 
 #[tokio::test]
+async fn host_that_was_deleted_and_created_again_is_connected_to_its_new_subsystem() {
+    let (cluster, ports, kernel) = start_cluster().await;
+    let _agent = kernel.start_agent(ports[0], &[&format!("--discovery=127.0.0.1:{}", ports[3])]);
+    wait_until(|| ports[..2].iter().all(|port| kernel.get_directory(*port).exists())).await;
+    cluster.update_cluster(|cluster| {
+        cluster.remove_volume(1);
+        cluster.recreate_host();
+        cluster.add_volume(2, &[3, 2], 4096);
+    });
+    wait_until(|| kernel.get_directory(ports[2]).exists()).await;
+    assert_eq!(kernel.read_attribute(ports[2], "subsysnqn"), format!("{SUBSYSTEM_NQN}-2"));
+}
+
+#[tokio::test]
 async fn secret_from_the_file_reaches_new_and_existing_controllers() {
     let (_cluster, ports, kernel) = start_cluster().await;
     let (secret, secret_flag) = kernel.create_secret();

@@ -29,7 +29,7 @@ pub struct MemoryCluster {
     pub failing_volumes: BTreeMap<u32, HostError>,
     /// Requests received by the backend, refused ones included.
     pub request_count: usize,
-    secret: Option<HostSecret>,
+    host: HostEntry,
     volumes: BTreeMap<u32, MemoryVolume>,
     held_requests: BTreeMap<u32, Vec<(usize, HostRequest)>>,
 }
@@ -47,7 +47,13 @@ impl MemoryCluster {
             isolated_nodes: BTreeSet::new(),
             failing_volumes: BTreeMap::new(),
             request_count: 0,
-            secret: None,
+            host: HostEntry {
+                id: HostId(1),
+                host_nqn: HOST_NQN.into(),
+                subsystem_nqn: SUBSYSTEM_NQN.into(),
+                secret: None,
+                path_nodes: Vec::new(),
+            },
             volumes: BTreeMap::new(),
             held_requests: BTreeMap::new(),
         };
@@ -71,7 +77,7 @@ impl MemoryCluster {
             handoff_node: None,
             membership_version: MembershipVersion(1),
             members: Vec::new(),
-            attachments: vec![Attachment { host: HostId(1), nsid }],
+            attachments: vec![Attachment { host: self.host.id, nsid }],
             is_initialized: true,
             requires_full_comparison: false,
         };
@@ -114,8 +120,14 @@ impl MemoryCluster {
         self.publish_state();
     }
 
+    /// Deletes the host and creates it again with another subsystem. It must have no volume.
+    pub fn recreate_host(&mut self) {
+        self.host.id = self.host.id.next();
+        self.host.subsystem_nqn = format!("{SUBSYSTEM_NQN}-{}", self.host.id);
+    }
+
     pub fn set_secret(&mut self, secret: &str) {
-        self.secret = Some(HostSecret(secret.into()));
+        self.host.secret = Some(HostSecret(secret.into()));
         self.publish_state();
     }
 
@@ -219,13 +231,7 @@ impl MemoryCluster {
         let records: Vec<_> = self.volumes.values().map(|volume| Arc::new(volume.record.clone())).collect();
         let path_nodes: BTreeSet<NodeId> =
             records.iter().flat_map(|record| &record.members).map(|member| member.node).collect();
-        let host = HostEntry {
-            id: HostId(1),
-            host_nqn: HOST_NQN.into(),
-            subsystem_nqn: SUBSYSTEM_NQN.into(),
-            secret: self.secret.clone(),
-            path_nodes: path_nodes.iter().copied().collect(),
-        };
+        let host = HostEntry { path_nodes: path_nodes.iter().copied().collect(), ..self.host.clone() };
         let peers: Vec<Peer> = (self.endpoints.iter().zip(0..))
             .map(|(endpoint, node)| Peer {
                 id: NodeId(node),

@@ -85,8 +85,10 @@ impl HostMachine {
         peer_index: usize,
         ports: Vec<DiscoveredPort>,
     ) -> Result<(), Failure> {
-        if self.discovery.subsystem_nqn.is_none() {
-            self.discovery.subsystem_nqn = ports.first().map(|port| port.subsystem_nqn.as_str().into());
+        if let Some(port) = ports.first()
+            && self.should_select_subsystem(peer_index, &ports)
+        {
+            self.discovery.subsystem_nqn = Some(port.subsystem_nqn.as_str().into());
         }
         let log: Vec<Endpoint> = (ports.into_iter())
             .filter(|port| self.discovery.subsystem_nqn.as_deref() == Some(&port.subsystem_nqn))
@@ -119,6 +121,20 @@ impl HostMachine {
         }
         self.update_listed_peers(|endpoint, _| listed.contains(endpoint));
         Ok(())
+    }
+
+    /// A host that was deleted and created again has a new subsystem. The selected one is kept while
+    /// `ports`, the log of another connection or a path shows that it exists.
+    fn should_select_subsystem(&self, peer_index: usize, ports: &[DiscoveredPort]) -> bool {
+        let is_selected =
+            |port: &DiscoveredPort| self.discovery.subsystem_nqn.as_deref() == Some(&port.subsystem_nqn);
+        let shows_subsystem = |(index, peer): (usize, &Peer)| match &peer.kind {
+            PeerKind::Discovery { log } => index != peer_index && !log.is_empty(),
+            PeerKind::Io { .. } => !peer.volumes.is_empty(),
+        };
+        self.shared.settings.config.subsystem_nqn.is_none()
+            && !ports.iter().any(is_selected)
+            && !self.peers.iter().any(shows_subsystem)
     }
 
     fn update_listed_peers(&mut self, is_now_listed: impl Fn(&Endpoint, bool) -> bool) {

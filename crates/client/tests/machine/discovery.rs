@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use voldrain_client::Error;
+use voldrain_nvme_fixture::SUBSYSTEM_NQN;
 
 use crate::network::{Network, NodeMode, create_blocks};
 
@@ -98,4 +99,28 @@ fn all_nodes_are_dropped_after_the_last_detachment() {
     let mut network = Network::start();
     network.cluster.remove_volume(1);
     network.run_until(|network| network.host.get_status().association_count == 0);
+}
+
+#[test]
+fn host_that_was_deleted_and_created_again_follows_its_new_subsystem() {
+    for absence in [Duration::ZERO, Duration::from_secs(5)] {
+        let mut network = Network::start();
+        network.cluster.remove_volume(1);
+        network.run_for(absence);
+        network.cluster.recreate_host();
+        network.cluster.add_volume(2, &[0, 3], 4096);
+        network.run_until(|network| network.get_path_nodes(2) == [0, 3]);
+        network.write(2, 0, create_blocks(1, 4096)).unwrap();
+    }
+}
+
+#[test]
+fn configured_subsystem_is_never_replaced() {
+    let mut network = Network::start_with(|config, _| config.subsystem_nqn = Some(SUBSYSTEM_NQN.into()));
+    assert_eq!(network.get_path_nodes(1), [0, 1, 2]);
+    network.cluster.remove_volume(1);
+    network.cluster.recreate_host();
+    network.cluster.add_volume(2, &[0, 3], 4096);
+    network.run_for(Duration::from_secs(10));
+    assert_eq!(network.host.get_status().volumes, []);
 }
