@@ -76,7 +76,7 @@ core for over 100 ms. No variant reached 1.5 at 30 nodes with a tolerance of 10%
 
 ## The lower bound
 
-An independent review asked whether a better planner could reach 1.5 moves at 10%. For a fixed order of waves, each
+An independent review, by a model, asked whether a better planner could reach 1.5 moves at 10%. For a fixed order of waves, each
 volume has a least number of moves for each replica on which it may end. Choosing those replicas within the
 tolerance is a transportation problem, so a linear program gives the exact minimum for a planner that knows the
 future and ignores the balance between waves. Five layouts of 30 nodes, drawn as in the test, in waves of 3:
