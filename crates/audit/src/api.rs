@@ -123,6 +123,33 @@ impl Api {
         }
         Ok(false)
     }
+
+    /// Fails unless `condition` holds within `RETRY_TIMEOUT`.
+    pub async fn require(&self, condition: Value) -> Result<()> {
+        if !self.wait_until(condition.clone(), RETRY_TIMEOUT).await? {
+            let answer = self.post("/v1/wait", json!({"until": condition, "timeout_ms": 1})).await?;
+            bail!("{condition} did not hold within {RETRY_TIMEOUT:?}: {answer}");
+        }
+        Ok(())
+    }
+
+    /// Returns the first answer to a GET of `path` that satisfies `is_expected`.
+    pub async fn poll(
+        &self,
+        path: &str,
+        expectation: &str,
+        is_expected: impl Fn(&Value) -> bool,
+    ) -> Result<Value> {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            let body = self.get(path).await?;
+            if is_expected(&body) {
+                return Ok(body);
+            }
+            ensure!(Instant::now() < deadline, "expected {expectation}, but {path} answered {body}");
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
 }
 
 impl Response {

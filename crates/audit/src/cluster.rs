@@ -1,125 +1,25 @@
-//! The daemons of a local cluster. Each has its own address, group ID and file system.
+//! The daemons of a local cluster.
 
-use std::cell::RefCell;
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
-use tokio::process::{Child, Command};
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use anyhow::{Context, Result};
+use rand::prelude::*;
 
+use crate::daemon::Daemon;
+use crate::disk::Disk;
 use crate::network::get_address;
-use crate::report;
 use crate::shell::run_command;
 
 pub const REPLICATION_PORT: u16 = 7422;
 pub const NVME_PORT: u16 = 4420;
-const METRICS_PORT: u16 = 7423;
+pub const METRICS_PORT: u16 = 7423;
 const NODE_COUNT: u8 = 6;
-/// The node's default `shutdown_timeout`, and a margin.
-const EXIT_TIMEOUT: Duration = Duration::from_secs(75);
-
-pub struct Daemon {
-    pub name: String,
-    pub number: u8,
-    pub mount_point: String,
-    /// Held by whoever stops, freezes or starts the process.
-    pub lock: Mutex<()>,
-    program: PathBuf,
-    arguments: String,
-    log_file: PathBuf,
-    process: RefCell<Option<Child>>,
-}
-
-impl Daemon {
-    pub fn get_data_directory(&self) -> String {
-        format!("{}/data", self.mount_point)
-    }
-
-    pub fn start(&self) -> Result<()> {
-        self.start_with_environment(&[])
-    }
-
-    pub fn start_with_environment(&self, environment: &[(&str, &str)]) -> Result<()> {
-        report::log(format!("start {} {environment:?}", self.name));
-        let log = File::options().create(true).append(true).open(&self.log_file)?;
-        let mut command = Command::new(&self.program);
-        command.args(self.arguments.split_whitespace()).args(["--name", &self.name]);
-        command.arg("--data-dir").arg(self.get_data_directory()).envs(environment.iter().copied());
-        command.gid(self.number.into()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
-        self.process
-            .replace(Some(command.spawn().with_context(|| format!("cannot run {:?}", self.program))?));
-        Ok(())
-    }
-
-    pub fn send_signal(&self, signal: Signal) -> Result<()> {
-        if let Some(pid) = self.process.borrow().as_ref().and_then(|child| Pid::from_raw(child.id()? as i32))
-        {
-            report::log(format!("signal {} to {}", signal.as_raw(), self.name));
-            kill_process(pid, signal)?;
-        }
-        Ok(())
-    }
-
-    /// Returns when every thread has stopped.
-    pub async fn freeze(&self) -> Result<()> {
-        self.send_signal(Signal::STOP)?;
-        let Some(pid) = self.process.borrow().as_ref().and_then(Child::id) else { return Ok(()) };
-        let is_active = |thread: fs::DirEntry| {
-            let status = fs::read_to_string(thread.path().join("status"));
-            status.is_ok_and(|status| !status.contains("State:\tT") && !status.contains("State:\tZ"))
-        };
-        while fs::read_dir(format!("/proc/{pid}/task"))?.flatten().any(is_active) {
-            sleep(Duration::from_millis(2)).await;
-        }
-        Ok(())
-    }
-
-    /// Returns the sum of a node's series with this name, or 0 if the node does not answer.
-    pub async fn fetch_metric(&self, name: &str) -> Result<f64> {
-        let url = format!("http://{}:{METRICS_PORT}/metrics", get_address(self.number));
-        let output = Command::new("curl")
-            .args(["--silent", "--noproxy", "*", &url])
-            .kill_on_drop(true)
-            .output()
-            .await?;
-        let text = String::from_utf8_lossy(&output.stdout);
-        let series = text.lines().filter(|line| line.starts_with(name));
-        Ok(series.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum())
-    }
-
-    pub fn is_running(&self) -> bool {
-        self.process.borrow_mut().as_mut().is_some_and(|child| matches!(child.try_wait(), Ok(None)))
-    }
-
-    /// Reports a violation if the process had exited by itself.
-    pub async fn stop(&self, signal: Signal) -> Result<()> {
-        self.check_running();
-        self.send_signal(signal)?;
-        let deadline = Instant::now() + EXIT_TIMEOUT;
-        while self.is_running() {
-            ensure!(Instant::now() < deadline, "{} did not exit within {EXIT_TIMEOUT:?}", self.name);
-            sleep(Duration::from_millis(5)).await;
-        }
-        Ok(())
-    }
-
-    pub fn check_running(&self) {
-        if !self.is_running() {
-            report::add_violation(
-                "daemon-exited",
-                format!("{} exited by itself: see {:?}", self.name, self.log_file),
-            );
-        }
-    }
-}
 
 pub struct Layout {
     /// Three controllers and three etcd members instead of one controller with the embedded store.
     pub uses_etcd: bool,
+    /// ext4 on loop devices instead of tmpfs.
+    pub uses_ext4: bool,
     pub shard_count: u64,
     pub rebuild_after: &'static str,
 }
@@ -137,16 +37,10 @@ fn join_endpoints(numbers: std::ops::Range<u8>, format_endpoint: impl Fn(u8) -> 
 impl Cluster {
     /// Must run in private mount and network namespaces.
     pub async fn start(binary: &Path, log_directory: &Path, layout: &Layout) -> Result<Self> {
-        let &Layout { uses_etcd, shard_count, rebuild_after } = layout;
-        let create_daemon = |name: String, number, program: &Path, arguments| Daemon {
-            mount_point: format!("/dev/shm/{name}"),
-            log_file: log_directory.join(format!("{name}.log")),
-            name,
-            number,
-            lock: Mutex::new(()),
-            program: program.to_owned(),
-            arguments,
-            process: RefCell::new(None),
+        let &Layout { uses_etcd, uses_ext4, shard_count, rebuild_after } = layout;
+        let create_daemon = |name: String, number, program: &Path, arguments| {
+            let disk = Disk::new(format!("/dev/shm/{name}"), uses_ext4);
+            Daemon::new(name, number, disk, program, arguments, log_directory)
         };
         let (controller_numbers, etcd_numbers) = if uses_etcd { (20..23, 30..33) } else { (20..21, 30..30) };
         let peers = join_endpoints(etcd_numbers.clone(), |n| {
@@ -190,15 +84,24 @@ impl Cluster {
 
         run_command(&["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"]).await?;
         for daemon in cluster.list_daemons() {
-            fs::create_dir(&daemon.mount_point)?;
-            run_command(&["mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", &daemon.mount_point]).await?;
+            daemon.disk.create().await?;
             daemon.start()?;
         }
         Ok(cluster)
     }
 
     pub fn list_daemons(&self) -> impl Iterator<Item = &Daemon> {
-        self.etcd_members.iter().chain(&self.controllers).chain(&self.nodes)
+        self.list_control_plane().chain(&self.nodes)
+    }
+
+    pub fn list_control_plane(&self) -> impl Iterator<Item = &Daemon> {
+        self.etcd_members.iter().chain(&self.controllers)
+    }
+
+    pub fn shuffle_nodes(&self, rng: &mut StdRng) -> Vec<&Daemon> {
+        let mut nodes: Vec<_> = self.nodes.iter().collect();
+        nodes.shuffle(rng);
+        nodes
     }
 
     pub fn get_node(&self, name: &str) -> Result<&Daemon> {

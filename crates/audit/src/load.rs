@@ -1,80 +1,53 @@
-//! Skewed load on shared volumes. Every completion is checked against the block's history.
+//! Skewed load on shared volumes.
 
 use std::cell::{Cell, RefCell};
 use std::net::{IpAddr, SocketAddr};
-use std::ops::Range;
 use std::rc::Rc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use rand::prelude::*;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::api::{Api, get_items, get_text};
-use crate::history::{BlockHistory, ZERO_VALUE};
-use crate::nvme::{Command, Host, HostConfig};
-use crate::payload::{decode_block, encode_block};
-use crate::report;
+use crate::api::{Api, get_text};
+use crate::nvme::{Host, HostConfig};
+use crate::scenario::RECOVERY_TIMEOUT;
+use crate::volume::{Device, MAX_REQUEST_BLOCK_COUNT, Volume, WriteKind, find_attachment};
 
 pub const HOST_COUNT: usize = 3;
 /// A volume that this host only reads, while the host with the shortest timeout writes it.
 pub const READER_VOLUME_INDEX: usize = 4;
 pub const READER_HOST_INDEX: usize = 2;
+pub const INITIAL_BLOCK_COUNT: usize = 2048;
 const VOLUME_COUNT: usize = 18;
 const HOT_VOLUME_COUNT: usize = 4;
-const BLOCK_COUNT: usize = 2048;
 const HOT_BLOCK_COUNT: usize = 8;
-const SWEEP_BLOCK_COUNT: usize = 32;
-/// The largest transfer, 1 MiB, in 4 KiB blocks.
-const MAX_REQUEST_BLOCK_COUNT: usize = 256;
-pub const WRITE: u8 = 0x01;
-pub const READ: u8 = 0x02;
-const WRITE_ZEROES: u8 = 0x08;
-
-/// Returns a unique, increasing timestamp. It starts at the Unix time in microseconds.
-fn take_timestamp() -> u64 {
-    thread_local! {
-        static ORIGIN: (Instant, Duration) = (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default());
-        static LAST_TIMESTAMP: Cell<u64> = const { Cell::new(0) };
-    }
-    let now = ORIGIN.with(|(instant, unix_time)| *unix_time + instant.elapsed()).as_micros() as u64;
-    LAST_TIMESTAMP.set(now.max(LAST_TIMESTAMP.get() + 1));
-    LAST_TIMESTAMP.get()
-}
-
-struct Volume {
-    index: usize,
-    name: String,
-    block_size: usize,
-    blocks: RefCell<Vec<BlockHistory>>,
-}
-
-impl Volume {
-    fn get_address(&self, block_index: usize) -> u64 {
-        (self.index as u64) << 32 | block_index as u64
-    }
-}
+/// The blocks of a group in a replica file, as docs/storage.md lays it out.
+const GROUP_BLOCK_COUNT: usize = 32_768;
 
 /// One sequential stream of requests from one host to one volume.
 struct Worker {
-    volume: Rc<Volume>,
-    host: Rc<Host>,
-    host_index: usize,
-    nsid: u32,
+    device: Device,
     /// When the last completed request was submitted.
     last_submission: Cell<Instant>,
     last_write_submission: Cell<Instant>,
     max_latency: Cell<Duration>,
-    /// The number of callers of `Load::run_while_idle` that have paused this worker.
-    pause_count: Cell<u32>,
+    is_stopped: Cell<bool>,
+    /// The number of callers of `Load::run_while_idle`, shared by all workers.
+    pause_count: Rc<Cell<u32>>,
 }
 
 pub struct Load {
     pub hosts: Vec<Rc<Host>>,
     pub node_names: Vec<String>,
-    pub volume_names: Vec<String>,
-    workers: Vec<Rc<Worker>>,
+    /// The volumes that last for the whole run.
+    pub volumes: Vec<Rc<Volume>>,
+    /// The workers of one volume are adjacent.
+    workers: RefCell<Vec<Rc<Worker>>>,
+    pause_count: Rc<Cell<u32>>,
+    rng: RefCell<StdRng>,
 }
 
 pub fn get_host_nqn(host_index: usize) -> String {
@@ -102,163 +75,199 @@ fn get_host_indexes(volume_index: usize) -> Vec<usize> {
     (0..host_count).map(|offset| (volume_index + offset) % HOST_COUNT).collect()
 }
 
+/// Returns the request that creates the volume, and the first logical block address that the load uses.
+fn describe_volume(seed: u64, index: usize, node_count: usize) -> (Value, usize) {
+    let block_size = if index % 9 == 7 { 512 } else { 4096 };
+    let first_address = if index == 5 { GROUP_BLOCK_COUNT - HOT_BLOCK_COUNT / 2 } else { 0 };
+    let replica_count = match index {
+        3 => 2,
+        6 => node_count.min(5),
+        _ => 3,
+    };
+    let request = json!({
+        "name": format!("audit-{seed}-{index}"),
+        "size": (first_address + INITIAL_BLOCK_COUNT) * block_size,
+        "logical_block_size": block_size,
+        "replicas": replica_count,
+        "hosts": get_host_indexes(index).into_iter().map(get_host_nqn).collect::<Vec<_>>(),
+    });
+    (request, first_address)
+}
+
 impl Load {
     /// Creates the volumes and starts their workers.
     pub async fn start(api: &Api, seed: u64, get_source_address: fn(usize) -> IpAddr) -> Result<Self> {
-        let mut volumes = Vec::new();
-        for index in 0..VOLUME_COUNT {
-            let (name, block_size) =
-                (format!("audit-{seed}-{index}"), if index % 9 == 7 { 512 } else { 4096 });
-            let path = format!("/v1/volumes/{name}");
-            ensure!(api.send(&path, None).await?.status == 404, "volume {name} exists: use another --seed");
-            let hosts: Vec<_> = get_host_indexes(index).into_iter().map(get_host_nqn).collect();
-            let size = BLOCK_COUNT * block_size;
-            let request =
-                json!({"name": name, "size": size, "logical_block_size": block_size, "hosts": hosts});
-            let record = api.post("/v1/volumes", request).await?;
-            let blocks = RefCell::new((0..BLOCK_COUNT).map(|_| BlockHistory::default()).collect());
-            volumes.push((Rc::new(Volume { index, name, block_size, blocks }), record));
-        }
         let nodes = api.list("/v1/nodes").await?;
+        let (mut volumes, mut records) = (Vec::new(), Vec::new());
+        for index in 0..VOLUME_COUNT {
+            let (request, first_address) = describe_volume(seed, index, nodes.len());
+            let path = format!("/v1/volumes/{}", get_text(&request["name"]));
+            ensure!(api.send(&path, None).await?.status == 404, "{path} exists: use another --seed");
+            let record = api.post("/v1/volumes", request).await?;
+            volumes.push(Volume::new(&record, first_address)?);
+            records.push(record);
+        }
         let endpoints: Vec<SocketAddr> =
             nodes.iter().map(|node| get_text(&node["nvme_endpoint"]).parse()).collect::<Result<_, _>>()?;
-        let mut load = Self {
-            hosts: Vec::new(),
+        let hosts = (0..HOST_COUNT).map(|index| {
+            let subsystem_nqn = &find_attachment(&records[index], &get_host_nqn(index))?["subsystem_nqn"];
+            let config = get_host_config(index, get_text(subsystem_nqn), get_source_address(index));
+            Ok(Host::start(config, &endpoints))
+        });
+        let load = Self {
+            hosts: hosts.collect::<Result<_>>()?,
             node_names: nodes.iter().map(|node| get_text(&node["name"]).to_owned()).collect(),
-            volume_names: volumes.iter().map(|(volume, _)| volume.name.clone()).collect(),
-            workers: Vec::new(),
+            volumes,
+            workers: RefCell::default(),
+            pause_count: Rc::default(),
+            rng: RefCell::new(StdRng::seed_from_u64(seed)),
         };
-        for (host_index, (_, record)) in volumes.iter().enumerate().take(HOST_COUNT) {
-            let attachment = find_attachment(record, host_index)?;
-            let config = get_host_config(
-                host_index,
-                get_text(&attachment["subsystem_nqn"]),
-                get_source_address(host_index),
-            );
-            load.hosts.push(Host::start(config, &endpoints));
-        }
-        let mut rng = StdRng::seed_from_u64(seed);
-        for (volume, record) in &volumes {
-            load.start_workers(volume, record, &mut rng)?;
+        for (index, (volume, record)) in load.volumes.iter().zip(&records).enumerate() {
+            let (worker_count, max_delay_ms) =
+                if index < HOT_VOLUME_COUNT { (24, 2) } else { (2, 2 * index as u64) };
+            for (position, host_index) in get_host_indexes(index).into_iter().enumerate() {
+                // A host that only reads never learns from a refused write that its target was
+                // replaced, which exposes stale reads.
+                let is_read_only = position == 1 && index.is_multiple_of(2);
+                let device = Device::new(volume, record, &load.hosts[host_index])?;
+                load.spawn_workers(&device, worker_count, is_read_only, max_delay_ms);
+            }
         }
         Ok(load)
     }
 
-    fn start_workers(&mut self, volume: &Rc<Volume>, record: &Value, rng: &mut StdRng) -> Result<()> {
-        let is_hot = volume.index < HOT_VOLUME_COUNT;
-        for (position, host_index) in get_host_indexes(volume.index).into_iter().enumerate() {
-            let nsid = find_nsid(record, host_index)?;
-            // Readers continue while writes stall, and a host that only reads never learns from a
-            // refused write that its target was replaced. Both expose stale reads.
-            let is_read_only_host = position == 1 && volume.index.is_multiple_of(2);
-            for worker_index in 0..if is_hot { 24 } else { 2 } {
-                let write_probability = if is_read_only_host || worker_index % 2 == 1 { 0.0 } else { 0.6 };
-                let worker = Rc::new(Worker {
-                    volume: volume.clone(),
-                    host: self.hosts[host_index].clone(),
-                    host_index,
-                    nsid,
-                    last_submission: Cell::new(Instant::now()),
-                    last_write_submission: Cell::new(Instant::now()),
-                    max_latency: Cell::default(),
-                    pause_count: Cell::default(),
-                });
-                let max_delay_ms = if is_hot { 2 } else { 2 * volume.index as u64 };
-                tokio::task::spawn_local(worker.clone().run(
-                    SmallRng::from_rng(rng),
-                    write_probability,
-                    max_delay_ms,
-                ));
-                self.workers.push(worker);
-            }
+    /// Creates a temporary volume for hosts 0 and 1, with the fields of `options`. Returns their devices.
+    pub async fn create_volume(&self, api: &Api, mut options: Value) -> Result<[Device; 2]> {
+        options["name"] = json!(format!("temporary-{}", self.rng.borrow_mut().random::<u32>()));
+        options["size"] = json!(INITIAL_BLOCK_COUNT * 4096);
+        options["hosts"] = json!([get_host_nqn(0), get_host_nqn(1)]);
+        let record = api.post("/v1/volumes", options).await?;
+        let volume = Volume::new(&record, 0)?;
+        let devices =
+            [Device::new(&volume, &record, &self.hosts[0])?, Device::new(&volume, &record, &self.hosts[1])?];
+        for device in &devices {
+            timeout(RECOVERY_TIMEOUT, device.read_blocks(0..1))
+                .await
+                .with_context(|| format!("the new volume does not serve: {device}"))?;
         }
-        Ok(())
+        Ok(devices)
+    }
+
+    pub async fn delete_volume(&self, api: &Api, devices: &[Device]) -> Result<()> {
+        self.stop_workers(&devices[0].volume).await?;
+        devices.iter().for_each(|device| device.host.expect_removal(device.nsid));
+        api.delete(&format!("{}?force=true", devices[0].volume.get_api_path())).await
+    }
+
+    /// Adds a temporary volume to the load, and so to all checks of progress and recovery.
+    pub fn start_workers(&self, devices: &[Device]) {
+        devices.iter().for_each(|device| self.spawn_workers(device, 8, false, 2));
+    }
+
+    /// Returns when the volume's requests in flight have completed.
+    pub async fn stop_workers(&self, volume: &Rc<Volume>) -> Result<()> {
+        let is_of_volume = |worker: &mut Rc<Worker>| Rc::ptr_eq(&worker.device.volume, volume);
+        let workers: Vec<_> = self.workers.borrow_mut().extract_if(.., is_of_volume).collect();
+        workers.iter().for_each(|worker| worker.is_stopped.set(true));
+        // A worker's task holds the only other reference.
+        wait_for_workers(&workers, RECOVERY_TIMEOUT, |worker| Rc::strong_count(worker) == 1).await
+    }
+
+    fn spawn_workers(&self, device: &Device, worker_count: usize, is_read_only: bool, max_delay_ms: u64) {
+        for worker_index in 0..worker_count {
+            // Separate readers continue while writes stall, which exposes stale reads.
+            let write_probability = if is_read_only || worker_index % 2 == 1 { 0.0 } else { 0.6 };
+            let worker = Rc::new(Worker {
+                device: device.clone(),
+                last_submission: Cell::new(Instant::now()),
+                last_write_submission: Cell::new(Instant::now()),
+                max_latency: Cell::default(),
+                is_stopped: Cell::new(false),
+                pause_count: self.pause_count.clone(),
+            });
+            let rng = SmallRng::from_rng(&mut self.rng.borrow_mut());
+            tokio::task::spawn_local(worker.clone().run(rng, write_probability, max_delay_ms));
+            self.workers.borrow_mut().push(worker);
+        }
+    }
+
+    /// Returns one device of each volume that has workers.
+    pub fn list_devices(&self) -> Vec<Device> {
+        let workers = self.workers.borrow();
+        let by_volume = workers.chunk_by(|left, right| Rc::ptr_eq(&left.device.volume, &right.device.volume));
+        by_volume.map(|workers| workers[0].device.clone()).collect()
     }
 
     /// Waits until every worker has completed a request that it submitted after this call.
     pub async fn wait_for_progress(&self, timeout: Duration) -> Result<()> {
-        let start = Instant::now();
-        while let Some(worker) = self.workers.iter().find(|worker| worker.last_submission.get() <= start) {
-            ensure!(
-                start.elapsed() < timeout,
-                "{} made no progress on host-{} for {timeout:?}; ANA states by node: {}",
-                worker.volume.name,
-                worker.host_index,
-                worker.host.describe_paths(worker.nsid)
-            );
-            sleep(Duration::from_millis(20)).await;
-        }
-        Ok(())
+        let (start, workers) = (Instant::now(), self.workers.borrow().clone());
+        wait_for_workers(&workers, timeout, |worker| worker.last_submission.get() > start).await
     }
 
     /// Whether a write that was submitted after `time` has completed.
     pub fn has_written_since(&self, volume_name: &str, time: Instant) -> bool {
-        self.workers
-            .iter()
-            .any(|worker| worker.volume.name == volume_name && worker.last_write_submission.get() > time)
+        let workers = self.workers.borrow();
+        let mut workers = workers.iter().filter(|worker| worker.device.volume.name == volume_name);
+        workers.any(|worker| worker.last_write_submission.get() > time)
+    }
+
+    /// Whether a worker on `device` has completed a request that it submitted after `time`.
+    pub fn has_completed_since(&self, device: &Device, time: Instant) -> bool {
+        self.workers.borrow().iter().any(|worker| {
+            Rc::ptr_eq(&worker.device.host, &device.host)
+                && worker.device.nsid == device.nsid
+                && worker.last_submission.get() > time
+        })
     }
 
     /// Returns the longest latency since the last call, and its volume.
-    pub fn take_max_latency(&self) -> (Duration, &str) {
-        let latencies =
-            self.workers.iter().map(|worker| (worker.max_latency.take(), worker.volume.name.as_str()));
-        latencies.max().unwrap_or_default()
+    pub fn take_max_latency(&self) -> (Duration, String) {
+        let take_latency =
+            |worker: &Rc<Worker>| (worker.max_latency.take(), worker.device.volume.name.clone());
+        self.workers.borrow().iter().map(take_latency).max().unwrap_or_default()
     }
 
     /// Writes every block of the named volumes in the largest requests. The writes continue if the
-    /// future is dropped, because a block's history needs their completions.
-    pub async fn overwrite_volumes(&self, names: &[impl AsRef<str>]) {
-        let workers_by_volume = self.workers.chunk_by(|left, right| left.volume.index == right.volume.index);
-        let writers = workers_by_volume.map(|workers| workers[0].clone());
-        let tasks = writers
-            .filter(|worker| names.iter().any(|name| name.as_ref() == worker.volume.name))
-            .map(|worker| {
-                tokio::task::spawn_local(async move {
-                    for start in (0..BLOCK_COUNT).step_by(MAX_REQUEST_BLOCK_COUNT) {
-                        worker.write_blocks(start..start + MAX_REQUEST_BLOCK_COUNT, false).await;
-                    }
-                })
-            });
-        for result in futures::future::join_all(tasks).await {
+    /// future is dropped.
+    pub async fn overwrite_volumes(&self, names: &[&str]) {
+        let devices = self.list_devices().into_iter().filter(|device| names.contains(&&*device.volume.name));
+        let tasks =
+            devices.map(|device| tokio::task::spawn_local(async move { device.write_all_blocks().await }));
+        for result in join_all(tasks).await {
             result.expect("a writer does not panic");
         }
     }
 
     /// The workers submit no requests until `operation` completes.
     pub async fn run_while_idle<T>(&self, operation: impl Future<Output = T>) -> T {
-        self.workers.iter().for_each(|worker| worker.pause_count.update(|count| count + 1));
+        self.pause_count.update(|count| count + 1);
         let output = operation.await;
-        self.workers.iter().for_each(|worker| worker.pause_count.update(|count| count - 1));
+        self.pause_count.update(|count| count - 1);
         output
     }
 
-    /// Reads every block of every volume.
+    /// Reads every block of every volume that has workers.
     pub async fn read_all_blocks(&self) {
-        let workers_by_volume = self.workers.chunk_by(|left, right| left.volume.index == right.volume.index);
-        futures::future::join_all(workers_by_volume.map(async |workers| {
-            for start in (0..BLOCK_COUNT).step_by(SWEEP_BLOCK_COUNT) {
-                workers[0].read_blocks(start..start + SWEEP_BLOCK_COUNT).await;
-            }
-        }))
-        .await;
+        join_all(self.list_devices().iter().map(Device::read_all_blocks)).await;
     }
 }
 
-fn find_attachment(volume: &Value, host_index: usize) -> Result<&Value> {
-    let host_nqn = get_host_nqn(host_index);
-    let mut attachments = get_items(&volume["attachments"]).iter();
-    attachments
-        .find(|attachment| attachment["host_nqn"] == host_nqn)
-        .with_context(|| format!("{host_nqn} is not attached"))
-}
-
-pub fn find_nsid(volume: &Value, host_index: usize) -> Result<u32> {
-    Ok(find_attachment(volume, host_index)?["nsid"].as_u64().context("the nsid is missing")? as u32)
+async fn wait_for_workers(
+    workers: &[Rc<Worker>],
+    timeout: Duration,
+    is_done: impl Fn(&Rc<Worker>) -> bool,
+) -> Result<()> {
+    let start = Instant::now();
+    while let Some(worker) = workers.iter().find(|worker| !is_done(worker)) {
+        ensure!(start.elapsed() < timeout, "no progress for {timeout:?}: {}", worker.device);
+        sleep(Duration::from_millis(20)).await;
+    }
+    Ok(())
 }
 
 impl Worker {
     async fn run(self: Rc<Self>, mut rng: SmallRng, write_probability: f64, max_delay_ms: u64) {
-        loop {
+        while !self.is_stopped.get() {
             while self.pause_count.get() > 0 {
                 sleep(Duration::from_millis(20)).await;
             }
@@ -268,84 +277,28 @@ impl Worker {
                 1..10 => rng.random_range(2..=4),
                 _ => 1,
             };
-            let last_start = if rng.random_bool(0.4) { HOT_BLOCK_COUNT - 1 } else { BLOCK_COUNT - length };
-            let start = rng.random_range(0..=last_start);
+            let block_count = self.device.volume.get_block_count();
+            let start = match rng.random_range(0..20) {
+                0..8 => rng.random_range(0..HOT_BLOCK_COUNT),
+                // The last blocks are the ones that a replica lacks if it missed a growth.
+                8 => block_count - length,
+                _ => rng.random_range(0..=block_count - length),
+            };
             let submitted_at = Instant::now();
             if rng.random_bool(write_probability) {
-                self.write_blocks(start..start + length, rng.random_bool(0.02)).await;
+                let kind = match rng.random_range(0..100) {
+                    0..2 => WriteKind::Zeroes,
+                    2..4 => WriteKind::Deallocation,
+                    _ => WriteKind::Data,
+                };
+                self.device.write_blocks(start..start + length, kind).await;
                 self.last_write_submission.set(submitted_at);
             } else {
-                self.read_blocks(start..start + length).await;
+                self.device.read_blocks(start..start + length).await;
             }
             self.max_latency.set(self.max_latency.get().max(submitted_at.elapsed()));
             self.last_submission.set(submitted_at);
             sleep(Duration::from_millis(rng.random_range(0..=max_delay_ms))).await;
         }
-    }
-
-    async fn execute(&self, range: &Range<usize>, command: Command) -> Option<Vec<u8>> {
-        let dwords = [range.start as u32, 0, range.len() as u32 - 1];
-        let opcode = command.opcode;
-        let result = self.host.execute(Command { nsid: self.nsid, dwords, ..command }).await;
-        let report_error =
-            |error| self.add_violation("io-error", range.start, format!("opcode {opcode}: {error}"));
-        result.map_err(report_error).ok()
-    }
-
-    async fn write_blocks(&self, range: Range<usize>, prefers_zeroes: bool) {
-        let volume = &self.volume;
-        let has_zero_candidate =
-            || volume.blocks.borrow()[range.clone()].iter().any(|block| block.has_candidate(ZERO_VALUE));
-        let submitted_at = take_timestamp();
-        // A write's value is its timestamp, so a violation shows when the returned data was written.
-        let (value, command) = if prefers_zeroes && !has_zero_candidate() {
-            (ZERO_VALUE, Command { opcode: WRITE_ZEROES, ..Command::default() })
-        } else {
-            let mut data = vec![0; range.len() * volume.block_size];
-            for (block, block_index) in data.chunks_mut(volume.block_size).zip(range.clone()) {
-                encode_block(block, volume.get_address(block_index), submitted_at);
-            }
-            (submitted_at, Command { opcode: WRITE, write_data: Rc::new(data), ..Command::default() })
-        };
-        volume.blocks.borrow_mut()[range.clone()]
-            .iter_mut()
-            .for_each(|block| block.begin_write(value, submitted_at));
-        if self.execute(&range, command).await.is_some() {
-            let now = take_timestamp();
-            volume.blocks.borrow_mut()[range].iter_mut().for_each(|block| block.complete_write(value, now));
-            report::add_count("writes", 1);
-        }
-    }
-
-    async fn read_blocks(&self, range: Range<usize>) {
-        let volume = &self.volume;
-        let submitted_at = take_timestamp();
-        volume.blocks.borrow_mut()[range.clone()].iter_mut().for_each(|block| block.begin_read(submitted_at));
-        let command =
-            Command { opcode: READ, read_length: range.len() * volume.block_size, ..Command::default() };
-        let data = self.execute(&range, command).await.unwrap_or_default();
-        let now = take_timestamp();
-        let mut blocks = volume.blocks.borrow_mut();
-        for (bytes, block_index) in data.chunks(volume.block_size).zip(range.clone()) {
-            match decode_block(bytes, volume.get_address(block_index)) {
-                Err(message) => self.add_violation("corrupt-block", block_index, message),
-                Ok(value) => {
-                    if let Err(message) = blocks[block_index].complete_read(value, submitted_at, now) {
-                        self.add_violation("stale-read", block_index, message);
-                    }
-                }
-            }
-        }
-        blocks[range].iter_mut().for_each(|block| block.cancel_read(submitted_at));
-        report::add_count("reads", u64::from(!data.is_empty()));
-    }
-
-    fn add_violation(&self, kind: &str, block_index: usize, message: String) {
-        let paths = self.host.describe_paths(self.nsid);
-        let location = format!(
-            "{} block {block_index} on host-{} (ANA states {paths})",
-            self.volume.name, self.host_index
-        );
-        report::add_violation(kind, format!("{location}: {message}"));
     }
 }

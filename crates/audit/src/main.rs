@@ -2,22 +2,24 @@
 //! docs/promises.md lists what it checks.
 
 mod api;
-mod catch_up;
 mod cluster;
+mod daemon;
+mod disk;
 mod faults;
-mod fencing;
 mod history;
 mod load;
-mod maintenance;
 mod network;
 mod nvme;
+mod observe;
 mod operator;
 mod payload;
+mod procedures;
+mod recovery;
 mod report;
-mod restore;
 mod scenario;
 mod shell;
 mod soak;
+mod volume;
 
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -25,10 +27,10 @@ use std::process::{ExitCode, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::{Args, Parser, ValueEnum};
+use clap::Parser;
 
-use crate::faults::Fault;
 use crate::report::Report;
+use crate::scenario::RunOptions;
 
 /// Checks voldrain's promises under load and faults. Prints a JSON report, and exits with 1 if a
 /// promise was violated.
@@ -41,6 +43,9 @@ enum Command {
         /// The number of concurrent clusters, with consecutive seeds
         #[arg(long, default_value_t = 4)]
         clusters: u64,
+        /// Set for the process that runs one of the clusters, inside its namespaces
+        #[arg(long, hide = true)]
+        cluster_seed: Option<u64>,
     },
     /// Check an existing cluster while something else injects faults. Creates volumes and drains nodes
     Observe {
@@ -58,26 +63,6 @@ enum Command {
     },
     /// Check that the resources in the soak script's samples.tsv stay flat
     CheckSoak { samples_file: PathBuf },
-    /// One cluster of `run`, inside its namespaces
-    #[command(hide = true)]
-    RunCluster(RunOptions),
-}
-
-#[derive(Args)]
-struct RunOptions {
-    /// The voldrain executable, outside /dev/shm
-    binary: PathBuf,
-    /// Receives the logs of each seed. Must be outside /dev/shm
-    #[arg(long)]
-    output_dir: PathBuf,
-    /// An even seed uses etcd and three controllers, an odd one the embedded store
-    #[arg(long, default_value_t = 0)]
-    seed: u64,
-    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
-    duration: Duration,
-    /// The faults to draw from [default: all]
-    #[arg(long, value_delimiter = ',')]
-    faults: Vec<Fault>,
 }
 
 /// Runs each cluster as the first process of new namespaces, so its daemons, mounts and firewall
@@ -86,21 +71,13 @@ fn run_clusters(options: &RunOptions, cluster_count: u64) -> Result<Report> {
     ensure!(rustix::process::geteuid().is_root(), "`run` needs root to create namespaces and set group IDs");
     let mut children = Vec::new();
     for seed in options.seed..options.seed + cluster_count {
-        let directory = options.output_dir.join(format!("seed-{seed}"));
+        let directory = options.get_seed_directory(seed);
         fs::create_dir_all(&options.output_dir)?;
         fs::create_dir(&directory).with_context(|| format!("cannot create {directory:?}"))?;
         let mut command = std::process::Command::new("unshare");
         command.args(["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]);
-        command
-            .arg(std::env::current_exe()?)
-            .arg("run-cluster")
-            .arg(&options.binary)
-            .arg("--output-dir")
-            .arg(&directory);
-        command.arg(format!("--seed={seed}")).arg(format!("--duration={}ms", options.duration.as_millis()));
-        for fault in options.faults.iter().filter_map(Fault::to_possible_value) {
-            command.args(["--faults", fault.get_name()]);
-        }
+        command.arg(std::env::current_exe()?).args(std::env::args_os().skip(1));
+        command.arg(format!("--cluster-seed={seed}"));
         let log_file = directory.join("audit.log");
         command.stdout(Stdio::piped()).stderr(File::create(&log_file)?);
         children.push((seed, log_file, command.spawn().context("cannot run unshare")?));
@@ -126,14 +103,13 @@ fn run_check(check: impl Future<Output = Result<()>>) -> Result<Report> {
 
 fn main() -> Result<ExitCode> {
     let report = match Command::parse() {
-        Command::Run { options, clusters } => run_clusters(&options, clusters)?,
-        Command::RunCluster(RunOptions { binary, output_dir, seed, duration, faults }) => {
-            ensure!(std::process::id() == 1, "`run-cluster` changes mounts and firewall rules: use `run`");
-            let faults = if faults.is_empty() { Fault::value_variants() } else { &faults };
-            run_check(scenario::check_local_cluster(&binary, &output_dir, seed, duration, faults))?
+        Command::Run { options, clusters, cluster_seed: None } => run_clusters(&options, clusters)?,
+        Command::Run { options, cluster_seed: Some(seed), .. } => {
+            ensure!(std::process::id() == 1, "--cluster-seed changes mounts and firewall rules: omit it");
+            run_check(scenario::check_local_cluster(&options, seed))?
         }
         Command::Observe { endpoints, tls_dir, seed, duration } => {
-            run_check(scenario::check_external_cluster(api::Api::new(endpoints, tls_dir), seed, duration))?
+            run_check(observe::check_external_cluster(api::Api::new(endpoints, tls_dir), seed, duration))?
         }
         Command::CheckSoak { samples_file } => {
             soak::check_samples(

@@ -9,6 +9,7 @@ use std::net::IpAddr;
 
 use anyhow::Result;
 
+use crate::report;
 use crate::shell::run_command;
 
 const FIRST_HOST_NUMBER: u8 = 100;
@@ -19,6 +20,12 @@ pub fn get_address(number: u8) -> IpAddr {
 
 pub fn get_host_number(host_index: usize) -> u8 {
     FIRST_HOST_NUMBER + host_index as u8
+}
+
+/// Returns the (sender, receiver) pairs between two sides, in both directions.
+pub fn link_both_ways(side: &[u8], other_side: &[u8]) -> Vec<(u8, u8)> {
+    let pairs = side.iter().flat_map(|&number| other_side.iter().map(move |&other| (number, other)));
+    pairs.flat_map(|(number, other)| [(number, other), (other, number)]).collect()
 }
 
 pub struct Network {
@@ -53,10 +60,12 @@ impl Network {
         let table =
             format!("table ip {name} {{ chain input {{ type filter hook input priority 0; {rules} }}; }}");
         run_command(&["nft", &table]).await?;
+        report::log(format!("{name} blocks {links:?} {filter}"));
         Ok(name)
     }
 
     pub async fn unblock_links(&self, name: &str) -> Result<()> {
+        report::log(format!("{name} ends"));
         run_command(&["nft", "delete", "table", "ip", name]).await
     }
 }

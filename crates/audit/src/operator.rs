@@ -1,4 +1,4 @@
-//! An operator who labels, drains and moves through the API, and checks every label it reads back.
+//! An operator who labels, drains, moves and grows through the API, and checks every label it reads back.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::api::{Api, get_items, get_text};
-use crate::load::Load;
+use crate::load::{INITIAL_BLOCK_COUNT, Load};
 use crate::report;
 
 const LABEL_PREFIX: &str = "audit-";
@@ -56,6 +56,12 @@ impl Operator {
         self.labels.borrow_mut().insert(name.clone(), label);
         report::add_count(&format!("labels.{kind:?}"), 1);
         Ok(name)
+    }
+
+    /// Returns when `nodes` are retired.
+    pub async fn retire_nodes(&self, api: &Api, nodes: &[String]) -> Result<()> {
+        self.add_label(api, nodes, LabelKind::Retire).await?;
+        api.require(json!({"condition": "nodes-drained", "nodes": nodes, "retire": true})).await
     }
 
     pub async fn remove_label(&self, api: &Api, name: &str) -> Result<()> {
@@ -109,7 +115,7 @@ impl Operator {
     ) -> Result<()> {
         let mut own_labels: Vec<String> = Vec::new();
         while !is_finished.get() {
-            match rng.random_range(0..10) {
+            match rng.random_range(0..11) {
                 0..5 if own_labels.len() > rng.random_range(0..3) => {
                     let name = own_labels.swap_remove(rng.random_range(0..own_labels.len()));
                     self.remove_label(api, &name).await?;
@@ -123,6 +129,7 @@ impl Operator {
                         .push(self.add_label(api, &nodes, kind[rng.random_range(0..kind.len())]).await?);
                 }
                 5 => drop(api.post("/v1/rebalance", json!({})).await?),
+                6 => grow_volume(api, load, &mut rng).await?,
                 _ => move_volume(api, load, &mut rng).await?,
             }
             sleep(Duration::from_millis(rng.random_range(0..800))).await;
@@ -134,9 +141,8 @@ impl Operator {
 
 /// The controller may refuse the move, for example to a cordoned node.
 async fn move_volume(api: &Api, load: &Load, rng: &mut StdRng) -> Result<()> {
-    let volume_index =
-        rng.random_range(0..load.volume_names.len()).min(rng.random_range(0..load.volume_names.len()));
-    let path = format!("/v1/volumes/{}", load.volume_names[volume_index]);
+    let volume_index = rng.random_range(0..load.volumes.len()).min(rng.random_range(0..load.volumes.len()));
+    let path = load.volumes[volume_index].get_api_path();
     let volume = api.get(&path).await?;
     let replica = get_items(&volume["replicas"]).choose(rng).map(|replica| get_text(&replica["node"]));
     let destination = match replica {
@@ -146,5 +152,27 @@ async fn move_volume(api: &Api, load: &Load, rng: &mut StdRng) -> Result<()> {
     let response = api.send(&format!("{path}/move"), Some(&json!({"to": destination}))).await?;
     report::log(format!("move {path} to {destination}: status {}", response.status));
     report::add_count("requested_moves", u64::from(response.status == 200));
+    Ok(())
+}
+
+/// The load uses the new blocks as soon as the API reports the volume as ready.
+async fn grow_volume(api: &Api, load: &Load, rng: &mut StdRng) -> Result<()> {
+    let volume = &load.volumes[rng.random_range(0..load.volumes.len())];
+    if volume.get_block_count() > 2 * INITIAL_BLOCK_COUNT {
+        return Ok(());
+    }
+    // An earlier growth that was not ready in time has enlarged the record, but not the history.
+    let recorded_size = api.get(&volume.get_api_path()).await?["size_bytes"].as_u64().unwrap_or(0) as usize;
+    if recorded_size < volume.get_size() {
+        report::add_violation("lost-growth", format!("{} shrank to {recorded_size} bytes", volume.name));
+    }
+    let size = recorded_size + 4096 * rng.random_range(1..=100);
+    report::log(format!("grow {} to {size}", volume.name));
+    api.post(&format!("{}/grow", volume.get_api_path()), json!({"size": size})).await?;
+    let condition = json!({"condition": "volumes-ready", "volumes": [volume.name]});
+    if api.wait_until(condition, Duration::from_secs(1)).await? {
+        volume.extend_to(size);
+        report::add_count("growths", 1);
+    }
     Ok(())
 }

@@ -30,6 +30,30 @@ pub fn decode_block(block: &[u8], address: u64) -> Result<u64, String> {
     }
 }
 
+/// Lists the indexes of the intact 4 KiB blocks in `bytes` that belong to the volume with `tag`.
+pub fn find_blocks(bytes: &[u8], tag: u32) -> impl Iterator<Item = usize> {
+    // The tag is the upper half of the address, which is a block's second word.
+    let tag_offsets: Vec<_> = memchr::memmem::find_iter(bytes, &tag.to_le_bytes()).collect();
+    tag_offsets.into_iter().filter_map(|tag_offset| {
+        let block = bytes.get(tag_offset.checked_sub(12)?..)?.get(..4096)?;
+        let address = u64::from_le_bytes(*block[8..].first_chunk()?);
+        decode_block(block, address).ok().map(|_| address as u32 as usize)
+    })
+}
+
+#[test]
+fn finds_only_intact_blocks_of_the_volume() {
+    let mut bytes = vec![0; 3 + 3 * 4096];
+    for (block, address) in
+        bytes[3..].chunks_mut(4096).zip([0xABCD_0000_0005, 0xDCBA_0000_0006, 0xABCD_0000_0007])
+    {
+        encode_block(block, address, 1);
+    }
+    assert_eq!(find_blocks(&bytes, 0xABCD).collect::<Vec<_>>(), [5, 7]);
+    bytes[100] ^= 1;
+    assert_eq!(find_blocks(&bytes, 0xABCD).collect::<Vec<_>>(), [7]);
+}
+
 #[test]
 fn rejects_torn_and_misplaced_blocks() {
     let (mut block, mut other_block) = ([0; 512], [0; 512]);

@@ -45,7 +45,7 @@ struct Path {
 }
 
 pub struct Host {
-    config: HostConfig,
+    pub config: HostConfig,
     paths: Vec<Path>,
     current_path_indexes: RefCell<HashMap<u32, usize>>,
     paths_changed: Notify,

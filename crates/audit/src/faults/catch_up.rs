@@ -8,12 +8,12 @@ use rustix::process::Signal;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
+use super::draw_duration;
+use super::process::restart_unlocked_daemons;
 use crate::api::get_text;
-use crate::cluster::Daemon;
-use crate::faults::{draw_duration, restart_unlocked_daemons};
+use crate::daemon::Daemon;
 use crate::report;
 use crate::scenario::Fixture;
-use crate::shell::run_command;
 
 /// Limits each wait that an overlapping fault can block. The episode's recovery check has the deadline.
 const STEP_TIMEOUT: Duration = Duration::from_secs(3);
@@ -32,7 +32,7 @@ pub async fn interrupt_catch_up(
     let guard = node.lock.lock().await;
     node.stop(Signal::KILL).await?;
     if erases_disk {
-        run_command(&["rm", "-rf", &node.get_data_directory()]).await?;
+        node.disk.erase_data().await?;
     }
     let overwrites = load.overwrite_volumes(&volume_names);
     timeout(STEP_TIMEOUT, overwrites).await.ok();

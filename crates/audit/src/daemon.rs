@@ -1,0 +1,173 @@
+//! One process of a local cluster, with its own address, group ID and file system.
+
+use std::cell::RefCell;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::{Child, Command};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::METRICS_PORT;
+use crate::disk::Disk;
+use crate::network::get_address;
+use crate::report;
+
+/// The node's default `shutdown_timeout`, and a margin.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(75);
+
+pub struct Daemon {
+    pub name: String,
+    pub number: u8,
+    pub disk: Disk,
+    /// Held by whoever stops, freezes or starts the process.
+    pub lock: Mutex<()>,
+    /// The executable of the next start.
+    pub program: RefCell<PathBuf>,
+    arguments: String,
+    pub log_file: PathBuf,
+    process: RefCell<Option<Child>>,
+}
+
+impl Daemon {
+    pub fn new(
+        name: String,
+        number: u8,
+        disk: Disk,
+        program: &Path,
+        arguments: String,
+        log_directory: &Path,
+    ) -> Self {
+        Self {
+            log_file: log_directory.join(format!("{name}.log")),
+            name,
+            number,
+            disk,
+            lock: Mutex::new(()),
+            program: RefCell::new(program.to_owned()),
+            arguments,
+            process: RefCell::new(None),
+        }
+    }
+
+    pub fn get_pid(&self) -> Option<u32> {
+        self.process.borrow().as_ref().and_then(Child::id)
+    }
+
+    pub fn start(&self) -> Result<()> {
+        self.start_with_environment(&[])
+    }
+
+    pub fn start_with_environment(&self, environment: &[(&str, &str)]) -> Result<()> {
+        report::log(format!("start {} {environment:?}", self.name));
+        let log = File::options().create(true).append(true).open(&self.log_file)?;
+        let mut command = Command::new(&*self.program.borrow());
+        command.args(self.arguments.split_whitespace()).args(["--name", &self.name]);
+        command.arg("--data-dir").arg(self.disk.get_data_directory()).envs(environment.iter().copied());
+        command.gid(self.number.into()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
+        self.process.replace(Some(
+            command.spawn().with_context(|| format!("cannot run {:?}", self.program.borrow()))?,
+        ));
+        Ok(())
+    }
+
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        if let Some(pid) = self.get_pid().and_then(|pid| Pid::from_raw(pid as i32)) {
+            report::log(format!("signal {} to {}", signal.as_raw(), self.name));
+            kill_process(pid, signal)?;
+        }
+        Ok(())
+    }
+
+    /// Returns when every thread has stopped.
+    pub async fn freeze(&self) -> Result<()> {
+        self.send_signal(Signal::STOP)?;
+        let Some(pid) = self.get_pid() else { return Ok(()) };
+        let is_active = |thread: fs::DirEntry| {
+            let status = fs::read_to_string(thread.path().join("status"));
+            status.is_ok_and(|status| !status.contains("State:\tT") && !status.contains("State:\tZ"))
+        };
+        while fs::read_dir(format!("/proc/{pid}/task"))?.flatten().any(is_active) {
+            sleep(Duration::from_millis(2)).await;
+        }
+        Ok(())
+    }
+
+    pub fn thaw(&self) -> Result<()> {
+        self.send_signal(Signal::CONT)
+    }
+
+    /// Returns the sum of a node's series with this name, or 0 if the node does not answer.
+    pub async fn fetch_metric(&self, name: &str) -> Result<f64> {
+        let url = format!("http://{}:{METRICS_PORT}/metrics", get_address(self.number));
+        let output = Command::new("curl")
+            .args(["--silent", "--noproxy", "*", &url])
+            .kill_on_drop(true)
+            .output()
+            .await?;
+        let text = String::from_utf8_lossy(&output.stdout);
+        let series = text.lines().filter(|line| line.starts_with(name));
+        Ok(series.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum())
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.borrow_mut().as_mut().is_some_and(|child| matches!(child.try_wait(), Ok(None)))
+    }
+
+    /// Reports a violation if the process had exited by itself.
+    pub async fn stop(&self, signal: Signal) -> Result<()> {
+        self.check_running();
+        self.send_signal(signal)?;
+        self.wait_for_exit().await
+    }
+
+    /// Kills a process that may have exited by itself.
+    pub async fn kill_if_running(&self) -> Result<()> {
+        if self.is_running() {
+            self.send_signal(Signal::KILL)?;
+        }
+        self.wait_for_exit().await
+    }
+
+    async fn wait_for_exit(&self) -> Result<()> {
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        while self.is_running() {
+            ensure!(Instant::now() < deadline, "{} did not exit within {EXIT_TIMEOUT:?}", self.name);
+            sleep(Duration::from_millis(5)).await;
+        }
+        Ok(())
+    }
+
+    pub fn check_running(&self) {
+        if !self.is_running() {
+            report::add_violation(
+                "daemon-exited",
+                format!("{} exited by itself: see {:?}", self.name, self.log_file),
+            );
+        }
+    }
+}
+
+pub async fn kill_daemons<'a>(daemons: impl IntoIterator<Item = &'a Daemon>) -> Result<()> {
+    try_join_all(daemons.into_iter().map(|daemon| daemon.stop(Signal::KILL))).await.map(drop)
+}
+
+pub fn start_daemons<'a>(daemons: impl IntoIterator<Item = &'a Daemon>) -> Result<()> {
+    daemons.into_iter().try_for_each(Daemon::start)
+}
+
+pub async fn freeze_daemons<'a>(daemons: impl IntoIterator<Item = &'a Daemon>) -> Result<()> {
+    try_join_all(daemons.into_iter().map(Daemon::freeze)).await.map(drop)
+}
+
+pub fn thaw_daemons<'a>(daemons: impl IntoIterator<Item = &'a Daemon>) -> Result<()> {
+    daemons.into_iter().try_for_each(Daemon::thaw)
+}
+
+pub fn list_names(daemons: &[&Daemon]) -> Vec<String> {
+    daemons.iter().map(|daemon| daemon.name.clone()).collect()
+}

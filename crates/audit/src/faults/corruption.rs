@@ -1,0 +1,158 @@
+//! Damage to a node's files. The offsets follow docs/storage.md.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::prelude::*;
+use rustix::process::Signal;
+use tokio::time::{Instant, sleep};
+
+use crate::daemon::Daemon;
+use crate::report;
+
+const SUMMARIES_OFFSET: u64 = 4096;
+const LEAVES_OFFSET: u64 = SUMMARIES_OFFSET + 128 * 64;
+const DATA_OFFSET: u64 = LEAVES_OFFSET + 32_768 * 16;
+/// The summaries and the leaves of the first 2,048 blocks.
+const METADATA_RANGES: [Range<u64>; 2] =
+    [SUMMARIES_OFFSET..SUMMARIES_OFFSET + 8 * 64, LEAVES_OFFSET..LEAVES_OFFSET + 2048 * 16];
+/// Limits the wait for a start that an overlapping fault can block.
+const START_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    FlipBit,
+    ZeroPage,
+    Truncate,
+    Remove,
+    Swap,
+}
+
+/// Lists the node's replica files that hold data blocks, with their lengths.
+fn list_replica_files(node: &Daemon) -> Result<Vec<(PathBuf, u64)>> {
+    let mut files = Vec::new();
+    for path in node.disk.list_shard_files("replica-") {
+        let length = fs::metadata(&path)?.len();
+        if length > DATA_OFFSET {
+            files.push((path, length));
+        }
+    }
+    Ok(files)
+}
+
+fn flip_bit(path: &Path, offset: u64) -> Result<()> {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
+    file.read_exact_at(&mut byte, offset)?;
+    report::add_count("flipped_bits", 1);
+    Ok(file.write_all_at(&[byte[0] ^ 1], offset)?)
+}
+
+/// Flips bits in data blocks, or in their metadata, under a running node.
+pub async fn corrupt_replicas(
+    node: &Daemon,
+    is_metadata: bool,
+    duration: Duration,
+    rng: &mut StdRng,
+) -> Result<()> {
+    let _guard = node.lock.lock().await;
+    node.freeze().await?;
+    for (path, length) in list_replica_files(node)? {
+        let ranges = if is_metadata { METADATA_RANGES.to_vec() } else { vec![DATA_OFFSET..length; 20] };
+        ranges.into_iter().try_for_each(|range| flip_bit(&path, rng.random_range(range)))?;
+    }
+    node.thaw()?;
+    sleep(duration).await;
+    Ok(())
+}
+
+/// Returns the first data blocks of each replica file to their contents of `age` ago, under a running
+/// node. The metadata stays current, so only an outdated cached checksum would accept them.
+pub async fn revert_blocks(node: &Daemon, age: Duration) -> Result<()> {
+    const REVERTED_LENGTH: u64 = 128 * 4096;
+    let _guard = node.lock.lock().await;
+    node.freeze().await?;
+    let mut copies = Vec::new();
+    for (path, length) in list_replica_files(node)? {
+        let mut data = vec![0; REVERTED_LENGTH.min(length - DATA_OFFSET) as usize];
+        File::open(&path)?.read_exact_at(&mut data, DATA_OFFSET)?;
+        copies.push((path, data));
+    }
+    node.thaw()?;
+    sleep(age).await;
+    node.freeze().await?;
+    for (path, data) in copies.iter().filter(|(path, _)| path.exists()) {
+        File::options().write(true).open(path)?.write_all_at(data, DATA_OFFSET)?;
+        report::add_count("reverted_files", 1);
+    }
+    node.thaw()?;
+    sleep(Duration::from_secs(1)).await;
+    Ok(())
+}
+
+/// Damages one or two files of a stopped node. It may then serve only correct data, or refuse to start
+/// and name the cause. A refusal gets its documented remedy, an empty data directory.
+pub async fn damage_files(node: &Daemon, rng: &mut StdRng) -> Result<()> {
+    use Damage::*;
+    let _guard = node.lock.lock().await;
+    node.stop(Signal::KILL).await?;
+    let data_directory = node.disk.get_data_directory();
+    let mut files = match ["checkpoint", "log-", "log-", "replica-", "replica-"].get(rng.random_range(0..6)) {
+        Some(prefix) => node.disk.list_shard_files(prefix),
+        None => ["inventory", "seen-revision", "identity.json"]
+            .map(|name| Path::new(&data_directory).join(name))
+            .to_vec(),
+    };
+    files.retain(|path| fs::metadata(path).is_ok_and(|metadata| metadata.len() > 0));
+    files.shuffle(rng);
+    let damage = [FlipBit, ZeroPage, Truncate, Remove, Swap][rng.random_range(0..5)];
+    if let (Some(path), Some(other_path)) = (files.first(), files.last()) {
+        report::log(format!("{damage:?} {path:?}"));
+        apply_damage(damage, path, other_path, rng)?;
+    }
+
+    let log_length = fs::metadata(&node.log_file)?.len() as usize;
+    node.start()?;
+    let deadline = Instant::now() + START_TIMEOUT;
+    while node.is_running() && Instant::now() < deadline {
+        if node.fetch_metric("voldrain_node_connections").await? > 0.0 {
+            break;
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    if node.is_running() {
+        report::add_count("damaged_starts.accepted", 1);
+        return Ok(());
+    }
+    report::add_count("damaged_starts.refused", 1);
+    let output = String::from_utf8_lossy(&fs::read(&node.log_file)?[log_length..]).into_owned();
+    let last_lines: Vec<_> = output.lines().rev().take(5).collect();
+    if output.contains("panicked") || !last_lines.iter().any(|line| line.contains(&data_directory)) {
+        let message = format!("{} exited after {damage:?} of {:?} with: {output}", node.name, files.first());
+        report::add_violation("unclear-refusal", message);
+    }
+    node.disk.erase_data().await?;
+    node.start()
+}
+
+fn apply_damage(damage: Damage, path: &Path, other_path: &Path, rng: &mut StdRng) -> Result<()> {
+    let file = File::options().write(true).open(path)?;
+    let length = file.metadata()?.len();
+    // Headers are a small part of a file, and get a fixed share of the damage.
+    let end = if rng.random_bool(0.3) { length.min(64) } else { length };
+    let offset = rng.random_range(0..end);
+    match damage {
+        Damage::FlipBit => flip_bit(path, offset)?,
+        Damage::ZeroPage => file.write_all_at(&[0; 4096], offset - offset % 4096)?,
+        Damage::Truncate => file.set_len(offset)?,
+        Damage::Remove => fs::remove_file(path)?,
+        Damage::Swap => {
+            use rustix::fs::{CWD, RenameFlags, renameat_with};
+            renameat_with(CWD, path, CWD, other_path, RenameFlags::EXCHANGE)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,135 @@
+//! Disks that are old, empty, full, slow or failing, and power loss.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use rustix::process::Signal;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+use tokio::time::sleep;
+
+use super::process::restart_unlocked_daemons;
+use crate::daemon::{Daemon, kill_daemons};
+use crate::report;
+
+pub const SYNC_CALLS: &str = "fsync,fdatasync";
+pub const WRITE_AND_SYNC_CALLS: &str = "pwrite64,pwritev,pwritev2,fsync,fdatasync";
+
+/// Restarts the node on a crash-consistent copy of its disk that is `age` old. `other_nodes` are
+/// killed with it, and return later.
+pub async fn restore_old_disk(
+    node: &Daemon,
+    age: Duration,
+    downtime: Duration,
+    other_nodes: &[Daemon],
+) -> Result<()> {
+    let _guard = node.lock.lock().await;
+    node.freeze().await?;
+    node.disk.back_up_data().await?;
+    node.thaw()?;
+    sleep(age).await;
+    let restore = async {
+        node.stop(Signal::KILL).await?;
+        node.disk.restore_data().await?;
+        sleep(downtime).await;
+        node.start()
+    };
+    tokio::try_join!(restore, restart_unlocked_daemons(other_nodes.iter(), || Duration::from_secs(4)))
+        .map(drop)
+}
+
+pub async fn erase_disk(node: &Daemon, downtime: Duration) -> Result<()> {
+    let _guard = node.lock.lock().await;
+    node.stop(Signal::KILL).await?;
+    node.disk.erase_data().await?;
+    sleep(downtime).await;
+    node.start()
+}
+
+/// Ends with the documented remedy: free some space and restart the node.
+pub async fn fill_disk(node: &Daemon, duration: Duration, restarts_while_full: bool) -> Result<()> {
+    let _guard = node.lock.lock().await;
+    node.freeze().await?;
+    node.disk.fill().await?;
+    if restarts_while_full {
+        node.stop(Signal::KILL).await?;
+        node.start()?;
+    }
+    node.thaw()?;
+    sleep(duration).await;
+    node.kill_if_running().await?;
+    node.disk.undo_fill().await?;
+    node.start()
+}
+
+/// Kills the daemons that no other fault holds, all at once, and discards their unsynced writes.
+pub async fn cut_power(
+    daemons: impl Iterator<Item = &Daemon>,
+    mut get_downtime: impl FnMut() -> Duration,
+) -> Result<()> {
+    let locked: Vec<_> = daemons.filter_map(|daemon| Some((daemon, daemon.lock.try_lock().ok()?))).collect();
+    kill_daemons(locked.iter().map(|&(daemon, _)| daemon)).await?;
+    report::add_count("disks_without_power", locked.len() as u64);
+    let restarts = locked.into_iter().map(|(daemon, guard)| {
+        let downtime = get_downtime();
+        async move {
+            let _guard = guard;
+            daemon.disk.shut_down().await?;
+            daemon.disk.remount().await?;
+            sleep(downtime).await;
+            daemon.start()
+        }
+    });
+    try_join_all(restarts).await.map(drop)
+}
+
+/// Fails all I/O under the running node, then reboots it with what had been synced.
+pub async fn fail_disk(node: &Daemon, duration: Duration) -> Result<()> {
+    let _guard = node.lock.lock().await;
+    node.disk.shut_down().await?;
+    sleep(duration).await;
+    node.kill_if_running().await?;
+    node.disk.remount().await?;
+    node.start()
+}
+
+/// Ends with the documented remedy: restart the node. `selection` is strace's `when` expression.
+pub async fn fail_calls(node: &Daemon, calls: &str, selection: &str, duration: Duration) -> Result<()> {
+    let _guard = node.lock.lock().await;
+    run_with_injection(node, calls, &format!("error=EIO:when={selection}"), sleep(duration)).await?;
+    node.kill_if_running().await?;
+    node.start()
+}
+
+pub async fn slow_disk(node: &Daemon, delay: Duration, duration: Duration) -> Result<()> {
+    let _guard = node.lock.lock().await;
+    let action = format!("delay_enter={}", delay.as_micros());
+    run_with_injection(node, WRITE_AND_SYNC_CALLS, &action, sleep(duration)).await
+}
+
+/// Runs `operation` while strace applies `action` to the system `calls` of all the node's threads.
+pub async fn run_with_injection<T>(
+    node: &Daemon,
+    calls: &str,
+    action: &str,
+    operation: impl Future<Output = T>,
+) -> Result<T> {
+    report::log(format!("inject {action} into {calls} of {}", node.name));
+    let pid = node.get_pid().with_context(|| format!("{} is not running", node.name))?;
+    let mut strace = Command::new("strace");
+    strace.args(["--follow-forks", "--output=/dev/null", &format!("--attach={pid}")]);
+    strace.args([format!("--trace={calls}"), format!("--inject={calls}:{action}")]);
+    let mut strace = strace.stderr(Stdio::piped()).kill_on_drop(true).spawn().context("cannot run strace")?;
+    let mut messages = BufReader::new(strace.stderr.take().expect("stderr is piped")).lines();
+    let message = messages.next_line().await?.unwrap_or_default();
+    ensure!(message.contains("attached"), "strace did not attach to {}: {message}", node.name);
+    let output = operation.await;
+    // SIGINT lets strace finish a call that it has altered before it detaches.
+    if let Some(pid) = strace.id().and_then(|pid| rustix::process::Pid::from_raw(pid as i32)) {
+        rustix::process::kill_process(pid, Signal::INT)?;
+    }
+    strace.wait().await?;
+    Ok(output)
+}

@@ -1,0 +1,95 @@
+//! Directed procedures. Each starts on a healthy cluster under load, and checks one group of promises.
+
+mod copies;
+mod fencing;
+mod maintenance;
+mod overrides;
+mod restore;
+mod rollout;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::prelude::*;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+pub use self::rollout::{run_rollout, upgrade_controllers, upgrade_nodes};
+use crate::api::{get_items, get_text};
+use crate::report;
+use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
+
+const MAX_PLANNED_PAUSE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Procedure {
+    Retirement,
+    Blockers,
+    DegradedCopies,
+    DeposedTarget,
+    Rollout,
+    LossBesideDelta,
+    OkToStop,
+    Acknowledgements,
+    StoreRestore,
+    ForcedDetach,
+    RecoverVolume,
+    SingleReplica,
+    Evacuation,
+    AssumeCurrent,
+}
+
+pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut StdRng) -> Result<()> {
+    use Procedure::*;
+    report::log(format!("procedure {procedure:?}"));
+    report::add_count(&format!("procedures.{procedure:?}"), 1);
+    match procedure {
+        Retirement => check_pause(fixture, "retirement", maintenance::check_retirement(fixture, rng)).await,
+        Blockers => check_pause(fixture, "blockers", maintenance::check_blockers(fixture, rng)).await,
+        Evacuation => check_pause(fixture, "evacuation", maintenance::check_evacuation(fixture, rng)).await,
+        Rollout => {
+            let rollout = run_rollout(fixture, &fixture.load.node_names, Signal::KILL, rng.random());
+            check_pause(fixture, "rollout", rollout).await
+        }
+        OkToStop => maintenance::check_ok_to_stop(fixture, rng).await,
+        Acknowledgements => copies::check_acknowledgements(fixture, rng).await,
+        DegradedCopies => copies::check_degraded_copies(fixture, rng).await,
+        LossBesideDelta => copies::check_loss_beside_delta(fixture, rng).await,
+        SingleReplica => copies::check_single_replica(fixture, rng).await,
+        DeposedTarget => fencing::check_deposed_target(fixture, rng).await,
+        ForcedDetach => fencing::check_forced_detach(fixture).await,
+        StoreRestore => restore::check_store_restore(fixture, rng).await,
+        RecoverVolume => overrides::check_volume_recovery(fixture, rng).await,
+        AssumeCurrent => overrides::check_assume_current(fixture, rng).await,
+    }
+}
+
+/// No request may take longer than `MAX_PLANNED_PAUSE` during `operation` or the catch-up after it.
+async fn check_pause(
+    fixture: &Fixture,
+    name: &str,
+    operation: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    fixture.load.take_max_latency();
+    operation.await?;
+    fixture.operator.remove_all_labels(&fixture.api).await?;
+    fixture.api.require(json!({"condition": "volumes-healthy"})).await?;
+    fixture.load.wait_for_progress(RECOVERY_TIMEOUT).await?;
+    let (latency, volume) = fixture.load.take_max_latency();
+    report::log(format!("planned {name}: the longest request took {latency:?} on {volume}"));
+    report::raise_maximum(&format!("planned_latency_ms.{name}"), latency.as_millis() as u64);
+    if latency > MAX_PLANNED_PAUSE {
+        report::add_violation(
+            "planned-pause",
+            format!("a request on {volume} took {latency:?} during a planned {name}"),
+        );
+    }
+    Ok(())
+}
+
+/// Lists the nodes whose replicas of `volume` have one of `roles`.
+fn list_replica_nodes<'a>(volume: &'a Value, roles: &[&str]) -> Vec<&'a str> {
+    let replicas = get_items(&volume["replicas"]).iter();
+    let replicas = replicas.filter(|replica| roles.contains(&get_text(&replica["role"])));
+    replicas.map(|replica| get_text(&replica["node"])).collect()
+}

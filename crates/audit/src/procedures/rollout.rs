@@ -1,0 +1,74 @@
+//! Rollouts, and the rolling upgrade of docs/runbook.md.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use rustix::process::Signal;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use super::check_pause;
+use crate::api::{get_items, get_text};
+use crate::faults::process::restart_daemon;
+use crate::report;
+use crate::scenario::Fixture;
+
+const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(240);
+
+/// Drives a rollout through the API. Its command sends `signal` and then starts the daemon.
+pub async fn run_rollout(fixture: &Fixture, nodes: &[String], signal: Signal, identifier: u32) -> Result<()> {
+    let (api, label) = (&fixture.api, format!("rollout-{identifier}"));
+    report::log(format!("start {label}"));
+    api.post("/v1/rollouts", json!({"label": label, "wave_size": 2, "nodes": nodes})).await?;
+    let (path, deadline) = (format!("/v1/rollouts/{label}"), Instant::now() + ROLLOUT_TIMEOUT);
+    let send_action = async |action: &str, node: &str| {
+        api.send(&format!("{path}/actions"), Some(&json!({"action": action, "node": node}))).await
+    };
+    loop {
+        let rollout = api.get(&path).await?;
+        if rollout["state"] == "completed" {
+            report::add_count("rollouts", 1);
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "the rollout did not complete in {ROLLOUT_TIMEOUT:?}: {rollout}");
+        let ready_nodes = get_items(&rollout["nodes"])
+            .iter()
+            .filter(|node| node["phase"] == "ready" || node["phase"] == "executing");
+        try_join_all(ready_nodes.map(async |node| {
+            let name = get_text(&node["name"]);
+            if send_action("command-started", name).await?.status == 200 {
+                restart_daemon(fixture.cluster.get_node(name)?, signal, Duration::from_millis(200)).await?;
+                send_action("command-succeeded", name).await?;
+            }
+            anyhow::Ok(())
+        }))
+        .await?;
+        sleep(Duration::from_millis(150)).await;
+    }
+}
+
+/// Restarts the controllers on `binary` one at a time, the leader last.
+pub async fn upgrade_controllers(fixture: &Fixture, binary: &Path) -> Result<()> {
+    let controllers = &fixture.cluster.controllers;
+    let first_index = fixture.api.get_leader_index() + 1;
+    let restart_controllers = async {
+        for controller in controllers.iter().cycle().skip(first_index).take(controllers.len()) {
+            controller.program.replace(binary.to_owned());
+            restart_daemon(controller, Signal::TERM, Duration::ZERO).await?;
+            fixture.check_recovery().await?;
+        }
+        Ok(())
+    };
+    check_pause(fixture, "upgrade", restart_controllers).await
+}
+
+pub async fn upgrade_nodes(fixture: &Fixture, nodes: &[String], binary: &Path) -> Result<()> {
+    for name in nodes {
+        fixture.cluster.get_node(name)?.program.replace(binary.to_owned());
+    }
+    check_pause(fixture, "upgrade", run_rollout(fixture, nodes, Signal::TERM, rand::random())).await?;
+    report::add_count("upgraded_nodes", nodes.len() as u64);
+    fixture.check_recovery().await
+}
