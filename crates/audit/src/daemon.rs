@@ -16,6 +16,7 @@ use crate::cluster::METRICS_PORT;
 use crate::disk::Disk;
 use crate::network::get_address;
 use crate::report;
+use crate::shell::run_command;
 
 /// The node's default `shutdown_timeout`, and a margin.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(75);
@@ -43,13 +44,13 @@ impl Daemon {
         log_directory: &Path,
     ) -> Self {
         Self {
+            arguments: format!("{arguments} --name {name} --data-dir {}", disk.get_data_directory()),
             log_file: log_directory.join(format!("{name}.log")),
             name,
             number,
             disk,
             lock: Mutex::new(()),
             program: RefCell::new(program.to_owned()),
-            arguments,
             process: RefCell::new(None),
         }
     }
@@ -66,13 +67,19 @@ impl Daemon {
         report::log(format!("start {} {environment:?}", self.name));
         let log = File::options().create(true).append(true).open(&self.log_file)?;
         let mut command = Command::new(&*self.program.borrow());
-        command.args(self.arguments.split_whitespace()).args(["--name", &self.name]);
-        command.arg("--data-dir").arg(self.disk.get_data_directory()).envs(environment.iter().copied());
+        command.args(self.arguments.split_whitespace()).envs(environment.iter().copied());
         command.gid(self.number.into()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
         self.process.replace(Some(
             command.spawn().with_context(|| format!("cannot run {:?}", self.program.borrow()))?,
         ));
         Ok(())
+    }
+
+    /// Runs the daemon's command line with `verb` instead of `run`, until it exits.
+    pub async fn run_other_verb(&self, verb: &str) -> Result<()> {
+        let program = self.program.borrow().to_string_lossy().into_owned();
+        let arguments = self.arguments.split_whitespace().map(|word| if word == "run" { verb } else { word });
+        run_command(&[&*program].into_iter().chain(arguments).collect::<Vec<_>>()).await
     }
 
     pub fn send_signal(&self, signal: Signal) -> Result<()> {

@@ -51,16 +51,25 @@ impl Network {
     /// Drops the packets of each (sender, receiver) pair that also match the nftables expression
     /// `filter`. Returns the name to pass to `unblock_links`.
     pub async fn block_links(&self, links: &[(u8, u8)], filter: &str) -> Result<String> {
+        self.add_rules(links, &format!("{filter} drop")).await
+    }
+
+    /// Like `block_links`, but the sender's connection is reset.
+    pub async fn reset_links(&self, links: &[(u8, u8)]) -> Result<String> {
+        self.add_rules(links, "tcp flags & rst == 0 reject with tcp reset").await
+    }
+
+    async fn add_rules(&self, links: &[(u8, u8)], statement: &str) -> Result<String> {
         let name = format!("fault{}", self.table_count.replace(self.table_count.get() + 1));
         let mut rules = String::new();
         for &(sender, receiver) in links {
-            rules += &format!("ct mark {sender} ip daddr {} {filter} drop;", get_address(receiver));
-            rules += &format!("ct mark {receiver} ip saddr {} {filter} drop;", get_address(sender));
+            rules += &format!("ct mark {sender} ip daddr {} {statement};", get_address(receiver));
+            rules += &format!("ct mark {receiver} ip saddr {} {statement};", get_address(sender));
         }
         let table =
             format!("table ip {name} {{ chain input {{ type filter hook input priority 0; {rules} }}; }}");
         run_command(&["nft", &table]).await?;
-        report::log(format!("{name} blocks {links:?} {filter}"));
+        report::log(format!("{name} applies `{statement}` to {links:?}"));
         Ok(name)
     }
 

@@ -124,6 +124,10 @@ impl Host {
         self.paths[path_index].association.borrow().is_some()
     }
 
+    pub fn is_optimized(&self, path_index: usize, nsid: u32) -> bool {
+        self.paths[path_index].ana_states.borrow().get(&nsid) == Some(&OPTIMIZED)
+    }
+
     /// Describes the ANA state of `nsid` on each path, for a violation's message.
     pub fn describe_paths(&self, nsid: u32) -> String {
         let describe = |path: &Path| match path.association.borrow().is_some() {

@@ -3,13 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::daemon::list_names;
+use crate::daemon::{freeze_daemons, list_names, thaw_daemons};
 use crate::faults::draw_duration;
 use crate::faults::process::restart_daemon;
 use crate::load::get_host_nqn;
@@ -19,10 +19,17 @@ use crate::report;
 use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
 use crate::volume::{READ, WRITE, WriteKind};
 
-/// Host 0 reaches only a target that is cut off from the controllers. The target may also lose its
-/// replicas while it holds admitted writes, and regains them after the failover. It never learns the new
-/// epoch from a controller, so only the replicas can stop it: host 0 must complete no later request.
-pub async fn check_deposed_target(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
+/// Just below `heartbeat_timeout`, so that the target has not yet returned its requests at the failover.
+const LINK_RESET_DELAY_MS: std::ops::Range<u64> = 800..1200;
+const RECONNECTION_TIME: Duration = Duration::from_secs(3);
+
+/// Host 0 reaches only a target that is cut off from the controllers, and from its replicas while it holds
+/// admitted writes. It regains the replicas after the failover, and only they can stop it: host 0 must
+/// complete no later request.
+///
+/// Unless `new_epoch_serves`, the other two replicas cannot reach each other. The new epoch then commits
+/// nothing, so the old target's log is still the latest and only the epoch number can refuse it.
+pub async fn check_deposed_target(fixture: &Fixture, new_epoch_serves: bool, rng: &mut StdRng) -> Result<()> {
     let Fixture { api, cluster, load, network, .. } = fixture;
     let nodes = cluster.shuffle_nodes(rng);
     let request = json!({"replica_nodes": list_names(&nodes[..3]), "target_node": nodes[0].name});
@@ -38,33 +45,46 @@ pub async fn check_deposed_target(fixture: &Fixture, rng: &mut StdRng) -> Result
         link_both_ways(&target, &controllers),
         link_both_ways(&target, &[get_host_number(1)]),
         link_both_ways(&[get_host_number(0)], &peers),
+        link_both_ways(&peers[..1], if new_epoch_serves { &[] } else { &peers[1..2] }),
     ];
     let partition = network.block_links(&links.concat(), "").await?;
-    sleep(draw_duration(rng, 0..1400)).await;
-    let peer_links = if rng.random_bool(0.6) { link_both_ways(&target, &peers) } else { Vec::new() };
-    let peer_partition = network.block_links(&peer_links, "").await?;
-    let path = free_device.volume.get_api_path();
-    api.poll(&path, "a failover", |volume| volume["target_node"] != nodes[0].name).await?;
-    let write_through_new_target = async || {
+    sleep(draw_duration(rng, LINK_RESET_DELAY_MS)).await;
+    // A reset also discards the revocations that the replicas send at the failover.
+    let peer_partition = network.reset_links(&link_both_ways(&target, &peers)).await?;
+    let device = confined_device.clone();
+    let late_write =
+        tokio::task::spawn_local(async move { device.write_blocks(0..1, WriteKind::Data).await });
+    let has_failed_over = |volume: &Value| volume["target_node"] != nodes[0].name;
+    let record = api.poll(&free_device.volume.get_api_path(), "a failover", has_failed_over).await?;
+    if new_epoch_serves {
         let write = free_device.write_blocks(0..8, WriteKind::Data);
-        timeout(RECOVERY_TIMEOUT, write).await.with_context(|| format!("a write stalled: {free_device}"))
-    };
-    write_through_new_target().await?;
+        timeout(RECOVERY_TIMEOUT, write).await.with_context(|| format!("a write stalled: {free_device}"))?;
+        if rng.random_bool(0.5) {
+            restart_daemon(nodes[rng.random_range(1..3)], Signal::KILL, Duration::ZERO).await?;
+        }
+    } else {
+        // An optimized path shows that the new target has started its epoch, which fences its own replica.
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        while !(0..load.node_names.len()).any(|path_index| {
+            load.node_names[path_index] != nodes[0].name
+                && free_device.host.is_optimized(path_index, free_device.nsid)
+        }) {
+            ensure!(Instant::now() < deadline, "the new epoch of {record} did not start: {free_device}");
+            sleep(Duration::from_millis(5)).await;
+        }
+        // No member is replaced from here on.
+        freeze_daemons(&cluster.controllers).await?;
+    }
     let fenced_at = Instant::now();
-    if rng.random_bool(0.3) {
-        restart_daemon(nodes[rng.random_range(1..3)], Signal::KILL, Duration::ZERO).await?;
-    }
     network.unblock_links(&peer_partition).await?;
-    // This spans the old target's reconnection, whose TCP retransmissions have backed off.
-    while fenced_at.elapsed() < Duration::from_secs(5) {
-        write_through_new_target().await?;
-        sleep(Duration::from_millis(50)).await;
-    }
-    if load.has_completed_since(confined_device, fenced_at) {
+    sleep(RECONNECTION_TIME).await;
+    if late_write.is_finished() || load.has_completed_since(confined_device, fenced_at) {
         report::add_violation("deposed-target", format!("{} served {confined_device}", nodes[0].name));
     }
+    thaw_daemons(&cluster.controllers)?;
     network.unblock_links(&partition).await?;
     fixture.check_recovery().await?;
+    timeout(RECOVERY_TIMEOUT, late_write).await??;
     load.delete_volume(api, &devices).await
 }
 

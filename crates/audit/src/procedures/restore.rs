@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rand::prelude::*;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::api::{get_items, get_text};
 use crate::daemon::{Daemon, kill_daemons, start_daemons};
@@ -31,7 +31,9 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     let Fixture { api, cluster, load, operator, .. } = fixture;
     let variants = [NodesKeepRunning, SomeNodesRestart, AllNodesRestart, OldNodesReturnFirst];
     let variant = variants[rng.random_range(0..variants.len())];
-    report::log(format!("store restore: {variant:?}"));
+    let is_marked = rng.random_bool(0.5);
+    report::log(format!("store restore: {variant:?}, marked: {is_marked}"));
+    report::add_count("marked_restores", u64::from(is_marked));
     report::add_count(&format!("restores.{variant:?}"), 1);
     let stores = if cluster.etcd_members.is_empty() { &cluster.controllers } else { &cluster.etcd_members };
     let nodes = cluster.shuffle_nodes(rng);
@@ -66,7 +68,11 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     for store in stores {
         store.disk.restore_data().await?;
     }
-    start_daemons(cluster.list_control_plane())?;
+    start_daemons(&cluster.etcd_members)?;
+    if is_marked {
+        mark_restored(&cluster.controllers[0]).await?;
+    }
+    start_daemons(&cluster.controllers)?;
     if variant == OldNodesReturnFirst {
         start_daemons(old_nodes.iter().copied())?;
         sleep(Duration::from_secs(12)).await;
@@ -96,6 +102,18 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
         load.delete_volume(api, &devices).await?;
     }
     Ok(())
+}
+
+async fn mark_restored(controller: &Daemon) -> Result<()> {
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    // etcd may have no leader yet.
+    loop {
+        match controller.run_other_verb("mark-restored").await {
+            Err(error) if Instant::now() < deadline => report::log(format!("{error:#}")),
+            result => return result,
+        }
+        sleep(Duration::from_millis(500)).await;
+    }
 }
 
 /// Returns the parts of a volume's record that hosts depend on.
