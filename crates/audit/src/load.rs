@@ -20,6 +20,7 @@ pub const HOST_COUNT: usize = 3;
 /// A volume that this host only reads, while the host with the shortest timeout writes it.
 pub const READER_VOLUME_INDEX: usize = 4;
 pub const READER_HOST_INDEX: usize = 2;
+pub const TWO_REPLICA_VOLUME_INDEX: usize = 3;
 pub const INITIAL_BLOCK_COUNT: usize = 2048;
 const VOLUME_COUNT: usize = 18;
 const HOT_VOLUME_COUNT: usize = 4;
@@ -80,7 +81,7 @@ fn describe_volume(seed: u64, index: usize, node_count: usize) -> (Value, usize)
     let block_size = if index % 9 == 7 { 512 } else { 4096 };
     let first_address = if index == 5 { GROUP_BLOCK_COUNT - HOT_BLOCK_COUNT / 2 } else { 0 };
     let replica_count = match index {
-        3 => 2,
+        TWO_REPLICA_VOLUME_INDEX => 2,
         6 => node_count.min(5),
         _ => 3,
     };
