@@ -125,7 +125,16 @@ fn run_seed(seed: u64) {
     let mut model = Model::with_config(NODE_COUNT, NODE_COUNT, config);
     model.checks_transitions = false;
     model.create_uneven_fleet(6, seed);
+    let mut backup = model.store.clone();
     for _ in 0..200 {
+        match rng.random_range(0..150) {
+            0..=2 => backup = model.store.clone(),
+            3 => {
+                model.store = backup.clone();
+                model.restart_controller();
+            }
+            _ => {}
+        }
         inject_fault(&mut model, &mut rng);
         model.submit(generate_command(&mut rng));
         for _ in 0..rng.random_range(0..5_u32).pow(3) {
