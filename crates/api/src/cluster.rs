@@ -136,9 +136,19 @@ pub enum Condition {
     /// Each node holds no replica.
     NodesEvacuated { nodes: Vec<String> },
     /// No planned move is queued or in flight. Completes a rebalance.
+    #[serde(deserialize_with = "refuse_fields")]
     MovesFinished,
     /// Every volume is `healthy`.
+    #[serde(deserialize_with = "refuse_fields")]
     VolumesHealthy,
+}
+
+/// `deny_unknown_fields` does not cover the unit variants of an internally tagged enum.
+fn refuse_fields<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct NoFields {}
+    NoFields::deserialize(deserializer).map(drop)
 }
 
 /// `POST /v1/wait`. Answered as soon as the condition holds, or at the timeout.

@@ -14,7 +14,7 @@ define_string_enum! {
         Healthy = "healthy",
         /// Serving, with fewer replicas in sync than desired.
         Degraded = "degraded",
-        /// Not serving.
+        /// Not serving, or the controller has lost contact with its target's node.
         Unavailable = "unavailable",
     }
 }
@@ -201,7 +201,9 @@ pub struct Host {
 pub struct HostSecretRequest {
     pub host_nqn: String,
     /// A DH-HMAC-CHAP secret in the form `DHHC-1:...`. `null` removes the secret.
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Option<String>, required)]
+    // Makes the field required, so that an omission removes nothing.
+    #[serde(deserialize_with = "Option::deserialize")]
     pub secret: Option<HostSecret>,
 }
 

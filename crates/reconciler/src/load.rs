@@ -98,12 +98,6 @@ impl Reconciler {
         core.check_interrupted_recovery();
         core.index_rollout_waves();
         core.process(now);
-        if core.rollback.is_detected() {
-            // Nothing is reconciled until the recovery, so the views need their derived state from here.
-            for id in Vec::from_iter(core.volumes.keys().copied()) {
-                core.refresh_volume(id);
-            }
-        }
         Ok(core)
     }
 

@@ -263,6 +263,8 @@ impl Reconciler {
         }
         let is_serving = self.pacer.is_in_flight(record.id)
             || (self.is_target_running(volume)
+                // A report outlasts its node for as long as a mass loss delays the verdict.
+                && self.nodes[&record.target_node].is_reachable()
                 && status.is_some_and(|status| status.phase == TargetPhase::Serving));
         let is_stalled = record
             .iter_required_members()

@@ -175,6 +175,10 @@ impl Reconciler {
         for stream in self.streams.keys().copied().collect::<Vec<_>>() {
             self.refuse_stream(stream, description.clone());
         }
+        // Nothing is reconciled until the recovery, so the views get their derived state here.
+        for id in Vec::from_iter(self.volumes.keys().copied()) {
+            self.refresh_volume(id);
+        }
     }
 
     pub(crate) fn check_interrupted_recovery(&mut self) {

@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use voldrain_api::{
-    AttachRequest, Client, Condition, DetachRequest, GrowRequest, MoveRequest, Size, VolumeSpec,
+    ApplyRequest, AttachRequest, Client, Condition, DetachRequest, GrowRequest, MoveRequest, Size, VolumeSpec,
 };
 
 use crate::context::{Context, WaitOptions, parse_size};
@@ -150,7 +150,15 @@ impl VolumeCommand {
         let client = &context.create_client()?;
         match self {
             Self::Create(CreateCommand::Volume { spec, wait }) => {
-                let volume = client.create_volume(&spec.into()).await?;
+                let spec = VolumeSpec::from(spec);
+                // The API would grow an existing volume of that name, and attach the hosts to it.
+                let plan = client.apply(&ApplyRequest { volumes: vec![spec.clone()], dry_run: true }).await?;
+                ensure!(
+                    plan.updated_count == 0,
+                    "volume {} exists with another size or other hosts; change it with `voldrain grow` or `voldrain attach`",
+                    spec.name
+                );
+                let volume = client.create_volume(&spec).await?;
                 print_ready_volume(context, client, &wait, &volume.name).await
             }
             Self::Grow { volume, size, wait } => {

@@ -93,6 +93,7 @@ impl Client {
     }
 
     /// Splits a request above the size limit, and then validates every part before it applies any.
+    /// The parts are validated separately, so capacity can still run out after some were applied.
     pub async fn apply(&self, request: &ApplyRequest) -> Result<ApplyResult> {
         if request.volumes.len() <= limits::MAX_VOLUMES_PER_REQUEST {
             return self.post_json(&["apply"], request).await;
@@ -112,8 +113,17 @@ impl Client {
     async fn apply_in_parts(&self, volumes: &[VolumeSpec], dry_run: bool) -> Result<ApplyResult> {
         let mut total = ApplyResult::default();
         for part in volumes.chunks(limits::MAX_VOLUMES_PER_REQUEST) {
-            let result: ApplyResult =
-                self.post_json(&["apply"], &ApplyRequest { volumes: part.to_vec(), dry_run }).await?;
+            let request = ApplyRequest { volumes: part.to_vec(), dry_run };
+            let result: ApplyResult = match self.post_json(&["apply"], &request).await {
+                Err(ClientError::Api(error)) if !dry_run && total != ApplyResult::default() => {
+                    let ApplyResult { created_count, updated_count, .. } = total;
+                    let message = format!(
+                        "{error}; earlier parts of the request have created {created_count} volumes and updated {updated_count}"
+                    );
+                    return Err(ApiError::new(error.kind, message).into());
+                }
+                result => result?,
+            };
             total.created_count += result.created_count;
             total.updated_count += result.updated_count;
             total.unchanged_count += result.unchanged_count;

@@ -69,6 +69,18 @@ async fn invalid_entry_in_the_last_part_of_a_large_apply_changes_nothing() {
 }
 
 #[tokio::test]
+async fn large_apply_that_runs_out_of_capacity_reports_what_it_created() {
+    let cluster = TestCluster::start(3).await;
+    let capacity_bytes = cluster.client.get_node("node-0").await.unwrap().capacity_bytes;
+    let size = Size((capacity_bytes / 2500).next_multiple_of(4096));
+    let volumes = (0..3000).map(|index| VolumeSpec { size, ..build_volume_spec(&format!("volume-{index}")) });
+    let request = ApplyRequest { volumes: volumes.collect(), dry_run: false };
+    let error = cluster.client.apply(&request).await.unwrap_err();
+    assert_eq!(error.get_kind(), Some(ErrorKind::InsufficientCapacity));
+    assert!(error.to_string().contains("have created 2000 volumes"), "{error}");
+}
+
+#[tokio::test]
 async fn wait_that_times_out_is_not_satisfied() {
     let cluster = TestCluster::start(1).await;
     cluster
@@ -102,6 +114,7 @@ async fn watch_replays_events_and_then_streams_new_ones() {
 async fn bad_requests_are_refused_with_a_json_error() {
     let cluster = TestCluster::start(0).await;
     let long_name = format!("GET /v1/volumes/{}", "a".repeat(254));
+    let filtered_wait = r#"{"until": {"condition": "volumes-healthy", "volumes": ["a"]}, "timeout_ms": 1}"#;
     let long_wait = r#"{"until": {"condition": "moves-finished"}, "timeout_ms": 60001}"#;
     for (request_line, headers, body, expected_status, expected_text) in [
         ("GET /v1/nothing", &[][..], "", 404, "no call GET /v1/nothing"),
@@ -115,6 +128,8 @@ async fn bad_requests_are_refused_with_a_json_error() {
         ("POST /v1/volumes", &[JSON_TYPE], r#"{"name": "a", "size": "big"}"#, 400, "size"),
         ("POST /v1/cordon", &["Content-Type: text/plain"], "{}", 400, "application/json"),
         ("POST /v1/apply", &[JSON_TYPE, "Content-Length: 4194305"], "", 413, "the limit is 4194304"),
+        ("POST /v1/wait", &[JSON_TYPE], filtered_wait, 400, "unknown field `volumes`"),
+        ("PUT /v1/host-secret", &[JSON_TYPE], r#"{"host_nqn": "nqn.a"}"#, 400, "missing field `secret`"),
         ("POST /v1/wait", &[JSON_TYPE], long_wait, 413, "the limit is 60000"),
     ] {
         let (status, body) = cluster.send_raw(request_line, headers, body).await;

@@ -176,6 +176,16 @@ impl Reconciler {
                 format!("volume {name} is serving, so it needs no recovery"),
             ));
         }
+        if volume.has_served()
+            && self.is_target_running(volume)
+            && !self.nodes[&record.target_node].is_reachable()
+        {
+            let target = self.get_node_name(record.target_node);
+            let message = format!(
+                "volume {name} may still be serving on {target}; try again once that node is declared offline"
+            );
+            return Err(ApiError::new(ErrorKind::Unavailable, message));
+        }
         if !self.nodes[&source].is_reachable() || volume.has_storage_failed(&chosen) {
             let message = format!("the replica on node {} is offline or failed", request.from_node);
             return Err(ApiError::new(ErrorKind::Conflict, message));

@@ -1,5 +1,6 @@
 //! The commands that start, pause, resume and abort a rollout, and that report a node's command.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_api::{
@@ -31,12 +32,17 @@ impl Reconciler {
         request: api::RolloutRequest,
     ) -> Result<Accepted, ApiError> {
         let all_nodes: Vec<String> = self.node_names.keys().cloned().collect();
-        let nodes = self.find_nodes_to_label(
+        let mut nodes = self.find_nodes_to_label(
             if request.nodes.is_empty() { &all_nodes } else { &request.nodes },
             &request.label,
         )?;
         if request.wave_size == 0 {
             return reject_argument("wave_size must be at least 1".into());
+        } else if matches!(request.label.as_str(), "." | "..") {
+            return reject_argument(format!(
+                "the label {:?} cannot be part of a rollout's URL",
+                request.label
+            ));
         }
         let late_node_timeout = request.late_node_timeout_ms.map(Duration::from_millis);
         if let Some(mut rollout) = self.find_active_rollout().cloned() {
@@ -59,12 +65,22 @@ impl Reconciler {
             self.resume_rollout(actor, &mut rollout);
             return self.accept_rollout(rollout);
         }
-        // Repeating the command of a completed rollout must not restart the fleet a second time.
-        if let Ok(rollout) = self.find_rollout(&request.label)
-            && rollout.state == RolloutState::Completed
-            && nodes.iter().all(|&node| rollout.entries.iter().any(|entry| entry.node == node))
-        {
-            return self.accept_rollout(rollout.clone());
+        // No command restarts a node a second time under the same label.
+        let completed = (self.rollouts.values())
+            .filter(|rollout| rollout.label == request.label && rollout.state == RolloutState::Completed);
+        if let Some(latest) = completed.clone().next_back() {
+            let covered_nodes =
+                BTreeSet::from_iter(completed.flat_map(|rollout| &rollout.entries).map(|entry| entry.node));
+            nodes.retain(|node| !covered_nodes.contains(node));
+            if nodes.is_empty() {
+                return self.accept_rollout(latest.clone());
+            } else if request.nodes.is_empty() {
+                let (label, names) = (&request.label, self.abbreviate_node_names(nodes.into_iter()));
+                let message = format!(
+                    "rollout {label} is completed, and did not include {names}; name the nodes to add, or use another label"
+                );
+                return reject_action(ErrorKind::Conflict, message);
+            }
         }
         while self.rollouts.len() >= MAX_ROLLOUT_COUNT
             && let Some((id, _)) = self.rollouts.pop_first()

@@ -249,6 +249,11 @@ impl Reconciler {
             matches!(phase, Some(TargetPhase::Restoring | TargetPhase::Converging | TargetPhase::Serving));
         Some(match phase {
             _ if volume.is_quarantined() => self.describe_quarantine(override_hint),
+            Some(TargetPhase::Serving) if !self.nodes[&record.target_node].is_reachable() => {
+                format!(
+                    "the controller has lost contact with the target on {target}, which may still be serving"
+                )
+            }
             _ if (volume.lacks_node_for_delta && has_log)
                 || (!record.is_initialized && volume.lacks_node_for_replica) =>
             {

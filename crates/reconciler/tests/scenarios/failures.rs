@@ -331,3 +331,22 @@ fn returning_node_whose_links_connect_slowly_is_not_impaired() {
     model.wait_until_healthy();
     assert!(!model.events.iter().any(|event| event.kind == "node-impaired"));
 }
+
+#[test]
+fn volume_whose_nodes_are_all_out_of_contact_is_unavailable_and_not_yet_recoverable() {
+    let mut model = Model::new(5, 5);
+    model.create_volume(&[0, 1, 2]);
+    (0..3).for_each(|index| model.kill_node(index));
+    model.run_for(Duration::from_secs(3));
+    assert_eq!((model.get_counters().failover_count, model.count_unavailable()), (0, 1));
+    assert!(model.get_volume().message.unwrap().contains("lost contact with the target on node-0"));
+    assert!(!model.core.check_condition(&api::Condition::VolumesHealthy).unwrap().satisfied);
+    model.start_node(1);
+    model.run_for(Duration::from_secs(1));
+    let condition = api::Condition::NodesInSync { nodes: get_names(&[1]) };
+    assert!(!model.core.check_condition(&condition).unwrap().satisfied);
+    let request = api::RecoverRequest { from_node: get_name(1), accept_data_loss: true };
+    let recover = Command::Recover { volume: "volume".into(), request };
+    assert_eq!(model.execute(recover).unwrap_err().kind, api::ErrorKind::Unavailable);
+    model.wait_until("the volume serves again", |model| model.get_volume().ready);
+}

@@ -186,3 +186,33 @@ fn late_node_is_left_behind() {
     assert_eq!(model.finish_rollout().len(), 2);
     assert_eq!(model.list_nodes_in_phase(Phase::Skipped), [wave[1]]);
 }
+
+fn build_rollout(label: &str, nodes: &[usize]) -> Command {
+    let request = api::RolloutRequest {
+        label: label.into(),
+        wave_size: 1,
+        nodes: get_names(nodes),
+        ..Default::default()
+    };
+    Command::StartRollout(request)
+}
+
+#[test]
+fn completed_label_restarts_only_further_nodes_that_are_named() {
+    let mut model = Model::new(4, 4);
+    model.create_fleet(20);
+    for (nodes, expected) in [(&[0][..], &[0][..]), (&[1], &[1]), (&[0], &[]), (&[0, 1, 2], &[2])] {
+        model.execute(build_rollout("patch", nodes)).unwrap();
+        assert_eq!(model.finish_rollout().concat(), expected, "{nodes:?}");
+    }
+    let error = model.execute(build_rollout("patch", &[])).unwrap_err();
+    assert!(error.kind == ErrorKind::Conflict && error.message.contains("include node-3;"), "{error}");
+}
+
+#[test]
+fn label_that_no_url_can_address_is_refused() {
+    let mut model = Model::new(1, 1);
+    for label in [".", ".."] {
+        assert_eq!(model.execute(build_rollout(label, &[])).unwrap_err().kind, ErrorKind::InvalidArgument);
+    }
+}

@@ -175,3 +175,17 @@ async fn host_is_deleted_once_it_has_no_volume_and_with_its_secret_only_by_force
     assert_eq!(workspace.get_json(&format!("delete host {authenticated} --force")).await["existed"], true);
     assert_eq!(workspace.get_json("status").await["host_count"], 1);
 }
+
+#[tokio::test]
+async fn create_changes_no_existing_volume() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    let expected = workspace.get_json("create volume a --size 1MiB").await;
+    for options in ["--size 2MiB", "--size 1MiB --host nqn.other"] {
+        workspace.run(&format!("create volume a {options}")).await.expect_error("exists with another size");
+    }
+    let actual = workspace.get_json("create volume a --size 1MiB").await;
+    assert_eq!(
+        (&actual["size_bytes"], &actual["attachments"]),
+        (&expected["size_bytes"], &expected["attachments"])
+    );
+}
