@@ -15,11 +15,13 @@ mod layout;
 mod ports;
 mod process;
 mod readiness;
+mod settings;
 mod spec;
 
 pub use cluster::{ClusterGuard, DaemonStatus, LocalCluster};
 pub use layout::{Daemon, DaemonKind};
 pub use ports::reserve_address;
+pub use settings::{merge_settings, parse_setting};
 pub use spec::{ClusterSpec, StoreKind};
 /// Keys and values of a daemon's configuration file.
 pub use toml::Table as Settings;

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use voldrain_api::Size;
-use voldrain_cluster::{ClusterSpec, DaemonStatus, LocalCluster, StoreKind};
+use voldrain_cluster::{
+    ClusterSpec, DaemonStatus, LocalCluster, Settings, StoreKind, merge_settings, parse_setting,
+};
 
 use crate::context::{Context, parse_size};
 use crate::output::print_message;
@@ -84,16 +86,10 @@ pub struct UpArguments {
     tls: bool,
     /// A key of every node's configuration file, such as shards=2. May be repeated
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
-    node_setting: Vec<(String, toml::Value)>,
+    node_setting: Vec<Settings>,
     /// A key of every controller's configuration file, such as rebuild_after=1m. May be repeated
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
-    controller_setting: Vec<(String, toml::Value)>,
-}
-
-/// A value that is not valid TOML is a string, which saves a level of quoting.
-fn parse_setting(text: &str) -> Result<(String, toml::Value), String> {
-    let (key, value) = text.split_once('=').ok_or("expected KEY=VALUE")?;
-    Ok((key.trim().to_owned(), value.trim().parse().unwrap_or_else(|_| value.trim().into())))
+    controller_setting: Vec<Settings>,
 }
 
 impl ClusterCommand {
@@ -174,8 +170,8 @@ impl UpArguments {
                 .map_or(ClusterSpec::DEFAULT_NODE_CAPACITY_BYTES, |size| size.0),
             base_port: self.base_port,
             has_tls: self.tls,
-            node_settings: self.node_setting.iter().cloned().collect(),
-            controller_settings: self.controller_setting.iter().cloned().collect(),
+            node_settings: merge_settings(&self.node_setting),
+            controller_settings: merge_settings(&self.controller_setting),
         })
     }
 }

@@ -19,7 +19,7 @@ use voldrain_api::{
     ApplyRequest, Client, ClientConfig, Condition, DetachRequest, LabelRequest, Node, NodeQuery, NodeState,
     RolloutAction, RolloutState, Size, VolumeQuery, VolumeSpec,
 };
-use voldrain_cluster::{ClusterSpec, LocalCluster, StoreKind};
+use voldrain_cluster::{ClusterSpec, LocalCluster, Settings, StoreKind, merge_settings, parse_setting};
 
 pub use self::outage::{Outage, RestartOptions};
 pub use self::usage::DaemonUsage;
@@ -54,12 +54,12 @@ pub struct ClusterOptions {
     pub tls: bool,
 
     /// A line for each node's configuration file
-    #[arg(long, value_name = "KEY=VALUE")]
-    pub node_setting: Vec<voldrain_cluster::Settings>,
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
+    pub node_setting: Vec<Settings>,
 
     /// A line for each controller's configuration file
-    #[arg(long, value_name = "KEY=VALUE")]
-    pub controller_setting: Vec<voldrain_cluster::Settings>,
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
+    pub controller_setting: Vec<Settings>,
 
     /// Keep its data and logs after its processes have ended
     #[arg(long)]
@@ -115,8 +115,8 @@ impl ClusterOptions {
         // Replica files are sparse.
         spec.node_capacity_bytes = 1 << 50;
         spec.node_settings.insert("shards".to_owned(), i64::from(self.shards).into());
-        spec.node_settings.extend(self.node_setting.iter().flat_map(Clone::clone));
-        spec.controller_settings.extend(self.controller_setting.iter().flat_map(Clone::clone));
+        spec.node_settings.extend(merge_settings(&self.node_setting));
+        spec.controller_settings = merge_settings(&self.controller_setting);
         Ok(spec)
     }
 
