@@ -21,6 +21,7 @@ const RESERVATION_FILE_NAME: &str = "ports.reserved";
 const STATE_FORMAT_VERSION: u32 = 1;
 /// Longer than a node's default shutdown timeout.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(120);
+const FREEZE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Serialize, Deserialize)]
 struct StateFile {
@@ -202,9 +203,15 @@ impl LocalCluster {
         self.terminate_daemons(names, &[Signal::KILL]).await
     }
 
-    /// Sends SIGSTOP. The daemons' connections stay open and silent.
+    /// Sends SIGSTOP and blocks until the daemons have stopped. Their connections stay open and silent.
     pub fn freeze(&self, names: &[impl AsRef<str>]) -> Result<()> {
-        send_signals(self.find_daemons(names)?, &[Signal::STOP]).map(drop)
+        let start = Instant::now();
+        for (name, process) in send_signals(self.find_daemons(names)?, &[Signal::STOP])? {
+            while !process.is_frozen() && !process.wait_for_exit(FREEZE_POLL_INTERVAL)? {
+                ensure!(start.elapsed() < EXIT_TIMEOUT, "{name} did not stop within {EXIT_TIMEOUT:?}");
+            }
+        }
+        Ok(())
     }
 
     /// Sends SIGCONT.

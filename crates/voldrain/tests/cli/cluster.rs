@@ -50,7 +50,7 @@ async fn daemons_start_in_any_order() {
 #[tokio::test]
 async fn stop_ends_a_frozen_node() {
     let workspace = Workspace::with_cluster("--nodes 1").await;
-    workspace.run_ok("cluster freeze --dir cluster node-0").await;
+    assert_eq!(workspace.get_json("cluster freeze --dir cluster node-0").await[0]["frozen"], true);
     assert_eq!(workspace.get_json("cluster stop --dir cluster node-0").await[0]["running"], false);
 }
 
