@@ -19,7 +19,7 @@ pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "refusing to listen on {0} without credentials: configure [tls] (see `voldrain certificate --help`) \
+    "refusing to listen on {0} without credentials: set tls_dir (see `voldrain certificate --help`) \
      or use a loopback address"
 )]
 pub struct UnprotectedListener(pub SocketAddr);

@@ -8,7 +8,7 @@ use humantime::format_duration;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::time::{Instant, sleep, timeout_at};
 use voldrain_api::{
-    Blocker, Client, ClientError, Condition, Drain, DrainPlan, DrainRequest, LabelRequest, NodeState,
+    Blocker, Client, ClientError, Condition, Drain, DrainPlan, DrainRequest, LabelRequest, Node, NodeState,
     OkToStopRequest,
 };
 
@@ -86,6 +86,7 @@ impl DrainCommand {
             Self::Uncordon { selection: LabelledNodes { nodes, label }, wait, timeout } => {
                 let request = LabelRequest { nodes, label };
                 let mut nodes = client.uncordon(&request).await?;
+                nodes.iter().for_each(print_remaining_labels);
                 if wait {
                     let condition = Condition::NodesInSync { nodes: request.nodes.clone() };
                     WaitOptions { no_wait: false, timeout }
@@ -116,6 +117,14 @@ impl DrainCommand {
             }
             Self::OkToStop { nodes } => check_ok_to_stop(context, &client, nodes).await,
         }
+    }
+}
+
+/// Removing an absent label succeeds, so this is what shows a mistyped one.
+fn print_remaining_labels(node: &Node) {
+    let labels: Vec<&String> = node.cordon_labels.iter().chain(&node.drain_labels).collect();
+    if !labels.is_empty() {
+        print_message(format!("{} stays {} under the labels {}", node.name, node.state, format_list(labels)));
     }
 }
 

@@ -1,9 +1,9 @@
 //! `host-secret`. Secrets travel in files, because arguments are visible to other users.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
-use voldrain_api::{HostSecret, HostSecretRequest};
+use voldrain_api::{Client, ErrorKind, Host, HostSecret, HostSecretRequest};
 use voldrain_nvme::auth::Secret;
 use voldrain_transport::write_file_atomically;
 
@@ -36,19 +36,33 @@ pub enum HostSecretCommand {
 impl HostSecretCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.create_client()?;
-        let request = match self {
-            Self::Set { host, file, generate } => {
-                if generate && file.as_os_str() != "-" && !file.exists() {
-                    let text = Secret::from_key(rand::random()).to_text() + "\n";
-                    write_file_atomically(&file, text.as_bytes(), 0o600)
-                        .with_context(|| format!("cannot write {}", file.display()))?;
-                }
-                let text = read_input(&file)?.trim().to_owned();
-                Secret::parse(&text).with_context(|| format!("invalid secret in {}", file.display()))?;
-                HostSecretRequest { host_nqn: host, secret: Some(HostSecret(text)) }
+        let host = match self {
+            Self::Set { host, file, generate } => set_secret(&client, host, &file, generate).await?,
+            Self::Delete { host } => {
+                client.set_host_secret(&HostSecretRequest { host_nqn: host, secret: None }).await?
             }
-            Self::Delete { host } => HostSecretRequest { host_nqn: host, secret: None },
         };
-        context.output.print_row(&client.set_host_secret(&request).await?)
+        context.output.print_row(&host)
     }
+}
+
+async fn set_secret(client: &Client, host_nqn: String, path: &Path, generate: bool) -> Result<Host> {
+    // The file is written first, so that the cluster never requires a secret that nobody has.
+    let is_generated = generate && path.as_os_str() != "-" && !path.exists();
+    if is_generated {
+        let text = Secret::from_key(rand::random()).to_text() + "\n";
+        write_file_atomically(path, text.as_bytes(), 0o600)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let text = read_input(path)?.trim().to_owned();
+    Secret::parse(&text).with_context(|| format!("invalid secret in {}", path.display()))?;
+    let result =
+        client.set_host_secret(&HostSecretRequest { host_nqn, secret: Some(HostSecret(text)) }).await;
+    // After any other error the secret may have been committed.
+    if is_generated
+        && result.as_ref().is_err_and(|error| error.get_kind() == Some(ErrorKind::InvalidArgument))
+    {
+        std::fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?;
+    }
+    Ok(result?)
 }

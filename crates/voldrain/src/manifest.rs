@@ -28,8 +28,11 @@ fn parse_manifest(text: &str) -> Result<ApplyRequest> {
         alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: 20_000_000 },
         with_snippet: false,
     };
-    let documents: Vec<ApplyRequest> = serde_saphyr::from_multiple_with_options(text, options)
-        .map_err(|error| anyhow!("{error}{}", quote_location(text, &error).unwrap_or_default()))?;
+    let documents: Vec<ApplyRequest> =
+        serde_saphyr::from_multiple_with_options(text, options).map_err(|error| {
+            let message = error.render_with_formatter(&serde_saphyr::UserMessageFormatter);
+            anyhow!("{message}{}", quote_location(text, &error).unwrap_or_default())
+        })?;
     ensure!(!documents.is_empty(), "it is empty, expected a `volumes` list");
     Ok(ApplyRequest {
         dry_run: documents.iter().any(|document| document.dry_run),
@@ -80,6 +83,12 @@ mod tests {
             .unwrap_err()
             .to_string();
         assert!(error.contains("`replica`") && error.contains("line 4") && !error.contains('\n'), "{error}");
+    }
+
+    #[test]
+    fn duplicate_key_is_named_without_the_options_of_the_parser() {
+        let error = parse_manifest("volumes: [{name: a, size: 4KiB, size: 8KiB}]").unwrap_err().to_string();
+        assert!(error.contains("duplicate mapping key `size`") && !error.contains("Options"), "{error}");
     }
 
     #[test]

@@ -9,7 +9,7 @@ use voldrain_api::{
 
 use crate::context::{Context, WaitOptions, parse_size};
 use crate::manifest::read_manifest;
-use crate::output::format_rows;
+use crate::output::{format_list, format_rows, print_message};
 use crate::verify::verify_volumes;
 
 const APPLY_EXAMPLE: &str = "\
@@ -172,7 +172,13 @@ impl VolumeCommand {
                 context.output.print(&volume, || format_rows(&volume.attachments))
             }
             Self::Detach { volume, host, force, wait } => {
-                client.detach(&volume, &DetachRequest { host_nqn: host, force }).await?;
+                let remaining =
+                    client.detach(&volume, &DetachRequest { host_nqn: host, force }).await?.attachments;
+                // Detaching a host that is not attached succeeds, so this is what shows a mistyped NQN.
+                if !remaining.is_empty() {
+                    let hosts = format_list(remaining.iter().map(|attachment| &attachment.host_nqn));
+                    print_message(format!("volume {volume} stays attached to {hosts}"));
+                }
                 print_ready_volume(context, client, &wait, &volume).await
             }
             Self::Move { volume, to, wait } => {

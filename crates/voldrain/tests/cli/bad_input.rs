@@ -109,6 +109,24 @@ async fn one_invalid_entry_refuses_the_whole_manifest() {
 }
 
 #[tokio::test]
+async fn invalid_nqn_leaves_no_generated_secret() {
+    let workspace = Workspace::with_cluster("--nodes 1").await;
+    workspace.run("host-secret set --host bad --file secret --generate").await.expect_error("NQN");
+    assert!(!workspace.get_path("secret").exists());
+}
+
+#[tokio::test]
+async fn mistyped_nqn_or_label_is_answered_with_what_remains() {
+    let workspace = Workspace::with_cluster("--nodes 1").await;
+    workspace.run_ok("create volume a --size 1MiB --replicas 1 --host nqn.right").await;
+    let stderr = workspace.run_ok("detach a --host nqn.wrong --force").await.stderr;
+    assert_eq!(stderr, "volume a stays attached to nqn.right\n");
+    workspace.run_ok("cordon node-0 --label right").await;
+    let stderr = workspace.run_ok("uncordon node-0 --label wrong").await.stderr;
+    assert_eq!(stderr, "node-0 stays cordoned under the labels right\n");
+}
+
+#[tokio::test]
 async fn unknown_volume_is_named() {
     let workspace = Workspace::with_cluster("--nodes 1").await;
     for arguments in ["get volumes", "describe volume", "verify", "move --to node-0", "grow --size 1MiB"] {
