@@ -150,11 +150,9 @@ impl Daemon {
     }
 
     pub fn check_running(&self) {
-        if !self.is_running() {
-            report::add_violation(
-                "daemon-exited",
-                format!("{} exited by itself: see {:?}", self.name, self.log_file),
-            );
+        if let Some(Ok(Some(status))) = self.process.borrow_mut().as_mut().map(Child::try_wait) {
+            let message = format!("{} exited by itself ({status}): see {:?}", self.name, self.log_file);
+            report::add_violation("daemon-exited", message);
         }
     }
 }

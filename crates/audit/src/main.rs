@@ -95,6 +95,7 @@ fn run_clusters(options: &RunOptions, cluster_count: u64) -> Result<Report> {
 
 fn run_check(check: impl Future<Output = Result<()>>) -> Result<Report> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.spawn(report::record_scheduling_delays());
     if let Err(error) = tokio::task::LocalSet::new().block_on(&runtime, check) {
         report::add_violation("incomplete", format!("{error:#}"));
     }

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,20 @@ pub fn add_violation(kind: &str, message: String) {
             report.violations.push(format!("{kind}: {message}"));
         }
     });
+}
+
+/// Logs when the check itself did not run, which adds to the latencies that it measures.
+pub async fn record_scheduling_delays() {
+    const INTERVAL: Duration = Duration::from_millis(50);
+    loop {
+        let start = Instant::now();
+        tokio::time::sleep(INTERVAL).await;
+        let delay = start.elapsed().saturating_sub(INTERVAL);
+        raise_maximum("own_scheduling_delay_ms", delay.as_millis() as u64);
+        if delay > 10 * INTERVAL {
+            log(format!("the check did not run for {delay:?}"));
+        }
+    }
 }
 
 pub fn has_violations() -> bool {

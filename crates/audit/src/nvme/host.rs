@@ -162,9 +162,11 @@ impl Host {
             if let Some(deadline) = path.unreachable_until.take() {
                 sleep_until(deadline).await;
             }
-            if let Ok(Ok(association)) =
-                timeout(CONNECT_TIMEOUT, Association::connect(&self.config, endpoint)).await
-            {
+            let result = timeout(CONNECT_TIMEOUT, Association::connect(&self.config, endpoint)).await;
+            if result.is_err() {
+                report::log(format!("host-{} timed out connecting to {endpoint}", self.config.index));
+            }
+            if let Ok(Ok(association)) = result {
                 let association = Rc::new(association);
                 let Err(error) = self.run_association(path, &association).await;
                 report::log(format!(
