@@ -1,0 +1,36 @@
+# Making the independent check see what redundancy hides
+
+## Problem
+
+The check in `crates/audit` sees only hosts, the API and files. A safeguard that has a second line of defence can be
+missing without any wrong read. A build without epoch fencing failed in two of three seeds, after 9 and 22 faults, and
+only because a volume's replicas could no longer be compared. A write that is acknowledged on one disk reads back
+correctly unless that very disk is lost.
+
+## Epoch fencing
+
+Each attempt ran against the build without fencing. The old target was cut off from the controllers, and one host could
+reach only it.
+
+| Attempt | Caught | Why |
+|---|---|---|
+| Drop its packets to the replicas until the new target has acknowledged a write | 0 of 6 | TCP probably delivered the revocation once the packets passed again |
+| Drop them for 3 to 5 s longer, so that the links are replaced | 0 of 5 | The old target logged that a member had committed beyond its log, and gave up |
+| Also cut the link between the other two replicas, so that the new epoch commits nothing | 0 of 4 | The logs show that the old target committed entries. But it had returned its requests to the host after 2 s |
+| Reset the links instead, 0.8 to 1.2 s after the controllers were cut off, and submit one more write | 4 of 4 | The target still holds that write when the links return |
+
+The wrong guess was that a missing fence would show as a stale read. The last attempt is the procedure `stalled-epoch`.
+It takes an optimized path on the new target as the evidence that the new epoch has started, so that a slow machine
+causes no false report.
+
+## Copies
+
+Erasing a disk and reading back tests one disk at a time. Payloads identify their volume and block, and
+the files store them unchanged, so the check freezes all nodes and searches their files. That tests every block on every
+disk at once. Remnants of deleted replicas could only hide a violation, never cause one.
+
+## Power loss and failing disks on one machine
+
+`xfs_io -c shutdown` makes ext4 fail all I/O and discard its page cache and open journal transaction. After a kill it is
+a power loss, and under a running node it is a failed disk. It does not drop a device's write cache, because the loop
+device has none that is volatile. strace delays or fails single calls on any file system.
