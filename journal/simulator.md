@@ -83,3 +83,15 @@ Seeds 6,000,000 to 6,999,999 ran at d2cb3b6, and seed 6008937 returned a stale r
 A restore put the target on a syncing replica with a slow disk. Its own session timed out and was closed, with an acknowledged write still in the replica's uncommitted tail. The other members then committed that write. When the session reopened, the logs matched, so there was no entry to send, and the commit position travels with entries. The replica became ready, and the target read blocks that lacked the write, for up to the 1 s after which an idle commit is sent.
 
 The target had relied on "the local replica commits before any acknowledgement", which holds only while its session is open. It now sends the commit position when that session resumes. `target_reads_a_write_that_was_committed_while_its_own_session_was_closed` fails without the change. The first suspect was the new checksum cache, because the fault appeared after it; the code at fault is older.
+
+## Corrupt metadata beyond the end of a volume
+
+The independent check flipped a bit in the summary of a region past a volume's last block, on the only in-sync replica.
+Its scans reported 256 corrupt blocks with no stamp, and the rebuild waited for a write that no host can make. Random
+seeds had not found it.
+
+| Option | Verdict |
+|---|---|
+| The receiver ends its gaps at the size in its record | The target may have heard of a larger size, and written there, first. The receiver would then lack those writes. Rejected |
+| The target zeroes the blocks through the log | Exact, but the corrupt replica need not be the target's, so it takes a new message. Rejected |
+| The source omits corrupt blocks beyond both its record's size and every write that it has received in this run | **Chosen.** Writes of earlier runs are within the first record of this run. The source still queues their repair, for a later growth |

@@ -3,6 +3,7 @@
 //! One [`Engine`] runs the targets and replicas of one shard. `docs/protocol.md` states the
 //! invariants (I1 to I9) that the comments in this crate refer to.
 
+mod block_limit;
 mod catch_up;
 mod codec;
 mod config;

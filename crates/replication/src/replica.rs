@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use voldrain_storage::{ALL_BLOCKS, Gap, LogIndex, Record, ReplicaState, ScanMode, ScanResult};
 use voldrain_types::{Epoch, Position, ReplicaId, SequenceNumber, Timestamp, VolumeId};
 
+use crate::block_limit::BlockLimit;
 use crate::context::{CONTENTION_DURATION, Context, ServedScan};
 use crate::lease::{HONOURED_DURATION, OutstandingLeases};
 use crate::message::{
@@ -35,6 +36,7 @@ pub(crate) struct Replica {
     pub is_failed: bool,
     /// Whether anything in its `ReplicaStatus` or its gaps may have changed.
     pub has_status_change: bool,
+    pub block_limit: BlockLimit,
     /// Whether the record here makes it a full member.
     is_full: bool,
     session: Option<Session>,
@@ -63,6 +65,7 @@ impl Replica {
             is_verified: !context.config.has_safeguard(Safeguard::Verification),
             is_failed: is_failed || context.store.get_state(id).is_none(),
             has_status_change: true,
+            block_limit: BlockLimit::default(),
             is_full: false,
             session: None,
             newest_session: Default::default(),
@@ -86,6 +89,7 @@ impl Replica {
 
     pub fn submit(&mut self, context: &mut Context, record: Record) -> LogIndex {
         if !self.is_failed {
+            self.block_limit.include_record(&record);
             self.last_index = context.store.submit_record(self.id, record);
         }
         self.last_index

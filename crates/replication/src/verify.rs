@@ -86,7 +86,7 @@ impl Verification {
     }
 }
 
-fn get_block_count(record: &VolumeRecord) -> u64 {
+pub(crate) fn get_block_count(record: &VolumeRecord) -> u64 {
     record.size_bytes / BLOCK_SIZE as u64
 }
 

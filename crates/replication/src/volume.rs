@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use voldrain_storage::ExtentContent;
+use voldrain_storage::{ExtentContent, ScanResult};
 use voldrain_types::control::Assignment;
 use voldrain_types::{
     Epoch, HostError, HostRequest, Member, NodeId, PathState, ReplicaStatus, Timestamp, VolumeId,
@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::message::{Revocation, ScanReply};
 use crate::replica::Replica;
 use crate::target::Target;
-use crate::verify::Verification;
+use crate::verify::{Verification, get_block_count};
 use crate::{LinkClass, LinkKey, Output, Reply, Safeguard};
 
 /// What a target uses besides its own state.
@@ -124,6 +124,7 @@ impl Volume {
     pub fn apply_assignment(&mut self, context: &mut Context, assignment: &Assignment) {
         let record = &assignment.record;
         self.record = record.clone();
+        self.replica.block_limit.raise_to(get_block_count(record));
         if let Some(member) = record.find_member(context.node) {
             self.replica.set_full(context, member.is_full());
             self.catch_up.set_backfilling(member.is_backfilling());
@@ -218,13 +219,15 @@ impl Volume {
         }
     }
 
-    /// Queues the repair of the blocks that a scan of this replica found corrupt.
-    pub fn note_corrupt_blocks(&mut self, reply: &ScanReply) {
-        for extent in reply.result.extents.iter().filter(|extent| extent.content == ExtentContent::Corrupt) {
+    /// Queues the repair of the blocks that a scan of this replica found corrupt, and removes those beyond
+    /// the end of the volume from `result`.
+    pub fn handle_corrupt_blocks(&mut self, result: &mut ScanResult) {
+        for extent in result.extents.iter().filter(|extent| extent.content == ExtentContent::Corrupt) {
             tracing::warn!(volume = %self.record.name, blocks = ?extent.blocks, "blocks failed their checksum");
             self.catch_up.request_repair(extent.blocks.clone());
             self.replica.has_status_change = true;
         }
+        self.replica.block_limit.remove_excess_corruption(result);
     }
 
     pub fn forget_reported_status(&mut self) {

@@ -129,10 +129,10 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
                         self.with_target(id, |target, scope| target.handle_read_result(scope, tag, result));
                     }
                 }
-                StoreEvent::ScanFinished { tag, result } => {
+                StoreEvent::ScanFinished { tag, mut result } => {
                     let Some(scan) = self.context.served_scans.remove(&tag) else { continue };
+                    self.with_volume(scan.volume, |volume, _| volume.handle_corrupt_blocks(&mut result));
                     let reply = ScanReply { result, covered_through: scan.covered_through };
-                    self.with_volume(scan.volume, |volume, _| volume.note_corrupt_blocks(&reply));
                     self.context.send_reply(
                         scan.connection,
                         Reply::Scan { tag: scan.request_tag, result: Some(reply) },

@@ -59,6 +59,21 @@ fn two_rebuilds_do_not_wait_for_each_other_to_supply_a_corrupt_block() {
 }
 
 #[test]
+fn corrupt_metadata_beyond_the_end_of_the_volume_does_not_block_a_rebuild() {
+    // The volume ends within region 0, and its blocks there have metadata of their own.
+    for region in [0, 6] {
+        check_volume_script(&[0, 1], |world| {
+            corrupt_replica_file(world, 0, 4096 + region * 64);
+            world.cut_power(1);
+            world.erase_disk(1);
+            wait_for_role(world, 1, Role::Stale)?;
+            world.start_node(1);
+            world.wait_for_healthy_volumes()
+        });
+    }
+}
+
+#[test]
 fn a_rebuild_takes_a_corrupt_block_from_a_delta() {
     check_volume_script(&[0, 1], |world| {
         world.kill_node(1);
