@@ -23,6 +23,13 @@ pub enum AuthorityError {
     File { path: PathBuf, error: io::Error },
     #[error("validity must be between 1 second and 100 years, got {} seconds", .0.as_secs())]
     Validity(Duration),
+    #[error("{} is not the key of the CA certificate beside it", .0.display())]
+    KeyMismatch(PathBuf),
+    #[error(
+        "{} exists without its certificate: restore ca.crt, which every issued directory has a copy of, \
+         or remove the key to create a new CA", .0.display()
+    )]
+    KeyWithoutCertificate(PathBuf),
     #[error("CA rotation out of order: {0}")]
     RotationOrder(&'static str),
     #[error(transparent)]
@@ -64,7 +71,12 @@ impl CertificateAuthority {
 
     pub fn load(directory: &Path) -> Result<Self, AuthorityError> {
         let certificate_pem = read_file(&directory.join(Self::CERTIFICATE_FILE_NAME))?;
-        let key = KeyPair::from_pem(&read_file(&directory.join(Self::KEY_FILE_NAME))?)?;
+        let key_path = directory.join(Self::KEY_FILE_NAME);
+        let key = KeyPair::from_pem(&read_file(&key_path)?)?;
+        // No peer would accept what another key signs, and a renewal would replace valid certificates.
+        if extract_public_key(&certificate_pem)? != key.public_key_raw() {
+            return Err(AuthorityError::KeyMismatch(key_path));
+        }
         Ok(Self { issuer: Issuer::from_ca_cert_pem(&certificate_pem, key)?, certificate_pem })
     }
 
@@ -130,8 +142,18 @@ fn build_parameters(common_name: &str, validity: Duration) -> Result<Certificate
     Ok(parameters)
 }
 
+fn extract_public_key(certificate_pem: &str) -> Result<Vec<u8>, rcgen::Error> {
+    let (_, pem) = x509_parser::pem::parse_x509_pem(certificate_pem.as_bytes())
+        .map_err(|_| rcgen::Error::CouldNotParseCertificate)?;
+    let certificate = pem.parse_x509().map_err(|_| rcgen::Error::CouldNotParseCertificate)?;
+    Ok(certificate.public_key().subject_public_key.data.to_vec())
+}
+
+/// Returns a PEM file without a byte order mark and with a final newline, so that files can be concatenated.
 pub(crate) fn read_file(path: &Path) -> Result<String, AuthorityError> {
-    fs::read_to_string(path).map_err(|error| AuthorityError::File { path: path.to_owned(), error })
+    let text =
+        fs::read_to_string(path).map_err(|error| AuthorityError::File { path: path.to_owned(), error })?;
+    Ok(format!("{}\n", text.trim_start_matches('\u{feff}').trim()))
 }
 
 pub(crate) fn save_file(path: &Path, contents: &str, mode: u32) -> Result<(), AuthorityError> {
@@ -139,7 +161,7 @@ pub(crate) fn save_file(path: &Path, contents: &str, mode: u32) -> Result<(), Au
         .map_err(|error| AuthorityError::File { path: path.to_owned(), error })
 }
 
-/// Replaces `path` in one step with a file of the Unix permissions `mode`, creating its directory.
+/// Replaces `path` atomically and durably with a file of the Unix permissions `mode`, creating its directory.
 pub fn write_file_atomically(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
@@ -147,6 +169,7 @@ pub fn write_file_atomically(path: &Path, contents: &[u8], mode: u32) -> io::Res
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     file.write_all(contents)?;
     file.as_file().set_permissions(Permissions::from_mode(mode))?;
+    file.as_file().sync_all()?;
     file.persist(&path)?;
-    Ok(())
+    fs::File::open(directory)?.sync_all()
 }

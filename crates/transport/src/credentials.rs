@@ -13,7 +13,7 @@ use arc_swap::ArcSwap;
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
@@ -157,11 +157,6 @@ impl Credentials {
         config.resumption = Resumption::disabled();
         config
     }
-}
-
-/// Returns a placeholder for `rustls::ClientConnection::new`. Servers are verified by identity.
-pub fn get_server_name() -> ServerName<'static> {
-    ServerName::try_from("voldrain").expect("the literal is a valid DNS name")
 }
 
 fn check_identity(expected: &Identity, actual: Identity) -> Result<(), CredentialsError> {

@@ -54,11 +54,15 @@ impl CertificateDirectory {
 
     /// Returns whether it created the CA.
     pub fn create_authority_if_missing(&self) -> Result<bool> {
-        let is_missing = !get_authority_certificate_path(&self.path).exists();
-        if is_missing {
-            CertificateAuthority::generate(AUTHORITY_VALIDITY)?.save(&self.path)?;
+        if get_authority_certificate_path(&self.path).exists() {
+            return Ok(false);
         }
-        Ok(is_missing)
+        let key_path = self.path.join(CertificateAuthority::KEY_FILE_NAME);
+        if key_path.exists() {
+            return Err(AuthorityError::KeyWithoutCertificate(key_path));
+        }
+        CertificateAuthority::generate(AUTHORITY_VALIDITY)?.save(&self.path)?;
+        Ok(true)
     }
 
     /// Issues or replaces a certificate. With no `host_names`, a replacement keeps the existing ones.
@@ -103,33 +107,39 @@ impl CertificateDirectory {
             return Err(AuthorityError::RotationOrder("the previous rotation needs its step `finish`"));
         }
         CertificateAuthority::load(&self.path)?;
-        Self::new(&self.get_next_path()).create_authority_if_missing()?;
+        if !self.is_rotation_prepared() {
+            CertificateAuthority::generate(AUTHORITY_VALIDITY)?.save(&self.get_next_path())?;
+        }
         self.write_trust_bundles()
     }
 
     /// Makes the next CA the issuer, and issues every certificate again.
     pub fn activate_rotation(&self, validity: Duration) -> Result<()> {
         let (next_path, previous_path) = (self.get_next_path(), self.get_previous_path());
-        if !next_path.exists() {
+        if !self.is_rotation_prepared() {
             let is_activated = previous_path.exists();
             return is_activated
                 .then_some(())
                 .ok_or(AuthorityError::RotationOrder("run the step `prepare` first"));
         }
+        let next_authority = CertificateAuthority::load(&next_path)?;
         if !previous_path.exists() {
             save_file(&previous_path, &read_file(&get_authority_certificate_path(&self.path))?, 0o644)?;
         }
-        CertificateAuthority::load(&next_path)?.save(&self.path)?;
+        next_authority.save(&self.path)?;
         for certificate in self.list_certificates()? {
             self.issue_certificate(&certificate.identity, &certificate.host_names, validity)?;
         }
-        fs::remove_dir_all(&next_path).map_err(|error| AuthorityError::File { path: next_path, error })?;
+        // The certificate goes first, so that an interruption never leaves it without its key.
+        fs::remove_file(get_authority_certificate_path(&next_path))
+            .and_then(|()| fs::remove_dir_all(&next_path))
+            .map_err(|error| AuthorityError::File { path: next_path, error })?;
         self.write_trust_bundles()
     }
 
     /// Removes the previous CA from every identity's `ca.crt`.
     pub fn finish_rotation(&self) -> Result<()> {
-        if self.get_next_path().exists() {
+        if self.is_rotation_prepared() {
             return Err(AuthorityError::RotationOrder("run the step `activate` first"));
         }
         let path = self.get_previous_path();
@@ -145,6 +155,10 @@ impl CertificateDirectory {
 
     fn get_next_path(&self) -> PathBuf {
         self.path.join("next")
+    }
+
+    fn is_rotation_prepared(&self) -> bool {
+        get_authority_certificate_path(&self.get_next_path()).exists()
     }
 
     fn get_previous_path(&self) -> PathBuf {

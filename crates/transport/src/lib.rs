@@ -20,7 +20,7 @@ pub use authority::{
     AuthorityError, CertificateAuthority, IssuedCertificate, check_validity, write_file_atomically,
 };
 pub use config_file::{ConfigFileError, read_config_file, resolve_config_path};
-pub use credentials::{ClientAuthentication, Credentials, CredentialsError, TlsFiles, get_server_name};
+pub use credentials::{ClientAuthentication, Credentials, CredentialsError, TlsFiles};
 pub use directory::{CertificateDirectory, CertificateSummary};
 pub use framing::{MAX_CONTROL_MESSAGE_BYTES, MessageCodec, MessageStream, frame_messages};
 pub use identity::{Identity, IdentityError, get_peer_identity};

@@ -5,11 +5,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::pki_types::ServerName;
 use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
-use crate::{ClientAuthentication, Credentials, Identity, get_peer_identity, get_server_name};
+use crate::{ClientAuthentication, Credentials, Identity, get_peer_identity};
 
 /// Bounds each of [`connect`], [`accept`] and [`crate::exchange_preamble`].
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -43,7 +44,9 @@ pub async fn connect(
         socket.set_nodelay(true)?;
         let Some(credentials) = credentials else { return Ok(Either::Left(socket)) };
         let connector = TlsConnector::from(Arc::new(credentials.build_client_config(expected_server)));
-        Ok(Either::Right(Box::new(connector.connect(get_server_name(), socket).await?.into())))
+        // A placeholder: servers are verified by identity.
+        let server_name = ServerName::try_from("voldrain").expect("the literal is a valid DNS name");
+        Ok(Either::Right(Box::new(connector.connect(server_name, socket).await?.into())))
     })
     .await
 }

@@ -1,6 +1,6 @@
 //! Links between real sockets on loopback.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -18,7 +18,7 @@ fn parse_identity(text: &str) -> Identity {
 
 struct TestAuthority {
     directory: CertificateDirectory,
-    _temporary_directory: TempDir,
+    temporary_directory: TempDir,
 }
 
 impl TestAuthority {
@@ -26,7 +26,11 @@ impl TestAuthority {
         let temporary_directory = TempDir::new().unwrap();
         let directory = CertificateDirectory::new(temporary_directory.path());
         directory.create_authority_if_missing().unwrap();
-        Self { directory, _temporary_directory: temporary_directory }
+        Self { directory, temporary_directory }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.temporary_directory.path().join(name)
     }
 
     fn get_files(&self, identity: &str) -> TlsFiles {
@@ -177,6 +181,48 @@ fn rotation_steps_out_of_order_are_refused() {
     assert!(directory.finish_rotation().unwrap_err().to_string().contains("`activate`"));
     directory.activate_rotation(VALIDITY).unwrap();
     assert!(directory.prepare_rotation().unwrap_err().to_string().contains("`finish`"));
+}
+
+#[test]
+fn authority_key_without_its_certificate_is_not_replaced() {
+    let authority = TestAuthority::new();
+    let key = fs::read(authority.get_path("ca.key")).unwrap();
+    fs::remove_file(authority.get_path("ca.crt")).unwrap();
+    let error = authority.directory.create_authority_if_missing().unwrap_err();
+    assert!(matches!(error, AuthorityError::KeyWithoutCertificate(_)), "{error}");
+    assert_eq!(fs::read(authority.get_path("ca.key")).unwrap(), key);
+}
+
+#[test]
+fn key_of_another_authority_issues_nothing() {
+    let (authority, other) = (TestAuthority::new(), TestAuthority::new());
+    fs::copy(other.get_path("ca.key"), authority.get_path("ca.key")).unwrap();
+    let error = authority.directory.issue_certificate(&Identity::Controller, &[], VALIDITY).unwrap_err();
+    assert!(matches!(error, AuthorityError::KeyMismatch(_)), "{error}");
+    assert!(!authority.directory.has_certificate(&Identity::Controller));
+}
+
+#[test]
+fn rotation_completes_after_an_interrupted_preparation() {
+    let authority = TestAuthority::new();
+    authority.directory.prepare_rotation().unwrap();
+    fs::remove_file(authority.get_path("next/ca.crt")).unwrap();
+    authority.directory.activate_rotation(VALIDITY).unwrap_err();
+    authority.directory.prepare_rotation().unwrap();
+    authority.directory.activate_rotation(VALIDITY).unwrap();
+    authority.directory.finish_rotation().unwrap();
+}
+
+#[tokio::test]
+async fn authority_saved_by_an_editor_is_trusted_during_a_rotation() {
+    let authority = TestAuthority::new();
+    let controller = authority.issue_credentials("controller");
+    for path in ["ca.crt", "ca.key"].map(|name| authority.get_path(name)) {
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, format!("\u{feff}{}", text.trim_end().replace('\n', "\r\n"))).unwrap();
+    }
+    authority.directory.prepare_rotation().unwrap();
+    open_link(Some(&authority.issue_credentials("node/a")), Some(&controller)).await.unwrap();
 }
 
 #[test]

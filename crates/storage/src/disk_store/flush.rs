@@ -10,8 +10,6 @@ use crate::ALL_BLOCKS;
 use crate::checkpoint::Checkpoint;
 use crate::job::{FlushOutcome, Task};
 
-/// Bounds the time for which a throttled writer waits for a flush job.
-const FLUSH_JOB_BYTES: u64 = 4 << 20;
 /// Changes that are spread over replicas wait for up to this many times `flush_bytes`, so that more of
 /// them share their metadata writes.
 const MAX_FLUSH_MULTIPLE: usize = 4;
@@ -58,8 +56,7 @@ impl DiskStore {
                 self.log.request_sync(flush.last_frame);
                 return None;
             }
-            let (mut flushes, mut remaining_bytes) =
-                (Vec::new(), FLUSH_JOB_BYTES.min(self.disk.config.flush_bytes).max(1));
+            let (mut flushes, mut remaining_bytes) = (Vec::new(), self.disk.config.flush_bytes.max(1));
             while remaining_bytes > 0
                 && let Some(id) = flush.remaining_replicas.pop()
             {

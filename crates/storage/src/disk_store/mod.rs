@@ -52,8 +52,6 @@ pub struct StoreStatistics {
     pub throttled_sync_count: u64,
     /// Copied data that was sent to replica files instead of the log.
     pub bypassed_bytes: u64,
-    /// The log that a restart would replay.
-    pub log_bytes: u64,
     /// Committed data that is only in memory and in the log.
     pub dirty_bytes: u64,
 }
@@ -105,11 +103,7 @@ impl DiskStore {
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {
-        StoreStatistics {
-            log_bytes: self.get_log_bytes(),
-            dirty_bytes: self.flusher.dirty_bytes,
-            ..self.statistics
-        }
+        StoreStatistics { dirty_bytes: self.flusher.dirty_bytes, ..self.statistics }
     }
 
     /// Starts no more background work. Once no job is left, every submitted change is durable.
