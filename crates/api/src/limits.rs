@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+pub use voldrain_types::MAX_NAME_BYTES;
+
 use crate::{ApiError, ErrorKind};
 
 pub const MAX_BODY_BYTES: usize = 4 << 20;
-/// Names of volumes, nodes and failure domains.
-pub const MAX_NAME_BYTES: usize = 253;
 pub const MAX_LABEL_BYTES: usize = 128;
 /// Cordon and drain labels together.
 pub const MAX_LABELS_PER_NODE: usize = 32;

@@ -10,6 +10,7 @@ use ipnet::IpNet;
 use serde::Deserialize;
 use voldrain_storage::StoreConfig;
 use voldrain_types::control::Endpoint;
+use voldrain_types::{MAX_NAME_BYTES, check_name_characters};
 
 const DEFAULT_REPLICATION_PORT: u16 = 7422;
 const DEFAULT_NVME_PORT: u16 = 4420;
@@ -241,8 +242,15 @@ impl NodeConfig {
     }
 
     fn validate(&self) -> Result<()> {
-        ensure!(!self.name.is_empty(), "name is empty");
-        ensure!(!self.failure_domain.is_empty(), "failure_domain is empty");
+        for (key, text) in [("name", &self.name), ("failure_domain", &self.failure_domain)] {
+            ensure!(!text.is_empty(), "{key} is empty");
+            ensure!(
+                text.len() <= MAX_NAME_BYTES,
+                "{key} has {} bytes, above the limit of {MAX_NAME_BYTES}",
+                text.len()
+            );
+        }
+        check_name_characters("node name", &self.name).map_err(anyhow::Error::msg)?;
         ensure!(!self.controllers.is_empty(), "controllers is not set: pass --controllers HOST:PORT");
         ensure!(self.capacity_bytes != Some(0), "capacity is 0");
         if let Some(count) = self.shard_count {
@@ -328,6 +336,17 @@ mod tests {
     fn file_with_byte_order_mark_and_crlf_is_read() {
         let text = format!("\u{feff}\n{MINIMAL_FILE}capacity = '2GiB'\n").replace('\n', "\r\n");
         assert_eq!(load_file(&text, NodeArgs::default()).unwrap().capacity_bytes, Some(2 << 30));
+    }
+
+    #[test]
+    fn name_that_the_controller_would_refuse_is_refused() {
+        for (name, expected) in
+            [("a b", "only letters"), ("-a", "must start"), (&"a".repeat(254), "254 bytes")]
+        {
+            let flags = NodeArgs { name: Some(name.into()), ..Default::default() };
+            let error = load_file(MINIMAL_FILE, flags).unwrap_err();
+            assert!(error.contains(expected), "{error}");
+        }
     }
 
     #[test]

@@ -3,11 +3,13 @@
 pub mod control;
 mod host_io;
 mod ids;
+mod name;
 mod status;
 mod volume;
 
 pub use host_io::*;
 pub use ids::*;
+pub use name::*;
 pub use status::*;
 pub use volume::*;
 

@@ -3,7 +3,7 @@
 use bytesize::ByteSize;
 use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ErrorKind, limits};
-use voldrain_types::{BLOCK_SIZE, HostId, NodeId, VolumeId};
+use voldrain_types::{BLOCK_SIZE, HostId, NodeId, VolumeId, check_name_characters};
 
 use crate::Reconciler;
 
@@ -27,17 +27,9 @@ fn validate_text(subject: &str, text: &str, limit: usize) -> Result<(), ApiError
     }
 }
 
-/// Names appear in URL paths and as command arguments.
 pub(crate) fn validate_name(subject: &str, name: &str) -> Result<(), ApiError> {
     validate_text(subject, name, limits::MAX_NAME_BYTES)?;
-    let is_valid = name.starts_with(char::is_alphanumeric)
-        && name.chars().all(|character| character.is_alphanumeric() || "-_.:@+".contains(character));
-    if is_valid {
-        return Ok(());
-    }
-    reject_argument(format!(
-        "the {subject} {name:?} must start with a letter or digit, and contain only letters, digits and - _ . : @ +"
-    ))
+    check_name_characters(subject, name).or_else(reject_argument)
 }
 
 pub(crate) fn validate_label(label: &str) -> Result<(), ApiError> {
