@@ -35,6 +35,31 @@ allocator's settings stay, because an immediate purge adds system calls and page
 `check-soak` allows 10% between the last two quarters, which is less than this variation. It reported one of 44 series
 in each run above, once for a node that restarts in every rollout and so cannot accumulate anything.
 
+## By allocation site
+
+The one-hour soaks at `d2cb3b6` rose again by 1.0 to 1.8 MiB, once with an immediate purge. So `c4f0ed0` was built with
+the system allocator, and both nodes that never restart ran under heaptrack for 12 minutes and 158 rollouts. Figures are
+medians of the first and the last quarter.
+
+| Allocation | node-6 | node-7 | Bound |
+|---|---|---|---|
+| The whole live heap, KiB | 6,646, 6,655 | 6,467, 6,492 | |
+| Emptied lists of gaps, 96 bytes each | 17, 27 | 22, 35 | One for each replica, from its first resync |
+| `ReplicaFile`, 104 bytes each | 44, 47 | 52, 66 | 1,024 for each shard; **fixed** |
+| Storage threads | unchanged | 10, 15 allocations | They exit after 30 s without a job |
+
+- **The objects of 64 to 127 bytes are those two kinds.** The first guess, from reading, was `ReplicaFile` alone: the list
+  of open files held a `Weak` of each deleted replica, and was pruned only at its limit. It is now pruned at every open.
+  The lists of gaps are why the gain slowed in each quarter, and they stay.
+- **No other site grew steadily.** The rest were queues and tables that doubled once, by at most 17 KiB, and buffers that
+  come and go. Nothing is keyed by an epoch, a run, a connection or a move and outlives it.
+- **Resident memory rose with the system allocator too**, by 0.4 and 1.1 MiB from the first rollout to the last, with the
+  live heap flat. The checksum cache explains 0.15 and 0.19 MiB: its 4 MiB are allocated at once and become resident as reads touch
+  them. The largest step on node-7, 0.4 MiB, came in the quarter in which it had more storage threads, so their stacks and
+  per-thread heaps are the likely cause, and not a proven one.
+- The log's encoding buffer keeps the size of the largest frame so far, about 2 MiB at most. It was 1.5 and 1.3 MiB and did not
+  grow here, but a later, larger frame would raise resident memory once.
+
 ## The controller
 
 The controller keeps a host's record until [an operator deletes it](host-records.md), up to 100,000. In the run above, 24,000 NQNs
