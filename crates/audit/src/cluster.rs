@@ -22,6 +22,8 @@ pub struct Layout {
     pub uses_ext4: bool,
     pub shard_count: u64,
     pub rebuild_after: &'static str,
+    /// Options of the nodes' logs.
+    pub log_flags: &'static str,
 }
 
 pub struct Cluster {
@@ -37,7 +39,7 @@ fn join_endpoints(numbers: std::ops::Range<u8>, format_endpoint: impl Fn(u8) -> 
 impl Cluster {
     /// Must run in private mount and network namespaces.
     pub async fn start(binary: &Path, log_directory: &Path, layout: &Layout) -> Result<Self> {
-        let &Layout { uses_etcd, uses_ext4, shard_count, rebuild_after } = layout;
+        let &Layout { uses_etcd, uses_ext4, shard_count, rebuild_after, log_flags } = layout;
         let create_daemon = |name: String, number, program: &Path, arguments| {
             let disk = Disk::new(format!("/dev/shm/{name}"), uses_ext4);
             Daemon::new(name, number, disk, program, arguments, log_directory)
@@ -72,7 +74,7 @@ impl Cluster {
             let arguments = format!(
                 "node run --controllers {control_endpoints} --shards {shard_count} --capacity 1TiB \
                  --replication-listen {address}:{REPLICATION_PORT} --nvme-listen {address}:{NVME_PORT} \
-                 --metrics-listen {address}:{METRICS_PORT}"
+                 --metrics-listen {address}:{METRICS_PORT} {log_flags}"
             );
             create_daemon(format!("node-{}", number - 1), number, binary, arguments)
         });

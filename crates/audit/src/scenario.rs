@@ -88,6 +88,11 @@ pub async fn check_local_cluster(options: &RunOptions, seed: u64) -> Result<()> 
         shard_count: 1 + seed / 2 % 2,
         uses_ext4: seed / 4 % 2 == 1,
         rebuild_after: if seed % 3 == 2 { "3s" } else { "30m" },
+        log_flags: match seed % 5 {
+            0 | 2 => "--max-log-size 32MiB",
+            4 => "--buffered-log true",
+            _ => "",
+        },
     };
     let mut faults = get_selection(&options.faults).to_vec();
     faults.retain(|fault| fault.is_possible(&layout));

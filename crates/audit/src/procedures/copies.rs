@@ -2,12 +2,12 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use serde_json::json;
+use tokio::fs;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::list_replica_nodes;
@@ -104,7 +104,7 @@ pub async fn check_degraded_copies(fixture: &Fixture, rng: &mut StdRng) -> Resul
         tokio::join!(degrade, timeout(Duration::from_secs(6), &mut write_blocks));
     degrade_result?;
     freeze_daemons(&cluster.nodes).await?;
-    check_copy_counts(&nodes, device.volume.tag, acknowledged_count.get())?;
+    check_copy_counts(&nodes, device.volume.tag, acknowledged_count.get()).await?;
     thaw_daemons(&cluster.nodes)?;
     start_daemons(killed_nodes.iter().copied())?;
     report::add_count("degraded_volumes.writing", u64::from(write_result.is_ok()));
@@ -117,11 +117,11 @@ pub async fn check_degraded_copies(fixture: &Fixture, rng: &mut StdRng) -> Resul
 }
 
 /// Requires each of the first `block_count` blocks of the volume with `tag` on `MIN_COPIES` disks.
-fn check_copy_counts(nodes: &[&Daemon], tag: u32, block_count: usize) -> Result<()> {
+async fn check_copy_counts(nodes: &[&Daemon], tag: u32, block_count: usize) -> Result<()> {
     let mut holders = vec![BTreeSet::new(); block_count];
     for node in nodes {
         for path in node.disk.list_shard_files("") {
-            for block_index in find_blocks(&fs::read(path)?, tag).filter(|&index| index < block_count) {
+            for block_index in find_blocks(&fs::read(path).await?, tag).filter(|&index| index < block_count) {
                 holders[block_index].insert(&node.name);
             }
         }

@@ -1,6 +1,7 @@
 //! Directed procedures. Each starts on a healthy cluster under load, and checks one group of promises.
 
 mod copies;
+mod deallocation;
 mod fencing;
 mod maintenance;
 mod overrides;
@@ -13,6 +14,7 @@ use anyhow::Result;
 use rand::prelude::*;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
 
 pub use self::rollout::{run_rollout, upgrade_controllers, upgrade_nodes};
 use crate::api::{get_items, get_text};
@@ -38,6 +40,7 @@ pub enum Procedure {
     SingleReplica,
     Evacuation,
     AssumeCurrent,
+    Deallocation,
 }
 
 pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut StdRng) -> Result<()> {
@@ -60,6 +63,7 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
         DeposedTarget => fencing::check_deposed_target(fixture, true, rng).await,
         StalledEpoch => fencing::check_deposed_target(fixture, false, rng).await,
         ForcedDetach => fencing::check_forced_detach(fixture).await,
+        Deallocation => deallocation::check_freed_space(fixture).await,
         StoreRestore => restore::check_store_restore(fixture, rng).await,
         RecoverVolume => overrides::check_volume_recovery(fixture, rng).await,
         AssumeCurrent => overrides::check_assume_current(fixture, rng).await,
@@ -87,6 +91,17 @@ async fn check_pause(
         );
     }
     Ok(())
+}
+
+/// Returns the last error of `attempt` after `RECOVERY_TIMEOUT`.
+async fn retry_until_ok<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    loop {
+        match attempt().await {
+            Err(_) if Instant::now() < deadline => sleep(Duration::from_millis(200)).await,
+            result => return result,
+        }
+    }
 }
 
 /// Lists the nodes whose replicas of `volume` have one of `roles`.

@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rand::prelude::*;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use super::list_replica_nodes;
+use super::{list_replica_nodes, retry_until_ok};
 use crate::api::{get_items, get_text};
 use crate::daemon::{Daemon, kill_daemons, start_daemons};
 use crate::load::{TWO_REPLICA_VOLUME_INDEX, get_host_nqn};
@@ -21,6 +21,8 @@ use crate::volume::Device;
 enum Variant {
     NodesKeepRunning,
     SomeNodesRestart,
+    /// One or two nodes return only after the recovery, which quarantines their volumes.
+    SomeNodesStayDown,
     AllNodesRestart,
     /// Two nodes are down from the backup on, and at first are the only ones beside the restored store.
     OldNodesReturnFirst,
@@ -30,7 +32,8 @@ enum Variant {
 pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
     use Variant::*;
     let Fixture { api, cluster, load, operator, .. } = fixture;
-    let variants = [NodesKeepRunning, SomeNodesRestart, AllNodesRestart, OldNodesReturnFirst];
+    let variants =
+        [NodesKeepRunning, SomeNodesRestart, SomeNodesStayDown, AllNodesRestart, OldNodesReturnFirst];
     let variant = variants[rng.random_range(0..variants.len())];
     let is_marked = rng.random_bool(0.5);
     report::log(format!("store restore: {variant:?}, marked: {is_marked}"));
@@ -46,6 +49,7 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     let restarted_nodes = match variant {
         NodesKeepRunning => &[],
         SomeNodesRestart => &current_nodes[..rng.random_range(1..=3)],
+        SomeNodesStayDown => &current_nodes[..rng.random_range(1..=2)],
         AllNodesRestart | OldNodesReturnFirst => current_nodes,
     };
     let changed_devices = load.create_volume(api, json!({})).await?;
@@ -75,14 +79,17 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     }
     start_daemons(&cluster.etcd_members)?;
     if is_marked {
-        mark_restored(&cluster.controllers[0]).await?;
+        // etcd may have no leader yet.
+        retry_until_ok(async || cluster.controllers[0].run_other_verb("mark-restored").await).await?;
     }
     start_daemons(&cluster.controllers)?;
     if variant == OldNodesReturnFirst {
         start_daemons(old_nodes.iter().copied())?;
         sleep(Duration::from_secs(12)).await;
     }
-    start_daemons(restarted_nodes.iter().copied())?;
+    let (late_nodes, early_nodes) =
+        restarted_nodes.split_at(if variant == SomeNodesStayDown { restarted_nodes.len() } else { 0 });
+    start_daemons(early_nodes.iter().copied())?;
     api.poll("/v1/cluster", "a reported rollback", |summary| !summary["store_rollback"].is_null()).await?;
     if variant == NodesKeepRunning {
         load.wait_for_progress(RECOVERY_TIMEOUT).await.context("I/O stopped beside a restored store")?;
@@ -91,6 +98,8 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     sleep(Duration::from_secs(3)).await;
     report::log(get_text(&api.get("/v1/cluster").await?["store_rollback"]));
     api.post("/v1/recover-store", json!({"accept_rollback": true})).await?;
+    sleep(Duration::from_secs(late_nodes.len() as u64)).await;
+    start_daemons(late_nodes.iter().copied())?;
 
     for (path, expected) in changed_paths.iter().zip(&expected_records) {
         let actual = api.get(path).await?;
@@ -107,18 +116,6 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
         load.delete_volume(api, &devices).await?;
     }
     Ok(())
-}
-
-async fn mark_restored(controller: &Daemon) -> Result<()> {
-    let deadline = Instant::now() + RECOVERY_TIMEOUT;
-    // etcd may have no leader yet.
-    loop {
-        match controller.run_other_verb("mark-restored").await {
-            Err(error) if Instant::now() < deadline => report::log(format!("{error:#}")),
-            result => return result,
-        }
-        sleep(Duration::from_millis(500)).await;
-    }
 }
 
 /// Returns the parts of a volume's record that hosts depend on.
