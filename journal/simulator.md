@@ -95,3 +95,9 @@ seeds had not found it.
 | The receiver ends its gaps at the size in its record | The target may have heard of a larger size, and written there, first. The receiver would then lack those writes. Rejected |
 | The target zeroes the blocks through the log | Exact, but the corrupt replica need not be the target's, so it takes a new message. Rejected |
 | The source omits corrupt blocks beyond both its record's size and every write that it has received in this run | **Chosen.** Writes of earlier runs are within the first record of this run. The source still queues their repair, for a later growth |
+
+## A missing file beside a restarted replica
+
+The independent check removed a replica file while both nodes of a two-replica volume were down. The volume waited,
+although an empty disk would have healed. The wait stays. Recreating the replica as empty would discard its log and its
+state, which may be the last copy of some writes, when the file has only been moved or is not mounted yet.

@@ -3,6 +3,7 @@
 use voldrain_api::{NodeState, Role};
 use voldrain_history::Operation;
 use voldrain_sim::{Failure, VolumeShape, World};
+use voldrain_storage::FileSystem;
 
 use crate::script::*;
 
@@ -216,6 +217,38 @@ fn a_volume_names_only_the_failed_replica_that_it_must_compare() {
             "{message}"
         );
         Ok(())
+    });
+}
+
+#[test]
+fn an_override_from_the_intact_replica_heals_beside_a_failed_one() {
+    check_volume_script(&[0, 1], |world| {
+        restart_with_corrupt_header(world)?;
+        world.uncordon(&[2, 3, 4, 5])?;
+        world.recover_volume(1)?;
+        world.wait_for_healthy_volumes()
+    });
+}
+
+#[test]
+fn a_volume_heals_when_its_missing_replica_file_is_put_back() {
+    check_volume_script(&[0, 1], |world| {
+        (0..8).try_for_each(|_| write_blocks(world, 0..BLOCK_COUNT))?;
+        world.drain(&[2, 3, 4, 5], false)?;
+        let mut moved_file = None;
+        world.damage_disk(0, |disk| {
+            let name =
+                disk.list_files().unwrap().into_iter().find(|name| name.starts_with("replica-")).unwrap();
+            disk.rename_file(&name, "moved").unwrap();
+            moved_file = Some(name);
+        });
+        (0..2).for_each(|node| world.kill_node(node));
+        (0..2).for_each(|node| world.start_node(node));
+        check_stall(world, 0, Operation::Read)?;
+        world.damage_disk(0, |disk| disk.rename_file("moved", &moved_file.unwrap()).unwrap());
+        world.kill_node(0);
+        world.start_node(0);
+        world.wait_for_healthy_volumes()
     });
 }
 
