@@ -14,6 +14,8 @@ use crate::{HostRecord, NodeRecord, Reconciler, RecordKey, StoredVolume};
 impl Reconciler {
     /// Registers the nodes that joined after the backup, whether they are running or not.
     pub(crate) fn adopt_nodes(&mut self, peers: BTreeMap<NodeId, Peer>, reports: &[Hello]) {
+        // A lost transaction may have been an earlier recovery, which skipped as many identifiers as this one.
+        self.cluster.last_node = peers.keys().copied().fold(self.cluster.last_node, NodeId::max);
         // Of two peers with one name, the higher identifier is the later registration.
         for Peer { id, name, run, shard_count, replication_endpoint, nvme_endpoint, .. } in
             peers.into_values().rev()
@@ -118,8 +120,14 @@ impl Reconciler {
             }
         }
         for attachment in &record.attachments {
-            let host = &mut self.hosts.get_mut(&attachment.host).expect("checked above").record;
-            host.last_nsid = host.last_nsid.max(attachment.nsid);
+            let host = self.hosts.get_mut(&attachment.host).expect("checked above");
+            host.record.last_nsid = host.record.last_nsid.max(attachment.nsid);
+            // The identifier was reused, so the other volume was detached after the backup.
+            if let Some(&other) = host.namespaces.get(&attachment.nsid) {
+                self.update_volume(other, Priority::Urgent, |record| {
+                    record.attachments.retain(|other_attachment| other_attachment != attachment)
+                });
+            }
         }
         self.insert_volume(Volume::new(StoredVolume::new(record)));
         true

@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use voldrain_api::limits::MAX_HOST_COUNT;
@@ -115,6 +116,14 @@ fn deletion_makes_room_at_the_host_limit() {
     model.apply(vec![spec]).unwrap();
 }
 
+fn recover_from_backup(model: &mut Model, backup: BTreeMap<RecordKey, Vec<u8>>) {
+    model.store = backup;
+    model.restart_controller();
+    model.run_for(Duration::from_secs(1));
+    let request = api::RecoverStoreRequest { accept_rollback: true, assume_current: false };
+    model.execute(Command::RecoverStore(request)).unwrap();
+}
+
 #[test]
 fn store_recovery_adopts_a_host_that_was_deleted_and_attached_again() {
     let mut model = create_detached_host();
@@ -123,11 +132,7 @@ fn store_recovery_adopts_a_host_that_was_deleted_and_attached_again() {
     model.execute(build_deletion(0, true)).unwrap();
     model.execute(build_attach()).unwrap();
     let expected = model.get_volume().attachments;
-    model.store = backup;
-    model.restart_controller();
-    model.run_for(Duration::from_secs(1));
-    let request = api::RecoverStoreRequest { accept_rollback: true, assume_current: false };
-    model.execute(Command::RecoverStore(request)).unwrap();
+    recover_from_backup(&mut model, backup);
     model.restart_controller();
     assert_eq!(model.get_volume().attachments, expected);
     let hosts = Vec::from_iter(list_hosts(&model).into_iter().map(|host| (host.host_nqn, host.has_secret)));
@@ -142,4 +147,23 @@ fn removing_the_secret_of_an_unknown_host_registers_nothing() {
         matches!(model.execute(Command::SetHostSecret(request)), Ok(Reply::Host(host)) if !host.has_secret)
     );
     assert_eq!(list_hosts(&model), []);
+}
+
+#[test]
+fn store_recovery_gives_a_reused_namespace_identifier_to_the_reported_volume() {
+    let mut model = Model::new(3, 3);
+    let unattached = VolumeSpec { hosts: Vec::new(), ..build_spec("volume", &[]) };
+    model.create_volumes(vec![unattached, build_spec("former", &[])]);
+    // The host's identifiers wrap around with its next attach.
+    let bytes = model.store.get_mut(&RecordKey::Host(HostId(1))).unwrap();
+    let Ok(Record::Host(host)) = Record::decode(bytes) else { panic!("the host's record is invalid") };
+    *bytes = Record::Host(HostRecord { last_nsid: 1 << 16, ..host }).encode();
+    model.restart_controller();
+    model.wait_until_healthy();
+    let backup = model.store.clone();
+    let request = api::DetachRequest { host_nqn: get_host_nqn(0), force: false };
+    model.execute(Command::Detach { volume: "former".into(), request }).unwrap();
+    model.execute(build_attach()).unwrap();
+    recover_from_backup(&mut model, backup);
+    assert_eq!((model.get_volume().attachments[0].nsid, list_hosts(&model)[0].volume_count), (1, 1));
 }

@@ -324,3 +324,22 @@ fn node_with_a_target_is_draining_after_an_interrupted_recovery() {
     assert!(model.core.get_summary().store_rollback.unwrap().contains("interrupted"));
     assert_eq!((model.get_node(0).state, model.count_unavailable()), (NodeState::Draining, 300));
 }
+
+#[test]
+fn second_recovery_from_one_backup_reuses_no_node_identifier() {
+    let mut model = create_cluster(3);
+    let backup = model.store.clone();
+    model.cordon(&[0], "later");
+    model.run_for(Duration::from_secs(1));
+    for index in [3, 4] {
+        model.store = backup.clone();
+        model.restart_controller();
+        model.run_for(Duration::from_secs(1));
+        model.execute(build_recovery(true)).unwrap();
+        model.nodes.push(ModelNode::default());
+        model.nodes[index].name = get_name(index);
+        model.start_node(index);
+        model.run_for(Duration::from_secs(1));
+        assert_eq!(model.core.get_summary().node_count, index as u64 + 1);
+    }
+}
