@@ -85,3 +85,14 @@ comparison ignores roles.
 The independent check (seed 307, at c2b44bc) found a volume that waited after a recovery until an operator would act. No data was wrong. A node's disk had been full, so its store removed the file of a replaced replica and could not log the deletion. After a restart the replica existed again, as failed. It was newer than a backup, so the node kept it, and at the next restore the volume adopted it. The comparison of all members then waited for a replica that could never answer.
 
 Not adopting any failed replica was rejected: after a failed sync it may be one of the two that hold the latest writes, and a restart can bring it back. A replica whose file is gone is the same as an empty disk, so the node now neither reports nor keeps it.
+
+## What random commands found
+
+`random_commands.rs` runs the deleting and overriding commands between faults and restores, and loads the store after
+every commit. The simulator issues too few of those commands to reach these cases.
+
+| Finding | Outcome |
+|---|---|
+| A namespace identifier that was reused after the backup dropped out of the host's index | The adopted volume takes it, and the other volume is detached |
+| Two recoveries from one backup skip to the same node identifier, so a new node replaced an adopted one | The counter continues after the highest adopted identifier |
+| Seed 20,822, the only failure in seeds 5,000 to 34,999: `--assume-current` on a backup, then `delete node`, and the rollback is detected before that deletion commits. The recovery adopts a later node of that name, and the store holds both records until the deletion follows in the same recovery | Open. The adopted node must be written before the volumes and the deletion after them. A leader that fails between the two leaves a node record that no name reaches |
