@@ -7,6 +7,7 @@ mod daemon;
 mod disk;
 mod faults;
 mod history;
+mod interfaces;
 mod load;
 mod network;
 mod nvme;
@@ -40,12 +41,15 @@ enum Command {
     Run {
         #[command(flatten)]
         options: RunOptions,
-        /// The number of concurrent clusters, with consecutive seeds
+        /// The number of concurrent clusters, with consecutive seeds. With 0, only the interfaces are checked
         #[arg(long, default_value_t = 4)]
         clusters: u64,
         /// Set for the process that runs one of the clusters, inside its namespaces
         #[arg(long, hide = true)]
         cluster_seed: Option<u64>,
+        /// Set for the process that checks the interfaces, inside its namespaces
+        #[arg(long, hide = true)]
+        interfaces: bool,
     },
     /// Check an existing cluster while something else injects faults. Creates volumes and drains nodes
     Observe {
@@ -65,30 +69,35 @@ enum Command {
     CheckSoak { samples_file: PathBuf },
 }
 
+fn get_interface_directory(options: &RunOptions) -> PathBuf {
+    options.output_dir.join(format!("interfaces-{}", options.seed))
+}
+
 /// Runs each cluster as the first process of new namespaces, so its daemons, mounts and firewall
 /// rules end with it and never affect the machine.
 fn run_clusters(options: &RunOptions, cluster_count: u64) -> Result<Report> {
     ensure!(rustix::process::geteuid().is_root(), "`run` needs root to create namespaces and set group IDs");
     let mut children = Vec::new();
-    for seed in options.seed..options.seed + cluster_count {
-        let directory = options.get_seed_directory(seed);
+    let seeds = options.seed..options.seed + cluster_count;
+    let clusters = seeds.map(|seed| (options.get_seed_directory(seed), format!("--cluster-seed={seed}")));
+    for (directory, flag) in clusters.chain([(get_interface_directory(options), "--interfaces".to_owned())]) {
         fs::create_dir_all(&options.output_dir)?;
         fs::create_dir(&directory).with_context(|| format!("cannot create {directory:?}"))?;
         let mut command = std::process::Command::new("unshare");
         command.args(["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]);
         command.arg(std::env::current_exe()?).args(std::env::args_os().skip(1));
-        command.arg(format!("--cluster-seed={seed}"));
+        command.arg(flag);
         let log_file = directory.join("audit.log");
         command.stdout(Stdio::piped()).stderr(File::create(&log_file)?);
-        children.push((seed, log_file, command.spawn().context("cannot run unshare")?));
+        children.push((directory, log_file, command.spawn().context("cannot run unshare")?));
     }
     let mut total = Report::default();
-    for (seed, log_file, child) in children {
+    for (directory, log_file, child) in children {
         let report = serde_json::from_slice(&child.wait_with_output()?.stdout).unwrap_or_else(|_| Report {
             violations: vec![format!("the check ended without a report: see {log_file:?}")],
             ..Report::default()
         });
-        total.merge(report, seed);
+        total.merge(report, &directory.file_name().unwrap_or_default().to_string_lossy());
     }
     Ok(total)
 }
@@ -104,7 +113,11 @@ fn run_check(check: impl Future<Output = Result<()>>) -> Result<Report> {
 
 fn main() -> Result<ExitCode> {
     let report = match Command::parse() {
-        Command::Run { options, clusters, cluster_seed: None } => run_clusters(&options, clusters)?,
+        Command::Run { options, interfaces: true, .. } => {
+            ensure!(std::process::id() == 1, "--interfaces changes mounts and addresses: omit it");
+            run_check(interfaces::check_interfaces(&options.binary, &get_interface_directory(&options)))?
+        }
+        Command::Run { options, clusters, cluster_seed: None, .. } => run_clusters(&options, clusters)?,
         Command::Run { options, cluster_seed: Some(seed), .. } => {
             ensure!(std::process::id() == 1, "--cluster-seed changes mounts and firewall rules: omit it");
             run_check(scenario::check_local_cluster(&options, seed))?

@@ -16,14 +16,14 @@ pub struct Report {
 }
 
 impl Report {
-    pub fn merge(&mut self, other: Report, seed: u64) {
+    pub fn merge(&mut self, other: Report, source: &str) {
         for (name, count) in other.counts {
             *self.counts.entry(name).or_default() += count;
         }
         for (name, value) in other.maxima {
             self.raise_maximum(name, value);
         }
-        self.violations.extend(other.violations.iter().map(|violation| format!("seed {seed}: {violation}")));
+        self.violations.extend(other.violations.iter().map(|violation| format!("{source}: {violation}")));
     }
 
     fn raise_maximum(&mut self, name: String, value: u64) {

@@ -18,7 +18,7 @@ fn promises_hold_under_seeded_faults() {
     let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success(), "{stdout}{stderr}\nlogs are in {:?}", output_directory.keep());
     let report: serde_json::Value = serde_json::from_str(&stdout).unwrap();
-    for name in ["faults", "reads", "writes", "label_checks", "replica_comparisons"] {
+    for name in ["interface_scenarios", "faults", "reads", "writes", "label_checks", "replica_comparisons"] {
         assert!(report["counts"][name].as_u64() > Some(0), "no {name} in {report}");
     }
 }

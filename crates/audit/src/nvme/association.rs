@@ -45,11 +45,11 @@ pub struct Association {
     ana_log_length: usize,
 }
 
-fn build_command(opcode: u8, nsid: u32, dwords: [u32; 3], read_length: usize) -> Command {
+pub fn build_command(opcode: u8, nsid: u32, dwords: [u32; 3], read_length: usize) -> Command {
     Command { opcode, nsid, dwords, read_length, ..Command::default() }
 }
 
-fn build_connect_command(config: &HostConfig, queue_id: u32, depth: u32, controller_id: u16) -> Command {
+pub fn build_connect_command(config: &HostConfig, queue_id: u32, depth: u32, controller_id: u16) -> Command {
     let mut data = vec![0; 1024];
     data[0] = config.index as u8 + 1;
     data[16..18].copy_from_slice(&controller_id.to_le_bytes());

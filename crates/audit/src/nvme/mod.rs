@@ -4,8 +4,9 @@ mod association;
 mod host;
 mod queue;
 
+pub use association::{Association, OwnedQueue, build_command, build_connect_command};
 pub use host::{Host, HostConfig};
-pub use queue::Command;
+pub use queue::{Command, Queue};
 
 fn read_u16(bytes: &[u8], offset: usize) -> u16 {
     u16::from_le_bytes([bytes[offset], bytes[offset + 1]])
