@@ -5,9 +5,9 @@
 //! each result until the controller has recorded it.
 
 use std::collections::{HashSet, VecDeque};
-use std::fs::{File, TryLockError};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -26,25 +26,17 @@ const CONTROLLER_OUTAGE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// How long a rollout makes no progress before the runner prints what it waits for.
 const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Excludes this user's other runners of the rollout on this machine, until the result is dropped.
-pub async fn lock_rollout(client: &Client, label: &str) -> Result<File> {
+/// Excludes other runners of the rollout on this machine, until the result is dropped. The lock is the
+/// name of an abstract socket, which leaves no file behind.
+pub async fn lock_rollout(client: &Client, label: &str) -> Result<UnixDatagram> {
     let mut hasher = DefaultHasher::new();
-    (client.get_cluster().await?.cluster_id, label, rustix::process::getuid().as_raw()).hash(&mut hasher);
-    let path = std::env::temp_dir().join(format!("voldrain-rollout-{:016x}.lock", hasher.finish()));
-    let file = File::options()
-        .append(true)
-        .create(true)
-        .custom_flags(rustix::fs::OFlags::NOFOLLOW.bits() as i32)
-        .open(&path)
-        .with_context(|| format!("cannot open {}", path.display()))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => {
+    (client.get_cluster().await?.cluster_id, label).hash(&mut hasher);
+    let name = format!("voldrain-rollout-{:016x}", hasher.finish());
+    match UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&name)?) {
+        Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
             bail!("another `rollout run` with label {label} is running on this machine")
         }
-        Err(TryLockError::Error(error)) => {
-            Err(error).with_context(|| format!("cannot lock {}", path.display()))
-        }
+        result => result.with_context(|| format!("cannot bind the socket @{name}")),
     }
 }
 
