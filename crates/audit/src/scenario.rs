@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::api::Api;
 use crate::cluster::{Cluster, Layout};
-use crate::faults::{Fault, inject_fault};
+use crate::faults::{Fault, inject_fault, replace_damaged_disk};
 use crate::load::Load;
 use crate::network::{Network, get_address, get_host_number};
 use crate::operator::Operator;
@@ -171,6 +171,7 @@ pub async fn run_fault_episode(fixture: &Fixture, faults: &[Fault], rng: &mut St
     let is_finished = Cell::new(false);
     let inject_faults = async {
         try_join_all(injections).await?;
+        replace_damaged_disk(fixture).await?;
         is_finished.set(true);
         Ok(())
     };

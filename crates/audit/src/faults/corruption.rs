@@ -11,8 +11,10 @@ use rand::prelude::*;
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
+use super::storage::erase_disk;
 use crate::daemon::Daemon;
 use crate::report;
+use crate::scenario::Fixture;
 
 const SUMMARIES_OFFSET: u64 = 4096;
 const LEAVES_OFFSET: u64 = SUMMARIES_OFFSET + 128 * 64;
@@ -125,6 +127,7 @@ pub async fn damage_files(node: &Daemon, rng: &mut StdRng) -> Result<()> {
     }
     if node.is_running() {
         report::add_count("damaged_starts.accepted", 1);
+        node.disk.has_damaged_files.set(true);
         return Ok(());
     }
     report::add_count("damaged_starts.refused", 1);
@@ -136,6 +139,25 @@ pub async fn damage_files(node: &Daemon, rng: &mut StdRng) -> Result<()> {
     }
     node.disk.erase_data().await?;
     node.start()
+}
+
+/// A volume waits if one of its last two required replicas has a damaged file and the other has
+/// restarted (docs/guarantees.md). Applies the remedy that such a volume names, once all faults have ended.
+pub async fn replace_damaged_disk(fixture: &Fixture) -> Result<()> {
+    let Some(node) = fixture.cluster.nodes.iter().find(|node| node.disk.has_damaged_files.take()) else {
+        return Ok(());
+    };
+    if fixture.load.wait_for_progress(START_TIMEOUT).await.is_ok() {
+        return Ok(());
+    }
+    let cause = format!("the storage on {} has failed", node.name);
+    let volumes = fixture.api.list("/v1/volumes?health=unavailable").await?;
+    if volumes.iter().any(|volume| volume["message"].as_str().is_some_and(|message| message.contains(&cause)))
+    {
+        report::add_count("damaged_starts.replaced_later", 1);
+        erase_disk(node, Duration::ZERO).await?;
+    }
+    Ok(())
 }
 
 fn apply_damage(damage: Damage, path: &Path, other_path: &Path, rng: &mut StdRng) -> Result<()> {
