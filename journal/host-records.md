@@ -6,7 +6,7 @@ one, so a fleet whose NQNs change reached the limit of 100,000 and could then at
 
 | Option | Outcome |
 |---|---|
-| Delete the record with the last detach | Rejected. The next attach would get another subsystem NQN, while the client library and the host agent keep the first that they discover. A restarted pod would do that to its host |
+| Delete the record with the last detach | Rejected. The next attach would get another subsystem NQN, and the client library and host agent of 0.1.0 keep the first that they discover, as does `nvme connect`. A restarted pod would do that to its host |
 | Derive the subsystem NQN from the host NQN, and delete with the last detach | Rejected. Namespace identifiers would start again at 1 for a host that may still be connected, and a host with a secret would need its record anyway |
 | Evict an unused record at the limit | Rejected. The record has no time of last use, and adding one changes a released format. The lowest identifier belongs to the longest-lived host, which is the worst one to evict |
 | A command, and a warning at 90% of the limit | Chosen. No format or message changes, and released nodes already handle an NQN that returns with another identifier |
