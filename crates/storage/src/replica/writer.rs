@@ -22,10 +22,6 @@ use crate::error::add_context;
 /// folio visits all its blocks. See journal/storage-write-path.md.
 const MAX_WRITE_BYTES: u64 = 64 << 10;
 
-/// A write of this size is queued on the device at once. A checkpoint's sync would otherwise queue all
-/// that was flushed while the checkpoint ran ahead of the log. See journal/storage-checkpoints.md.
-const MIN_WRITE_THROUGH_BYTES: usize = 256 << 10;
-
 /// The byte ranges of a file that were written since its last sync, in any order.
 pub type DirtyRanges = Vec<Range<u64>>;
 
@@ -241,10 +237,6 @@ impl Writer<'_> {
                 &data[(range.start - offset) as usize..(range.end - offset) as usize],
                 range.start,
             )?;
-        }
-        if data.len() >= MIN_WRITE_THROUGH_BYTES {
-            // The checkpoint writes the range back too, and reports a failure.
-            let _ = self.descriptor.start_writeback(offset..end);
         }
         self.dirty_ranges.push(offset..end);
         self.index.file_length = self.index.file_length.max(end);
