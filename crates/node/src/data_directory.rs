@@ -19,6 +19,7 @@ use crate::config::MAX_SHARD_COUNT;
 const FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE_NAME: &str = "identity.json";
 const REVISION_FILE_NAME: &str = "seen-revision";
+const REVISION_DIGIT_COUNT: usize = 20;
 /// Holds a version byte, an `Inventory` in postcard, and the CRC-32C of both.
 const INVENTORY_FILE_NAME: &str = "inventory";
 const INVENTORY_VERSION: u8 = 1;
@@ -77,10 +78,15 @@ impl DataDirectory {
         let revision_path = path.join(REVISION_FILE_NAME);
         let revision_file = File::options().write(true).create(true).truncate(false).open(&revision_path)?;
         locked_directory.sync_all()?;
-        // A power loss during the first write leaves the file empty or filled with zero bytes.
-        let initial_revision = match fs::read_to_string(&revision_path)?.trim_matches(['\0', '\n']) {
-            "" => StoreRevision(0),
-            text => StoreRevision(text.parse().context(format!("{REVISION_FILE_NAME} is corrupt"))?),
+        let initial_revision = match decode_revision(&fs::read(&revision_path)?) {
+            Some(revision) => revision,
+            // A wrong revision would stop the cluster as a store rollback. Without one, the node counts as
+            // one with an old disk.
+            None => {
+                tracing::warn!(path = %revision_path.display(), "discarding a corrupt file, which the next snapshot replaces");
+                revision_file.set_len(0)?;
+                StoreRevision(0)
+            }
         };
         Ok(Self { path: path.to_owned(), identity, revision_file, initial_revision, locked_directory })
     }
@@ -141,12 +147,32 @@ impl DataDirectory {
 
     /// Overwrites part of one sector, which is atomic and needs no file system journal commit.
     pub fn write_revision(&self, revision: StoreRevision) -> std::io::Result<()> {
-        self.revision_file.write_all_at(format!("{:020}\n", revision.0).as_bytes(), 0)
+        self.revision_file.write_all_at(&encode_revision(revision), 0)
     }
 
     pub fn sync_revision(&self) -> std::io::Result<()> {
         self.revision_file.sync_data()
     }
+}
+
+/// Returns a line of `REVISION_DIGIT_COUNT` digits, and then its CRC-32C with one byte for each bit. Those
+/// bytes are NUL or newline, which release 0.1.0 skips, so that it still starts after a downgrade.
+fn encode_revision(revision: StoreRevision) -> Vec<u8> {
+    let mut bytes = format!("{:0REVISION_DIGIT_COUNT$}\n", revision.0).into_bytes();
+    let checksum = crc_fast::crc32_iscsi(&bytes);
+    bytes.extend((0..u32::BITS).map(|bit| if checksum >> bit & 1 == 1 { b'\n' } else { 0 }));
+    bytes
+}
+
+/// Returns `None` if `bytes` is corrupt. Release 0.1.0 wrote the line without a checksum.
+fn decode_revision(bytes: &[u8]) -> Option<StoreRevision> {
+    // A power loss during the first write leaves the file empty or filled with zero bytes.
+    if bytes.iter().all(|byte| *byte == 0) {
+        return Some(StoreRevision(0));
+    }
+    let revision = StoreRevision(str::from_utf8(bytes.get(..REVISION_DIGIT_COUNT)?).ok()?.parse().ok()?);
+    let expected = encode_revision(revision);
+    (bytes == expected || bytes == &expected[..=REVISION_DIGIT_COUNT]).then_some(revision)
 }
 
 fn parse_identity(text: &str) -> Result<Identity> {
@@ -219,6 +245,44 @@ mod tests {
         assert_eq!(directory.get_initial_cluster(), Some(cluster));
         assert_eq!(directory.get_initial_revision(), StoreRevision(42));
         assert_eq!(directory.get_shard_count(), 3);
+    }
+
+    fn open_with_revision_file(root: &Path, contents: &[u8]) -> StoreRevision {
+        fs::write(root.join(REVISION_FILE_NAME), contents).unwrap();
+        DataDirectory::open(root, "a", None).unwrap().get_initial_revision()
+    }
+
+    #[test]
+    fn revision_with_any_flipped_bit_is_ignored() {
+        let root = create_directory();
+        DataDirectory::open(root.path(), "a", None).unwrap().write_revision(StoreRevision(973)).unwrap();
+        let intact = fs::read(root.path().join(REVISION_FILE_NAME)).unwrap();
+        for bit in 0..intact.len() * 8 {
+            let mut bytes = intact.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(decode_revision(&bytes), None, "bit {bit}");
+        }
+        let changed = [b"1", &intact[1..]].concat();
+        assert_eq!(open_with_revision_file(root.path(), &changed), StoreRevision(0));
+    }
+
+    #[test]
+    fn corrupt_revision_file_of_any_length_is_replaced() {
+        let root = create_directory();
+        fs::write(root.path().join(REVISION_FILE_NAME), [b'x'; 100]).unwrap();
+        DataDirectory::open(root.path(), "a", None).unwrap().write_revision(StoreRevision(7)).unwrap();
+        assert_eq!(
+            DataDirectory::open(root.path(), "a", None).unwrap().get_initial_revision(),
+            StoreRevision(7)
+        );
+    }
+
+    #[test]
+    fn revision_file_is_compatible_with_release_0_1_0() {
+        let revision = StoreRevision(973);
+        assert_eq!(open_with_revision_file(create_directory().path(), b"00000000000000000973\n"), revision);
+        let text = String::from_utf8(encode_revision(revision)).unwrap();
+        assert_eq!(text.trim_matches(['\0', '\n']).parse(), Ok(revision.0));
     }
 
     #[test]
