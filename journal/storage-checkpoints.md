@@ -19,7 +19,7 @@ Design 2 assumed that the amount of data bounds a checkpoint. On a contended dis
 
 Step size by itself, in design 2, as p99 of three runs: 3.2, 1,449 and 3,783 ms with 256 KiB; 8.1, 731 and 2,550 ms with 1 MiB; 397, 1,342 and 2,507 ms with unpaced writeback. The bad runs with small steps are what led to design 3.
 
-Flushes are sliced in the same way, so a writer that outruns them waits for one job of 2 MiB.
+Flushes are sliced in the same way, so a writer that outruns them waits for one job, then of 2 MiB and now of 512 KiB.
 
 ## The sync is not paced
 
@@ -31,6 +31,55 @@ Flushes continue during a checkpoint, and its `fdatasync` writes their pages too
 | Start the writeback of writes of 256 KiB or more when they are flushed (998c871, removed by 5cb3bd3) | Measured only on a disk that other work kept busy: 74, 173 and 66 writes of 1 MiB a second against 153, 172 and 55, with no consistent change of the tail |
 | Hold flushes until the syncs end | Not built: the changes would have to wait in memory, up to 256 MiB a shard |
 | Sync only the old ranges, with `sync_file_range` and a small synced write | Not built: Linux does not promise that this persists their extents |
+
+## The apparent regression of 1 MiB writes
+
+**Problem.** Three runs of 2 s gave 305 to 322 MB/s at e3e9869 and 265 to 298 MB/s at d2cb3b6. The suspects were the sizes of flushes, file writes and checkpoint steps, and log writes on the shard's thread.
+
+All runs below are on an idle 32-core VM, with three nodes pinned to one core each and one ext4 disk. One build of 0138188 took each value from the environment.
+
+**First series, in a fixed order**: four runs of 3 s, each after 3 s of 4 KiB writes.
+
+| Variant, in the order of the runs | 1 MiB writes, MB/s | 4 KiB writes a second, thousands |
+|---|---|---|
+| e3e9869 | 285, 304, 275, 263 | 29, 35, 31, 31 |
+| Unchanged | 252, 226, 242, 247 | 37, 31, 38, 33 |
+| File writes not split at 64 KiB | 290, 252, 250, 263 | 38, 35, 39, 30 |
+| Flushes of 2 MiB | 300, 314, 276, 254 | 30, 28, 29, 35 |
+| Checkpoint steps of 1 MiB | 357, 280, 252, 306 | 38, 38, 34, 37 |
+| A forced checkpoint runs 1 step at a time | 319, 267, 219, 280 | 38, 26, 29, 38 |
+| The same with 16 | 343, 282, 246, 290 | 37, 21, 27, 35 |
+| Writes of 256 KiB or more start their writeback at the flush | 341, 284, 200, 252 | 36, 35, 31, 35 |
+| The same, and the flush waits for it | 344, 273, 203, 327 | 36, 35, 31, 35 |
+| Log writes on a worker thread | 318, 251, 237, 272 | 40, 35, 32, 35 |
+| All sizes as at e3e9869 | 310, 275, 241, 249 | 38, 35, 29, 30 |
+
+Nearly every variant beat the unchanged build, opposite ones included (1 step and 16). That points at the order of the runs and at the disk, not at a setting.
+
+**Second series, shuffled**: six runs of 4 s. The last two columns are the `contended` shape.
+
+| Variant | 1 MiB writes, MB/s (median) | Their p99, ms | Depth-1 writer beside them, p99, ms | All three writers, MB/s |
+|---|---|---|---|---|
+| e3e9869 | 299 to 337 (316) | 44 to 93 | 48 to 67 | 289 to 358 |
+| Unchanged | 284 to 390 (320) | 41 to 106 | 10 to 14 | 240 to 293 |
+| Flushes of 2 MiB | 270 to 367 (305) | 67 to 119 | 10 to 13 | 231 to 278 |
+| Checkpoint steps of 1 MiB | 271 to 350 (293) | 69 to 98 | 14 to 18 | 233 to 321 |
+| Writeback starts at the flush | 265 to 354 (321) | 37 to 51 | 8.4 to 13 | 243 to 314 |
+| The same, and the flush waits for it | 292 to 372 (334) | 35 to 46 | 8.1 to 11 | 259 to 325 |
+
+With the order shuffled there is no regression, and the old sizes gain nothing. One build varies by more than the reported difference. This series has no 4 KiB writes before it, so it does not exclude a loss in a short run that follows them.
+
+**Writeback at the flush, again (220c7e3, removed by 6f70a10).** It halved the p99 above, so it was committed and compared with its parent in four alternating pairs.
+
+| Load | Without | With |
+|---|---|---|
+| 1 MiB writes for 2 s after 4 KiB writes, MB/s | 288, 257, 283, 287 | 254, 224, 234, 247 |
+| Their p99, ms | 55, 76, 114, 73 | 69, 73, 92, 103 |
+| One store, 1 MiB writes over 150 replicas, MiB/s | 892, 825, 730, 794 | 837, 946, 871, 781 |
+| The same over one 8 MiB replica, MiB/s | 1,277, 1,292, 969, 902 | 971, 893, 1,243, 941 |
+| One store, 800 writes of 256 KiB a second, p99, ms | 4.0, 5.6, 4.7, 5.9 | 3.1, 3.3, 3.7, 4.4 |
+
+The short burst lost 12 to 17% in every pair and its tail did not improve. A likely reason is that a burst can otherwise leave up to half a log of file writes for later. The gain is therefore not free, and the change was removed. Starting the writeback only while a checkpoint runs might keep both, and has not been tried.
 
 ## Removing segments
 
