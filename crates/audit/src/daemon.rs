@@ -1,6 +1,6 @@
 //! One process of a local cluster, with its own address, group ID and file system.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -31,6 +31,8 @@ pub struct Daemon {
     pub program: RefCell<PathBuf>,
     arguments: String,
     pub log_file: PathBuf,
+    /// The length of the log when the daemon started on damaged files, until the end of that episode.
+    pub damaged_start_offset: Cell<Option<usize>>,
     process: RefCell<Option<Child>>,
 }
 
@@ -46,6 +48,7 @@ impl Daemon {
         Self {
             arguments: format!("{arguments} --name {name} --data-dir {}", disk.get_data_directory()),
             log_file: log_directory.join(format!("{name}.log")),
+            damaged_start_offset: Cell::new(None),
             name,
             number,
             disk,
@@ -53,6 +56,10 @@ impl Daemon {
             program: RefCell::new(program.to_owned()),
             process: RefCell::new(None),
         }
+    }
+
+    pub fn read_log_from(&self, offset: usize) -> Result<String> {
+        Ok(String::from_utf8_lossy(&fs::read(&self.log_file)?[offset..]).into_owned())
     }
 
     pub fn get_pid(&self) -> Option<u32> {

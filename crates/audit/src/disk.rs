@@ -1,6 +1,5 @@
 //! A daemon's private file system: tmpfs, or ext4 on a loop device, which can lose unsynced writes.
 
-use std::cell::Cell;
 use std::fs::{self, File};
 use std::path::PathBuf;
 
@@ -13,14 +12,12 @@ const SIZE: u64 = 4 << 30;
 
 pub struct Disk {
     pub mount_point: String,
-    /// Set from `damage_files` until the end of its episode.
-    pub has_damaged_files: Cell<bool>,
     is_ext4: bool,
 }
 
 impl Disk {
     pub fn new(mount_point: String, is_ext4: bool) -> Self {
-        Self { mount_point, has_damaged_files: Cell::new(false), is_ext4 }
+        Self { mount_point, is_ext4 }
     }
 
     pub async fn create(&self) -> Result<()> {

@@ -127,11 +127,11 @@ pub async fn damage_files(node: &Daemon, rng: &mut StdRng) -> Result<()> {
     }
     if node.is_running() {
         report::add_count("damaged_starts.accepted", 1);
-        node.disk.has_damaged_files.set(true);
+        node.damaged_start_offset.set(Some(log_length));
         return Ok(());
     }
     report::add_count("damaged_starts.refused", 1);
-    let output = String::from_utf8_lossy(&fs::read(&node.log_file)?[log_length..]).into_owned();
+    let output = node.read_log_from(log_length)?;
     let last_lines: Vec<_> = output.lines().rev().take(5).collect();
     if output.contains("panicked") || !last_lines.iter().any(|line| line.contains(&data_directory)) {
         let message = format!("{} exited after {damage:?} of {:?} with: {output}", node.name, files.first());
@@ -141,19 +141,34 @@ pub async fn damage_files(node: &Daemon, rng: &mut StdRng) -> Result<()> {
     node.start()
 }
 
-/// A volume waits if one of its last two required replicas has a damaged file and the other has
-/// restarted (docs/guarantees.md). Applies the remedy that such a volume names, once all faults have ended.
+/// Once all faults have ended, empties the data directory of a node that started on damaged files, in
+/// the two cases that are documented to need an operator:
+///
+/// - Its identity names another cluster, so the controller refuses it.
+/// - A volume waits for its failed replica, because the only other required one has restarted.
 pub async fn replace_damaged_disk(fixture: &Fixture) -> Result<()> {
-    let Some(node) = fixture.cluster.nodes.iter().find(|node| node.disk.has_damaged_files.take()) else {
+    let mut nodes = fixture.cluster.nodes.iter();
+    let Some((node, log_offset)) = nodes.find_map(|node| Some((node, node.damaged_start_offset.take()?)))
+    else {
         return Ok(());
     };
-    if fixture.load.wait_for_progress(START_TIMEOUT).await.is_ok() {
-        return Ok(());
-    }
-    let cause = format!("the storage on {} has failed", node.name);
-    let volumes = fixture.api.list("/v1/volumes?health=unavailable").await?;
-    if volumes.iter().any(|volume| volume["message"].as_str().is_some_and(|message| message.contains(&cause)))
+    let is_refused = || anyhow::Ok(node.read_log_from(log_offset)?.contains("refused: the data directory"));
+    let deadline = Instant::now() + START_TIMEOUT;
+    while node.fetch_metric("voldrain_node_controller_connected").await? == 0.0
+        && !is_refused()?
+        && Instant::now() < deadline
     {
+        sleep(Duration::from_millis(100)).await;
+    }
+    let is_awaited = async || {
+        if fixture.load.wait_for_progress(START_TIMEOUT).await.is_ok() {
+            return anyhow::Ok(false);
+        }
+        let cause = format!("the storage on {} has failed", node.name);
+        let volumes = fixture.api.list("/v1/volumes?health=unavailable").await?;
+        Ok(volumes.iter().any(|volume| volume["message"].to_string().contains(&cause)))
+    };
+    if is_refused()? || is_awaited().await? {
         report::add_count("damaged_starts.replaced_later", 1);
         erase_disk(node, Duration::ZERO).await?;
     }
