@@ -95,4 +95,4 @@ every commit. The simulator issues too few of those commands to reach these case
 |---|---|
 | A namespace identifier that was reused after the backup dropped out of the host's index | The adopted volume takes it, and the other volume is detached |
 | Two recoveries from one backup skip to the same node identifier, so a new node replaced an adopted one | The counter continues after the highest adopted identifier |
-| Seed 20,822, the only failure in seeds 5,000 to 34,999: `--assume-current` on a backup, then `delete node`, and the rollback is detected before that deletion commits. The recovery adopts a later node of that name, and the store holds both records until the deletion follows in the same recovery | Open. The adopted node must be written before the volumes and the deletion after them. A leader that fails between the two leaves a node record that no name reaches |
+| Seed 20,822, the only failure in seeds 5,000 to 34,999: `--assume-current` on a backup, then `delete node`, and the rollback is detected before that deletion commits. The recovery adopts a later node of that name, and the store holds both records until the deletion follows in the same recovery | No order of the writes works, because the adopted node must precede the volumes and the deletion must follow them. The command had failed anyway, so the recovery undoes the deletion |

@@ -16,9 +16,14 @@ impl Reconciler {
     pub(crate) fn adopt_nodes(&mut self, peers: BTreeMap<NodeId, Peer>, reports: &[Hello]) {
         // A lost transaction may have been an earlier recovery, which skipped as many identifiers as this one.
         self.cluster.last_node = peers.keys().copied().fold(self.cluster.last_node, NodeId::max);
+        // The rollback failed these deletions. The store still has the nodes, so no other may take their names.
+        let undeleted_peers = self.list_pending_node_deletions().into_iter().filter_map(|key| match key {
+            RecordKey::Node(id) => self.publisher.get_peer(id).cloned(),
+            _ => None,
+        });
         // Of two peers with one name, the higher identifier is the later registration.
         for Peer { id, name, run, shard_count, replication_endpoint, nvme_endpoint, .. } in
-            peers.into_values().rev()
+            Vec::from_iter(undeleted_peers.chain(peers.into_values().rev()))
         {
             if !self.nodes.contains_key(&id) && !self.node_names.contains_key(&name) {
                 let defaults = NodeRecord::default();

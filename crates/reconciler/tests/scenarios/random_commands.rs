@@ -152,3 +152,8 @@ fn run_seed(seed: u64) {
 fn store_and_views_stay_consistent_under_random_commands() {
     crate::random_faults::run_seeds(run_seed);
 }
+
+#[test]
+fn recovery_adopts_no_namesake_of_a_node_whose_deletion_is_uncommitted() {
+    run_seed(20_822);
+}
