@@ -9,7 +9,7 @@ use crate::api::get_items;
 /// Each refusal has its exit code, names its cause on stderr, and changes nothing.
 pub async fn check_exit_codes(cluster: &mut LocalCluster) -> Result<()> {
     cluster.start("--nodes 3").await?;
-    cluster.create_volumes(1, json!({"hosts": [HOST_NQN]})).await?;
+    cluster.create_volumes(1, json!({"target_node": "node-1", "hosts": [HOST_NQN]})).await?;
     cluster
         .write_file("unknown-key.yaml", "volumes: [{name: a, size: 4KiB}, {name: b, size: 4KiB, sise: 1}]")?;
     cluster.write_file("shrink.yaml", "volumes: [{name: a, size: 4KiB}, {name: volume-0, size: 4KiB}]")?;
@@ -139,6 +139,7 @@ pub async fn check_dry_runs(cluster: &mut LocalCluster) -> Result<()> {
     let snapshot = cluster.take_snapshot().await?;
 
     let plan = cluster.query("drain node-0 node-1 --label x --retire --dry-run").await?;
+    cluster.expect_unchanged(&snapshot).await?;
     expect_equal("the drain's destinations", list_field(&plan["moves"], "to"), json!(vec!["node-2"; 6]))?;
     expect_equal("the drain's delta count", get_items(&plan["delta_volumes"]).len(), 6)?;
     let plan = cluster.query("rebalance --dry-run").await?;

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::api::{Api, get_items, get_text};
 
-/// Holds a link named `voldrain` and the directory of each scenario.
+/// Holds the executable and the directory of each scenario.
 pub const ROOT_DIRECTORY: &str = "/dev/shm";
 pub const HOST_NQN: &str = "nqn.2014-08.org.example:host-1";
 pub const RESTART_COMMAND: &str =
@@ -84,9 +84,18 @@ impl LocalCluster {
         command.args(["-e", "-o", "pipefail", "-c", script]).current_dir(&self.directory);
         command.env("PATH", format!("{ROOT_DIRECTORY}:{}", std::env::var("PATH").unwrap_or_default()));
         command.env("VOLDRAIN_CONFIG", self.directory.join("cluster/config.toml"));
-        // The registry of port ranges must not be shared with other namespaces.
-        command.env("TMPDIR", ROOT_DIRECTORY).env("no_proxy", "*").stdin(Stdio::null()).kill_on_drop(true);
+        command.env("no_proxy", "*").stdin(Stdio::null()).kill_on_drop(true);
         command
+    }
+
+    /// Builds the command of a further node that logs to `log`. Scenarios use distinct `address_index` values.
+    pub fn build_node_command(&self, options: &str, address_index: u8) -> Result<Command> {
+        let (controller, address) =
+            (self.read_setting("controller-0", "node_listen")?, format!("127.0.2.{address_index}"));
+        Ok(self.build_command(&format!(
+            "exec voldrain node run {options} --shards 1 --data-dir data --controllers {controller} \
+             --nvme-listen {address}:4420 --replication-listen {address}:7422 2>log"
+        )))
     }
 
     pub async fn capture_output(&self, script: &str) -> Result<Output> {

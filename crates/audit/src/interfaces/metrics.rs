@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
-use serde_json::{Value, json};
+use anyhow::{Result, ensure};
+use serde_json::json;
 
 use super::local_cluster::{
     HOST_NQN, LocalCluster, RESTART_COMMAND, expect_equal, expect_text, list_field, wait_until,
@@ -91,13 +91,8 @@ pub async fn check_user_text(cluster: &mut LocalCluster) -> Result<()> {
     let output = output + &cluster.read_file("cluster/controller-0/log")?;
     ensure!(!output.contains('\u{1b}') && !output.contains("\ninjected"), "unescaped text in {output:?}");
 
-    // The controller refuses a node whose name a shell would split.
-    let controller = cluster.read_setting("controller-0", "node_listen")?;
-    let listeners = "--nvme-listen 127.0.2.1:4420 --replication-listen 127.0.2.1:7422";
-    let script = format!(
-        "exec voldrain node run --name 'a;b' --data-dir data --controllers {controller} {listeners} 2>log"
-    );
-    let _node = cluster.build_command(&script).spawn().context("cannot start the node")?;
+    // A node name that a shell would split is refused.
+    let _node = cluster.build_node_command("--name 'a;b'", 1)?.spawn()?;
     wait_until(async || expect_text("the node's log", &cluster.read_file("log")?, "only letters")).await?;
-    expect_equal("the node count", &cluster.query("status").await?["node_count"], &Value::from(4))
+    expect_equal("the node count", &cluster.query("status").await?["node_count"], &json!(4))
 }

@@ -9,6 +9,7 @@ mod hosts;
 mod http;
 mod local_cluster;
 mod metrics;
+mod recovery;
 mod rollouts;
 mod security;
 
@@ -25,6 +26,7 @@ use self::local_cluster::{LocalCluster, ROOT_DIRECTORY};
 use crate::report;
 use crate::shell::run_command;
 
+const LOG_DIRECTORY: &str = "/dev/shm/logs";
 const CONCURRENT_SCENARIO_COUNT: usize = 4;
 const SCENARIO_TIMEOUT: Duration = Duration::from_secs(180);
 /// Added to the loopback interface, for the installation guide and for hosts that are not local.
@@ -45,7 +47,12 @@ macro_rules! list_scenarios {
 pub async fn check_interfaces(binary: &Path, log_directory: &Path) -> Result<()> {
     // A node's default capacity is the size of its file system, and the examples create 10 GiB.
     run_command(&["mount", "-t", "tmpfs", "-o", "size=64g", "tmpfs", ROOT_DIRECTORY]).await?;
-    std::os::unix::fs::symlink(binary.canonicalize()?, Path::new(ROOT_DIRECTORY).join("voldrain"))?;
+    fs::copy(binary, Path::new(ROOT_DIRECTORY).join("voldrain"))
+        .with_context(|| format!("cannot copy {binary:?}"))?;
+    // `cluster up` reserves ports in /tmp, which must be private too, and may hide `log_directory`.
+    fs::create_dir(LOG_DIRECTORY)?;
+    run_command(&["mount", "--bind", &log_directory.to_string_lossy(), LOG_DIRECTORY]).await?;
+    run_command(&["mount", "-t", "tmpfs", "tmpfs", "/tmp"]).await?;
     run_command(&["ip", "link", "set", "lo", "up"]).await?;
     for address in ADDRESSES {
         run_command(&["ip", "address", "add", address, "dev", "lo"]).await?;
@@ -80,6 +87,7 @@ pub async fn check_interfaces(binary: &Path, log_directory: &Path) -> Result<()>
         http::check_watching,
         metrics::check_documented_metrics,
         metrics::check_user_text,
+        recovery::check_forced_end_of_quarantine,
         rollouts::check_pause_and_abort,
         rollouts::check_failed_command,
         rollouts::check_completed_label,
@@ -87,11 +95,11 @@ pub async fn check_interfaces(binary: &Path, log_directory: &Path) -> Result<()>
         security::check_node_identity,
         security::check_safe_defaults,
     ];
-    let runs = futures::stream::iter(scenarios).map(|scenario| run_scenario(scenario, log_directory));
+    let runs = futures::stream::iter(scenarios).map(run_scenario);
     runs.buffer_unordered(CONCURRENT_SCENARIO_COUNT).collect::<Vec<_>>().await.into_iter().collect()
 }
 
-async fn run_scenario(Scenario { name, check }: Scenario, log_directory: &Path) -> Result<()> {
+async fn run_scenario(Scenario { name, check }: Scenario) -> Result<()> {
     let start = Instant::now();
     let directory = Path::new(ROOT_DIRECTORY).join(name);
     fs::create_dir(&directory)?;
@@ -99,7 +107,7 @@ async fn run_scenario(Scenario { name, check }: Scenario, log_directory: &Path) 
     let result = timeout(SCENARIO_TIMEOUT, check(&mut cluster)).await.context("the scenario timed out");
     if let Err(error) = result.flatten() {
         report::add_violation("interface", format!("{name}: {error:#}"));
-        let destination = std::path::absolute(log_directory.join(name))?;
+        let destination = Path::new(LOG_DIRECTORY).join(name);
         fs::create_dir(&destination)?;
         let mut copy =
             cluster.build_command(r#"find . -name '*log' -type f -exec cp --parents -t "$0" {} +"#);

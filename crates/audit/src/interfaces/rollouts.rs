@@ -62,16 +62,16 @@ pub async fn check_failed_command(cluster: &mut LocalCluster) -> Result<()> {
     expect_equal("the patched nodes", cluster.read_file("patched")?, "node-0\nnode-0\n")
 }
 
-/// A label restarts a node once, also when other nodes were patched or removed since.
+/// A label restarts a node once, also after another node has joined.
 pub async fn check_completed_label(cluster: &mut LocalCluster) -> Result<()> {
     start_cluster(cluster).await?;
     let arguments = build_arguments("", RESTART_COMMAND);
     cluster.query(&arguments).await?;
     cluster.query(&arguments).await?;
     cluster.query(&build_arguments("node-1", RESTART_COMMAND)).await?;
-    cluster.run("voldrain evacuate node-3; voldrain cluster stop --dir cluster node-3").await?;
-    wait_until(async || cluster.run("voldrain delete node node-3").await).await?;
-    cluster.query(&arguments).await?;
+    let _node = cluster.build_node_command("--name new", 3)?.spawn()?;
+    wait_until(async || cluster.run("voldrain wait new").await).await?;
+    cluster.expect_exit(1, &format!("voldrain {arguments}")).await?;
     expect_equal("the patched nodes", cluster.run("sort patched").await?, "node-0\nnode-1\nnode-2\nnode-3\n")
 }
 

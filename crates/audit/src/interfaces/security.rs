@@ -66,22 +66,18 @@ pub async fn check_node_identity(cluster: &mut LocalCluster) -> Result<()> {
         .run("for ca in cluster/tls other-ca; do voldrain certificate issue --dir $ca node/new; done")
         .await?;
     cluster.run("cp cluster/tls/ca.crt other-ca/node/new/").await?;
-    let controller = cluster.read_setting("controller-0", "node_listen")?;
-    let build_script = |identity_directory: &str| {
-        format!(
-            "exec voldrain node run --name new --shards 1 --data-dir data --controllers {controller} \
-             --nvme-listen 127.0.2.2:4420 --replication-listen 127.0.2.2:7422 --tls-dir {identity_directory} 2>log"
-        )
+    let build_node = |identity_directory| {
+        cluster.build_node_command(&format!("--name new --tls-dir {identity_directory}"), 2)
     };
-    cluster.expect_exit(1, &build_script("cluster/tls/node/node-0")).await?;
+    expect_equal("the exit code", build_node("cluster/tls/node/node-0")?.status().await?.code(), Some(1))?;
     expect_text("the node's log", &cluster.read_file("log")?, "node/node-0")?;
 
-    let mut node = cluster.build_command(&build_script("other-ca/node/new")).spawn()?;
+    let mut node = build_node("other-ca/node/new")?.spawn()?;
     wait_until(async || expect_text("the node's log", &cluster.read_file("log")?, "UnknownCA")).await?;
     cluster.expect_exit(1, "voldrain get nodes new").await?;
     node.kill().await?;
 
-    let _node = cluster.build_command(&build_script("cluster/tls/node/new")).spawn()?;
+    let _node = build_node("cluster/tls/node/new")?.spawn()?;
     wait_until(async || cluster.run("voldrain wait new").await).await.map(drop)
 }
 
