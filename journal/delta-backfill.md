@@ -14,7 +14,7 @@ seeds ended that way.
 The stamps make the copy safe beside live writes. The delta reports the result through its session, behind the sync
 of that record, so the change of role is conditional on the epoch and membership version like any other.
 
-Two cases came from tracing by hand. A disk that is rolled back to before the backfill is a delta under a record that
+Two cases came from reasoning through single executions. A disk that is rolled back to before the backfill is a delta under a record that
 says full, and would return zeros: it now gets a gap from zero when it sees the record. And a stale source holds older
 versions of the delta's own blocks, which would replace one whose stamp is unreadable: it is asked only for a block that
 is corrupt on the in-sync replicas.
