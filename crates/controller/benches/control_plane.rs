@@ -28,6 +28,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const VOLUMES_PER_NODE: usize = 150;
 const VOLUMES_PER_HOST: usize = 30;
+const WAVES_PER_FLEET: usize = 30;
+/// `USER_HZ`, the unit of the CPU times in `/proc/PID/stat`.
+const TICKS_PER_SECOND: f64 = 100.0;
 const IDLE_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Parser)]
@@ -107,7 +110,7 @@ impl Fleet {
         let fields = self.read_process_file(index, "stat");
         let tick_count: f64 =
             fields.split(' ').skip(13).take(2).map(|field| field.parse::<f64>().unwrap()).sum();
-        tick_count / 100.0
+        tick_count / TICKS_PER_SECOND
     }
 
     fn read_peak_memory_mib(&self, index: usize) -> u64 {
@@ -202,7 +205,8 @@ async fn run_benchmark(options: &Options) -> anyhow::Result<()> {
 }
 
 async fn run_wave(fleet: &mut Fleet, rng: &mut StdRng) -> anyhow::Result<()> {
-    let wave = rand::seq::index::sample(rng, fleet.nodes.len(), fleet.nodes.len().div_ceil(30)).into_vec();
+    let wave = rand::seq::index::sample(rng, fleet.nodes.len(), fleet.nodes.len().div_ceil(WAVES_PER_FLEET))
+        .into_vec();
     let nodes: Vec<_> = wave.iter().copied().map(format_node_name).collect();
     let client = fleet.client.clone();
     let mut request = DrainRequest { nodes: nodes.clone(), label: "patch".to_owned(), retire: false };
@@ -244,7 +248,7 @@ async fn run_wave(fleet: &mut Fleet, rng: &mut StdRng) -> anyhow::Result<()> {
 
 async fn kill_leader_in_drain(fleet: &mut Fleet) -> anyhow::Result<()> {
     let leader = fleet.find_leader().await;
-    let nodes: Vec<_> = (0..fleet.nodes.len().div_ceil(30)).map(format_node_name).collect();
+    let nodes: Vec<_> = (0..fleet.nodes.len().div_ceil(WAVES_PER_FLEET)).map(format_node_name).collect();
     fleet
         .client
         .drain(&DrainRequest { nodes: nodes.clone(), label: "kill".to_owned(), retire: false })
