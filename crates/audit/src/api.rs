@@ -166,3 +166,10 @@ pub fn get_items(array: &Value) -> &[Value] {
 pub fn get_text(string: &Value) -> &str {
     string.as_str().unwrap_or_else(|| panic!("expected a string, got {string}"))
 }
+
+/// Lists the nodes whose replicas of `volume` have one of `roles`.
+pub fn list_replica_nodes<'a>(volume: &'a Value, roles: &[&str]) -> Vec<&'a str> {
+    let replicas = get_items(&volume["replicas"]).iter();
+    let replicas = replicas.filter(|replica| roles.contains(&get_text(&replica["role"])));
+    replicas.map(|replica| get_text(&replica["node"])).collect()
+}

@@ -21,6 +21,12 @@ use crate::shell::run_command;
 /// The node's default `shutdown_timeout`, and a margin.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(75);
 
+pub struct DamagedStart {
+    /// The length of the daemon's log before the start.
+    pub log_offset: usize,
+    pub is_identity_damaged: bool,
+}
+
 pub struct Daemon {
     pub name: String,
     pub number: u8,
@@ -31,8 +37,9 @@ pub struct Daemon {
     pub program: RefCell<PathBuf>,
     arguments: String,
     pub log_file: PathBuf,
-    /// The length of the log when the daemon started on damaged files, until the end of that episode.
-    pub damaged_start_offset: Cell<Option<usize>>,
+    pub started_at: Cell<Instant>,
+    /// Set from a start on damaged files until the end of that episode.
+    pub damaged_start: Cell<Option<DamagedStart>>,
     process: RefCell<Option<Child>>,
 }
 
@@ -48,7 +55,8 @@ impl Daemon {
         Self {
             arguments: format!("{arguments} --name {name} --data-dir {}", disk.get_data_directory()),
             log_file: log_directory.join(format!("{name}.log")),
-            damaged_start_offset: Cell::new(None),
+            started_at: Cell::new(Instant::now()),
+            damaged_start: Cell::new(None),
             name,
             number,
             disk,
@@ -72,6 +80,7 @@ impl Daemon {
 
     pub fn start_with_environment(&self, environment: &[(&str, &str)]) -> Result<()> {
         report::log(format!("start {} {environment:?}", self.name));
+        self.started_at.set(Instant::now());
         let log = File::options().create(true).append(true).open(&self.log_file)?;
         let mut command = Command::new(&*self.program.borrow());
         command.args(self.arguments.split_whitespace()).envs(environment.iter().copied());

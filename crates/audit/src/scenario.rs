@@ -168,10 +168,10 @@ pub async fn run_fault_episode(fixture: &Fixture, faults: &[Fault], rng: &mut St
     }
     let injections: Vec<_> =
         drawn_faults.iter().map(|&fault| inject_fault(fixture, fault, StdRng::from_rng(rng))).collect();
-    let is_finished = Cell::new(false);
+    let (start, is_finished) = (Instant::now(), Cell::new(false));
     let inject_faults = async {
         try_join_all(injections).await?;
-        replace_damaged_disk(fixture).await?;
+        replace_damaged_disk(fixture, start).await?;
         is_finished.set(true);
         Ok(())
     };

@@ -9,10 +9,12 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::prelude::*;
 use rustix::process::Signal;
+use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
 use super::storage::erase_disk;
-use crate::daemon::Daemon;
+use crate::api::list_replica_nodes;
+use crate::daemon::{Daemon, DamagedStart};
 use crate::report;
 use crate::scenario::Fixture;
 
@@ -127,7 +129,8 @@ pub async fn damage_files(node: &Daemon, rng: &mut StdRng) -> Result<()> {
     }
     if node.is_running() {
         report::add_count("damaged_starts.accepted", 1);
-        node.damaged_start_offset.set(Some(log_length));
+        let is_identity_damaged = files.first().is_some_and(|path| path.ends_with("identity.json"));
+        node.damaged_start.set(Some(DamagedStart { log_offset: log_length, is_identity_damaged }));
         return Ok(());
     }
     report::add_count("damaged_starts.refused", 1);
@@ -144,15 +147,16 @@ pub async fn damage_files(node: &Daemon, rng: &mut StdRng) -> Result<()> {
 /// Once all faults have ended, empties the data directory of a node that started on damaged files, in
 /// the two cases that are documented to need an operator:
 ///
-/// - Its identity names another cluster, so the controller refuses it.
-/// - A volume waits for its failed replica, because the only other required one has restarted.
-pub async fn replace_damaged_disk(fixture: &Fixture) -> Result<()> {
+/// - Its damaged `identity.json` names another cluster, so the controller refuses it.
+/// - A volume waits for its failed replica, and the only other required one has restarted in this episode.
+pub async fn replace_damaged_disk(fixture: &Fixture, episode_start: Instant) -> Result<()> {
     let mut nodes = fixture.cluster.nodes.iter();
-    let Some((node, log_offset)) = nodes.find_map(|node| Some((node, node.damaged_start_offset.take()?)))
-    else {
+    let Some((node, start)) = nodes.find_map(|node| Some((node, node.damaged_start.take()?))) else {
         return Ok(());
     };
-    let is_refused = || anyhow::Ok(node.read_log_from(log_offset)?.contains("refused: the data directory"));
+    let refusal = format!("refused: the data directory of {} belongs to cluster", node.name);
+    let is_refused =
+        || anyhow::Ok(start.is_identity_damaged && node.read_log_from(start.log_offset)?.contains(&refusal));
     let deadline = Instant::now() + START_TIMEOUT;
     while node.fetch_metric("voldrain_node_controller_connected").await? == 0.0
         && !is_refused()?
@@ -166,7 +170,18 @@ pub async fn replace_damaged_disk(fixture: &Fixture) -> Result<()> {
         }
         let cause = format!("the storage on {} has failed", node.name);
         let volumes = fixture.api.list("/v1/volumes?health=unavailable").await?;
-        Ok(volumes.iter().any(|volume| volume["message"].to_string().contains(&cause)))
+        let has_restarted = |name: &&str| {
+            fixture.cluster.get_node(name).is_ok_and(|node| node.started_at.get() > episode_start)
+        };
+        let is_documented_wait = |volume: &Value| {
+            let required_nodes = list_replica_nodes(volume, &["in-sync", "delta"]);
+            required_nodes.len() == 2
+                && required_nodes.contains(&&*node.name)
+                && required_nodes.iter().all(has_restarted)
+                && volume["message"].to_string().contains(&cause)
+        };
+        // The replacement would also end a wait that is not documented.
+        Ok(!volumes.is_empty() && volumes.iter().all(is_documented_wait))
     };
     if is_refused()? || is_awaited().await? {
         report::add_count("damaged_starts.replaced_later", 1);

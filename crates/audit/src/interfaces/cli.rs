@@ -99,10 +99,10 @@ pub async fn check_repeated_commands(cluster: &mut LocalCluster) -> Result<()> {
     let run_and_take_snapshot = async |arguments: &str| {
         cluster.query(arguments).await?;
         let mut snapshot = cluster.take_snapshot().await?;
-        snapshot["events"].take();
-        anyhow::Ok(snapshot)
+        let events = snapshot["events"].take();
+        anyhow::Ok((snapshot, events))
     };
-    let mut previous_snapshot = run_and_take_snapshot("status").await?;
+    let mut previous_snapshot = run_and_take_snapshot("status").await?.0;
     for arguments in [
         "create volume a --size 1MiB --replica-nodes node-0,node-1,node-2 --target-node node-0",
         "apply -f volumes.yaml",
@@ -120,10 +120,15 @@ pub async fn check_repeated_commands(cluster: &mut LocalCluster) -> Result<()> {
         "evacuate node-0 --cancel",
         "delete volume a",
     ] {
-        let snapshot = run_and_take_snapshot(arguments).await?;
+        let (snapshot, events) = run_and_take_snapshot(arguments).await?;
         ensure!(snapshot != previous_snapshot, "`{arguments}` changed nothing");
         let subject = format!("the cluster after a second `{arguments}`");
-        expect_equal(&subject, &run_and_take_snapshot(arguments).await?, &snapshot)?;
+        let (second_snapshot, second_events) = run_and_take_snapshot(arguments).await?;
+        expect_equal(&subject, &second_snapshot, &snapshot)?;
+        // Each `host-secret` command is logged, also if it changes nothing.
+        if !arguments.starts_with("host-secret") {
+            expect_equal(&format!("the events after a second `{arguments}`"), &second_events, &events)?;
+        }
         previous_snapshot = snapshot;
     }
     Ok(())

@@ -10,8 +10,7 @@ use serde_json::json;
 use tokio::fs;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::list_replica_nodes;
-use crate::api::get_text;
+use crate::api::{get_text, list_replica_nodes};
 use crate::daemon::{Daemon, freeze_daemons, kill_daemons, list_names, start_daemons, thaw_daemons};
 use crate::faults::draw_duration;
 use crate::faults::storage::{WRITE_AND_SYNC_CALLS, run_with_injection};

@@ -7,8 +7,8 @@ use rand::prelude::*;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::{MAX_PLANNED_PAUSE, list_replica_nodes};
-use crate::api::{get_items, get_text};
+use super::MAX_PLANNED_PAUSE;
+use crate::api::{get_items, get_text, list_replica_nodes};
 use crate::daemon::{freeze_daemons, kill_daemons, list_names, start_daemons, thaw_daemons};
 use crate::operator::LabelKind;
 use crate::report;

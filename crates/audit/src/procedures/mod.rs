@@ -13,11 +13,10 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::prelude::*;
 use rustix::process::Signal;
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 pub use self::rollout::{run_rollout, upgrade_controllers, upgrade_nodes};
-use crate::api::{get_items, get_text};
 use crate::report;
 use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
 
@@ -102,11 +101,4 @@ async fn retry_until_ok<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
             result => return result,
         }
     }
-}
-
-/// Lists the nodes whose replicas of `volume` have one of `roles`.
-fn list_replica_nodes<'a>(volume: &'a Value, roles: &[&str]) -> Vec<&'a str> {
-    let replicas = get_items(&volume["replicas"]).iter();
-    let replicas = replicas.filter(|replica| roles.contains(&get_text(&replica["role"])));
-    replicas.map(|replica| get_text(&replica["node"])).collect()
 }

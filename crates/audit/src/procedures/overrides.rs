@@ -7,7 +7,7 @@ use rand::prelude::*;
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::list_replica_nodes;
+use crate::api::list_replica_nodes;
 use crate::daemon::{freeze_daemons, kill_daemons, list_names, start_daemons, thaw_daemons};
 use crate::report;
 use crate::scenario::{Fixture, RECOVERY_TIMEOUT};

@@ -8,8 +8,8 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use super::{list_replica_nodes, retry_until_ok};
-use crate::api::{get_items, get_text};
+use super::retry_until_ok;
+use crate::api::{get_items, get_text, list_replica_nodes};
 use crate::daemon::{Daemon, kill_daemons, start_daemons};
 use crate::load::{TWO_REPLICA_VOLUME_INDEX, get_host_nqn};
 use crate::operator::LabelKind;
@@ -41,10 +41,13 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     report::add_count(&format!("restores.{variant:?}"), 1);
     let stores = if cluster.etcd_members.is_empty() { &cluster.controllers } else { &cluster.etcd_members };
     let mut nodes = cluster.shuffle_nodes(rng);
-    // The load must continue without the first two nodes, so they may not hold all replicas of a volume.
-    let record = api.get(&load.volumes[TWO_REPLICA_VOLUME_INDEX].get_api_path()).await?;
-    let holders = list_replica_nodes(&record, &["in-sync"]);
-    nodes[1..].sort_by_key(|node| holders.contains(&&*node.name));
+    if [OldNodesReturnFirst, SomeNodesStayDown].contains(&variant) {
+        // The first two nodes stay down. If they held all replicas of a volume, it would not serve after
+        // the backup, or would return to the backup's size, as docs/recovery.md states.
+        let record = api.get(&load.volumes[TWO_REPLICA_VOLUME_INDEX].get_api_path()).await?;
+        let holders = list_replica_nodes(&record, &["in-sync"]);
+        nodes[1..].sort_by_key(|node| holders.contains(&&*node.name));
+    }
     let (old_nodes, current_nodes) = nodes.split_at(if variant == OldNodesReturnFirst { 2 } else { 0 });
     let restarted_nodes = match variant {
         NodesKeepRunning => &[],
