@@ -34,3 +34,20 @@ disk at once. Remnants of deleted replicas could only hide a violation, never ca
 `xfs_io -c shutdown` makes ext4 fail all I/O and discard its page cache and open journal transaction. After a kill it is
 a power loss, and under a running node it is a failed disk. It does not drop a device's write cache, because the loop
 device has none that is volatile. strace delays or fails single calls on any file system.
+
+## What the new faults found
+
+| Fault | Finding | Outcome |
+|---|---|---|
+| A flipped bit in a summary beyond the volume's end | Later resyncs waited for ever for a block that no host can write | Fixed |
+| A flipped bit in one node's `seen-revision` | The controller reported a rollback, and the whole cluster committed nothing | The file has a checksum |
+| A damaged replica file, while the only other required replica restarts | The volume waits for an operator | Intended, and now documented |
+| A flipped bit in the cluster ID of `identity.json` | The node serves nothing, but does not exit | Intended, and now documented |
+
+Two violations on a build shortly after `c4f0ed0` remain unexplained. Both came in one run at a load average of about
+100, and neither recurred in more than 7,000 later faults.
+
+- A request took 5.4 s during a planned rollout. The check's own log shows that it was delayed by about 1 s at that
+  time. It now records its scheduling delay and its connection timeouts.
+- A node was found dead after it had been frozen, with nothing in its log or the kernel's. The check now reports the
+  exit status.
