@@ -69,6 +69,15 @@ Nearly every variant beat the unchanged build, opposite ones included (1 step an
 
 With the order shuffled there is no regression, and the old sizes gain nothing. One build varies by more than the reported difference. This series has no 4 KiB writes before it, so it does not exclude a loss in a short run that follows them.
 
+**That short run itself**: 2 s after 2 s of 4 KiB writes, as `scripts/measure-data-path` does it.
+
+| Series | e3e9869, MB/s | Later commit, MB/s |
+|---|---|---|
+| Shuffled, 40c0ff8. The VM waited for its host in the last two pairs | 375, 322, 316, 248, 308, 268, 197, 208 | 262, 302, 288, 308, 269, 344, 283, 150 |
+| Alternating, 2edb926 | 357, 293, 242, 257, 319 | 236, 278, 254, 263, 276 |
+
+The baseline is ahead in 8 of 13 pairs, and its median is 293 against 276. A loss of about 6% is possible, but the baseline alone ranges from 242 to 375 on an undisturbed host, so no setting can be blamed with runs this short. No size was changed.
+
 **Writeback at the flush, again (220c7e3, removed by 6f70a10).** It halved the p99 above, so it was committed and compared with its parent in four alternating pairs.
 
 | Load | Without | With |
