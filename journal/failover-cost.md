@@ -59,3 +59,5 @@ The pause still grows, by about 20 µs a target between 150 and 1,500.
 | Volumes with waiting I/O first | Not built. A target knows that for a drop, but for a failover only the host does, and NVMe gives it no usable path on which to say so. Failovers ended only 5 to 25 ms before the drops |
 | A fallback target and epoch in every record, used without the controller | Not built. An epoch would no longer be committed for one run before its use, and drops would still need the store |
 | One record that fails a node for all its volumes | Not built. Whether a member may be dropped differs by volume |
+
+With `--warm-up 1s` instead of 3 s, 1,500 targets paused for 119 to 130 ms at 2edb926, which looked like a regression. With the default, run alternately, it was 61, 39, 46 and 48 ms against 54, 56, 54 and 48 ms for 48a872f. The controller probably had no load reports yet, and so could not put the busy volumes first.

@@ -60,6 +60,25 @@ medians of the first and the last quarter.
 - The log's encoding buffer keeps the size of the largest frame so far, about 2 MiB at most. It was 1.5 and 1.3 MiB and did not
   grow here, but a later, larger frame would raise resident memory once.
 
+## The soaks at 2edb926
+
+Medians by quarter in MiB, for the two nodes that never restart.
+
+| Run | node-6 | node-7 |
+|---|---|---|
+| Embedded store | 13.8, 15.8, 16.0, 15.2 | 13.7, 13.9, 14.6, 16.4, which **failed** `check-soak` |
+| etcd | 15.1, 15.0, 15.7, 15.0 | 14.6, 15.0, 16.5, 16.7 |
+| etcd, immediate purge | 6.6, 7.2, 7.5, 7.4 | 6.9, 7.1, 7.3, 7.4 |
+
+The changes are steps, in both directions: the first node fell from 16.3 to 14.7 MiB within six minutes. A run of 102
+minutes and 1,381 rollouts, on a build before the fix of the open-file list, went from 13.6 to 14.9 and from 13.3 to 15.3 MiB.
+
+A wrong guess: transparent huge pages. They are disabled for the process. Nor is the sample merely taken too soon after
+a rollout, because 40 s without one changed it by under 1 MiB.
+
+The limit was not changed and the run was not repeated. What would settle it is a gauge of the live heap, or a forced
+collection every few seconds, whose cost on the data path has not been measured.
+
 ## The controller
 
 The controller keeps a host's record until [an operator deletes it](host-records.md), up to 100,000. In the run above, 24,000 NQNs

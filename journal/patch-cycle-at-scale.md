@@ -57,3 +57,13 @@ The benchmark chose the victim on which the fewest volumes depend alone. That wa
 ## Moves that nobody needed
 
 With 1,000 nodes and 150 hosts on one machine, 9,000 targets moved outside the wave. The likely cause: a host took over 3 s to connect to all nodes, so targets were sent toward nodes that it had reached, and nothing cancelled such a move when the host arrived. It is now cancelled.
+
+## A kill that stalls a volume until the node returns
+
+One mid-wave kill in three at d2cb3b6 paused a volume for 2.3 s. The first guess was that the victim held the last replica of a volume with two in the wave, but the benchmark avoids such nodes. The second was a delta on the victim. Ten runs with 20 nodes reproduced it once, at 3.4 s: the stalled volumes had all three replicas in the wave. The drain gives such a volume one new replica, after the benchmark has chosen its victim, and it had landed there. No full replica was running, so the wait is correct.
+
+## Three waves on 300 machines, at 2edb926
+
+The first attempt to create the volumes was again refused, because one machine's links failed. The controller later declared two nodes impaired, which probably accounts for the failovers beyond the killed node's. The ten longest pauses are on seven different targets, nine of them bystanders, and the control's are as long.
+
+The slowest request took 15 s when the third wave began, and grew steadily to 30 s in the control after it, while no volume paused for more than 1.6 s. That is the shape of a volume whose open-loop rate exceeds what it can complete. The report does not name the volume, so this is not proven.
