@@ -42,3 +42,7 @@ On an idle machine the worst pause was 34 to 43 ms, against 91 to 100 ms for the
 ## Measuring hosts without standing paths
 
 The switch `standing_paths` makes the controller list only a volume's target as a path, so the unchanged client connects on demand. Moved volumes then paused for 6.8 to 7.6 ms instead of 4.2 to 4.6. The first run paused for 7.3 s and opened no connection: the publisher skipped a record whose members had not changed, so the path never followed the target.
+
+## The spread between runs
+
+At 2edb926 six runs on one machine had worst pauses of 110, 58, 23, 48, 40 and 138 ms, at median write latencies of 1.03, 0.68, 0.59, 0.60, 0.57 and 0.94 ms. Three runs of 48a872f between the last three had 66, 41 and 22 ms, at 0.75, 0.66 and 0.54 ms. The pause follows the write latency in both, so the spread is probably the machine's or the seed's. The three earlier runs of 34 to 43 ms understated it. So few runs do not exclude a regression.
