@@ -51,3 +51,10 @@ Two violations on a build shortly after `c4f0ed0` remain unexplained. Both came 
   time. It now records its scheduling delay and its connection timeouts.
 - A node was found dead after it had been frozen, with nothing in its log or the kernel's. The check now reports the
   exit status.
+
+The logs narrow both. The slow volume did not move during that wave, and its host, which resends after 1 s, had just
+dropped its connection to the target's node while the check itself was stalled. The check allows 3 s for each
+connection attempt. The dead node logged nothing after SIGCONT, which suggests a signal from outside while it was
+stopped. A run at `2edb926` aimed at both, beside a full build and test run (`--clusters 12 --seed 600 --duration 7m
+--procedures rollout,retirement --faults freeze-node`). It had 1,412 freezes, 151 rollouts and 117 million requests,
+no violation, and no planned request over 217 ms.
