@@ -14,8 +14,10 @@ use tokio::net::TcpStream;
 use super::local_cluster::{HOST_NQN, LocalCluster, expect_equal, wait_until};
 use crate::api::get_text;
 use crate::nvme::{
-    Association, Command, HostConfig, OwnedQueue, Queue, build_command, build_connect_command,
+    Association, Command, FABRICS, GET_LOG_PAGE, HostConfig, OwnedQueue, PROPERTY_SET, Queue, build_command,
+    build_connect_command,
 };
+use crate::volume::READ;
 
 pub const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 const OTHER_HOST_NQN: &str = "nqn.2014-08.org.example:host-2";
@@ -23,10 +25,6 @@ const DISCOVERY_NQN: &str = "nqn.2014-08.org.nvmexpress.discovery";
 const KEY: [u8; 32] = [1; 32];
 /// `KEY` and its CRC-32.
 const SECRET: &str = "DHHC-1:00:AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQHMnzFi:";
-const READ: u8 = 0x02;
-const GET_LOG_PAGE: u8 = 0x02;
-const FABRICS: u8 = 0x7F;
-const PROPERTY_SET: u32 = 0;
 const AUTHENTICATION_SEND: u32 = 5;
 const AUTHENTICATION_RECEIVE: u32 = 6;
 const AUTHENTICATION_PROTOCOL: u32 = 0xE901_0100;

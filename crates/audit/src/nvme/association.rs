@@ -10,13 +10,13 @@ use tokio::time::{Instant, timeout};
 use super::queue::{Command, Completion, Queue};
 use super::{HostConfig, read_u32};
 
-const GET_LOG_PAGE: u8 = 0x02;
+pub const GET_LOG_PAGE: u8 = 0x02;
 const IDENTIFY: u8 = 0x06;
 const SET_FEATURES: u8 = 0x09;
 const ASYNCHRONOUS_EVENT_REQUEST: u8 = 0x0C;
 const KEEP_ALIVE: u8 = 0x18;
-const FABRICS: u8 = 0x7F;
-const PROPERTY_SET: u32 = 0;
+pub const FABRICS: u8 = 0x7F;
+pub const PROPERTY_SET: u32 = 0;
 const CONNECT: u32 = 1;
 const PROPERTY_GET: u32 = 4;
 const ADMIN_QUEUE_DEPTH: u32 = 31;

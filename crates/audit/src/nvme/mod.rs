@@ -4,7 +4,9 @@ mod association;
 mod host;
 mod queue;
 
-pub use association::{Association, OwnedQueue, build_command, build_connect_command};
+pub use association::{
+    Association, FABRICS, GET_LOG_PAGE, OwnedQueue, PROPERTY_SET, build_command, build_connect_command,
+};
 pub use host::{Host, HostConfig};
 pub use queue::{Command, Queue};
 
