@@ -44,6 +44,10 @@ device has none that is volatile. strace delays or fails single calls on any fil
 | A damaged replica file, while the only other required replica restarts | The volume waits for an operator | Intended, and now documented |
 | A flipped bit in the cluster ID of `identity.json` | The node serves nothing, but does not exit | Intended, and now documented |
 
+Treating a damaged replica file as an empty disk would have ended that wait without an operator. It was rejected because
+it discards the replica's log, and makes a file that was only moved unusable. Putting the file back and `recover volume`
+both end the wait, and the simulator tests each.
+
 Two violations on a build shortly after `c4f0ed0` remain unexplained. Both came in one run at a load average of about
 100, and neither recurred in more than 7,000 later faults.
 

@@ -67,3 +67,5 @@ One mid-wave kill in three at d2cb3b6 paused a volume for 2.3 s. The first guess
 The first attempt to create the volumes was again refused, because one machine's links failed. The controller later declared two nodes impaired, which probably accounts for the failovers beyond the killed node's. The ten longest pauses are on seven different targets, nine of them bystanders, and the control's are as long.
 
 The slowest request took 15 s when the third wave began, and grew steadily to 30 s in the control after it, while no volume paused for more than 1.6 s. That is the shape of a volume whose open-loop rate exceeds what it can complete. The report does not name the volume, so this is not proven.
+
+Among equally safe victims the benchmark now takes the node with the most targets. It took the first name before, which after two waves was a node with 36.

@@ -86,6 +86,18 @@ The independent check (seed 307, at c2b44bc) found a volume that waited after a 
 
 Not adopting any failed replica was rejected: after a failed sync it may be one of the two that hold the latest writes, and a restart can bring it back. A replica whose file is gone is the same as an empty disk, so the node now neither reports nor keeps it.
 
+## A checksum for the revision that a node has seen
+
+One flipped bit in one node's `seen-revision` looked like a rollback, and stopped all commits.
+
+| Choice | Reason |
+|---|---|
+| A corrupt file is discarded, and the node starts | It then counts as a node with an old disk, which is tolerated. A refusal would take all its replicas away |
+| The CRC is 32 bytes of NUL or newline, not digits | Release 0.1.0 trims those bytes and would refuse anything else, so it still starts after a downgrade |
+
+After a downgrade, 0.1.0 overwrites only the digits. A later upgrade finds a stale checksum and discards the revision,
+so that node is no evidence of a rollback until its next snapshot. That was found by reading, and is not fixed.
+
 ## What random commands found
 
 `random_commands.rs` runs the deleting and overriding commands between faults and restores, and loads the store after
