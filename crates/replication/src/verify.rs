@@ -3,6 +3,9 @@
 //! Each round scans the same blocks on every replica. All have committed the round's position, so a
 //! block whose stamps are at most that position must be identical everywhere. A block with a higher
 //! stamp was overwritten during the round and is skipped.
+//!
+//! A request is answered only by a comparison that started after it arrived. Requests that arrive
+//! during one comparison share the next.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +17,9 @@ use crate::context::Context;
 use crate::message::{ScanReply, ScanRequest};
 
 pub(crate) struct Verification {
-    pub request_ids: Vec<u64>,
+    request_ids: Vec<u64>,
+    /// The requests that arrived after this comparison started.
+    queued_request_ids: Vec<u64>,
     members: Vec<Member>,
     next_block: u64,
     round_sequence: SequenceNumber,
@@ -24,7 +29,12 @@ pub(crate) struct Verification {
 }
 
 impl Verification {
-    pub fn start(context: &mut Context, record: &VolumeRecord, committed: Position, request_id: u64) -> Self {
+    pub fn start(
+        context: &mut Context,
+        record: &VolumeRecord,
+        committed: Position,
+        request_ids: Vec<u64>,
+    ) -> Self {
         let members: Vec<Member> =
             record.members.iter().filter(|member| member.role == Role::InSync).copied().collect();
         let report = VerifyReport {
@@ -32,7 +42,8 @@ impl Verification {
             ..VerifyReport::default()
         };
         let mut verification = Self {
-            request_ids: vec![request_id],
+            request_ids,
+            queued_request_ids: Vec::new(),
             members,
             next_block: 0,
             round_sequence: committed.sequence,
@@ -41,6 +52,10 @@ impl Verification {
         };
         verification.start_round(context, record, committed);
         verification
+    }
+
+    pub fn queue_request(&mut self, request_id: u64) {
+        self.queued_request_ids.push(request_id);
     }
 
     fn start_round(&mut self, context: &mut Context, record: &VolumeRecord, committed: Position) {
@@ -79,10 +94,18 @@ impl Verification {
         None
     }
 
-    pub fn finish(self, context: &mut Context, result: Result<VerifyReport, String>) {
+    /// Answers the requests of this comparison. Returns the queued requests, which need another one.
+    pub fn finish(self, context: &mut Context, result: Result<VerifyReport, String>) -> Vec<u64> {
         for request_id in self.request_ids {
             context.outputs.push_back(Output::VerifyFinished { request_id, result: result.clone() });
         }
+        self.queued_request_ids
+    }
+
+    /// Fails every request, the queued ones included.
+    pub fn abort(mut self, context: &mut Context, reason: &str) {
+        self.request_ids.append(&mut self.queued_request_ids);
+        self.finish(context, Err(reason.to_owned()));
     }
 }
 

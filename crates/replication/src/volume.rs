@@ -192,10 +192,10 @@ impl Volume {
         let committed = self.target.as_ref().and_then(|target| target.get_committed());
         let committed = committed.ok_or("the volume's target is not serving on this node")?;
         match &mut self.verification {
-            Some(verification) => verification.request_ids.push(request_id),
+            Some(verification) => verification.queue_request(request_id),
             None => {
                 self.verification =
-                    Some(Box::new(Verification::start(context, &self.record, committed, request_id)))
+                    Some(Box::new(Verification::start(context, &self.record, committed, vec![request_id])))
             }
         }
         Ok(())
@@ -209,13 +209,15 @@ impl Volume {
         if let Some(result) = verification.handle_reply(context, &self.record, committed, tag, reply)
             && let Some(verification) = self.verification.take()
         {
-            verification.finish(context, result);
+            let request_ids = verification.finish(context, result);
+            self.verification = (!request_ids.is_empty())
+                .then(|| Box::new(Verification::start(context, &self.record, committed, request_ids)));
         }
     }
 
     fn abort_verification(&mut self, context: &mut Context) {
         if let Some(verification) = self.verification.take() {
-            verification.finish(context, Err("the volume's target stopped during the comparison".to_owned()));
+            verification.abort(context, "the volume's target stopped during the comparison");
         }
     }
 

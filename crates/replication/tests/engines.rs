@@ -18,6 +18,7 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 /// Two volumes with a replica on every node and a target on node 0.
 struct Cluster {
     engines: Vec<Engine<DiskStore>>,
+    disks: Vec<MemoryFileSystem>,
     records: [VolumeRecord; 2],
     now: Timestamp,
     /// Messages to and from this node are lost, and it hears nothing from the controller.
@@ -25,6 +26,7 @@ struct Cluster {
     /// This node's disk completes nothing.
     stalled_index: Option<usize>,
     responses: Vec<HostResponse>,
+    verify_reports: Vec<(u64, VerifyReport)>,
     /// The requests that have been sent to other nodes.
     request_count: usize,
     /// When each node opened a link.
@@ -70,8 +72,10 @@ impl Cluster {
             nvme_endpoint: Default::default(),
         };
         let snapshot = Update { peers: (0..NODE_COUNT).map(build_peer).collect(), ..Default::default() };
-        let start_engine = |node| {
-            let store = DiskStore::open(Arc::new(MemoryFileSystem::new(1)), StoreConfig::default()).unwrap();
+        let disks: Vec<_> = (0..NODE_COUNT).map(|_| MemoryFileSystem::new(1)).collect();
+        let start_engine = |node: u32| {
+            let store =
+                DiskStore::open(Arc::new(disks[node as usize].clone()), StoreConfig::default()).unwrap();
             let config =
                 EngineConfig { has_read_leases, removed_safeguard, ..EngineConfig::new(RunId(1), 0, 1) };
             let mut engine = Engine::new(config, store);
@@ -83,11 +87,13 @@ impl Cluster {
         };
         let mut cluster = Self {
             engines: (0..NODE_COUNT).map(start_engine).collect(),
+            disks,
             records: [0, 1].map(build_record),
             now: Timestamp::ZERO,
             isolated_index: None,
             stalled_index: None,
             responses: Vec::new(),
+            verify_reports: Vec::new(),
             request_count: 0,
             connect_times: Vec::new(),
         };
@@ -148,6 +154,9 @@ impl Cluster {
                     self.engines[connection.0 as usize].handle_reply(now, key, reply);
                 }
                 Output::HostResponse(response) => self.responses.push(response),
+                Output::VerifyFinished { request_id, result } => {
+                    self.verify_reports.push((request_id, result.unwrap()))
+                }
                 _ => {}
             }
         }
@@ -419,4 +428,24 @@ fn unassigned_replica_is_offered_after_a_store_rollback_unless_its_file_is_gone(
         assert_eq!(outputs.any(|output| matches!(output, Output::UnassignedReplica(_))), has_file);
         assert_eq!(engine.get_store().get_state(replica).is_some(), has_file);
     }
+}
+
+#[test]
+fn second_verify_finds_corruption_in_blocks_that_the_first_has_compared() {
+    let mut cluster = Cluster::start(false, None);
+    assert!(cluster.try_request(0, 1, build_write(4096)));
+    cluster.run_for(2000 * MILLISECOND);
+    cluster.engines[1].get_store_mut().request_checkpoint();
+    cluster.run_for(MILLISECOND);
+    // The first comparison has read node 1 and waits for node 2.
+    cluster.stalled_index = Some(2);
+    cluster.engines[0].start_verify(cluster.now, 1, VolumeId(0));
+    cluster.run_for(10 * MILLISECOND);
+    (0..100).for_each(|_| assert!(cluster.disks[1].corrupt_random_bit("replica").is_some()));
+    cluster.engines[0].start_verify(cluster.now, 2, VolumeId(0));
+    cluster.stalled_index = None;
+    cluster.run_for(100 * MILLISECOND);
+    let reports = cluster.verify_reports.iter();
+    let results: Vec<_> = reports.map(|(request_id, report)| (*request_id, report.first_bad_block)).collect();
+    assert_eq!(results, [(1, None), (2, Some(0))]);
 }
