@@ -4,7 +4,6 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use voldrain_types::VolumeId;
 use voldrain_types::control::NodeStatistics;
 
 macro_rules! define_metrics {
@@ -57,12 +56,12 @@ impl Metrics {
         text
     }
 
-    pub fn get_statistics(&self, volume_loads: Vec<(VolumeId, u32)>) -> NodeStatistics {
+    pub fn get_statistics(&self) -> NodeStatistics {
         NodeStatistics {
             catch_up_bytes: self.catch_up_bytes.get(),
             single_copy_write_count: self.single_copy_writes.get(),
             accepted_association_count: self.accepted_associations.get(),
-            volume_loads,
+            ..Default::default()
         }
     }
 }

@@ -30,7 +30,7 @@ fn build_response(node: &Node, path: &str) -> Response<String> {
     let (status, body) = match path {
         "/metrics" => {
             let metrics = node.shards.get_metrics();
-            metrics.controller_connected.set(node.has_controller.get().into());
+            metrics.controller_connected.set(node.core.borrow().has_controller().into());
             let mut response = Response::new(metrics.encode());
             response.headers_mut().insert(CONTENT_TYPE, METRICS_CONTENT_TYPE.parse().expect("it is ASCII"));
             return response;
@@ -44,7 +44,9 @@ fn build_response(node: &Node, path: &str) -> Response<String> {
         "/readyz" if node.view.borrow().node.is_none() => {
             (StatusCode::SERVICE_UNAVAILABLE, "waiting for the first snapshot from a controller")
         }
-        "/readyz" if node.is_shutting_down.get() => (StatusCode::SERVICE_UNAVAILABLE, "shutting down"),
+        "/readyz" if node.core.borrow().is_shutting_down() => {
+            (StatusCode::SERVICE_UNAVAILABLE, "shutting down")
+        }
         "/healthz" | "/readyz" => (StatusCode::OK, "ok"),
         _ => (StatusCode::NOT_FOUND, "the paths are /metrics, /healthz and /readyz"),
     };

@@ -1,36 +1,38 @@
 //! The control thread: everything that is not per-request work.
 //!
-//! It keeps the stream to the controller, accepts and sets up connections (DNS, TLS, handshakes) before
+//! It drives the `NodeCore`, accepts and sets up connections (DNS, TLS, handshakes) before
 //! it hands them to shards, and runs the shutdown. Shards never wait for it.
 
 mod endpoint;
 mod hosts;
 mod links;
 mod listeners;
-mod persistence;
-mod report;
 mod service_manager;
 mod stream;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use rustc_hash::FxHashMap;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::task::spawn_local;
+use tokio::task::{spawn_blocking, spawn_local};
 use uuid::Uuid;
+use voldrain_node_core::{Config, NodeCore, Output, Save, ShardCommand};
 use voldrain_transport::Credentials;
-use voldrain_types::control::{Hello, Inventory, Peer, Update};
-use voldrain_types::{HostId, NodeId, RunId, StoreRevision};
+use voldrain_types::control::{Peer, Update};
+use voldrain_types::{HostId, NodeId, RunId, Timestamp};
 
 pub(crate) use self::listeners::Listeners;
 use self::listeners::accept_connections;
+use self::stream::StreamTask;
 use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
-use crate::shard::{ShardEvent, ShardSet};
+use crate::shard::{ShardEvent, ShardMessage, ShardSet};
 
 /// What the controller has said about the cluster, as far as connection set-up needs it.
 #[derive(Default)]
@@ -40,13 +42,10 @@ struct ClusterView {
     node: Option<NodeId>,
     peers: FxHashMap<NodeId, Peer>,
     hosts_by_nqn: FxHashMap<String, HostId>,
-    /// Until the first snapshot of this run, the one that an earlier run saved.
-    inventory: Option<Inventory>,
 }
 
 impl ClusterView {
     fn apply_update(&mut self, update: &Update) {
-        self.inventory.iter_mut().for_each(|inventory| inventory.apply_update(update));
         self.peers.extend(update.peers.iter().map(|peer| (peer.id, peer.clone())));
         for node in &update.removed_peers {
             self.peers.remove(node);
@@ -65,13 +64,17 @@ struct Node {
     directory: Arc<DataDirectory>,
     shards: ShardSet,
     view: watch::Sender<ClusterView>,
-    seen_revision: watch::Sender<StoreRevision>,
-    last_heartbeat_ms: Cell<Option<u64>>,
-    outbox: RefCell<report::Outbox>,
-    outbox_changed: Notify,
-    has_controller: Cell<bool>,
-    is_shutting_down: Cell<bool>,
-    shutdown_permitted: Notify,
+    core: RefCell<NodeCore>,
+    core_changed: Notify,
+    origin: Instant,
+}
+
+impl Node {
+    /// Passes an event to the core, and wakes `drive_core`.
+    fn update_core<T>(&self, handle_event: impl FnOnce(&mut NodeCore, Timestamp) -> T) -> T {
+        self.core_changed.notify_one();
+        handle_event(&mut self.core.borrow_mut(), self.origin.elapsed())
+    }
 }
 
 /// Serves until the node may exit. Must run inside a `LocalSet`.
@@ -84,13 +87,9 @@ pub(crate) async fn serve(
     shards: ShardSet,
     events: mpsc::UnboundedReceiver<ShardEvent>,
 ) -> Result<()> {
-    let hello = Hello {
-        inventory: None,
-        last_heartbeat_ms: None,
+    let core_config = Config {
         name: config.name.clone(),
         run,
-        cluster: directory.get_initial_cluster(),
-        seen_revision: directory.get_initial_revision(),
         failure_domain: config.failure_domain.clone(),
         capacity_bytes: config.capacity_bytes.map_or_else(|| directory.get_file_system_bytes(), Ok)?,
         shard_count: directory.get_shard_count(),
@@ -99,21 +98,17 @@ pub(crate) async fn serve(
             .get_advertised_endpoint(listeners.replication.local_addr()?.port()),
         nvme_endpoint: config.nvme.get_advertised_endpoint(listeners.nvme.local_addr()?.port()),
         software_version: env!("CARGO_PKG_VERSION").to_owned(),
+        controllers: config.controllers.clone(),
+        shutdown_timeout: config.shutdown_timeout,
+        random_seed: rand::random(),
     };
-    tracing::info!(name = hello.name, %run, shard_count = hello.shard_count, "node started");
+    tracing::info!(name = config.name, %run, shard_count = core_config.shard_count, "node started");
+    let core = NodeCore::new(core_config, directory.get_initial_identity(), directory.load_history()?);
     let node = Rc::new(Node {
-        view: watch::Sender::new(ClusterView {
-            cluster: hello.cluster,
-            inventory: directory.load_inventory()?,
-            ..Default::default()
-        }),
-        seen_revision: watch::Sender::new(hello.seen_revision),
-        last_heartbeat_ms: Cell::new(None),
-        outbox: RefCell::new(report::Outbox::new(hello.shard_count)),
-        outbox_changed: Notify::new(),
-        has_controller: Cell::new(false),
-        is_shutting_down: Cell::new(false),
-        shutdown_permitted: Notify::new(),
+        view: watch::Sender::default(),
+        core: RefCell::new(core),
+        core_changed: Notify::new(),
+        origin: Instant::now(),
         directory,
         config,
         credentials,
@@ -124,42 +119,76 @@ pub(crate) async fn serve(
     if let Some(listener) = listeners.metrics {
         spawn_local(accept_connections(node.clone(), listener, endpoint::serve_connection));
     }
-    spawn_local(persistence::save_revisions(node.clone()));
-    spawn_local(persistence::save_inventories(node.clone()));
     service_manager::notify("READY=1\nSTATUS=Waiting for a controller");
     let result = tokio::select! {
-        result = stream::follow_controllers(&node, hello) => result,
+        result = drive_core(&node) => result,
         result = handle_shard_events(&node, events) => result,
-        result = wait_for_shutdown(&node) => result,
+        result = handle_signals(&node) => result,
     };
-    let saved = node
-        .directory
-        .write_revision(*node.seen_revision.borrow())
-        .and_then(|()| node.directory.sync_revision());
+    let saved = node.directory.save_final_revision(node.core.borrow().get_seen_revision());
     result.and(saved.context("cannot save the seen revision"))
 }
 
-async fn wait_for_shutdown(node: &Node) -> Result<()> {
+/// Carries out the core's outputs until it exits.
+async fn drive_core(node: &Rc<Node>) -> Result<()> {
+    let mut streams = BTreeMap::new();
+    loop {
+        node.core.borrow_mut().process(node.origin.elapsed());
+        while let Some(output) = node.core.borrow_mut().poll_output() {
+            match output {
+                Output::Connect { stream, endpoint_index } => {
+                    streams.insert(stream, StreamTask::spawn(node.clone(), stream, endpoint_index));
+                }
+                Output::Transmit(stream) => streams.get(&stream).into_iter().for_each(StreamTask::transmit),
+                Output::Close(stream) => drop(streams.remove(&stream)),
+                Output::Shards(command) => send_to_shards(node, command),
+                Output::Save(save) => drop(spawn_local(run_save(node.clone(), save))),
+                Output::Status(status) => service_manager::notify(&format!("STATUS={status}")),
+                Output::Exit(result) => return result.map_err(|reason| anyhow!(reason)),
+            }
+        }
+        let deadline = node.core.borrow().get_next_deadline().unwrap_or(Timestamp::MAX);
+        let delay = deadline.saturating_sub(node.origin.elapsed());
+        drop(tokio::time::timeout(delay, node.core_changed.notified()).await);
+    }
+}
+
+fn send_to_shards(node: &Node, command: ShardCommand) {
+    match &command {
+        ShardCommand::Snapshot { cluster, node: node_id, update, .. } => {
+            let mut view =
+                ClusterView { cluster: Some(*cluster), node: Some(*node_id), ..Default::default() };
+            view.apply_update(update);
+            node.view.send_replace(view);
+        }
+        ShardCommand::Update(update) => node.view.send_modify(|view| view.apply_update(update)),
+        ShardCommand::Verify { volume, .. } => {
+            return node.shards.get_volume_shard(*volume).send(ShardMessage::Command(command));
+        }
+    }
+    node.shards.broadcast(|| ShardMessage::Command(command.clone()));
+}
+
+async fn run_save(node: Rc<Node>, save: Save) {
+    let directory = node.directory.clone();
+    // The task fails only while the runtime stops.
+    if let Ok((result, save)) = spawn_blocking(move || (directory.save(&save), save)).await {
+        let result = result.map_err(|error| format!("{error:#}"));
+        node.update_core(|core, now| core.handle_save_result(now, save, result));
+    }
+}
+
+/// Requests a shutdown at the first signal, and returns at a SIGINT after it.
+async fn handle_signals(node: &Node) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     tokio::select! {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
-    if node.view.borrow().node.is_none() {
-        return Ok(());
-    }
-    let timeout = node.config.shutdown_timeout;
-    tracing::info!(?timeout, "shutdown requested: serving until the controller retires this node");
     service_manager::notify("STOPPING=1\nSTATUS=Waiting to be retired");
-    node.is_shutting_down.set(true);
-    node.outbox_changed.notify_one();
-    tokio::select! {
-        () = node.shutdown_permitted.notified() => tracing::info!("shutdown permitted"),
-        () = tokio::time::sleep(timeout) => {
-            tracing::warn!(?timeout, "not retired within shutdown_timeout: this exit counts as a crash");
-        }
-        _ = interrupt.recv() => tracing::warn!("interrupted: this exit counts as a crash"),
-    }
+    node.update_core(NodeCore::request_shutdown);
+    interrupt.recv().await;
+    tracing::warn!("interrupted: this exit counts as a crash");
     Ok(())
 }
 
@@ -169,10 +198,7 @@ async fn handle_shard_events(node: &Rc<Node>, mut events: mpsc::UnboundedReceive
             ShardEvent::Connect(request) => {
                 spawn_local(links::connect_link(node.clone(), request));
             }
-            ShardEvent::Report(report) => {
-                node.outbox.borrow_mut().add_report(report);
-                node.outbox_changed.notify_one();
-            }
+            ShardEvent::Report(report) => node.update_core(|core, _| core.handle_shard_report(report)),
             ShardEvent::Exited => break,
         }
     }

@@ -16,6 +16,7 @@ use rustix::time::{
 };
 use slab::Slab;
 use tokio::sync::mpsc::UnboundedSender;
+use voldrain_node_core::{Reporter, ShardCommand};
 use voldrain_nvme::target::{Target, TargetConfig};
 use voldrain_replication::{Engine, EngineConfig, Reply, Request, WireMessage};
 use voldrain_storage::{DiskStore, Job, JobResult, JobRunner};
@@ -26,7 +27,6 @@ use super::connections::{ConnectionRole, Connections};
 use super::counters::Counters;
 use super::load_meter::LoadMeter;
 use super::replica_side::RequestOrigin;
-use super::reporter::Reporter;
 use super::{ShardEvent, ShardMessage, ShardSet};
 use crate::socket::{ReceiveBuffer, Socket};
 
@@ -189,16 +189,16 @@ impl Shard {
 
     fn handle_message(&mut self, message: ShardMessage) {
         match message {
-            ShardMessage::Snapshot { node, snapshot_number, update } => {
+            ShardMessage::Command(ShardCommand::Snapshot { node, snapshot_number, update, .. }) => {
                 self.apply_snapshot(node, snapshot_number, &update);
             }
-            ShardMessage::Update(update) => {
+            ShardMessage::Command(ShardCommand::Update(update)) => {
                 self.target.handle_update(self.now, &update);
                 self.engine.handle_update(self.now, &update);
                 self.drain_engine_outputs();
                 self.reporter.handle_update(&update);
             }
-            ShardMessage::Verify { request_id, volume } => {
+            ShardMessage::Command(ShardCommand::Verify { request_id, volume }) => {
                 self.engine.start_verify(self.now, request_id, volume)
             }
             ShardMessage::InboundLink { source, socket } => {

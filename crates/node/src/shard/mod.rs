@@ -7,7 +7,6 @@ mod host_side;
 mod load_meter;
 mod mailbox;
 mod replica_side;
-mod reporter;
 mod threads;
 mod time_slice;
 
@@ -19,10 +18,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use tokio::sync::mpsc::UnboundedSender;
+use voldrain_node_core::{ShardCommand, ShardReport};
 use voldrain_nvme::target::{ConnectionOptions, Handshake};
 use voldrain_replication::{EngineConfig, LinkKey};
 use voldrain_storage::{DiskStore, JobResult, RealFileSystem, StoreConfig};
-use voldrain_types::control::{NodeMessage, Report, Update};
 use voldrain_types::{HostRequest, HostResponse, NodeId, PathState, RunId, Timestamp, VolumeId};
 
 use self::event_loop::Shard;
@@ -45,16 +44,7 @@ pub(crate) struct HostConnection {
 }
 
 pub(crate) enum ShardMessage {
-    Snapshot {
-        node: NodeId,
-        snapshot_number: u64,
-        update: Arc<Update>,
-    },
-    Update(Arc<Update>),
-    Verify {
-        request_id: u64,
-        volume: VolumeId,
-    },
+    Command(ShardCommand),
     InboundLink {
         source: NodeId,
         socket: Box<Socket>,
@@ -90,16 +80,6 @@ pub(crate) struct ConnectRequest {
     pub shard_index: u16,
     pub key: LinkKey,
     pub attempt_number: u64,
-}
-
-#[derive(Default)]
-pub(crate) struct ShardReport {
-    pub shard_index: u16,
-    /// The last snapshot that the shard had applied.
-    pub snapshot_number: u64,
-    pub report: Report,
-    pub volume_loads: Vec<(VolumeId, u32)>,
-    pub verify_results: Vec<NodeMessage>,
 }
 
 /// From a shard to the control thread. Their number follows controller updates and link failures, not I/O.

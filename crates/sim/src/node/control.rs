@@ -1,160 +1,117 @@
-//! A simulated node's control stream.
+//! Drives a simulated node's `NodeCore`.
 
 use std::time::Duration;
 
+use rand::Rng;
+use voldrain_node_core::{Config, NodeCore, Output, ShardCommand};
 use voldrain_nvme::target as nvme;
 use voldrain_replication::Safeguard;
-use voldrain_types::StoreRevision;
-use voldrain_types::control::{
-    ControllerMessage, HEARTBEAT_INTERVAL, Hello, Inventory, NodeMessage, NodeStatistics, Report, Update,
-};
+use voldrain_types::RunId;
+use voldrain_types::control::{Endpoint, NodeStatistics, Update};
 
-use super::{NodeProcess, SocketRole};
+use super::{NodeDisk, NodeProcess, SocketRole};
 use crate::network::{Machine, Message, Port};
 use crate::process::{Environment, get_node_endpoint, get_node_name, resolve_endpoint};
 
-const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(2);
-const CONTROLLER_RETRY_DELAY: Duration = Duration::from_millis(50);
+pub(super) fn create_core(
+    environment: &mut Environment,
+    index: usize,
+    run: RunId,
+    disk: &NodeDisk,
+) -> NodeCore {
+    let controllers = (0..environment.settings.controller_count)
+        .map(|index| Endpoint { address: format!("controller-{index}"), port: 0 });
+    let config = Config {
+        name: get_node_name(index),
+        run,
+        failure_domain: format!("domain-{}", index % environment.settings.failure_domain_count),
+        capacity_bytes: 1 << 40,
+        shard_count: 1,
+        replication_endpoint: get_node_endpoint(index),
+        nvme_endpoint: get_node_endpoint(index),
+        software_version: String::new(),
+        controllers: controllers.collect(),
+        // A scenario ends a shutdown that takes too long by killing the node.
+        shutdown_timeout: Duration::MAX,
+        random_seed: environment.random.random(),
+    };
+    NodeCore::new(config, disk.identity.clone(), disk.load_history())
+}
 
 impl NodeProcess {
     pub fn request_shutdown(&mut self, environment: &mut Environment) {
         self.is_shutdown_requested = true;
-        self.send_to_controller(environment, NodeMessage::ShutdownRequested);
+        self.core.request_shutdown(environment.now);
     }
 
-    pub(super) fn send_to_controller(&mut self, environment: &mut Environment, message: NodeMessage) {
-        if let Some(socket) = self.control_socket.filter(|_| self.has_snapshot) {
-            environment.network.send(socket, Message::FromNode(Box::new(message)));
+    /// Returns whether the core had a command for the shard.
+    pub(super) fn drain_core(&mut self, environment: &mut Environment) -> bool {
+        let (now, mut has_command) = (environment.now, false);
+        loop {
+            self.core.process(now);
+            let Some(output) = self.core.poll_output() else { return has_command };
+            match output {
+                Output::Connect { stream, endpoint_index } => {
+                    let controller = Machine::Controller(endpoint_index);
+                    let socket =
+                        environment.network.connect(Machine::Node(self.index), controller, Port::Control);
+                    self.sockets.insert(socket, SocketRole::Control(stream));
+                    self.control_sockets.insert(stream, socket);
+                }
+                Output::Transmit(stream) => {
+                    for message in self.core.take_messages(stream, || Some(NodeStatistics::default())) {
+                        let message = Message::FromNode(Box::new(message));
+                        environment.network.send(self.control_sockets[&stream], message);
+                    }
+                }
+                Output::Close(stream) => {
+                    let socket = self.control_sockets.remove(&stream).expect("a stream is closed once");
+                    if self.sockets.remove(&socket).is_some() {
+                        environment.network.close(socket);
+                    }
+                }
+                Output::Shards(command) => {
+                    self.apply_command(environment, command);
+                    has_command = true;
+                }
+                Output::Save(save) => self.start_save(environment, save),
+                Output::Status(_) => {}
+                Output::Exit(result) => {
+                    tracing::info!(?result, "the node exits");
+                    self.is_shutdown_permitted = true;
+                    return has_command;
+                }
+            }
         }
     }
 
-    pub(super) fn close_control_socket(&mut self, environment: &mut Environment) {
-        if let Some(socket) = self.control_socket.take() {
-            environment.network.close(socket);
-            self.sockets.remove(&socket);
-        }
-        self.has_snapshot = false;
-        self.control_deadline = environment.now + CONTROLLER_RETRY_DELAY;
-    }
-
-    pub(super) fn create_hello(&self, environment: &Environment) -> Hello {
-        Hello {
-            name: get_node_name(self.index),
-            run: self.run,
-            cluster: self.disk.cluster,
-            seen_revision: self.disk.seen_revision,
-            last_heartbeat_ms: self.last_heartbeat_ms,
-            failure_domain: format!("domain-{}", self.index % environment.settings.failure_domain_count),
-            capacity_bytes: 1 << 40,
-            shard_count: 1,
-            replication_endpoint: get_node_endpoint(self.index),
-            nvme_endpoint: get_node_endpoint(self.index),
-            software_version: String::new(),
-            inventory: self
-                .inventory
-                .clone()
-                .or_else(|| self.disk.inventory.clone().map(Box::new))
-                .filter(|_| self.was_refused),
-        }
-    }
-
-    pub(super) fn handle_controller_message(
-        &mut self,
-        environment: &mut Environment,
-        message: ControllerMessage,
-    ) {
+    fn apply_command(&mut self, environment: &mut Environment, command: ShardCommand) {
         let now = environment.now;
-        self.control_deadline = now + CONTROLLER_TIMEOUT;
-        match message {
-            ControllerMessage::Snapshot { cluster, node, update }
-                if update.revision >= self.disk.seen_revision =>
-            {
-                self.disk.cluster = Some(cluster);
-                self.has_snapshot = true;
-                self.was_refused = false;
-                self.inventory = Some(Box::new(Inventory::new(node)));
-                self.record_update(&update);
+        match command {
+            ShardCommand::Snapshot { node, snapshot_number, update, .. } => {
+                self.drain_engine(environment);
+                self.reporter.start_snapshot(snapshot_number);
                 let config = nvme::TargetConfig { node, random_seed: [0; 32] };
                 let target = self.target.get_or_insert_with(|| nvme::Target::new(config));
                 target.skips_round_trip =
                     environment.settings.removed_safeguard == Some(Safeguard::WriteRoundTrip);
                 target.handle_snapshot(now, &update);
-                let prepared_ids = update.assignments.iter().map(|assignment| assignment.record.id);
-                self.report = Report {
-                    host_connections: target.iter_connected_hosts().map(|host| (host, true)).collect(),
-                    prepared_volumes: prepared_ids
-                        .filter(|volume| target.is_volume_prepared(*volume))
-                        .collect(),
-                    ..Report::default()
-                };
-                self.reported_revision = StoreRevision(u64::MAX);
                 self.engine.handle_snapshot(now, node, &update);
-                if self.is_shutdown_requested {
-                    self.request_shutdown(environment);
-                }
+                self.finish_update(environment, &update);
             }
-            ControllerMessage::Update(update) => {
-                self.record_update(&update);
-                if let Some(target) = &mut self.target {
-                    target.handle_update(now, &update);
-                    let requests = update.assignments.iter().filter(|assignment| assignment.should_prepare);
-                    let ids = requests.map(|assignment| assignment.record.id);
-                    self.report
-                        .prepared_volumes
-                        .extend(ids.filter(|volume| target.is_volume_prepared(*volume)));
-                }
+            ShardCommand::Update(update) => {
+                self.target.iter_mut().for_each(|target| target.handle_update(now, &update));
                 self.engine.handle_update(now, &update);
+                self.finish_update(environment, &update);
             }
-            ControllerMessage::Snapshot { .. } | ControllerMessage::Refused { .. } => {
-                self.was_refused = matches!(message, ControllerMessage::Refused { .. });
-                self.close_control_socket(environment)
-            }
-            ControllerMessage::Heartbeat { revision, time_ms } => {
-                self.disk.seen_revision = self.disk.seen_revision.max(revision);
-                self.last_heartbeat_ms = Some(time_ms);
-            }
-            ControllerMessage::ShutdownPermitted => self.is_shutdown_permitted = true,
-            ControllerMessage::Verify { request_id, volume } => {
-                self.engine.start_verify(now, request_id, volume)
-            }
+            ShardCommand::Verify { request_id, volume } => self.engine.start_verify(now, request_id, volume),
         }
     }
 
-    fn record_update(&mut self, update: &Update) {
-        if let Some(inventory) = &mut self.inventory {
-            inventory.apply_update(update);
-            if let Some(saved) = inventory.build_saved_form(self.disk.inventory.as_ref()) {
-                self.disk.inventory = Some(saved);
-            }
-        }
-        self.disk.seen_revision = self.disk.seen_revision.max(update.revision);
+    fn finish_update(&mut self, environment: &mut Environment, update: &Update) {
         self.peers
             .extend(update.peers.iter().map(|peer| (peer.id, resolve_endpoint(&peer.replication_endpoint))));
-    }
-
-    pub(super) fn maintain_control_stream(&mut self, environment: &mut Environment) {
-        let now = environment.now;
-        if now >= self.control_deadline && self.control_socket.is_some() {
-            self.close_control_socket(environment);
-        } else if now >= self.control_deadline {
-            self.controller_index = (self.controller_index + 1) % environment.settings.controller_count;
-            let controller = Machine::Controller(self.controller_index);
-            let socket = environment.network.connect(Machine::Node(self.index), controller, Port::Control);
-            self.sockets.insert(socket, SocketRole::Control);
-            self.control_socket = Some(socket);
-            self.control_deadline = now + CONTROLLER_TIMEOUT;
-        }
-        let report = std::mem::take(&mut self.report);
-        let applied_revision =
-            self.inventory.as_ref().map(|inventory| inventory.revision).unwrap_or_default();
-        if report != Report::default() || self.reported_revision != applied_revision {
-            self.reported_revision = applied_revision;
-            let report = Report { applied_revision: self.reported_revision, ..report };
-            self.send_to_controller(environment, NodeMessage::Report(report));
-        }
-        if now >= self.heartbeat_at {
-            self.heartbeat_at = now + HEARTBEAT_INTERVAL;
-            self.send_to_controller(environment, NodeMessage::Heartbeat(NodeStatistics::default()));
-        }
+        self.drain_engine(environment);
+        self.reporter.handle_update(update);
     }
 }

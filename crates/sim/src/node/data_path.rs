@@ -80,6 +80,7 @@ impl NodeProcess {
                         environment.monitor.observe_serving(volume, epoch, self.run);
                     }
                     tracing::debug!(%volume, ?state);
+                    self.reporter.handle_path_state(volume, state);
                     if let Some(target) = &mut self.target {
                         target.handle_path_state(now, volume, state);
                     }
@@ -89,20 +90,21 @@ impl NodeProcess {
                         members = ?status.members.iter().map(|member| (member.replica.0, member.health, member.is_provisional)).collect::<Vec<_>>());
                     environment.monitor.coverage.restore_count +=
                         u64::from(status.phase == TargetPhase::Restoring);
-                    self.report.targets.push(status);
+                    self.reporter.get_pending().report.targets.push(status);
                 }
                 Output::ReplicaStatus(status) => {
                     tracing::debug!(?status);
                     self.replica_statuses.insert(status.replica, status);
-                    self.report.replicas.push(status);
+                    self.reporter.get_pending().report.replicas.push(status);
                 }
                 Output::UnassignedReplica(replica) => {
                     environment.monitor.coverage.unassigned_replica_count += 1;
-                    self.report.unassigned_replicas.push(replica);
+                    self.reporter.get_pending().report.unassigned_replicas.push(replica);
                 }
                 Output::SwitchoverFinished { .. } => {}
                 Output::VerifyFinished { request_id, result } => {
-                    self.send_to_controller(environment, NodeMessage::VerifyFinished { request_id, result });
+                    let message = NodeMessage::VerifyFinished { request_id, result };
+                    self.reporter.get_pending().verify_results.push(message);
                 }
             }
         }
@@ -164,9 +166,9 @@ impl NodeProcess {
                     }
                 }
                 nvme::Output::HostConnection { host, is_connected } => {
-                    self.report.host_connections.push((host, is_connected))
+                    self.reporter.set_host_connected(host, is_connected)
                 }
-                nvme::Output::VolumePrepared(volume) => self.report.prepared_volumes.push(volume),
+                nvme::Output::VolumePrepared(volume) => self.reporter.handle_volume_prepared(0, volume),
             }
         }
         has_output

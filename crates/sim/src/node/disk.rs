@@ -1,6 +1,6 @@
 //! A simulated node's disk, and the delayed execution of its store's jobs.
 
-use uuid::Uuid;
+use voldrain_node_core::{HistorySave, Save, SavedHistory, SavedIdentity};
 use voldrain_storage::{Job, JobResult, MemoryFileSystem};
 use voldrain_types::StoreRevision;
 use voldrain_types::control::Inventory;
@@ -12,7 +12,7 @@ use crate::process::Environment;
 #[derive(Clone)]
 pub struct NodeDisk {
     pub file_system: MemoryFileSystem,
-    pub cluster: Option<Uuid>,
+    pub identity: SavedIdentity,
     pub seen_revision: StoreRevision,
     pub inventory: Option<Inventory>,
     /// A fault has corrupted it or failed its writes, so it may not open again.
@@ -23,10 +23,23 @@ impl NodeDisk {
     pub fn new(seed: u64) -> Self {
         Self {
             file_system: MemoryFileSystem::new(seed),
-            cluster: None,
+            identity: SavedIdentity::default(),
             seen_revision: StoreRevision::default(),
             inventory: None,
             is_damaged: false,
+        }
+    }
+
+    pub(super) fn load_history(&self) -> SavedHistory {
+        SavedHistory { seen_revision: self.seen_revision, inventory: self.inventory.clone() }
+    }
+
+    fn apply_save(&mut self, save: Save) {
+        match save {
+            Save::Identity(identity) => self.identity = identity,
+            Save::History(HistorySave::WriteRevision(revision)) => self.seen_revision = revision,
+            Save::History(HistorySave::SyncRevision) => {}
+            Save::History(HistorySave::Inventory(inventory)) => self.inventory = Some(*inventory),
         }
     }
 }
@@ -37,6 +50,11 @@ pub(super) enum DiskWork {
 }
 
 impl NodeProcess {
+    pub(super) fn start_save(&mut self, environment: &mut Environment, save: Save) {
+        self.disk.apply_save(save.clone());
+        self.core.handle_save_result(environment.now, save, Ok(()));
+    }
+
     pub(super) fn run_disk_work(&mut self, environment: &mut Environment) {
         while let Some(entry) = self.disk_work.first_entry().filter(|entry| entry.key().0 <= environment.now)
         {

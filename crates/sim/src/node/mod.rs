@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use rand::Rng;
+use voldrain_node_core::{NodeCore, Reporter, StreamId};
 use voldrain_nvme::target as nvme;
 use voldrain_replication::message::{Address, SessionId};
 use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkKey};
 use voldrain_storage::{DiskStore, StoreConfig, StoreError};
-use voldrain_types::control::{Inventory, NodeMessage, Report};
-use voldrain_types::{NodeId, ReplicaId, ReplicaStatus, RunId, StoreRevision, Timestamp, VolumeId};
+use voldrain_types::{NodeId, ReplicaId, ReplicaStatus, RunId, Timestamp, VolumeId};
 
 use self::disk::DiskWork;
 pub use self::disk::NodeDisk;
@@ -24,7 +24,7 @@ use crate::network::{Machine, Message, Packet, Port, Socket};
 use crate::process::{Environment, Process};
 
 enum SocketRole {
-    Control,
+    Control(StreamId),
     Link(LinkKey),
     Inbound,
     Nvme(nvme::ConnectionKey, BytesMut),
@@ -44,17 +44,9 @@ pub struct NodeProcess {
     link_sockets: BTreeMap<LinkKey, Socket>,
     nvme_sockets: BTreeMap<nvme::ConnectionKey, Socket>,
     peers: BTreeMap<NodeId, Machine>,
-    control_socket: Option<Socket>,
-    controller_index: usize,
-    /// When to give up on the controller, or to try the next one.
-    control_deadline: Timestamp,
-    has_snapshot: bool,
-    inventory: Option<Box<Inventory>>,
-    was_refused: bool,
-    last_heartbeat_ms: Option<u64>,
-    heartbeat_at: Timestamp,
-    report: Report,
-    reported_revision: StoreRevision,
+    core: NodeCore,
+    reporter: Reporter,
+    control_sockets: BTreeMap<StreamId, Socket>,
     pub is_shutdown_requested: bool,
     pub is_shutdown_permitted: bool,
     /// The latest status of each replica in this run.
@@ -82,6 +74,7 @@ impl NodeProcess {
         Ok(Self {
             index,
             run,
+            core: control::create_core(environment, index, run, &disk),
             disk,
             engine: Engine::new(config, store),
             target: None,
@@ -92,16 +85,8 @@ impl NodeProcess {
             link_sockets: BTreeMap::new(),
             nvme_sockets: BTreeMap::new(),
             peers: BTreeMap::new(),
-            control_socket: None,
-            controller_index: environment.random.random_range(0..environment.settings.controller_count),
-            control_deadline: environment.now,
-            has_snapshot: false,
-            inventory: None,
-            was_refused: false,
-            last_heartbeat_ms: None,
-            heartbeat_at: environment.now,
-            report: Report::default(),
-            reported_revision: StoreRevision::default(),
+            reporter: Reporter::new(0, 1),
+            control_sockets: BTreeMap::new(),
             is_shutdown_requested: false,
             is_shutdown_permitted: false,
             replica_statuses: BTreeMap::new(),
@@ -153,15 +138,14 @@ impl Process for NodeProcess {
                 }
             }
             (Packet::Accept(_), ..) => environment.network.close(socket),
-            (Packet::Connected, Some(SocketRole::Control), _) => {
-                environment.network.send(
-                    socket,
-                    Message::FromNode(Box::new(NodeMessage::Hello(self.create_hello(environment)))),
-                );
+            (Packet::Connected, Some(SocketRole::Control(stream)), _) => {
+                let hello = self.core.handle_connected(*stream);
+                environment.network.send(socket, Message::FromNode(Box::new(hello)));
             }
             (Packet::Connected, Some(SocketRole::Link(key)), _) => self.engine.handle_link_up(now, *key),
-            (Packet::Data(Message::FromController(message)), Some(_), _) => {
-                self.handle_controller_message(environment, message)
+            (Packet::Data(Message::FromController(message)), Some(SocketRole::Control(stream)), _) => {
+                self.core.handle_message(now, *stream, message);
+                self.drain_core(environment);
             }
             (Packet::Data(Message::Request(request)), Some(_), _) => {
                 self.handle_request(environment, socket, request)
@@ -182,7 +166,9 @@ impl Process for NodeProcess {
                     self.nvme_sockets.remove(&key);
                     target.handle_connection_closed(now, key);
                 }
-                (Some(SocketRole::Control), _) => self.close_control_socket(environment),
+                (Some(SocketRole::Control(stream)), _) => {
+                    self.core.handle_closed(now, stream, "it is closed")
+                }
                 _ => self.engine.handle_connection_closed(ConnectionId(socket.0)),
             },
             _ => {}
@@ -196,7 +182,11 @@ impl Process for NodeProcess {
         loop {
             let has_deferred_reads = self.engine.process_without_reads(environment.now);
             self.drain_engine(environment);
-            if !self.drain_target(environment) && !has_deferred_reads {
+            if self.drain_target(environment) || has_deferred_reads {
+                continue;
+            }
+            self.reporter.take_report().into_iter().for_each(|report| self.core.handle_shard_report(report));
+            if !self.drain_core(environment) {
                 break;
             }
         }
@@ -204,13 +194,12 @@ impl Process for NodeProcess {
             self.queue_disk_work(environment, DiskWork::Queued(job));
         }
         self.observe_replicas(environment);
-        self.maintain_control_stream(environment);
         let deadlines = [
             self.engine.get_store_mut().get_timeout().map(|timeout| environment.now + timeout),
             self.engine.get_next_deadline(),
             self.target.as_ref().and_then(nvme::Target::get_next_deadline),
             self.disk_work.keys().next().map(|(due_at, _)| *due_at),
-            Some(self.control_deadline.min(self.heartbeat_at)),
+            self.core.get_next_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }

@@ -6,7 +6,7 @@ use std::mem::take;
 use voldrain_types::control::{NodeMessage, Report, UnassignedReplica};
 use voldrain_types::{HostId, ReplicaStatus, StoreRevision, TargetStatus, VolumeId};
 
-use crate::shard::ShardReport;
+use crate::ShardReport;
 
 #[derive(Default)]
 struct Changes {
@@ -21,7 +21,7 @@ struct Changes {
     sent_revision: Option<StoreRevision>,
 }
 
-pub(super) struct Outbox {
+pub(crate) struct Outbox {
     /// Counts snapshots. A shard reports its complete state after each, so older reports are dropped.
     snapshot_number: u64,
     /// `None` for a shard that has not reported since the snapshot.

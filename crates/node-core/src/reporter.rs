@@ -1,12 +1,20 @@
 //! Collects what a shard has to tell the controller during one loop iteration.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use voldrain_types::control::Update;
+use voldrain_types::control::{NodeMessage, Report, Update};
 use voldrain_types::{HostId, PathState, StoreRevision, VolumeId};
 
-use super::ShardReport;
+#[derive(Default)]
+pub struct ShardReport {
+    pub shard_index: u16,
+    /// The last snapshot that the shard had applied.
+    pub snapshot_number: u64,
+    pub report: Report,
+    pub volume_loads: Vec<(VolumeId, u32)>,
+    pub verify_results: Vec<NodeMessage>,
+}
 
-pub(super) struct Reporter {
+pub struct Reporter {
     shard_index: u16,
     /// One bit for each shard of the node.
     all_shards: u64,

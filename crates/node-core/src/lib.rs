@@ -1,0 +1,216 @@
+//! A node's control logic: it follows the leading controller, passes its decisions to the shards, merges
+//! their reports and decides what to save in the data directory.
+//!
+//! `NodeCore` owns no socket, file, clock or random source, so the daemon and the simulator both run it.
+//! A driver passes events to the `handle_*` methods, then calls `process`, and carries out each `Output`.
+
+mod identity;
+mod messages;
+mod outbox;
+mod reporter;
+mod shutdown;
+mod store_history;
+mod streams;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use uuid::Uuid;
+use voldrain_types::control::{ControllerMessage, Endpoint, Hello, NodeMessage, NodeStatistics, Update};
+use voldrain_types::{NodeId, RunId, StoreRevision, Timestamp, VolumeId};
+
+use self::identity::Identity;
+pub use self::identity::SavedIdentity;
+use self::outbox::Outbox;
+pub use self::reporter::{Reporter, ShardReport};
+use self::shutdown::Shutdown;
+use self::store_history::StoreHistory;
+pub use self::store_history::{HistorySave, SavedHistory};
+pub use self::streams::StreamId;
+use self::streams::Streams;
+
+/// What does not change during one run of a node.
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: String,
+    pub run: RunId,
+    pub failure_domain: String,
+    pub capacity_bytes: u64,
+    pub shard_count: u16,
+    pub replication_endpoint: Endpoint,
+    pub nvme_endpoint: Endpoint,
+    pub software_version: String,
+    pub controllers: Vec<Endpoint>,
+    /// How long a shutdown waits for the controller's permission.
+    pub shutdown_timeout: Duration,
+    /// Seeds the jitter of connection attempts.
+    pub random_seed: u64,
+}
+
+/// For the shards, in order. `Verify` is for the volume's shard, and the others are for every shard.
+#[derive(Clone, Debug)]
+pub enum ShardCommand {
+    Snapshot { cluster: Uuid, node: NodeId, snapshot_number: u64, update: Arc<Update> },
+    Update(Arc<Update>),
+    Verify { request_id: u64, volume: VolumeId },
+}
+
+/// A write to the data directory. Several may run at once, but never two on the same file.
+#[derive(Clone, Debug)]
+pub enum Save {
+    Identity(SavedIdentity),
+    History(HistorySave),
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// Connect to `Config::controllers[endpoint_index]`, then call `handle_connected` or `handle_closed`.
+    Connect {
+        stream: StreamId,
+        endpoint_index: usize,
+    },
+    /// Call `take_messages` as soon as the stream can be written.
+    Transmit(StreamId),
+    Close(StreamId),
+    Shards(ShardCommand),
+    /// Carry out the write, then call `handle_save_result`.
+    Save(Save),
+    /// One line for the service manager.
+    Status(String),
+    /// End the process. An error needs a restart.
+    Exit(Result<(), String>),
+}
+
+pub struct NodeCore {
+    config: Config,
+    streams: Streams,
+    /// Messages of the followed controller. They wait here while a save must precede them.
+    inbox: VecDeque<ControllerMessage>,
+    outbox: Outbox,
+    identity: Identity,
+    history: StoreHistory,
+    shutdown: Shutdown,
+    outputs: VecDeque<Output>,
+}
+
+impl NodeCore {
+    pub fn new(config: Config, identity: SavedIdentity, history: SavedHistory) -> Self {
+        Self {
+            streams: Streams::new(&config.controllers, config.random_seed),
+            inbox: VecDeque::new(),
+            outbox: Outbox::new(config.shard_count),
+            identity: Identity::new(identity),
+            history: StoreHistory::new(history),
+            shutdown: Shutdown::NotRequested,
+            outputs: VecDeque::new(),
+            config,
+        }
+    }
+
+    /// Returns the first message to send on the stream.
+    pub fn handle_connected(&mut self, stream: StreamId) -> NodeMessage {
+        let Config { name, failure_domain, replication_endpoint, nvme_endpoint, software_version, .. } =
+            self.config.clone();
+        NodeMessage::Hello(Hello {
+            name,
+            run: self.config.run,
+            failure_domain,
+            capacity_bytes: self.config.capacity_bytes,
+            shard_count: self.config.shard_count,
+            replication_endpoint,
+            nvme_endpoint,
+            software_version,
+            cluster: self.identity.get_cluster(),
+            seen_revision: self.history.get_seen_revision(),
+            last_heartbeat_ms: self.history.get_last_heartbeat_ms(),
+            inventory: self.streams.take_refusal(stream).then(|| self.history.clone_inventory()).flatten(),
+        })
+    }
+
+    /// The stream has ended, or could not be opened.
+    pub fn handle_closed(&mut self, now: Timestamp, stream: StreamId, reason: &str) {
+        self.streams.close(now, stream, reason, &mut self.outputs);
+    }
+
+    pub fn handle_shard_report(&mut self, report: ShardReport) {
+        self.outbox.add_report(report);
+        self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
+    }
+
+    pub fn handle_save_result(&mut self, now: Timestamp, save: Save, result: Result<(), String>) {
+        match save {
+            Save::Identity(saved) => self.identity.handle_save_result(saved, result, &mut self.outputs),
+            Save::History(save) => self.history.handle_save_result(now, save, result),
+        }
+    }
+
+    /// Asks the controller to retire this run, and exits when it has.
+    pub fn request_shutdown(&mut self, now: Timestamp) {
+        if self.has_snapshot() {
+            self.shutdown.request(now, self.config.shutdown_timeout);
+            self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
+        } else {
+            self.outputs.push_back(Output::Exit(Ok(())));
+        }
+    }
+
+    /// Acts on the events since the last call, and on the deadlines that have passed.
+    pub fn process(&mut self, now: Timestamp) {
+        self.apply_inbox(now);
+        self.streams.process(now, &mut self.outputs);
+        self.history.process(now, &mut self.outputs);
+        self.shutdown.process(now, &mut self.outputs);
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        let deadlines = [
+            self.streams.get_next_deadline(),
+            self.history.get_next_deadline(),
+            self.shutdown.get_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Returns what is to be sent on `stream`. Reports merge until then, which bounds their size.
+    ///
+    /// `get_statistics` is called when a heartbeat is due. It returns `None` while a shard makes no
+    /// progress, and then no heartbeat is sent.
+    pub fn take_messages(
+        &mut self,
+        stream: StreamId,
+        get_statistics: impl FnOnce() -> Option<NodeStatistics>,
+    ) -> Vec<NodeMessage> {
+        if self.streams.get_followed() != Some(stream) {
+            return Vec::new();
+        }
+        let mut messages = self.outbox.take_messages();
+        if let Some(statistics) = self.streams.take_due_heartbeat().then(get_statistics).flatten() {
+            let volume_loads = self.outbox.take_volume_loads();
+            messages.push(NodeMessage::Heartbeat(NodeStatistics { volume_loads, ..statistics }));
+        }
+        messages.extend(self.shutdown.take_request(stream));
+        messages
+    }
+
+    pub fn has_controller(&self) -> bool {
+        self.streams.get_followed().is_some()
+    }
+
+    /// Whether this run has applied a snapshot. Until then the node answers neither hosts nor peers.
+    pub fn has_snapshot(&self) -> bool {
+        self.identity.get_node().is_some()
+    }
+
+    pub fn is_shutting_down(&self) -> bool {
+        !matches!(self.shutdown, Shutdown::NotRequested)
+    }
+
+    pub fn get_seen_revision(&self) -> StoreRevision {
+        self.history.get_seen_revision()
+    }
+}
