@@ -83,7 +83,7 @@ pub struct NodeArgs {
     #[arg(long, value_name = "DIR")]
     pub tls_dir: Option<PathBuf>,
 
-    /// Networks whose hosts may connect without DH-HMAC-CHAP
+    /// Networks whose hosts may connect without DH-HMAC-CHAP [default: none with --tls-dir, else loopback]
     #[arg(long, value_name = "CIDR", value_delimiter = ',')]
     pub trusted_networks: Option<Vec<IpNet>>,
 
@@ -273,10 +273,12 @@ impl NodeConfig {
         Ok(())
     }
 
-    /// Whether a host at `address` may connect without DH-HMAC-CHAP.
+    /// Whether a host at `address` may connect without DH-HMAC-CHAP. A node without TLS trusts every
+    /// process of its machine on its other listeners too.
     pub fn is_trusted(&self, address: IpAddr) -> bool {
         let address = address.to_canonical();
-        address.is_loopback() || self.trusted_networks.iter().any(|network| network.contains(&address))
+        (address.is_loopback() && self.tls_directory.is_none())
+            || self.trusted_networks.iter().any(|network| network.contains(&address))
     }
 }
 
@@ -394,6 +396,15 @@ mod tests {
         for text in ["node-0", "node-0:0", ":7401", "::1", "2001:db8::1", "http://node-0:7401"] {
             assert!(parse_endpoint(text).unwrap_err().to_string().contains("HOST:PORT"), "{text}");
         }
+    }
+
+    #[test]
+    fn loopback_is_trusted_with_tls_only_if_it_is_listed() {
+        for address in ["127.0.0.1", "::1", "::ffff:127.0.0.1"] {
+            assert!(!load_with_line("tls_dir = '/tls'").unwrap().is_trusted(address.parse().unwrap()));
+        }
+        let config = load_with_line("tls_dir = '/tls'\ntrusted_networks = ['127.0.0.0/8']").unwrap();
+        assert!(config.is_trusted("127.0.0.1".parse().unwrap()));
     }
 
     #[test]

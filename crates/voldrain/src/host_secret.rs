@@ -3,12 +3,15 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
+use bytesize::ByteSize;
 use voldrain_api::{Client, ErrorKind, Host, HostSecret, HostSecretRequest};
 use voldrain_nvme::auth::Secret;
 use voldrain_transport::write_file_atomically;
 
 use crate::context::Context;
 use crate::manifest::read_input;
+
+const MAX_SECRET_FILE_SIZE: ByteSize = ByteSize::kib(4);
 
 #[derive(clap::Subcommand)]
 pub enum HostSecretCommand {
@@ -26,7 +29,7 @@ pub enum HostSecretCommand {
         #[arg(long)]
         generate: bool,
     },
-    /// Remove a host's secret. It can then connect only from loopback and trusted networks
+    /// Remove a host's secret. It can then connect only from trusted networks
     Delete {
         #[arg(long, value_name = "NQN")]
         host: String,
@@ -54,7 +57,7 @@ async fn set_secret(client: &Client, host_nqn: String, path: &Path, generate: bo
         write_file_atomically(path, text.as_bytes(), 0o600)
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let text = read_input(path)?.trim().to_owned();
+    let text = read_input(path, MAX_SECRET_FILE_SIZE)?.trim().to_owned();
     Secret::parse(&text).with_context(|| format!("invalid secret in {}", path.display()))?;
     let result =
         client.set_host_secret(&HostSecretRequest { host_nqn, secret: Some(HostSecret(text)) }).await;

@@ -1,43 +1,81 @@
 //! Input files: the manifest of `apply -f`, which is YAML or JSON.
 
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::Path;
-use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use bytesize::ByteSize;
+use serde_saphyr::budget::BudgetBreach;
 use voldrain_api::ApplyRequest;
 
 const EXCERPT_LENGTH: usize = 60;
+/// Applies to the file, and to its scalars once every alias is expanded.
+const MAX_MANIFEST_SIZE: ByteSize = ByteSize::mib(128);
+/// Keys, values, lists and mappings, once every alias is expanded. An entry with every field, three
+/// replica nodes and one host has 23, so this is enough for more than 200,000 volumes.
+const MAX_YAML_NODE_COUNT: usize = 5_000_000;
 
-/// Reads a file, or stdin for `-`, without its byte order mark.
-pub fn read_input(path: &Path) -> Result<String> {
-    let result =
-        if path == Path::new("-") { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
-    let text = result.with_context(|| format!("cannot read {}", path.display()))?;
+/// Reads a file, or stdin for `-`, without its byte order mark. Refuses more than `max_size`.
+pub fn read_input(path: &Path, max_size: ByteSize) -> Result<String> {
+    let read_text = || {
+        let reader: Box<dyn Read> =
+            if path == Path::new("-") { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
+        let mut bytes = Vec::new();
+        reader.take(max_size.0 + 1).read_to_end(&mut bytes)?;
+        ensure!(bytes.len() as u64 <= max_size.0, "it is larger than the limit of {max_size}");
+        String::from_utf8(bytes).context("it is not UTF-8 text")
+    };
+    let text = read_text().with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 /// Merges the documents of a manifest. JSON is a subset of YAML, so one parser reads both.
 pub fn read_manifest(path: &Path) -> Result<ApplyRequest> {
-    parse_manifest(&read_input(path)?).with_context(|| format!("invalid manifest {}", path.display()))
+    parse_manifest(&read_input(path, MAX_MANIFEST_SIZE)?)
+        .with_context(|| format!("invalid manifest {}", path.display()))
 }
 
 fn parse_manifest(text: &str) -> Result<ApplyRequest> {
-    // The parser's default budget is too small for the manifest of a large fleet. Alias expansion stays bounded.
+    // The parser's default budget is too small for the manifest of a large fleet. The limits on nodes
+    // and scalar bytes count each expansion of an alias, so they bound all the counts that are lifted here.
     let options = serde_saphyr::options! {
-        budget: None,
-        alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: 20_000_000 },
+        budget: serde_saphyr::budget! {
+            max_nodes: MAX_YAML_NODE_COUNT,
+            max_total_scalar_bytes: MAX_MANIFEST_SIZE.0 as usize,
+            max_events: usize::MAX,
+            max_aliases: usize::MAX,
+            max_anchors: usize::MAX,
+            max_documents: usize::MAX,
+            max_merge_keys: usize::MAX,
+            enforce_alias_anchor_ratio: false,
+        },
+        alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: usize::MAX },
         with_snippet: false,
     };
-    let documents: Vec<ApplyRequest> =
-        serde_saphyr::from_multiple_with_options(text, options).map_err(|error| {
-            let message = error.render_with_formatter(&serde_saphyr::UserMessageFormatter);
-            anyhow!("{message}{}", quote_location(text, &error).unwrap_or_default())
-        })?;
+    let documents: Vec<ApplyRequest> = serde_saphyr::from_multiple_with_options(text, options)
+        .map_err(|error| describe_error(text, &error))?;
     ensure!(!documents.is_empty(), "it is empty, expected a `volumes` list");
     Ok(ApplyRequest {
         dry_run: documents.iter().any(|document| document.dry_run),
         volumes: documents.into_iter().flat_map(|document| document.volumes).collect(),
     })
+}
+
+fn describe_error(text: &str, error: &serde_saphyr::Error) -> anyhow::Error {
+    let limit = match error.original_error() {
+        serde_saphyr::Error::Budget { breach: BudgetBreach::Nodes { .. }, .. } => {
+            format!("{MAX_YAML_NODE_COUNT} keys and values")
+        }
+        serde_saphyr::Error::Budget { breach: BudgetBreach::ScalarBytes { .. }, .. } => {
+            MAX_MANIFEST_SIZE.to_string()
+        }
+        _ => {
+            let message = error.render_with_formatter(&serde_saphyr::UserMessageFormatter);
+            return anyhow!("{message}{}", quote_location(text, error).unwrap_or_default());
+        }
+    };
+    anyhow!("with its aliases expanded it exceeds the limit of {limit}")
 }
 
 /// Quotes the text around an error's column, because a type error names neither the key nor the value.
@@ -95,6 +133,14 @@ mod tests {
     fn value_of_the_wrong_type_is_quoted_with_its_key() {
         let error = parse_manifest("volumes:\n  - name: a\n    size: 4KiB\n    replicas: two\n").unwrap_err();
         assert!(error.to_string().ends_with(r#"near "replicas: two""#), "{error}");
+    }
+
+    #[test]
+    fn shared_defaults_are_merged_into_150_000_volumes() {
+        let defaults = "- &a {name: a, size: 1GiB, replica_nodes: [a, b, c], hosts: [nqn.x]}\n";
+        let entries: String = (1..150_000).map(|index| format!("- {{<<: *a, name: v{index}}}\n")).collect();
+        let volumes = parse_manifest(&format!("volumes:\n{defaults}{entries}")).unwrap().volumes;
+        assert_eq!((volumes.len(), &volumes[149_999].hosts), (150_000, &vec!["nqn.x".to_owned()]));
     }
 
     #[test]

@@ -115,6 +115,8 @@ impl ClusterOptions {
         // Replica files are sparse.
         spec.node_capacity_bytes = 1 << 50;
         spec.node_settings.insert("shards".to_owned(), i64::from(self.shards).into());
+        // The load's hosts have no secret, and a node with TLS does not trust loopback by itself.
+        spec.node_settings.insert("trusted_networks".to_owned(), vec!["127.0.0.0/8"].into());
         spec.node_settings.extend(merge_settings(&self.node_setting));
         spec.controller_settings = merge_settings(&self.controller_setting);
         Ok(spec)

@@ -1,8 +1,10 @@
 //! Bad input gets one clear message and changes nothing.
 
+use std::process::Stdio;
+
 use serde_json::json;
 
-use crate::harness::{Workspace, select_field};
+use crate::harness::{BINARY, Workspace, select_field, wait_for_outcome};
 
 #[tokio::test]
 async fn wrong_usage_exits_with_2_and_names_the_argument() {
@@ -106,6 +108,42 @@ async fn one_invalid_entry_refuses_the_whole_manifest() {
         workspace.run("apply -f volumes.yaml").await.expect_error(fragment);
     }
     assert_eq!(workspace.get_json("get volumes").await, json!([]));
+}
+
+#[tokio::test]
+async fn manifest_whose_aliases_expand_beyond_the_limits_is_refused_within_1_gib_of_memory() {
+    let workspace = Workspace::with_cluster("--nodes 1").await;
+    let long_scalar = format!("[&a {}{}]", "x".repeat(500_000), ", *a".repeat(100_000));
+    let long_list = format!("[{}]", "x,".repeat(250_000));
+    let manifests = [
+        format!("volumes: [{{name: a, size: 4KiB, hosts: {long_scalar}}}]"),
+        format!("volumes: [&a {{name: a, size: 4KiB, hosts: {long_list}}}{}]", ", *a".repeat(100_000)),
+        format!("volumes: [&a {{name: a, size: 4KiB, hosts: {long_list}}}{}]", ", {<<: *a}".repeat(50_000)),
+    ];
+    for manifest in manifests {
+        workspace.write_file("volumes.yaml", manifest);
+        let mut command = tokio::process::Command::new("sh");
+        command.args([
+            "-c",
+            r#"ulimit -d 1048576 && exec "$0" --config cluster/config.toml apply -f volumes.yaml"#,
+            BINARY,
+        ]);
+        command.current_dir(workspace.get_path("")).stdout(Stdio::piped()).stderr(Stdio::piped());
+        wait_for_outcome(command.spawn().unwrap()).await.expect_error("with its aliases expanded");
+    }
+}
+
+#[tokio::test]
+async fn endless_input_file_is_refused() {
+    let workspace = Workspace::with_cluster("--nodes 1").await;
+    for arguments in [
+        "apply -f /dev/zero",
+        "host-secret set --host nqn.a --file /dev/zero",
+        "--config /dev/zero get nodes",
+        "node run --config-file /dev/zero",
+    ] {
+        workspace.run(arguments).await.expect_error("larger than the limit");
+    }
 }
 
 #[tokio::test]

@@ -83,7 +83,8 @@ async fn issue_replaces_a_certificate_only_on_request() {
 
 #[tokio::test]
 async fn authority_is_rotated_under_load_and_a_deleted_identity_loses_access() {
-    let workspace = Workspace::with_cluster("--nodes 4 --tls").await;
+    let workspace =
+        Workspace::with_cluster(r#"--nodes 4 --tls --node-setting 'trusted_networks=["127.0.0.0/8"]'"#).await;
     workspace.create_volumes(8).await;
     let load = workspace.start_load().await;
     workspace.run_ok("certificate issue --dir cluster/tls admin/former").await;

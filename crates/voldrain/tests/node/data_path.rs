@@ -48,7 +48,7 @@ impl ScriptedCluster {
             if let Some(authority) = &authority {
                 let directory = root.join(format!("{name}-tls"));
                 issue_certificate(authority, &format!("node/{name}"), &directory);
-                command.arg("--tls-dir").arg(directory);
+                command.arg("--tls-dir").arg(directory).arg("--trusted-networks=127.0.0.0/8");
             }
             nodes.push(NodeProcess::spawn(command.args(["--shards", &shard_count.to_string()])));
             streams.push(controller.accept_stream().await);
