@@ -24,6 +24,12 @@ enum TargetFault {
     ReplicaNotReady,
 }
 
+enum TargetChoice {
+    Member(Member),
+    /// A restore onto an empty replica, which copies from the replicas on retired nodes.
+    NewReplica,
+}
+
 impl TargetFault {
     fn describe(self) -> &'static str {
         match self {
@@ -42,13 +48,20 @@ impl Reconciler {
         let volume = &self.volumes[&id];
         let Some(fault) = self.find_target_fault(volume) else { return };
         self.writes.raise_priority(RecordKey::Volume(id), Priority::Urgent);
-        let Some(target) = self.choose_target(volume, fault) else { return };
+        let Some(choice) = self.choose_target(volume, fault) else { return };
         let retry_time = volume.epoch_backoff.get_retry_time(Some(MAX_EPOCH_BACKOFF));
         if !matches!(fault, TargetFault::Offline | TargetFault::Restarted) && self.now < retry_time {
             return self.set_timer(id, retry_time);
         }
-        let kind = if target.role == Role::InSync { "failover" } else { "restore" };
         let source = volume.get_record().target_node;
+        let target = match choice {
+            TargetChoice::Member(member) => member,
+            TargetChoice::NewReplica => match self.add_restore_member(id) {
+                Some(member) => member,
+                None => return,
+            },
+        };
+        let kind = if target.role == Role::InSync { "failover" } else { "restore" };
         let message = format!(
             "the target moves from {} to {}: {}",
             self.get_node_name(source),
@@ -114,7 +127,7 @@ impl Reconciler {
         }
     }
 
-    fn choose_target(&self, volume: &Volume, fault: TargetFault) -> Option<Member> {
+    fn choose_target(&self, volume: &Volume, fault: TargetFault) -> Option<TargetChoice> {
         let record = volume.get_record();
         let is_usable = |member: &&Member| {
             let node = &self.nodes[&member.node];
@@ -142,7 +155,7 @@ impl Reconciler {
                 && volume
                     .find_replica_status(best)
                     .map_or(!self.nodes[&best.node].has_reported, |status| !status.is_verified);
-            return (!needs_comparison).then_some(*best);
+            return (!needs_comparison).then_some(TargetChoice::Member(*best));
         }
         let is_in_sync_lost = record
             .members
@@ -152,9 +165,12 @@ impl Reconciler {
         let can_restore = !matches!(fault, TargetFault::Impaired | TargetFault::ReplicaNotReady)
             && is_in_sync_lost
             && usable().any(|member| member.role == Role::Delta);
-        let bases = usable().filter(|member| can_restore && member.is_full());
+        let (retired_bases, bases): (Vec<&Member>, Vec<&Member>) = usable()
+            .filter(|member| can_restore && member.is_full())
+            .partition(|member| self.is_retirement_final(member.node));
         // The replica that left last has the least to copy.
         bases
+            .into_iter()
             .min_by_key(|member| {
                 let is_unfinished = volume.stored.unfinished_replicas.contains(&member.replica);
                 let is_retiring = self.nodes[&member.node].is_retiring();
@@ -165,7 +181,8 @@ impl Reconciler {
                     Reverse(volume.get_stale_version(member)),
                 )
             })
-            .copied()
+            .map(|member| TargetChoice::Member(*member))
+            .or((!retired_bases.is_empty()).then_some(TargetChoice::NewReplica))
     }
 
     fn is_replica_trusted(&self, volume: &Volume, member: &Member) -> bool {

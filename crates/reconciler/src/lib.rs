@@ -34,6 +34,7 @@ mod quarantine;
 mod rebalance;
 mod reconcile;
 mod records;
+mod retirement;
 mod rollback;
 mod rollout;
 mod streams;

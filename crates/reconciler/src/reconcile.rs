@@ -9,6 +9,7 @@ use voldrain_types::control::ControllerMessage;
 use voldrain_types::{HostId, NodeId, Role, TargetPhase, Timestamp, VolumeId};
 
 use crate::index::get_health_counter;
+use crate::retirement::is_member_needed;
 use crate::volume::Volume;
 use crate::{Reconciler, RecordKey};
 
@@ -241,7 +242,7 @@ impl Reconciler {
                     || (!volume.has_served() && volume.stored.previous_targets.contains(&member.node)));
             let is_retirement_pending = node.is_retiring()
                 && self.config.mechanisms.retirement
-                && (!volume.is_drop_observed(member) || volume.is_restoring());
+                && is_member_needed(volume, member, node);
             if set_membership(&mut node.pending_moves, id, is_move_pending)
                 | set_membership(&mut node.pending_retirements, id, is_retirement_pending)
             {

@@ -190,6 +190,11 @@ impl Reconciler {
             let message = format!("the replica on node {} is offline or failed", request.from_node);
             return Err(ApiError::new(ErrorKind::Conflict, message));
         }
+        if self.is_retirement_final(source) {
+            let message =
+                format!("node {} is retired and may lose power; uncordon it first", request.from_node);
+            return Err(ApiError::new(ErrorKind::Unsafe, message));
+        }
         // Reconciliation places the other replicas, on their old nodes if those are the best.
         let members = vec![Member { role: Role::InSync, ..chosen }];
         self.cancel_move(id);

@@ -360,9 +360,12 @@ impl<'a> Decision<'a> {
         for index in 0..self.change.members.len() {
             let member = self.change.members[index];
             let node = self.get_node(&member);
-            // A stalled volume that has no node for a delta takes back a retired replica.
-            let is_last_resort =
-                is_stalled && self.volume.lacks_node_for_delta && !node.record.is_shutdown_requested;
+            // A stalled volume that has no node for a delta takes back a replica on a node that is
+            // still retiring. A node that is retired may lose power at any moment.
+            let is_last_resort = is_stalled
+                && self.volume.lacks_node_for_delta
+                && !node.record.is_shutdown_requested
+                && !self.core.is_retirement_final(member.node);
             let may_rejoin = member.role == Role::Stale
                 && (member.is_full() || (is_last_resort && member.get_delta_start().is_some()))
                 && self.volume.is_drop_observed(&member)

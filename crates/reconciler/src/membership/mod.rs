@@ -129,6 +129,21 @@ impl Reconciler {
         member.is_backfilling()
     }
 
+    /// Adds an empty replica on which to restore a volume whose other full replicas are lost or retired.
+    pub(crate) fn add_restore_member(&mut self, id: VolumeId) -> Option<Member> {
+        let mut members = self.volumes[&id].get_record().members.clone();
+        let is_added =
+            self.add_member(id, &mut members, MemberKind::Full, "the other replicas are lost or retired");
+        self.get_volume_mut(id).lacks_node_for_replica = !is_added;
+        if !is_added {
+            self.work.unplaced_volumes.insert(id);
+            return None;
+        }
+        let member = members.last().copied();
+        self.update_volume(id, Priority::Urgent, |record| record.members = members);
+        member
+    }
+
     /// Adds a syncing member on a new node. Returns false if no node is eligible.
     fn add_member(
         &mut self,

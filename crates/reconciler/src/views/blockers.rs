@@ -247,6 +247,14 @@ impl Reconciler {
         // Without a chosen log a further node is of no use.
         let has_log =
             matches!(phase, Some(TargetPhase::Restoring | TargetPhase::Converging | TargetPhase::Serving));
+        let lacks_node = if has_log { volume.lacks_node_for_delta } else { volume.lacks_node_for_replica };
+        if let Some(description) = lacks_node.then(|| self.describe_retired_replicas(volume)).flatten() {
+            return Some(if absent.is_empty() {
+                description
+            } else {
+                format!("{description} (missing: {absent})")
+            });
+        }
         Some(match phase {
             _ if volume.is_quarantined() => self.describe_quarantine(override_hint),
             Some(TargetPhase::Serving) if !self.nodes[&record.target_node].is_reachable() => {

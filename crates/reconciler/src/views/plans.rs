@@ -8,6 +8,7 @@ use voldrain_types::{Member, NodeId, Role, VolumeId};
 use super::blockers::Obstacle;
 use crate::Reconciler;
 use crate::node::Node;
+use crate::retirement::is_member_needed;
 use crate::volume::Volume;
 
 impl Reconciler {
@@ -129,7 +130,7 @@ impl Reconciler {
             let volume = &self.volumes[&id];
             let record = volume.get_record();
             let stopping = || record.members.iter().filter(|member| nodes.contains(&member.node));
-            if !volume.is_restoring() && stopping().all(|member| volume.is_drop_observed(member)) {
+            if !stopping().any(|member| is_member_needed(volume, member, &self.nodes[&member.node])) {
                 continue;
             }
             let remains = |member: &&Member| {

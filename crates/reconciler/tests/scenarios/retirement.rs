@@ -101,11 +101,59 @@ fn lost_survivor_is_restored_from_a_stale_replica_and_the_delta() {
     model.run_for(Duration::from_secs(5));
     assert_eq!(model.get_volume().health, VolumeHealth::Unavailable);
     assert!(model.get_volume().message.unwrap().contains("node-0"));
+    model.uncordon(&[2], "patch");
     model.start_node(2);
     model.wait_until("the volume serves", |model| model.get_volume().ready);
     assert_eq!((model.get_role(2), model.get_role(0)), (Some(Role::InSync), Some(Role::Stale)));
     model.run_for(Duration::from_millis(100));
     assert!(model.events.iter().any(|event| event.kind == "restore"));
+}
+
+#[test]
+fn restore_copies_from_retired_nodes_to_a_new_replica() {
+    let (mut model, _) = retire_two_replicas();
+    model.kill_node(0);
+    model.wait_until("the volume serves elsewhere", |model| {
+        for index in [1, 2] {
+            assert_eq!(
+                (model.get_node(index).state, model.get_role(index)),
+                (NodeState::Retired, Some(Role::Stale))
+            );
+        }
+        model.get_volume().ready && model.get_volume().target_node != get_name(0)
+    });
+}
+
+#[test]
+fn restore_without_a_spare_node_waits_for_the_release_of_a_retired_one() {
+    let mut model = Model::new(4, 4);
+    model.create_volume(&[0, 1, 2]);
+    model.drain(&[1, 2], "patch", true);
+    model.wait_for_state(&[1, 2], NodeState::Retired);
+    model.kill_node(0);
+    model.run_for(Duration::from_secs(10));
+    assert_eq!((model.get_role(1), model.get_role(2)), (Some(Role::Stale), Some(Role::Stale)));
+    let message = model.get_volume().message.unwrap();
+    assert!(message.contains("uncordon node-1, node-2"), "{message}");
+    model.uncordon(&[2], "patch");
+    model.wait_until("the volume serves", |model| model.get_volume().ready);
+    assert_eq!(model.get_role(1), Some(Role::Stale));
+}
+
+#[test]
+fn stalled_volume_does_not_take_back_a_retired_node() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0, 1, 2]);
+    model.drain(&[2], "patch", true);
+    model.wait_for_state(&[2], NodeState::Retired);
+    model.kill_node(1);
+    model.restart_controller();
+    model.run_for(Duration::from_secs(20));
+    assert_eq!((model.get_node(2).state, model.get_role(2)), (NodeState::Retired, Some(Role::Stale)));
+    let message = model.get_volume().message.unwrap();
+    assert!(message.contains("uncordon node-2") && message.contains("missing: node-1"), "{message}");
+    model.uncordon(&[2], "patch");
+    model.wait_until("the volume serves", |model| model.get_volume().ready);
 }
 
 #[test]

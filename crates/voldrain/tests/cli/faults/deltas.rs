@@ -74,3 +74,37 @@ async fn volume_is_restored_without_its_survivor() {
     fixture.host.write(50..150).await;
     fixture.host.check_contents().await;
 }
+
+#[tokio::test]
+async fn volume_is_restored_from_retired_nodes_that_stay_safe_to_power_off() {
+    let mut fixture = Fixture::new("--nodes 6").await;
+    fixture.host.write(0..100).await;
+    fixture.workspace.run_ok("drain node-1 node-2 --label patch --retire").await;
+    fixture.host.write(50..150).await;
+    fixture.control("kill", "node-0").await;
+    fixture.host.write(100..200).await;
+    // Completes once the restore has copied every block.
+    fixture.host.check_contents().await;
+    let nodes = fixture.workspace.get_json("get nodes node-1 node-2").await;
+    assert!(nodes.as_array().unwrap().iter().all(|node| node["state"] == "retired"), "{nodes}");
+    fixture.control("kill", "node-1 node-2").await;
+    fixture.host.write(150..250).await;
+    fixture.host.check_contents().await;
+}
+
+#[tokio::test]
+async fn stalled_volume_leaves_a_retired_node_alone_until_it_is_uncordoned() {
+    let mut fixture = Fixture::new("--nodes 3").await;
+    fixture.workspace.run_ok("drain node-2 --label patch --retire").await;
+    fixture.host.write(0..100).await;
+    fixture.control("kill", "node-1").await;
+    fixture.host.check_stall().await;
+    crate::harness::wait_until("the volume names the retired node", async || {
+        fixture.workspace.get_json("get volumes").await[0]["message"].to_string().contains("uncordon node-2")
+    })
+    .await;
+    assert_eq!(fixture.workspace.get_node("node-2").await["state"], "retired");
+    fixture.workspace.run_ok("uncordon node-2 --label patch").await;
+    fixture.host.write(50..150).await;
+    fixture.host.check_contents().await;
+}
