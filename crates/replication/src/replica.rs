@@ -95,14 +95,11 @@ impl Replica {
         self.last_index
     }
 
-    /// Commits the part of the tail that the committed position `known` proves: entries of one epoch
-    /// were numbered by one target, so the lower ones precede `known` in its log.
+    /// Commits the part of the tail that the committed position `known` proves.
     pub fn commit_known(&mut self, context: &mut Context, known: Position) {
-        let Some(state) = self.get_state(context) else { return };
-        let mut positions = state.tail.iter().rev().map(|entry| entry.position);
-        if let Some(proven) = positions.find(|position| position.epoch == known.epoch && *position <= known) {
+        if let Some(proven) = self.get_state(context).and_then(|state| state.find_proven_sequence(known)) {
             // A lone commit is not synced, so no reply may wait for its index.
-            context.store.submit_record(self.id, Record::Commit(proven.sequence));
+            context.store.submit_record(self.id, Record::Commit(proven));
         }
     }
 
@@ -226,7 +223,7 @@ impl Replica {
                 committed: state.committed,
                 tail_positions: state.tail.iter().map(|entry| entry.position).collect(),
                 tail_entries: state.tail.iter().filter(|_| mode == OpenMode::ReturnTail).cloned().collect(),
-                has_gaps: !state.gaps.is_empty(),
+                has_gaps: !state.is_complete(),
                 is_verified: self.is_verified,
                 is_resumed: mode == OpenMode::ResumeAt(state.get_last_position()),
             }),
@@ -272,6 +269,9 @@ impl Replica {
         let Some(state) = self.get_state(context) else { return };
         if state.gaps.is_empty() && state.get_last_position().sequence >= verified_at {
             let delta_start = state.delta_start;
+            if state.has_lost_records {
+                self.submit(context, Record::ClearLostRecords);
+            }
             self.has_status_change |= !self.is_verified;
             self.is_verified = true;
             self.queue_reply(context, SessionReply::Complete { delta_start });

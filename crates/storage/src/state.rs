@@ -110,6 +110,8 @@ pub enum Record {
     Install { extents: Vec<Extent>, progress: Option<Gap> },
     /// Makes a delta a full replica. Unless `is_backfilled`, every block gets a gap from zero.
     ConvertDelta { is_backfilled: bool },
+    /// Clears `ReplicaState::has_lost_records`, once the replica has been made identical to a chosen log.
+    ClearLostRecords,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,11 +129,21 @@ pub struct ReplicaState {
     pub gaps: Vec<Gap>,
     /// The destination of the latest `Record::Skip`.
     pub gap_end: Position,
+    /// Damage to the store destroyed records that may have been this replica's, so it may lack writes
+    /// that it reported durable. The checkpoint stores this in its extension.
+    #[serde(skip)]
+    pub has_lost_records: bool,
 }
 
 impl ReplicaState {
     pub fn get_last_position(&self) -> Position {
         self.tail.back().map_or(self.committed, |entry| entry.position)
+    }
+
+    /// Whether the replica holds every write up to its last position, and that position is not known to
+    /// be older than one that it reported.
+    pub fn is_complete(&self) -> bool {
+        self.gaps.is_empty() && !self.has_lost_records
     }
 
     /// Whether `position` is the committed position or in the tail.
@@ -140,6 +152,15 @@ impl ReplicaState {
             Some(index) => self.tail.get(index as usize).is_some_and(|entry| entry.position == position),
             None => position == self.committed,
         }
+    }
+
+    /// Returns the last entry of the tail that the committed position `known` proves committed: entries of
+    /// one epoch were numbered by one target, so the lower ones precede `known` in its log.
+    pub fn find_proven_sequence(&self, known: Position) -> Option<SequenceNumber> {
+        let mut positions = self.tail.iter().rev().map(|entry| entry.position);
+        positions
+            .find(|position| position.epoch == known.epoch && *position <= known)
+            .map(|position| position.sequence)
     }
 
     /// Applies `record`, and passes each newly committed entry to `on_commit` in order.
@@ -157,6 +178,7 @@ impl ReplicaState {
             Record::Skip { to, delta_start } => self.skip_to(*to, *delta_start),
             Record::Install { progress: Some(progress), .. } => self.raise_gaps(progress),
             Record::Install { progress: None, .. } => {}
+            Record::ClearLostRecords => self.has_lost_records = false,
             Record::ConvertDelta { is_backfilled } => {
                 self.delta_start = None;
                 if !is_backfilled {

@@ -46,8 +46,9 @@ pub enum StoreEvent {
         tag: u64,
         result: ScanResult,
     },
-    /// The replica cannot be written (a full disk, a failed sync). Its later records are ignored,
-    /// and its outstanding reads and scans may never finish.
+    /// The replica cannot be written (a full disk, a failed sync) or is damaged. Its later records are
+    /// ignored, and its outstanding reads and scans may never finish. `get_state` still returns every
+    /// entry that was reported durable.
     Failed {
         replica: ReplicaId,
         reason: String,
@@ -59,7 +60,9 @@ pub enum StoreEvent {
 /// A change is visible to `get_state`, and to reads and scans started later, at once. After a crash
 /// the state and the blocks are those of a prefix of the changes that includes all reported durable.
 /// A read or scan that overlaps later commits returns, for each block, one complete version that is
-/// at least as new as the one at its start. Block indexes are not bounded by a volume size.
+/// at least as new as the one at its start. A store whose own files are damaged opens with what is
+/// intact, and marks each replica that may have lost something: as failed, or with
+/// `ReplicaState::has_lost_records`. Block indexes are not bounded by a volume size.
 pub trait ReplicaStore {
     fn list_replicas(&self) -> Vec<ReplicaId>;
 
@@ -68,6 +71,10 @@ pub trait ReplicaStore {
     /// Whether the replica's file was gone when the store opened. A failed store leaves such a replica
     /// when it removes a file and cannot log the deletion.
     fn is_file_missing(&self, replica: ReplicaId) -> bool;
+
+    /// Whether the replica has failed because its own blocks are missing, outdated or unusable, while the
+    /// store could hold a new replica. After any other failure, such as a full disk, its data is intact.
+    fn is_damaged(&self, replica: ReplicaId) -> bool;
 
     /// Creates an empty replica.
     fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId);

@@ -20,7 +20,11 @@ const PAGE_BYTES: u64 = PAGE_SIZE as u64;
 
 pub enum Step {
     /// Returns the `WriteBack` and `Sync` steps for these files.
-    Plan(Vec<(Arc<ReplicaFile>, DirtyRanges)>),
+    Plan {
+        files: Vec<(Arc<ReplicaFile>, DirtyRanges)>,
+        /// Written to each file first.
+        generation: u64,
+    },
     WriteBack(Vec<(Arc<ReplicaFile>, Range<u64>)>),
     Sync(Arc<ReplicaFile>),
     /// Runs after all others. `surplus_segment` has the index `checkpoint.segment_count` and is removed.
@@ -34,7 +38,10 @@ impl Step {
     /// Returns further steps.
     pub fn run(self, disk: &Disk) -> io::Result<VecDeque<Step>> {
         match self {
-            Self::Plan(files) => return Ok(plan_steps(files, disk.config.writeback_bytes)),
+            Self::Plan { files, generation } => {
+                files.iter().try_for_each(|(file, _)| file.write_generation(disk, generation))?;
+                return Ok(plan_steps(files, disk.config.writeback_bytes));
+            }
             Self::WriteBack(spans) => {
                 for (file, span) in &spans {
                     use_descriptor(disk, file, |descriptor| descriptor.start_writeback(span.clone()))?;
@@ -101,7 +108,7 @@ fn merge_page_ranges(ranges: &mut Vec<Range<u64>>) {
     });
 }
 
-/// Runs `operation` unless the replica has been deleted.
+/// Runs `operation` unless the replica has been deleted or its file is missing.
 fn use_descriptor(
     disk: &Disk,
     file: &Arc<ReplicaFile>,
@@ -112,6 +119,10 @@ fn use_descriptor(
     disk.record_writeback_error(file);
     match descriptor {
         Err(_) if file.is_removed() => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            file.set_missing();
+            Ok(())
+        }
         result => {
             result
                 .and_then(|descriptor| operation(&*descriptor))

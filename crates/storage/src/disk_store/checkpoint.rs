@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 
 use voldrain_types::{ReplicaId, Timestamp};
 
-use super::DiskStore;
+use super::{DiskStore, Failure};
+use crate::ReplicaStore;
 use crate::checkpoint::{Checkpoint, ReplicaImage, Step};
 use crate::job::Task;
 
@@ -87,6 +88,7 @@ impl DiskStore {
             state: replica.state.clone(),
             index: replica.index.clone(),
             changes: None,
+            file_generation: replica.file_generation,
         };
         let mut replicas: Vec<_> = self.replicas.iter().map(build_image).collect();
         replicas.sort_unstable_by_key(|image| image.replica);
@@ -100,7 +102,7 @@ impl DiskStore {
     }
 
     pub(super) fn queue_checkpoint_steps(&mut self, mut checkpoint: Checkpoint) {
-        let mut unsynced_files = Vec::new();
+        let (mut unsynced_files, generation) = (Vec::new(), checkpoint.log_start.last_frame);
         for image in &mut checkpoint.replicas {
             if let Some(replica) = self
                 .replicas
@@ -109,8 +111,10 @@ impl DiskStore {
             {
                 image.index = replica.index.clone();
                 image.changes = replica.frozen_changes.clone();
-                unsynced_files
-                    .extend(replica.unsynced_ranges.take().map(|ranges| (replica.file.clone(), ranges)));
+                if let Some(ranges) = replica.unsynced_ranges.take() {
+                    unsynced_files.push((replica.file.clone(), ranges));
+                    (replica.file_generation, image.file_generation) = (generation, generation);
+                }
             }
         }
         let retained_bytes = 2 * (self.get_log_bytes() + self.disk.config.segment_bytes);
@@ -120,7 +124,7 @@ impl DiskStore {
         self.checkpointer.is_removing_segment = surplus_segment.is_some();
         checkpoint.segment_count = self.log.get_segment_count();
         let running = self.checkpointer.running.as_mut().expect("begin_checkpoint was called");
-        running.steps.push_back(Step::Plan(unsynced_files));
+        running.steps.push_back(Step::Plan { files: unsynced_files, generation });
         running.commit_step = Some(Step::Commit { checkpoint, surplus_segment });
     }
 
@@ -155,6 +159,16 @@ impl DiskStore {
             self.checkpointer.covered_log_bytes = running.total_log_bytes;
             self.checkpointer.is_removing_segment = false;
             self.checkpointer.running = None;
+            self.fail_replicas_without_file();
+        }
+    }
+
+    fn fail_replicas_without_file(&mut self) {
+        for id in self.list_replicas() {
+            let file = &self.replicas[&id].file;
+            if file.is_missing() {
+                self.fail_replica(id, Failure::Damaged, &format!("{} is missing", file.name));
+            }
         }
     }
 }

@@ -119,7 +119,7 @@ impl DiskStore {
                     replica.finish_flush(&flush, index, dirty_ranges);
                     self.flusher.dirty_bytes += replica.get_dirty_bytes();
                 }
-                Err(error) => self.fail_replica(id, &error.to_string()),
+                Err(error) => self.handle_file_error(id, &error),
             }
         }
     }

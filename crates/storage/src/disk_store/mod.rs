@@ -9,6 +9,7 @@
 mod checkpoint;
 mod checksum_cache;
 mod flush;
+mod log_damage;
 mod open;
 mod read;
 mod replica;
@@ -25,8 +26,9 @@ use voldrain_types::{ReplicaId, Timestamp, VolumeId};
 use self::checkpoint::Checkpointer;
 use self::checksum_cache::ChecksumCache;
 use self::flush::Flusher;
-use self::replica::Replica;
+use self::replica::{Failure, Replica};
 use crate::disk::Disk;
+use crate::error::is_damage;
 use crate::job::Bypass;
 use crate::log::{LogRecord, LogWriter};
 use crate::replica::ReplicaFile;
@@ -183,10 +185,15 @@ impl DiskStore {
         }
     }
 
-    fn fail_replica(&mut self, id: ReplicaId, reason: &str) {
-        if let Some(replica) = self.replicas.get_mut(&id).filter(|replica| !replica.is_failed) {
+    fn handle_file_error(&mut self, id: ReplicaId, error: &std::io::Error) {
+        let failure = if is_damage(error) { Failure::Damaged } else { Failure::Unwritable };
+        self.fail_replica(id, failure, &error.to_string());
+    }
+
+    fn fail_replica(&mut self, id: ReplicaId, failure: Failure, reason: &str) {
+        if let Some(replica) = self.replicas.get_mut(&id).filter(|replica| replica.failure.is_none()) {
             self.flusher.dirty_bytes -= replica.get_dirty_bytes();
-            replica.is_failed = true;
+            replica.failure = Some(failure);
             self.events.push_back(StoreEvent::Failed { replica: id, reason: reason.to_owned() });
         }
     }
@@ -194,7 +201,7 @@ impl DiskStore {
     fn fail_store(&mut self, error: &std::io::Error) {
         let reason = self.failure.get_or_insert_with(|| error.to_string()).clone();
         for replica in self.list_replicas() {
-            self.fail_replica(replica, &reason);
+            self.fail_replica(replica, Failure::Unwritable, &reason);
         }
     }
 }
@@ -234,14 +241,19 @@ impl ReplicaStore for DiskStore {
     }
 
     fn is_file_missing(&self, replica: ReplicaId) -> bool {
-        self.replicas.get(&replica).is_some_and(|replica| replica.is_file_missing)
+        self.replicas.get(&replica).is_some_and(|replica| replica.file.is_missing())
+    }
+
+    fn is_damaged(&self, replica: ReplicaId) -> bool {
+        self.failure.is_none()
+            && self.replicas.get(&replica).is_some_and(|replica| replica.failure == Some(Failure::Damaged))
     }
 
     fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId) {
         if !self.replicas.contains_key(&replica) {
             self.submit_log_record(LogRecord::Create { replica, volume }, true);
             if let Some(reason) = self.failure.clone() {
-                self.fail_replica(replica, &reason);
+                self.fail_replica(replica, Failure::Unwritable, &reason);
             }
         }
     }
@@ -255,14 +267,17 @@ impl ReplicaStore for DiskStore {
     }
 
     fn submit_record(&mut self, replica: ReplicaId, mut record: Record) -> LogIndex {
-        let Some(state) =
-            self.replicas.get(&replica).filter(|replica| !replica.is_failed).map(|replica| &replica.state)
+        let Some(state) = self
+            .replicas
+            .get(&replica)
+            .filter(|replica| replica.failure.is_none())
+            .map(|replica| &replica.state)
         else {
             return self.log.get_last_index();
         };
         // In the log, an invalid record would make every later replay fail.
         if let Err(reason) = replica::validate_record(state, &record) {
-            self.fail_replica(replica, &reason);
+            self.fail_replica(replica, Failure::Unwritable, &reason);
             return self.log.get_last_index();
         }
         copy_record_data(&mut record);

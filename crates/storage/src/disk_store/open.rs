@@ -5,19 +5,24 @@ use std::io;
 use std::sync::Arc;
 
 use super::checksum_cache::ChecksumCache;
+use super::log_damage::LogDamage;
 use super::replica::{Replica, validate_record};
 use super::{DiskStore, Flusher};
 use crate::checkpoint::{CHECKPOINT_NAME, Checkpoint};
 use crate::disk::Disk;
 use crate::error::add_context;
-use crate::log::{LogRecord, LogWriter, RecoveredLog, SEGMENT_PREFIX, Segment, get_segment_name};
+use crate::log::{
+    LogRecord, LogWriter, RecoveredLog, ReplayItem, SEGMENT_PREFIX, Segment, get_segment_name,
+    has_frames_with_salt,
+};
 use crate::replica::{FILE_PREFIX, read_extents};
 use crate::{ALL_BLOCKS, Extent, FileSystem, Job, Record, StoreConfig, StoreError, StoreEvent};
 
 impl DiskStore {
     /// Locks the directory and recovers the store in it, or creates one. Blocks.
     ///
-    /// A store that can be read but not written opens with every replica failed.
+    /// A store that can be read but not written opens with every replica failed. One that has lost a copy
+    /// of its checkpoint or a part of its log opens with what remains.
     pub fn open(file_system: Arc<dyn FileSystem>, config: StoreConfig) -> Result<Self, StoreError> {
         let directory_lock = file_system.lock_directory().map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock => StoreError::Locked,
@@ -34,7 +39,7 @@ impl DiskStore {
             writeback_lock: Default::default(),
             _directory_lock: directory_lock,
         };
-        let segments = open_segments(&disk, &mut checkpoint, &names)?;
+        let (segments, missing_segment) = open_segments(&disk, &mut checkpoint, &names)?;
         let log = RecoveredLog::read_segments(&disk, segments, checkpoint.log_start)?;
 
         let mut store = Self::restore_checkpoint(Arc::new(disk), checkpoint);
@@ -42,13 +47,24 @@ impl DiskStore {
         let sync_result =
             store.disk.file_system.sync_directory().map_err(add_context("sync", "the storage directory"));
         let sync_result = sync_result.and_then(|()| log.rewrite_tail());
-        log.replay_records(|record| store.replay_record(record, sync_result.is_ok()))?;
+        let mut damage = LogDamage::default();
+        log.replay_records(|item| store.replay_item(&mut damage, item, sync_result.is_ok()))?;
+        if let Some(name) = missing_segment {
+            // It may have held the end of the log.
+            store.add_hole(&mut damage, format!("{name} is missing"));
+        }
         store.log = log.into_writer(&store.disk);
         store.log.count_bypassed_bytes(std::mem::take(&mut store.statistics.bypassed_bytes));
         store.removals.clear();
         match sync_result {
             Ok(()) => store.remove_orphan_files()?,
             Err(error) => store.fail_store(&error),
+        }
+        if let Some(reason) = damage.reason {
+            tracing::error!("the log is damaged: {reason}; replicas that may have lost writes must catch up");
+            // New records must never be replayed behind the hole.
+            store.request_checkpoint();
+            store.run_jobs();
         }
         Ok(store)
     }
@@ -89,18 +105,37 @@ impl DiskStore {
                 store.flusher.dirty_bytes += replica.get_dirty_bytes();
                 store.flusher.dirty_replicas.push(image.replica);
             }
-            let check_result = replica.file.check_integrity(&store.disk, &replica.index);
-            replica.is_file_missing =
-                check_result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+            replica.file_generation = image.file_generation;
+            let check_result =
+                replica.file.check_integrity(&store.disk, &replica.index, image.file_generation);
+            if check_result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+                replica.file.set_missing();
+            }
             store.replicas.insert(image.replica, replica);
             if let Err(error) = check_result {
-                store.fail_replica(image.replica, &error.to_string());
+                store.handle_file_error(image.replica, &error);
             }
         }
         store
     }
 
-    fn replay_record(&mut self, mut record: LogRecord, can_flush: bool) -> Result<(), String> {
+    fn add_hole(&mut self, damage: &mut LogDamage, reason: String) {
+        damage.add_hole(reason, self.replicas.iter_mut().map(|(id, replica)| (*id, &mut replica.state)));
+    }
+
+    fn replay_item(
+        &mut self,
+        damage: &mut LogDamage,
+        item: ReplayItem,
+        can_flush: bool,
+    ) -> Result<(), String> {
+        let mut record = match item {
+            ReplayItem::Record(record) => record,
+            ReplayItem::Hole(reason) => {
+                self.add_hole(damage, reason);
+                return Ok(());
+            }
+        };
         if let LogRecord::ApplyFromFile { replica, record: Record::Install { extents, .. } } = &mut record
             && let Some(replica) = self.replicas.get(replica)
         {
@@ -108,6 +143,28 @@ impl DiskStore {
             self.statistics.bypassed_bytes +=
                 extents.iter().map(Extent::get_data_length).sum::<usize>() as u64;
         }
+        if damage.reason.is_none() {
+            return self.replay_record(record, can_flush);
+        }
+        match record {
+            LogRecord::Apply { replica, record } | LogRecord::ApplyFromFile { replica, record } => {
+                // The hole held the creation of an unknown replica.
+                let Some(known) = self.replicas.get(&replica) else { return Ok(()) };
+                let mut records = damage.translate_record(replica, &known.state, record).into_iter();
+                records.try_for_each(|record| {
+                    self.replay_record(LogRecord::Apply { replica, record }, can_flush)
+                })
+            }
+            // The hole may have held the deletion that precedes a creation.
+            LogRecord::Create { replica, .. } | LogRecord::Delete { replica } => {
+                damage.remove_replica(replica);
+                self.replay_record(LogRecord::Delete { replica }, can_flush)?;
+                self.replay_record(record, can_flush)
+            }
+        }
+    }
+
+    fn replay_record(&mut self, record: LogRecord, can_flush: bool) -> Result<(), String> {
         match &record {
             LogRecord::Apply { replica, record } | LogRecord::ApplyFromFile { replica, record } => {
                 let replica =
@@ -147,8 +204,8 @@ impl DiskStore {
 }
 
 fn load_checkpoint(file_system: &dyn FileSystem, names: &[String]) -> Result<Checkpoint, StoreError> {
-    if names.iter().any(|name| name == CHECKPOINT_NAME) {
-        return Checkpoint::read_file(file_system);
+    if let Some(copies) = Checkpoint::read_copies(file_system, names) {
+        return choose_checkpoint(file_system, names, copies);
     }
     if let Some(name) =
         names.iter().find(|name| name.starts_with(SEGMENT_PREFIX) || name.starts_with(FILE_PREFIX))
@@ -163,25 +220,63 @@ fn load_checkpoint(file_system: &dyn FileSystem, names: &[String]) -> Result<Che
     Ok(checkpoint)
 }
 
+/// Returns the newest intact copy that belongs to this store, and rewrites the other one if it differs.
+fn choose_checkpoint(
+    file_system: &dyn FileSystem,
+    names: &[String],
+    copies: [Result<Checkpoint, StoreError>; 2],
+) -> Result<Checkpoint, StoreError> {
+    let checkpoint = match copies {
+        [Ok(first), Ok(second)]
+            if (first.salt, first.get_version()) == (second.salt, second.get_version()) =>
+        {
+            return Ok(first);
+        }
+        [Ok(first), Ok(second)] if first.salt == second.salt => {
+            std::cmp::max_by_key(first, second, Checkpoint::get_version)
+        }
+        // One belongs to another store. A store that has written no frame has no replica either.
+        [Ok(first), Ok(second)] => std::cmp::max_by_key(first, second, |checkpoint| {
+            (has_frames_with_salt(file_system, names, checkpoint.salt), checkpoint.log_start.last_frame == 0)
+        }),
+        [Ok(checkpoint), Err(error)] | [Err(error), Ok(checkpoint)] => {
+            tracing::warn!("replacing a copy of the checkpoint with the other: {}", error.describe_cause());
+            checkpoint
+        }
+        [Err(error), Err(_)] => return Err(error),
+    };
+    // On a full disk the store still opens, and the next checkpoint writes both copies.
+    if let Err(error) = checkpoint.write_file(file_system) {
+        tracing::warn!("the checkpoint has only one current copy: {error}");
+    }
+    Ok(checkpoint)
+}
+
+/// Returns the segments, and the name of one that was missing and has been created again.
 fn open_segments(
     disk: &Disk,
     checkpoint: &mut Checkpoint,
     names: &[String],
-) -> Result<Vec<Segment>, StoreError> {
-    if checkpoint.segment_count == 0 {
+) -> Result<(Vec<Segment>, Option<String>), StoreError> {
+    let indexes: BTreeSet<usize> =
+        names.iter().filter_map(|name| name.strip_prefix(SEGMENT_PREFIX)?.parse().ok()).collect();
+    // A segment that has frames although the checkpoint counts none means that the checkpoint is outdated.
+    if checkpoint.segment_count == 0 && !has_frames_with_salt(&*disk.file_system, names, disk.salt) {
         let segment = Segment::create_file(disk, 0)?;
         checkpoint.segment_count = 1;
         checkpoint.write_file(&*disk.file_system)?;
-        return Ok(vec![segment]);
+        return Ok((vec![segment], None));
     }
-    let indexes: BTreeSet<usize> =
-        names.iter().filter_map(|name| name.strip_prefix(SEGMENT_PREFIX)?.parse().ok()).collect();
-    (0..checkpoint.segment_count.max(indexes.len()))
-        .map(|index| {
-            if !indexes.contains(&index) {
-                return Err(StoreError::new_corrupt(&get_segment_name(index), "it is missing"));
-            }
-            Ok(Segment::open_file(disk, index, false)?)
-        })
-        .collect()
+    let (mut segments, mut missing_segment) = (Vec::new(), None);
+    // One more index than the files fill is enough for one missing segment, and ignores a stray name.
+    let listed_count = indexes.range(..=indexes.len()).next_back().map_or(0, |index| index + 1);
+    for index in 0..checkpoint.segment_count.max(listed_count) {
+        segments.push(if indexes.contains(&index) {
+            Segment::open_file(disk, index, false)?
+        } else {
+            missing_segment = Some(get_segment_name(index));
+            Segment::create_file(disk, index)?
+        });
+    }
+    Ok((segments, missing_segment))
 }

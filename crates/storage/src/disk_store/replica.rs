@@ -15,6 +15,13 @@ use crate::{ALL_BLOCKS, ExtentContent, Operation, Record, ReplicaState};
 /// Bounds the time that the event loop spends on the snapshot for a scan.
 const MAX_SCAN_CHANGES: usize = 512;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Failure {
+    /// The data is intact.
+    Unwritable,
+    Damaged,
+}
+
 pub struct Replica {
     pub state: ReplicaState,
     pub file: Arc<ReplicaFile>,
@@ -30,8 +37,9 @@ pub struct Replica {
     pub unsynced_ranges: Option<DirtyRanges>,
     pub used_blocks: UsedBlocks,
     pub cache_owner: CacheOwner,
-    pub is_failed: bool,
-    pub is_file_missing: bool,
+    /// The generation that the latest checkpoint to sync `file` has written to it.
+    pub file_generation: u64,
+    pub failure: Option<Failure>,
 }
 
 impl Replica {
@@ -55,14 +63,14 @@ impl Replica {
             changes: ChangeMap::default(),
             unsynced_ranges: None,
             cache_owner: CacheOwner::default(),
-            is_failed: false,
-            is_file_missing: false,
+            file_generation: 0,
+            failure: None,
         }
     }
 
     /// Returns the size of the changes that remain to be flushed.
     pub fn get_dirty_bytes(&self) -> u64 {
-        if self.is_failed {
+        if self.failure.is_some() {
             0
         } else {
             self.list_change_maps().map(ChangeMap::get_size_bytes).sum::<u64>() - self.flushed_bytes
@@ -135,7 +143,7 @@ impl Replica {
 
     /// Returns the next part of `frozen_changes`, which ends once it has `max_bytes`.
     pub fn start_flush(&self, id: ReplicaId, max_bytes: u64) -> Option<ReplicaFlush> {
-        let changes = self.frozen_changes.clone().filter(|_| !self.is_failed)?;
+        let changes = self.frozen_changes.clone().filter(|_| self.failure.is_none())?;
         let (mut blocks, mut size_bytes) = (self.flushed_block..ALL_BLOCKS.end, 0);
         for change in changes.find_changes(blocks.clone()) {
             if size_bytes >= max_bytes {
@@ -226,6 +234,7 @@ pub fn validate_record(state: &ReplicaState, record: &Record) -> Result<(), Stri
         | Record::Commit(_)
         | Record::Truncate(_)
         | Record::Skip { .. }
-        | Record::ConvertDelta { .. } => Ok(()),
+        | Record::ConvertDelta { .. }
+        | Record::ClearLostRecords => Ok(()),
     }
 }

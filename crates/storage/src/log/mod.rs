@@ -9,7 +9,7 @@ mod segment;
 mod writer;
 
 pub(crate) use frame::LogRecord;
-pub(crate) use recovery::RecoveredLog;
+pub(crate) use recovery::{RecoveredLog, ReplayItem, has_frames_with_salt};
 pub(crate) use segment::{SEGMENT_PREFIX, Segment, get_segment_name};
 pub(crate) use writer::{FrameWrite, LogWriter, Reservation};
 

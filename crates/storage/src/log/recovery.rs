@@ -6,11 +6,11 @@ use std::ops::Range;
 
 use super::frame::{FrameHeader, decode_records};
 use super::segment::CHUNK_BYTES;
-use super::{LogRecord, LogStart, LogWriter, Segment, get_segment_name};
-use crate::StoreError;
+use super::{LogRecord, LogStart, LogWriter, SEGMENT_PREFIX, Segment, get_segment_name};
 use crate::disk::{Disk, FORMAT_VERSION};
 use crate::error::add_context;
 use crate::file_system::{PAGE_SIZE, get_aligned_slice};
+use crate::{FileSystem, OpenOptions, StoreError};
 
 #[derive(Clone, Copy)]
 pub struct FrameLocation {
@@ -46,11 +46,28 @@ impl FrameReader {
     }
 }
 
+/// Whether a segment among `names` starts with a frame of the store that has `salt`.
+pub fn has_frames_with_salt(file_system: &dyn FileSystem, names: &[String], salt: u64) -> bool {
+    names.iter().filter(|name| name.starts_with(SEGMENT_PREFIX)).any(|name| {
+        let mut page = [0; PAGE_SIZE];
+        let file = file_system.open_file(name, OpenOptions::default());
+        file.and_then(|file| file.read_at(&mut page, 0)).is_ok()
+            && FrameHeader::parse_page(&page, salt, 0).is_some()
+    })
+}
+
+pub enum ReplayItem {
+    Record(LogRecord),
+    /// Durable frames are missing or corrupt at this point of the log, for this reason.
+    Hole(String),
+}
+
 pub struct RecoveredLog {
     pub(super) segments: Vec<Segment>,
     pub(super) start: LogStart,
-    /// The frames after `start`, in order.
+    /// The frames after `start`, in order. Only a frame up to `durable_number` can be missing.
     pub(super) frames: Vec<FrameLocation>,
+    pub(super) last_frame: u64,
     /// The highest run and durable frame number in any header.
     pub(super) last_run: u64,
     durable_number: u64,
@@ -62,30 +79,32 @@ impl RecoveredLog {
             segments,
             start,
             frames: Vec::new(),
+            last_frame: start.last_frame,
             last_run: start.run,
             durable_number: start.last_frame,
         };
         let mut reader = FrameReader::default();
         let candidates = log.find_headers(disk, &mut reader.storage)?;
         let mut run = start.run;
-        let mut number = start.last_frame + 1;
-        // Only a frame that may be torn is read here. Replay checks the others.
-        while let Some((&(_, frame_run), location)) =
-            candidates.range((number, run)..=(number, u64::MAX)).next_back()
-            && (number <= log.durable_number
-                || location.header.extract_payload(reader.read_frame(&log.segments, location)?).is_some())
-        {
-            log.frames.push(*location);
-            (number, run) = (number + 1, frame_run);
-        }
-        if number <= log.durable_number {
-            let reason =
-                format!("frame {number} is missing or invalid, but frame {} was durable", log.durable_number);
-            let location = candidates.range((number, 0)..).next().map(|(_, location)| location);
-            return Err(StoreError::new_corrupt(
-                &get_segment_name(location.map_or(0, |location| location.segment_index)),
-                reason,
-            ));
+        loop {
+            let number = log.last_frame + 1;
+            let is_durable = number <= log.durable_number;
+            match candidates.range((number, run)..=(number, u64::MAX)).next_back() {
+                // Only a frame that may be torn is read here. Replay checks the others.
+                Some((&(_, frame_run), location))
+                    if is_durable
+                        || location
+                            .header
+                            .extract_payload(reader.read_frame(&log.segments, location)?)
+                            .is_some() =>
+                {
+                    log.frames.push(*location);
+                    run = frame_run;
+                }
+                _ if is_durable => {}
+                _ => break,
+            }
+            log.last_frame = number;
         }
         Ok(log)
     }
@@ -130,7 +149,7 @@ impl RecoveredLog {
     /// after a failed sync their pages are clean although the device lacks them.
     pub fn rewrite_tail(&self) -> io::Result<()> {
         let mut reader = FrameReader::default();
-        let tail = &self.frames[(self.durable_number - self.start.last_frame) as usize..];
+        let tail = &self.frames[self.frames.len() - (self.last_frame - self.durable_number) as usize..];
         for locations in tail.chunk_by(|first, second| first.segment_index == second.segment_index) {
             let file = &self.segments[locations[0].segment_index].file;
             locations
@@ -144,22 +163,34 @@ impl RecoveredLog {
         Ok(())
     }
 
-    /// Passes each record to `apply_record`, which returns the reason if the record is invalid.
+    /// Passes each record and hole to `apply_item`, which returns the reason if a record is invalid.
     pub fn replay_records(
         &self,
-        mut apply_record: impl FnMut(LogRecord) -> Result<(), String>,
+        mut apply_item: impl FnMut(ReplayItem) -> Result<(), String>,
     ) -> Result<(), StoreError> {
         let mut reader = FrameReader::default();
-        for location in &self.frames {
-            let payload = location.header.extract_payload(reader.read_frame(&self.segments, location)?);
-            payload
-                .ok_or_else(|| "its checksum does not match".to_owned())
-                .and_then(|payload| decode_records(payload).map_err(|error| error.to_string()))
-                .and_then(|records| records.into_iter().try_for_each(&mut apply_record))
-                .map_err(|reason| {
-                    let reason = format!("the frame at offset {} is invalid: {reason}", location.offset);
-                    StoreError::new_corrupt(&get_segment_name(location.segment_index), reason)
-                })?;
+        let mut locations = self.frames.iter().peekable();
+        for number in self.start.last_frame + 1..=self.last_frame {
+            let location = locations.next_if(|location| location.header.get_identity().number == number);
+            let name = get_segment_name(location.map_or(0, |location| location.segment_index));
+            let result = match location {
+                None => apply_item(ReplayItem::Hole(format!("log frame {number} is missing"))),
+                Some(location) => {
+                    match location.header.extract_payload(reader.read_frame(&self.segments, location)?) {
+                        None => apply_item(ReplayItem::Hole(format!(
+                            "frame {number} in {name} fails its checksum"
+                        ))),
+                        Some(payload) => {
+                            decode_records(payload).map_err(|error| error.to_string()).and_then(|records| {
+                                records.into_iter().map(ReplayItem::Record).try_for_each(&mut apply_item)
+                            })
+                        }
+                    }
+                }
+            };
+            result.map_err(|reason| {
+                StoreError::new_corrupt(&name, format!("frame {number} is invalid: {reason}"))
+            })?;
         }
         Ok(())
     }

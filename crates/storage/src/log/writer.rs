@@ -65,12 +65,11 @@ impl LogWriter {
         self.segments = log.segments;
         for location in log.frames {
             let length = location.header.get_frame_length() as u64;
-            self.started_frame += 1;
             self.total_bytes += length;
-            self.segments[location.segment_index].last_frame = self.started_frame;
+            self.segments[location.segment_index].last_frame = location.header.get_identity().number;
             (self.segment_index, self.offset) = (location.segment_index, location.offset + length);
         }
-        self.durable_frame = self.started_frame;
+        (self.started_frame, self.durable_frame) = (log.last_frame, log.last_frame);
     }
 
     pub fn get_last_index(&self) -> LogIndex {

@@ -11,11 +11,13 @@ use zerocopy::{FromZeros, IntoBytes};
 
 use super::FileIndex;
 use super::layout::{FILE_MAGIC, FileHeader, get_data_offset};
-use crate::disk::{Disk, FORMAT_VERSION, compute_checksum};
+use crate::disk::{Disk, FORMAT_VERSION, compute_bound_checksum, compute_checksum};
 use crate::error::add_context;
 use crate::{File, OpenOptions};
 
 pub const FILE_PREFIX: &str = "replica-";
+/// The generation and its checksum have a sector of the header page to themselves.
+const GENERATION_OFFSET: u64 = 512;
 
 pub struct ReplicaFile {
     pub name: String,
@@ -28,6 +30,7 @@ pub struct ReplicaFile {
     /// Never locked across I/O.
     descriptor: Mutex<Option<Arc<dyn File>>>,
     is_removed: AtomicBool,
+    is_missing: AtomicBool,
     has_write_failed: AtomicBool,
     has_bypass_failed: AtomicBool,
     is_name_durable: AtomicBool,
@@ -42,6 +45,7 @@ impl ReplicaFile {
             latest_index: Mutex::new(index),
             descriptor: Mutex::new(None),
             is_removed: AtomicBool::new(false),
+            is_missing: AtomicBool::new(false),
             has_write_failed: AtomicBool::new(false),
             has_bypass_failed: AtomicBool::new(false),
             is_name_durable: AtomicBool::new(false),
@@ -50,6 +54,15 @@ impl ReplicaFile {
 
     pub fn is_removed(&self) -> bool {
         self.is_removed.load(Ordering::SeqCst)
+    }
+
+    /// Whether something other than the store has removed the file.
+    pub fn is_missing(&self) -> bool {
+        self.is_missing.load(Ordering::SeqCst)
+    }
+
+    pub fn set_missing(&self) {
+        self.is_missing.store(true, Ordering::SeqCst);
     }
 
     pub fn has_write_failed(&self) -> bool {
@@ -121,25 +134,63 @@ impl ReplicaFile {
         FileHeader { magic: FILE_MAGIC, version: FORMAT_VERSION.into(), key: self.key.into() }
     }
 
-    /// Checks that the file exists, is this replica's and is as long as `index` says.
-    pub fn check_integrity(self: &Arc<Self>, disk: &Disk, index: &FileIndex) -> io::Result<()> {
+    fn encode_generation(&self, generation: u64) -> Vec<u8> {
+        let bytes = generation.to_le_bytes();
+        [&bytes[..], &compute_bound_checksum(self.key, GENERATION_OFFSET, &bytes).to_le_bytes()].concat()
+    }
+
+    /// Records that the file has every change of the checkpoint that covers log frame `generation`. An older
+    /// copy of the file has valid checksums throughout, so only this number tells it from the current one.
+    pub fn write_generation(self: &Arc<Self>, disk: &Disk, generation: u64) -> io::Result<()> {
+        match self.open_descriptor(disk, false) {
+            // The sync that follows reports the missing file.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result
+                .and_then(|descriptor| {
+                    descriptor.write_at(&self.encode_generation(generation), GENERATION_OFFSET)
+                })
+                .map_err(add_context("write", &self.name)),
+        }
+    }
+
+    /// Returns 0 if the file has no valid generation.
+    fn read_generation(&self, descriptor: &dyn File) -> io::Result<u64> {
+        let mut bytes = [0; 12];
+        descriptor.read_at(&mut bytes, GENERATION_OFFSET)?;
+        let generation = u64::from_le_bytes(*bytes.first_chunk().expect("bytes has 12 elements"));
+        Ok(if self.encode_generation(generation) == bytes { generation } else { 0 })
+    }
+
+    /// Checks that the file exists, is this replica's, is as long as `index` says and has at least
+    /// `min_generation`.
+    pub fn check_integrity(
+        self: &Arc<Self>,
+        disk: &Disk,
+        index: &FileIndex,
+        min_generation: u64,
+    ) -> io::Result<()> {
         let check = || {
             let descriptor = self.open_descriptor(disk, false)?;
             let (length, expected_length) = (descriptor.get_length()?, index.file_length);
             if length < expected_length {
-                return Err(io::Error::other(format!(
+                return Err(build_damage_error(format!(
                     "its length is {length} bytes, expected {expected_length}"
                 )));
             }
             let mut header = FileHeader::new_zeroed();
             descriptor.read_at(header.as_mut_bytes(), 0)?;
             if header.as_bytes() != self.build_header().as_bytes() {
-                return Err(io::Error::other(format!(
+                return Err(build_damage_error(format!(
                     "its header (format version {}) is not that of this replica in version {FORMAT_VERSION}",
                     header.version
                 )));
             }
-            Ok(())
+            match self.read_generation(&*descriptor)? {
+                generation if generation < min_generation => Err(build_damage_error(format!(
+                    "it is outdated or corrupt: its generation is {generation}, expected {min_generation}"
+                ))),
+                _ => Ok(()),
+            }
         };
         if index.file_length == 0 { Ok(()) } else { check().map_err(add_context("use", &self.name)) }
     }
@@ -151,4 +202,8 @@ impl ReplicaFile {
         self.close_descriptor();
         let _ = disk.file_system.remove_file(&self.name);
     }
+}
+
+fn build_damage_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
 }

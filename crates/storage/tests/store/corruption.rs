@@ -154,33 +154,119 @@ fn inverted_bits_in_a_replica_file_never_read_as_data() {
     assert!(corrupt_count > 0);
 }
 
+/// Requires the first `block_count` writes of `create_logged_disk` to be intact and known to be so.
+fn check_complete_replay(store: &mut DiskStore, block_count: u64) {
+    let state = store.get_state(REPLICA).unwrap();
+    assert!(state.is_complete() && state.committed.sequence.0 == block_count, "{state:?}");
+    let expected: Vec<u8> = (1..=block_count).flat_map(|pattern| build_data(pattern, 1)).collect();
+    assert!(read_blocks(store, REPLICA, 0..block_count).unwrap() == expected);
+}
+
+fn copy_file(source: &MemoryFileSystem, destination: &MemoryFileSystem, name: &str) {
+    let file = source.open_file(name, OpenOptions::default()).unwrap();
+    let mut content = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(&mut content, 0).unwrap();
+    destination.remove_file(name).unwrap();
+    drop(destination.open_file(name, OpenOptions { should_create: true, is_direct: false }));
+    overwrite_file(destination, name, 0, &content);
+}
+
 #[test]
-fn lost_checkpoint_or_log_segment_is_refused() {
-    for name in ["checkpoint", "log-0", "log-1"] {
-        let disk = create_logged_disk(1, 20);
-        disk.remove_file(name).unwrap();
-        assert!(matches!(try_open_store(&disk), Err(StoreError::Corrupt { file, .. }) if file == name));
+fn damaged_copy_of_the_checkpoint_is_repaired_from_the_other() {
+    let (foreign_disk, _store) = create_checkpointed_store();
+    for damage_index in 0..4 {
+        let disk = create_logged_disk(2, 20);
+        let old_disk = disk.clone_disk();
+        write_checkpoint(&mut open_store(&disk));
+        for name in ["checkpoint", "checkpoint-copy", "checkpoint"] {
+            match damage_index {
+                0 => disk.remove_file(name).unwrap(),
+                1 => overwrite_file(&disk, name, 30, &[0xff; 4]),
+                2 => copy_file(&old_disk, &disk, name),
+                _ => copy_file(&foreign_disk, &disk, name),
+            }
+            check_complete_replay(&mut open_store(&disk), 20);
+        }
     }
 }
 
 #[test]
-fn damaged_checkpoint_is_refused() {
+fn store_without_an_intact_checkpoint_is_refused() {
     let (disk, store) = create_checkpointed_store();
     drop(store);
     overwrite_file(&disk, "checkpoint", 30, &[0xff; 4]);
+    disk.remove_file("checkpoint-copy").unwrap();
     assert!(matches!(try_open_store(&disk), Err(StoreError::Corrupt { .. })));
+    disk.remove_file("checkpoint").unwrap();
+    assert!(matches!(try_open_store(&disk), Err(StoreError::Corrupt { .. })));
+}
+
+#[test]
+fn lost_log_segment_marks_the_replica_durably() {
+    let disk = create_logged_disk(1, 20);
+    disk.remove_file("log-1").unwrap();
+    let mut store = reopen_after_power_loss(&disk, open_store(&disk));
+    assert!(store.get_state(REPLICA).unwrap().has_lost_records);
+    store.submit_record(REPLICA, Record::ClearLostRecords);
+    run_until_idle(&mut store);
+    assert!(!reopen_after_power_loss(&disk, store).get_state(REPLICA).unwrap().has_lost_records);
+}
+
+#[test]
+fn corrupt_log_frame_costs_only_its_own_write() {
+    let (disk, mut store) = create_store(1);
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    for (replica, block) in [(REPLICA, 0), (OTHER_REPLICA, 0), (REPLICA, 1), (OTHER_REPLICA, 1), (REPLICA, 2)]
+    {
+        commit_write(&mut store, replica, block, block + 1);
+        store.run_jobs();
+    }
+    drop(store);
+    // The first frame has one page, and each write has two.
+    overwrite_file(&disk, "log-0", 5 * 4096 + 100, &[0xff; 4]);
+    let mut store = reopen_after_power_loss(&disk, open_store(&disk));
+    assert!(store.get_state(OTHER_REPLICA).unwrap().is_complete());
+    let state = store.get_state(REPLICA).unwrap();
+    assert!(state.has_lost_records);
+    assert_eq!(state.gaps, [Gap { blocks: ALL_BLOCKS, after: SequenceNumber(1) }]);
+    assert_eq!((state.gap_end.sequence.0, state.committed.sequence.0), (2, 3));
+    assert_eq!(read_blocks(&mut store, REPLICA, 2..3), Ok(build_data(3, 1)));
+}
+
+#[test]
+fn outdated_replica_file_fails_the_replica() {
+    let (disk, mut store) = create_checkpointed_store();
+    let old_disk = disk.clone_disk();
+    commit_write(&mut store, REPLICA, 0, 8);
+    write_checkpoint(&mut store);
+    drop(store);
+    copy_file(&old_disk, &disk, REPLICA_FILE);
+    let mut store = open_store(&disk);
+    assert_eq!(list_failed_replicas(&run_until_idle(&mut store)), [REPLICA]);
+    assert!(store.is_damaged(REPLICA));
+}
+
+#[test]
+fn replica_file_that_is_removed_while_in_use_fails_only_its_replica() {
+    let (disk, mut store) = create_checkpointed_store();
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    disk.remove_file(REPLICA_FILE).unwrap();
+    commit_write(&mut store, REPLICA, 0, 8);
+    assert_eq!(list_failed_replicas(&write_checkpoint(&mut store)), [REPLICA]);
+    assert!(store.is_damaged(REPLICA));
 }
 
 #[test]
 fn unknown_format_version_is_refused() {
     let disk = create_logged_disk(1, 0);
     overwrite_file(&disk, "checkpoint", 8, &[9]);
+    overwrite_file(&disk, "checkpoint-copy", 8, &[9]);
     assert!(matches!(try_open_store(&disk), Err(StoreError::UnsupportedVersion { version: 9, .. })));
 }
 
 #[test]
-fn fuzzed_log_is_refused_or_replayed_completely() {
-    let (mut refused_count, mut replayed_count) = (0, 0);
+fn fuzzed_log_is_replayed_completely_or_marks_the_replica() {
+    let (mut marked_count, mut replayed_count) = (0, 0);
     let original = create_logged_disk(1, 20);
     for seed in 0..2000 {
         let (disk, mut random) = (original.clone_disk(), SmallRng::seed_from_u64(seed));
@@ -200,18 +286,16 @@ fn fuzzed_log_is_refused_or_replayed_completely() {
         }
         let (name, offset) = choose_location(&mut random);
         overwrite_file(&disk, &name, offset, &data);
-        match try_open_store(&disk) {
-            Ok(mut store) => {
-                replayed_count += 1;
-                assert_eq!(store.get_state(REPLICA).unwrap().committed.sequence.0, 20, "seed {seed}");
-                let expected: Vec<u8> = (1..=20).flat_map(|pattern| build_data(pattern, 1)).collect();
-                assert!(read_blocks(&mut store, REPLICA, 0..20).unwrap() == expected, "seed {seed}");
-            }
-            Err(StoreError::Corrupt { .. }) => refused_count += 1,
-            Err(error) => panic!("seed {seed}: {error}"),
+        let mut store = open_store(&disk);
+        // The replica is absent if its creation was lost.
+        if store.get_state(REPLICA).is_some_and(ReplicaState::is_complete) {
+            replayed_count += 1;
+            check_complete_replay(&mut store, 20);
+        } else {
+            marked_count += 1;
         }
     }
-    assert!(refused_count > 100 && replayed_count > 100);
+    assert!(marked_count > 100 && replayed_count > 100);
 }
 
 /// Reads `block` until a read uses its cached checksum.
