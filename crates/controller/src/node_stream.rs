@@ -14,8 +14,7 @@ use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, FramedWrite};
 use voldrain_reconciler::StreamId;
 use voldrain_transport::{
-    Credentials, HANDSHAKE_TIMEOUT, Identity, MAX_CONTROL_MESSAGE_BYTES, MessageCodec, Preamble, accept,
-    exchange_preamble,
+    Credentials, HANDSHAKE_TIMEOUT, Identity, MessageCodec, Preamble, accept, exchange_preamble,
 };
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
 
@@ -53,10 +52,10 @@ async fn run_stream(
     if let Some(identity) = identity.as_ref().filter(|identity| !matches!(identity, Identity::Node(_))) {
         return Err(io::Error::other(format!("the certificate identifies {identity}, expected a node")));
     }
-    exchange_preamble(&mut stream, Preamble::CONTROL).await?;
+    let version = exchange_preamble(&mut stream, Preamble::CONTROL).await?;
     let (reader, writer) = tokio::io::split(stream);
-    let mut source = FramedRead::new(reader, Codec::new(MAX_CONTROL_MESSAGE_BYTES));
-    let mut sink = FramedWrite::new(writer, Codec::new(MAX_CONTROL_MESSAGE_BYTES));
+    let mut source = FramedRead::new(reader, Codec::new(version));
+    let mut sink = FramedWrite::new(writer, Codec::new(version));
     let hello = match timeout(HANDSHAKE_TIMEOUT, source.try_next()).await?? {
         Some(NodeMessage::Hello(hello)) => hello,
         Some(_) => return Err(io::Error::other("the first message is not Hello")),

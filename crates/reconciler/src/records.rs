@@ -1,4 +1,6 @@
-//! The records of the control store and their encoding: a format version byte, then postcard.
+//! The records of the control store and their encoding: a format version byte, then Protocol Buffers.
+
+mod schema;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -6,28 +8,30 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 use voldrain_api::{RolloutNodePhase, RolloutState};
+use voldrain_schema::{DecodeError, Schema};
 use voldrain_types::control::{Endpoint, Hello, HostSecret};
 use voldrain_types::{
     HostId, MembershipVersion, NodeId, ReplicaId, RunId, StoreRevision, VolumeId, VolumeRecord,
 };
 
-const FORMAT_VERSION: u8 = 1;
+/// New fields and kinds of record do not change it. A later release raises it in the records that this
+/// release must not load, because it would ignore their new fields and drop them when it rewrites them.
+const FORMAT_VERSION: u8 = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
     #[error("store record has format version {0}, but this controller reads only version {FORMAT_VERSION}")]
     UnknownVersion(u8),
-    #[error("store record is corrupt: {0}")]
-    Corrupt(#[from] postcard::Error),
+    #[error("store record cannot be decoded: {0}")]
+    Corrupt(#[from] DecodeError),
     #[error("store is inconsistent: {0}")]
     Inconsistent(String),
 }
 
 /// Part of every transaction.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClusterRecord {
     pub id: Uuid,
     pub revision: StoreRevision,
@@ -43,14 +47,14 @@ pub struct ClusterRecord {
 }
 
 /// A point in the store's history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StorePosition {
     pub revision: StoreRevision,
     pub last_replica: ReplicaId,
 }
 
 /// The latest recovery from a store rollback.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoreRecovery {
     pub backup_revision: StoreRevision,
     /// The identifiers that may have been allocated in lost transactions.
@@ -60,7 +64,7 @@ pub struct StoreRecovery {
     pub is_complete: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NodeRecord {
     pub id: NodeId,
     pub name: String,
@@ -93,7 +97,7 @@ impl NodeRecord {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HostRecord {
     pub id: HostId,
     pub host_nqn: String,
@@ -104,7 +108,7 @@ pub struct HostRecord {
 }
 
 /// A volume's record, and the history that only the controller needs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredVolume {
     pub record: Arc<VolumeRecord>,
     /// Former targets, which are not drained until the current epoch is observed serving.
@@ -126,7 +130,7 @@ impl StoredVolume {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RolloutEntry {
     pub node: NodeId,
     pub wave: u32,
@@ -136,7 +140,7 @@ pub struct RolloutEntry {
     pub message: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RolloutRecord {
     pub id: u64,
     pub label: String,
@@ -149,7 +153,7 @@ pub struct RolloutRecord {
     pub started_at_ms: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
     Cluster(ClusterRecord),
     Node(Box<NodeRecord>),
@@ -192,19 +196,27 @@ impl Record {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![FORMAT_VERSION]).expect("records contain only serializable types")
+        [&[FORMAT_VERSION], &schema::Record::encode_value(self)[..]].concat()
     }
 
     pub(crate) fn get_encoded_size(&self) -> usize {
-        let counter = postcard::ser_flavors::Size::default();
-        1 + postcard::serialize_with_flavor(self, counter).expect("records contain only serializable types")
+        1 + schema::Record::get_encoded_size(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, LoadError> {
-        match bytes.split_first() {
-            Some((&FORMAT_VERSION, payload)) => Ok(postcard::from_bytes(payload)?),
-            Some((&version, _)) => Err(LoadError::UnknownVersion(version)),
-            None => Err(postcard::Error::DeserializeUnexpectedEnd.into()),
-        }
+        Ok(schema::Record::decode_value(strip_format_version(bytes)?)?)
+    }
+
+    /// Returns `None` for a kind of record that a newer release added.
+    pub fn decode_known(bytes: &[u8]) -> Result<Option<Self>, LoadError> {
+        Ok(schema::Record::decode_known_value(strip_format_version(bytes)?)?)
+    }
+}
+
+fn strip_format_version(bytes: &[u8]) -> Result<&[u8], LoadError> {
+    match bytes.split_first() {
+        Some((&FORMAT_VERSION, payload)) => Ok(payload),
+        Some((&version, _)) => Err(LoadError::UnknownVersion(version)),
+        None => Err(LoadError::Inconsistent("a record is empty".into())),
     }
 }

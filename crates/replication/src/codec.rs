@@ -12,7 +12,7 @@ use voldrain_types::BLOCK_SIZE;
 use crate::message::{Reply, Request, SessionRequest};
 
 /// The version of the messages and their encoding, negotiated when a link opens.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
 
 /// Above the largest message, which is a tail of one window.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;

@@ -22,7 +22,7 @@ pub use authority::{
 pub use config_file::{ConfigFileError, read_config_file, resolve_config_path};
 pub use credentials::{ClientAuthentication, Credentials, CredentialsError, TlsFiles};
 pub use directory::{CertificateDirectory, CertificateSummary};
-pub use framing::{MAX_CONTROL_MESSAGE_BYTES, MessageCodec, MessageStream, frame_messages};
+pub use framing::{MAX_CONTROL_MESSAGE_BYTES, MessageCodec, MessageStream, open_control_stream};
 pub use identity::{Identity, IdentityError, get_peer_identity};
 pub use logging::{LogFormat, initialize_logging};
 pub use preamble::{PREAMBLE_BYTES, Preamble, PreambleError, Protocol, exchange_preamble};

@@ -38,11 +38,16 @@ pub enum PreambleError {
          {peer_max_version}", local.protocol, local.min_version, local.max_version
     )]
     NoCommonVersion { local: Preamble, peer_min_version: u16, peer_max_version: u16 },
+    #[error(
+        "the peer runs voldrain 0.1.0, which cannot communicate with this release: stop all controllers and \
+         nodes, upgrade them, and start them again"
+    )]
+    FirstRelease,
 }
 
 impl Preamble {
     /// The versions of the messages in `voldrain_types::control` that this release supports.
-    pub const CONTROL: Self = Self { protocol: Protocol::Control, min_version: 1, max_version: 1 };
+    pub const CONTROL: Self = Self { protocol: Protocol::Control, min_version: 2, max_version: 2 };
 
     pub fn encode(&self) -> [u8; PREAMBLE_BYTES] {
         let mut bytes = [0; PREAMBLE_BYTES];
@@ -62,6 +67,9 @@ impl Preamble {
             [8, 10, 12].map(|offset| u16::from_be_bytes([peer_bytes[offset], peer_bytes[offset + 1]]));
         if protocol != self.protocol as u16 {
             return Err(PreambleError::UnexpectedProtocol { expected: self.protocol, actual: protocol });
+        }
+        if peer_max_version == 1 {
+            return Err(PreambleError::FirstRelease);
         }
         let version = self.max_version.min(peer_max_version);
         if version < self.min_version.max(peer_min_version) {

@@ -8,9 +8,15 @@ use futures::{SinkExt, StreamExt};
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
+use tokio_util::codec::Framed;
 use voldrain_transport::*;
+use voldrain_types::control::ControllerMessage;
 
 const VALIDITY: Duration = Duration::from_secs(3600);
+
+fn frame_test_messages(stream: Stream) -> MessageStream<ControllerMessage, ControllerMessage> {
+    Framed::new(stream, MessageCodec::new(Preamble::CONTROL.max_version))
+}
 
 fn parse_identity(text: &str) -> Identity {
     text.parse().unwrap()
@@ -93,9 +99,9 @@ async fn server_learns_the_identity_and_receives_messages() {
     let link = open_link(Some(&node), Some(&controller)).await.unwrap();
     assert_eq!(link.client_identity, Some(parse_identity("node/a")));
 
-    let message = vec![7_u64; 100_000];
-    let mut sender = frame_messages::<(), Vec<u64>>(link.client);
-    let mut receiver = frame_messages::<Vec<u64>, ()>(link.server);
+    let message = ControllerMessage::Refused { reason: "x".repeat(100_000) };
+    let mut sender = frame_test_messages(link.client);
+    let mut receiver = frame_test_messages(link.server);
     let (sent, received) = tokio::join!(sender.send(message.clone()), receiver.next());
     sent.unwrap();
     assert_eq!(received.unwrap().unwrap(), message);
@@ -262,7 +268,7 @@ fn identity_name_is_never_a_path() {
 async fn oversized_message_is_refused_from_its_length_alone() {
     let mut link = open_link(None, None).await.unwrap();
     link.client.write_u32(MAX_CONTROL_MESSAGE_BYTES as u32 + 1).await.unwrap();
-    let error = frame_messages::<Vec<u8>, ()>(link.server).next().await.unwrap().unwrap_err();
+    let error = frame_test_messages(link.server).next().await.unwrap().unwrap_err();
     assert_eq!(error.kind(), io::ErrorKind::InvalidData);
 }
 
@@ -273,9 +279,15 @@ fn highest_common_version_is_negotiated() {
     assert_eq!(build_preamble(1, 3).negotiate_version(&build_preamble(2, 5).encode()), Ok(3));
     assert_eq!(build_preamble(2, 5).negotiate_version(&build_preamble(1, 3).encode()), Ok(3));
     assert_eq!(
-        build_preamble(1, 1).negotiate_version(&build_preamble(2, 3).encode()).unwrap_err().to_string(),
-        "no common Control protocol version: this process supports 1 to 1, the peer 2 to 3"
+        build_preamble(4, 4).negotiate_version(&build_preamble(2, 3).encode()).unwrap_err().to_string(),
+        "no common Control protocol version: this process supports 4 to 4, the peer 2 to 3"
     );
+}
+
+#[test]
+fn peer_of_the_first_release_is_refused_with_the_upgrade_step() {
+    let error = Preamble::CONTROL.negotiate_version(b"VOLDRAIN\0\x01\0\x01\0\x01\0\0").unwrap_err();
+    assert!(error.to_string().contains("runs voldrain 0.1.0"), "{error}");
 }
 
 #[test]

@@ -4,6 +4,8 @@
 //! conditional on its leadership and began after it received `Hello`. The node then reports all its
 //! state, and from there both sides send only changes.
 
+mod schema;
+
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -35,7 +37,7 @@ impl std::fmt::Display for Endpoint {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hello {
     pub name: String,
     pub run: RunId,
@@ -113,7 +115,7 @@ impl Inventory {
 }
 
 /// A non-empty replica in `Update::preserved_replicas` that the snapshot did not assign.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UnassignedReplica {
     pub volume: VolumeId,
     pub replica: ReplicaId,
@@ -122,7 +124,7 @@ pub struct UnassignedReplica {
 }
 
 /// Changes in a node's observed state. The first report on a stream is complete.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
     pub targets: Vec<TargetStatus>,
     pub replicas: Vec<ReplicaStatus>,
@@ -138,7 +140,7 @@ pub struct Report {
 }
 
 /// Counters since the process started, and current load.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NodeStatistics {
     /// Resync and rebuild bytes received.
     pub catch_up_bytes: u64,
@@ -149,7 +151,7 @@ pub struct NodeStatistics {
     pub volume_loads: Vec<(VolumeId, u32)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum NodeMessage {
     Hello(Hello),
     /// Sent only while every shard of the node makes progress.
@@ -198,7 +200,7 @@ pub struct HostEntry {
 }
 
 /// A volume of which the receiving node is a member.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Assignment {
     pub record: Arc<VolumeRecord>,
     /// The receiving node is the destination of a planned move that has no epoch yet.
@@ -206,7 +208,7 @@ pub struct Assignment {
 }
 
 /// Committed changes for one node. Applied in field order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Update {
     pub revision: StoreRevision,
     pub peers: Vec<Peer>,
@@ -222,7 +224,7 @@ pub struct Update {
     pub preserved_replicas: Option<RangeInclusive<ReplicaId>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ControllerMessage {
     /// The node's complete state. Replicas that it does not assign are deleted.
     Snapshot {

@@ -1,6 +1,7 @@
 //! Identifier and counter newtypes.
 
 use serde::{Deserialize, Serialize};
+use voldrain_schema::{DecodeError, Scalar};
 
 macro_rules! define_integer_newtypes {
     ($($(#[$doc:meta])* $name:ident($integer:ty);)*) => {$(
@@ -14,6 +15,18 @@ macro_rules! define_integer_newtypes {
             #[must_use]
             pub const fn next(self) -> Self {
                 Self(self.0 + 1)
+            }
+        }
+
+        impl Scalar for $name {
+            type Wire = $integer;
+
+            fn to_scalar(&self) -> $integer {
+                self.0
+            }
+
+            fn from_scalar(wire: $integer) -> Result<Self, DecodeError> {
+                Ok(Self(wire))
             }
         }
 

@@ -4,11 +4,9 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{Epoch, MembershipVersion, Position, ReplicaId, VolumeId};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TargetPhase {
     /// Waiting for the handoff, or for enough members to choose a log.
     Activating,
@@ -26,7 +24,7 @@ pub enum TargetPhase {
     Stopped,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FailureReason {
     /// The link is down, or the controller reports the node offline.
     Unreachable,
@@ -38,7 +36,7 @@ pub enum FailureReason {
     Refused,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MemberHealth {
     /// No conclusion yet.
     Pending,
@@ -51,7 +49,7 @@ pub enum MemberHealth {
     Failed(FailureReason),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MemberStatus {
     pub replica: ReplicaId,
     pub health: MemberHealth,
@@ -68,7 +66,7 @@ pub struct MemberStatus {
 /// A change of roles is safe if its transaction is conditional on both, and every member that is
 /// required afterwards is `Ready` here or was required before; and, if it drops a member, at least
 /// `min_copies` of those that remain are `Ready`, one of them a full replica.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TargetStatus {
     pub volume: VolumeId,
     pub epoch: Epoch,
@@ -83,7 +81,7 @@ pub struct TargetStatus {
 }
 
 /// A node's view of one of its replicas.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaStatus {
     pub volume: VolumeId,
     pub replica: ReplicaId,
@@ -102,7 +100,7 @@ pub struct ReplicaStatus {
 }
 
 /// The outcome of comparing a volume's in-sync replicas.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct VerifyReport {
     pub compared_replicas: Vec<ReplicaId>,
     pub compared_block_count: u64,

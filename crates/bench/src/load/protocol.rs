@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::codec::Framed;
 use voldrain_history::Summary;
-use voldrain_transport::{MAX_CONTROL_MESSAGE_BYTES, MessageCodec};
+use voldrain_schema::{DecodeError, StreamMessage};
+use voldrain_transport::MessageCodec;
 use voldrain_types::control::Endpoint;
 
 use super::{PhaseResult, Workload};
@@ -27,8 +28,25 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 pub type Channel<Incoming, Outgoing> = Framed<Box<dyn Duplex>, MessageCodec<Incoming, Outgoing>>;
 
 pub fn open_channel<Incoming, Outgoing>(stream: impl Duplex + 'static) -> Channel<Incoming, Outgoing> {
-    Framed::new(Box::new(stream), MessageCodec::new(MAX_CONTROL_MESSAGE_BYTES))
+    Framed::new(Box::new(stream), MessageCodec::new(0))
 }
+
+/// Both ends run the same `PROTOCOL_VERSION`, so the encoding is positional.
+macro_rules! implement_stream_messages {
+    ($($message:ty),*) => {$(
+        impl StreamMessage for $message {
+            fn encode(&self) -> Vec<u8> {
+                postcard::to_stdvec(self).expect("messages contain only serializable types")
+            }
+
+            fn decode(bytes: &[u8]) -> Result<Option<Self>, DecodeError> {
+                postcard::from_bytes(bytes).map(Some).map_err(|error| DecodeError::InvalidValue(error.to_string()))
+            }
+        }
+    )*};
+}
+
+implement_stream_messages!(Command, Reply);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct VolumePlan {

@@ -1,6 +1,6 @@
 //! The bounded, durable event log.
 //!
-//! Events are stored in a ring of JSON chunks, written in the transaction that they describe. The
+//! Events are stored in a ring of chunks, written in the transaction that they describe. The
 //! ring overwrites its oldest chunk, so the log needs no deletions and its size in the store is fixed.
 
 use std::collections::VecDeque;
@@ -9,9 +9,9 @@ use anyhow::{Context, Result};
 use voldrain_api::limits::MAX_EVENT_COUNT;
 use voldrain_api::{Event, EventQuery};
 
+use crate::store::events::{EVENT_KEY_PREFIX, decode_events, encode_events};
 use crate::store::{Records, Write};
 
-const KEY_PREFIX: &str = "events/";
 /// The reconciler's 256 events a transaction then touch at most 5 chunks.
 const CHUNK_LENGTH: u64 = 64;
 const CHUNK_COUNT: u64 = (MAX_EVENT_COUNT as u64).div_ceil(CHUNK_LENGTH) + 1;
@@ -28,9 +28,8 @@ impl EventLog {
     /// Removes the log's chunks from `records` and decodes them.
     pub fn extract_from(records: &mut Records) -> Result<Self> {
         let mut log = Self::default();
-        for (key, value) in records.extract_if(.., |key, _| key.starts_with(KEY_PREFIX)) {
-            let chunk: Vec<Event> =
-                serde_json::from_slice(&value).with_context(|| format!("the record {key:?} is corrupt"))?;
+        for (key, value) in records.extract_if(.., |key, _| key.starts_with(EVENT_KEY_PREFIX)) {
+            let chunk = decode_events(&value).with_context(|| format!("the record {key:?} is corrupt"))?;
             log.events.extend(chunk);
         }
         log.events.make_contiguous().sort_by_key(|event| event.sequence);
@@ -54,8 +53,8 @@ impl EventLog {
         events
             .chunk_by(|left, right| left.sequence / CHUNK_LENGTH == right.sequence / CHUNK_LENGTH)
             .map(|chunk| Write {
-                key: format!("{KEY_PREFIX}{}", chunk[0].sequence / CHUNK_LENGTH % CHUNK_COUNT),
-                value: Some(serde_json::to_vec(chunk).expect("events serialize").into()),
+                key: format!("{EVENT_KEY_PREFIX}{}", chunk[0].sequence / CHUNK_LENGTH % CHUNK_COUNT),
+                value: Some(encode_events(chunk.iter().copied().cloned().collect())),
             })
             .collect()
     }

@@ -89,8 +89,11 @@ impl Leader {
         let events = EventLog::extract_from(&mut records)?;
         let records = records
             .into_iter()
-            .map(|(key, value)| {
-                Record::decode(&value).with_context(|| format!("cannot load the record {key:?}"))
+            // A record of a kind that a newer release added stays in the store, unchanged.
+            .filter_map(|(key, value)| {
+                Record::decode_known(&value)
+                    .with_context(|| format!("cannot load the record {key:?}"))
+                    .transpose()
             })
             .collect::<anyhow::Result<_>>()?;
         let policy = voldrain_reconciler::Config {

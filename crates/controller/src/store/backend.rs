@@ -2,10 +2,11 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 /// The most keys in one read and the most writes in one transaction: etcd's default limit.
 pub const MAX_OPERATION_COUNT: usize = 128;
+/// A batch of writes ends with the one that exceeds this. etcd's default limit for a request is 1.5 MiB.
+pub const MAX_TRANSACTION_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StoreError {
@@ -19,6 +20,19 @@ pub enum StoreError {
     Fatal(String),
 }
 
+impl StoreError {
+    pub fn new_damaged(cause: impl std::fmt::Display) -> Self {
+        Self::Fatal(format!(
+            "the control store is damaged: {cause}. This controller has changed nothing. Restore the store from a \
+             backup, as \"Restore the control store\" in docs/recovery.md describes"
+        ))
+    }
+
+    pub fn new_corrupt_key(key: &str) -> Self {
+        Self::new_damaged(format_args!("the key {key:?} is corrupt or missing"))
+    }
+}
+
 /// Holds if `key` has exactly this value, or is absent for `None`.
 #[derive(Clone, Debug)]
 pub struct Condition {
@@ -27,7 +41,7 @@ pub struct Condition {
 }
 
 /// Sets `key`, or deletes it for `None`. Values are never empty.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Write {
     pub key: String,
     pub value: Option<Bytes>,

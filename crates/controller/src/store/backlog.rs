@@ -1,14 +1,12 @@
-//! The committed log entries whose writes have not all reached their `records/` keys.
+//! The committed log entries whose writes have not all reached their `record/` keys.
 
 use std::collections::{HashMap, VecDeque};
 
-use super::backend::{MAX_OPERATION_COUNT, Write};
+use super::backend::{MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES, Write};
 use super::layout::{LogEntry, RECORD_PREFIX};
 
 /// A flush also writes the checkpoint.
 const MAX_FLUSH_WRITE_COUNT: usize = MAX_OPERATION_COUNT - 1;
-/// A flush ends with the write that exceeds this. etcd's default limit for a request is 1.5 MiB.
-const MAX_FLUSH_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 pub struct Backlog {
@@ -42,7 +40,7 @@ impl Backlog {
         let (mut writes, mut size_bytes) = (Vec::new(), 0);
         while let Some(entry) = self.entries.front_mut() {
             if !entry.writes.is_empty()
-                && (writes.len() == MAX_FLUSH_WRITE_COUNT || size_bytes > MAX_FLUSH_BYTES)
+                && (writes.len() == MAX_FLUSH_WRITE_COUNT || size_bytes > MAX_TRANSACTION_BYTES)
             {
                 break;
             }

@@ -1,7 +1,8 @@
 //! The embedded backend: one redb file, which redb locks against other processes.
 
-use std::fs::{DirBuilder, File, OpenOptions};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs::{DirBuilder, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -27,8 +28,13 @@ impl EmbeddedBackend {
         let path = data_directory.join(FILE_NAME);
         let open_database = || -> Result<Database, redb::Error> {
             DirBuilder::new().recursive(true).mode(0o700).create(data_directory)?;
-            OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
-            let database = Database::builder().set_cache_size(CACHE_BYTES).create(&path)?;
+            if !path.try_exists()? {
+                create_database(data_directory, &path)?;
+            }
+            let database = Database::builder()
+                .set_cache_size(CACHE_BYTES)
+                .set_check_integrity_on_open(true)
+                .open(&path)?;
             let transaction = database.begin_write()?;
             transaction.open_table(TABLE)?;
             transaction.commit()?;
@@ -40,6 +46,10 @@ impl EmbeddedBackend {
             Err(redb::Error::DatabaseAlreadyOpen) => {
                 Err(StoreError::Fatal(format!("another controller is using {}", path.display())))
             }
+            Err(error) if is_damage(&error) => Err(StoreError::new_damaged(format_args!(
+                "{} fails its integrity check ({error})",
+                path.display()
+            ))),
             Err(error) => Err(StoreError::Fatal(format!("cannot open {}: {error}", path.display()))),
         }
     }
@@ -55,6 +65,22 @@ impl EmbeddedBackend {
             .await
             .map_err(|error| build_error(error.to_string()))?
             .map_err(|error| build_error(error.to_string()))
+    }
+}
+
+/// The file appears complete or not at all, so an empty one is damaged and not new.
+fn create_database(data_directory: &Path, path: &Path) -> Result<(), redb::Error> {
+    let file = tempfile::NamedTempFile::new_in(data_directory)?;
+    drop(Database::create(file.path())?);
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path).map_err(|error| error.error)?;
+    Ok(())
+}
+
+fn is_damage(error: &redb::Error) -> bool {
+    match error {
+        redb::Error::Io(error) => matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof),
+        error => matches!(error, redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_)),
     }
 }
 
@@ -112,6 +138,9 @@ impl Backend for EmbeddedBackend {
             }
             drop(table);
             transaction.commit()?;
+            // redb falls back to the previous commit, without an error, if the latest one or the bit that
+            // selects it is damaged. After an empty commit, both hold this transaction.
+            database.begin_write()?.commit()?;
             Ok(true)
         })
         .await

@@ -1,54 +1,65 @@
-//! The keys of the store, format 1.
+//! The keys of the store, format 2. Each value ends with a checksum.
 //!
 //! | Key | Value |
 //! |---|---|
 //! | `format` | The format version, in decimal |
 //! | `leader` | The leader's term and name, in text |
 //! | `heartbeat` | The term and a counter that the leader increments, in text |
-//! | `head` | The term and sequence number of the last transaction, in text |
-//! | `log/N` | Transaction N modulo `LOG_LENGTH` |
+//! | `head` | The term and sequence number of the last transaction and the digest of the records after it, in text |
+//! | `entry/N` | Transaction N modulo `LOG_LENGTH` |
 //! | `checkpoint` | The term, the last transaction that is not needed from the log, and a counter, in text |
-//! | `records/KEY` | A record of the reconciler, which versions its encoding. A later log entry may replace it |
+//! | `record/KEY` | A record of the reconciler, which versions its encoding. A later log entry may replace it |
 
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use voldrain_schema::Schema;
 
 use super::backend::{StoreError, Write};
+use super::checksum::{Digest, strip_checksum};
 
 pub const FORMAT_KEY: &str = "format";
 pub const LEADER_KEY: &str = "leader";
 pub const HEARTBEAT_KEY: &str = "heartbeat";
 pub const HEAD_KEY: &str = "head";
 pub const CHECKPOINT_KEY: &str = "checkpoint";
-pub const RECORD_PREFIX: &str = "records/";
-pub const FORMAT_VERSION: &str = "1";
+pub const RECORD_PREFIX: &str = "record/";
+pub const FORMAT_VERSION: &str = "2";
 pub const LOG_LENGTH: u64 = 128;
 
 /// Identifies a transaction. The term tells apart histories that diverged in a restore from backup.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Head {
     /// Chosen at random for each tenure of a leader.
     pub term: u64,
     pub sequence: u64,
+    pub digest: Digest,
 }
 
 impl Head {
     /// The head of an empty store is an absent key.
     pub fn encode(self) -> Option<Bytes> {
-        (self != Self::default()).then(|| encode_term_value(self.term, self.sequence))
+        (self != Self::default()).then(|| self.format_text())
+    }
+
+    pub fn format_text(self) -> Bytes {
+        let Self { term, sequence, digest: Digest { record_count, checksum_sum } } = self;
+        encode_term_value(term, format_args!("{sequence} {record_count} {checksum_sum}"))
     }
 
     pub fn decode(value: Option<&[u8]>) -> Result<Self, StoreError> {
         let Some(value) = value else { return Ok(Self::default()) };
-        decode_term_value(value)
-            .and_then(|(term, sequence)| Some(Self { term, sequence: sequence.parse().ok()? }))
-            .ok_or_else(|| StoreError::Fatal(format!("the store's key {HEAD_KEY:?} is corrupt")))
+        let parse_text = |(term, text): (u64, &str)| {
+            let mut numbers = text.split(' ').map_while(|number| number.parse().ok());
+            let sequence = numbers.next()?;
+            let digest = Digest { record_count: numbers.next()?, checksum_sum: numbers.next()? };
+            Some(Self { term, sequence, digest })
+        };
+        decode_term_value(value).and_then(parse_text).ok_or_else(|| StoreError::new_corrupt_key(HEAD_KEY))
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct LogEntry {
     pub previous: Head,
     pub head: Head,
@@ -56,10 +67,40 @@ pub struct LogEntry {
     pub writes: Vec<Write>,
 }
 
+mod schema {
+    voldrain_schema::define_schema! {
+        message LogEntry for super::LogEntry {
+            1 => previous: Head,
+            2 => head: Head,
+            3 => writes: Vec<Write>,
+        }
+
+        message Head for super::Head {
+            1 => term: u64,
+            2 => sequence: u64,
+            3 => digest: Digest,
+        }
+
+        message Digest for super::Digest {
+            1 => record_count: u64,
+            2 => checksum_sum: u64,
+        }
+
+        message Write for super::Write {
+            1 => key: String,
+            2 => value: Option<Bytes>,
+        }
+    }
+}
+
 impl LogEntry {
+    pub fn encode(&self) -> Bytes {
+        schema::LogEntry::encode_value(self).into()
+    }
+
     /// Returns `None` unless `value` is the entry of transaction `sequence`.
     pub fn decode(value: Option<&[u8]>, sequence: u64) -> Option<Self> {
-        postcard::from_bytes::<Self>(value?).ok().filter(|entry| entry.head.sequence == sequence)
+        schema::LogEntry::decode_value(value?).ok().filter(|entry: &Self| entry.head.sequence == sequence)
     }
 }
 
@@ -77,12 +118,12 @@ pub fn list_unflushed_sequences(
     let sequence = checkpoint
         .map_or(Some(head.sequence), decode_sequence)
         .filter(|sequence| head.sequence.checked_sub(*sequence).is_some_and(|count| count <= LOG_LENGTH))
-        .ok_or_else(|| StoreError::Fatal(format!("the store's key {CHECKPOINT_KEY:?} is corrupt")))?;
+        .ok_or_else(|| StoreError::new_corrupt_key(CHECKPOINT_KEY))?;
     Ok(sequence + 1..=head.sequence)
 }
 
 pub fn get_log_key(sequence: u64) -> String {
-    format!("log/{}", sequence % LOG_LENGTH)
+    format!("entry/{}", sequence % LOG_LENGTH)
 }
 
 pub fn encode_term_value(term: u64, value: impl std::fmt::Display) -> Bytes {
@@ -94,11 +135,13 @@ pub fn decode_term_value(value: &[u8]) -> Option<(u64, &str)> {
     Some((u64::from_str_radix(term, 16).ok()?, value))
 }
 
-pub fn check_format(value: Option<&[u8]>) -> Result<(), StoreError> {
-    match value {
+/// Takes the value of `FORMAT_KEY` with its checksum, which only an empty store lacks.
+pub fn check_format(stored: Option<&Bytes>, is_store_empty: bool) -> Result<(), StoreError> {
+    match stored.map(|stored| strip_checksum(FORMAT_KEY, stored.clone())).transpose()? {
+        None if !is_store_empty => Err(StoreError::new_corrupt_key(FORMAT_KEY)),
         Some(value) if value != FORMAT_VERSION.as_bytes() => Err(StoreError::Fatal(format!(
             "the store has format {:?} and this release reads format {FORMAT_VERSION}: run the release that wrote it",
-            String::from_utf8_lossy(value)
+            String::from_utf8_lossy(&value)
         ))),
         _ => Ok(()),
     }

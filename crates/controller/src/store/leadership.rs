@@ -1,14 +1,14 @@
 //! One tenure of a leader: its transactions and its heartbeat.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::backend::{Backend, Condition, StoreError, Write};
+use super::backend::{Condition, StoreError, Write};
 use super::backlog::Backlog;
+use super::checksum::{ChecksummedStore, DigestTracker};
 use super::layout::*;
 
 /// Flushes start this long after the last commit, so that they delay no commit of the same burst.
@@ -24,6 +24,7 @@ struct LogState {
     checkpoint: Bytes,
     flush_count: u64,
     backlog: Backlog,
+    digests: DigestTracker,
     commit_time: Instant,
 }
 
@@ -36,7 +37,7 @@ impl LogState {
 }
 
 pub struct Leadership {
-    backend: Arc<dyn Backend>,
+    store: ChecksummedStore,
     term: u64,
     leader_value: Bytes,
     leader_timeout: Duration,
@@ -49,24 +50,30 @@ pub struct Leadership {
 
 impl Leadership {
     pub(super) fn new(
-        backend: Arc<dyn Backend>,
+        store: ChecksummedStore,
         term: u64,
         leader_value: Bytes,
-        head: Head,
+        (head, digests): (Head, DigestTracker),
         backlog: Backlog,
         renewal_time: Instant,
         leader_timeout: Duration,
     ) -> Self {
         let checkpoint = encode_checkpoint(term, head.sequence - backlog.count_entries(), 0);
-        let log =
-            Mutex::new(LogState { head, checkpoint, flush_count: 0, backlog, commit_time: renewal_time });
+        let log = Mutex::new(LogState {
+            head,
+            checkpoint,
+            flush_count: 0,
+            backlog,
+            digests,
+            commit_time: renewal_time,
+        });
         let renewal_time = watch::Sender::new(renewal_time);
-        Self { backend, term, leader_value, leader_timeout, log, has_committed: Notify::new(), renewal_time }
+        Self { store, term, leader_value, leader_timeout, log, has_committed: Notify::new(), renewal_time }
     }
 
     /// Whether no standby can have taken over yet. Guards reads only: commits trust no clock.
     pub fn is_lease_valid(&self) -> bool {
-        !self.backend.is_shared() || self.renewal_time.borrow().elapsed() < self.leader_timeout
+        !self.store.backend.is_shared() || self.renewal_time.borrow().elapsed() < self.leader_timeout
     }
 
     /// Commits `writes`, which name distinct records, atomically and exactly once. Retries while the
@@ -76,15 +83,18 @@ impl Leadership {
         while log.backlog.count_entries() == LOG_LENGTH {
             self.flush_backlog(&mut log).await?;
         }
-        let head = Head { term: self.term, sequence: log.head.sequence + 1 };
+        log.digests.apply_writes(&writes);
+        let head =
+            Head { term: self.term, sequence: log.head.sequence + 1, digest: log.digests.get_digest() };
         let entry = LogEntry { previous: log.head, head, writes };
-        let value = postcard::to_stdvec(&entry)
-            .map_err(|error| StoreError::Fatal(format!("cannot encode a log entry: {error}")))?;
-        let write = Write { key: get_log_key(head.sequence), value: Some(value.into()) };
-        self.advance_key(HEAD_KEY, head.encode(), log.build_conditions(), vec![write]).await?;
+        let write = Write { key: get_log_key(head.sequence), value: Some(entry.encode()) };
+        // After a commit that fails or is cancelled, `digests` describes this head. Every later transaction
+        // then fails on it, unless the commit was applied.
+        let conditions = log.build_conditions();
         log.head = head;
-        log.commit_time = Instant::now();
         log.backlog.push_entry(entry);
+        self.advance_key(HEAD_KEY, head.encode(), conditions, vec![write]).await?;
+        log.commit_time = Instant::now();
         self.has_committed.notify_one();
         Ok(())
     }
@@ -124,7 +134,7 @@ impl Leadership {
 
     /// Renews the leadership until it is lost, and returns the cause.
     pub async fn renew_until_lost(&self) -> StoreError {
-        if !self.backend.is_shared() {
+        if !self.store.backend.is_shared() {
             return std::future::pending().await;
         }
         let step_down_timeout = self.leader_timeout * TIMEOUTS_BEFORE_STEPPING_DOWN;
@@ -147,7 +157,7 @@ impl Leadership {
     /// Lets a standby take over at once. The caller must have stopped answering requests.
     pub async fn release_leader_key(&self) -> Result<(), StoreError> {
         let write = Write { key: LEADER_KEY.to_owned(), value: None };
-        self.backend.apply_transaction(&[self.build_leader_condition()], &[write]).await.map(drop)
+        self.store.apply_transaction(&[self.build_leader_condition()], &[write]).await.map(drop)
     }
 
     fn build_leader_condition(&self) -> Condition {
@@ -171,8 +181,8 @@ impl Leadership {
         loop {
             let is_applied = async {
                 let expected = [Some(self.leader_value.clone()), next.clone()];
-                Ok(self.backend.apply_transaction(&conditions, &writes).await?
-                    || self.backend.read_keys(&[LEADER_KEY.to_owned(), key.to_owned()]).await? == expected)
+                Ok(self.store.apply_transaction(&conditions, &writes).await?
+                    || self.store.read_keys(&[LEADER_KEY.to_owned(), key.to_owned()]).await? == expected)
             };
             match is_applied.await {
                 Ok(true) => break,

@@ -7,17 +7,23 @@
 //!   therefore fails if any record changed since the leader read it.
 //! - A takeover is conditional on the head of the standby's mirror, so a new leader starts from
 //!   exactly the committed records.
+//! - Every value has a checksum, and the head has a digest of all records. No controller leads, or
+//!   writes to, a store that fails either.
 //! - Clocks decide only when a takeover is attempted, and how long a leader answers reads.
 
 mod backend;
 mod backlog;
+mod checksum;
 mod embedded;
 mod etcd;
+pub(crate) mod events;
 mod layout;
 mod leadership;
+mod migration;
 mod standby;
 
 pub use backend::{Backend, Condition, MAX_OPERATION_COUNT, StoreError, Write};
+pub use checksum::{append_checksum, strip_checksum};
 pub use embedded::EmbeddedBackend;
 pub use etcd::{EtcdBackend, EtcdConfig};
 pub use leadership::Leadership;

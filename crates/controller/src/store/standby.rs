@@ -10,8 +10,10 @@ use tokio::time::Instant;
 
 use super::backend::{Backend, Condition, StoreError, Write};
 use super::backlog::Backlog;
+use super::checksum::{ChecksummedStore, Digest, DigestTracker, strip_checksum};
 use super::layout::*;
 use super::leadership::Leadership;
+use super::migration::{is_migration_pending, migrate_store};
 
 /// The records by key, as of one transaction.
 pub type Records = BTreeMap<String, Bytes>;
@@ -37,7 +39,7 @@ struct Observation {
 }
 
 pub struct Standby {
-    backend: Arc<dyn Backend>,
+    store: ChecksummedStore,
     name: String,
     leader_timeout: Duration,
     /// The term of this process's latest attempt to lead.
@@ -54,7 +56,7 @@ impl Standby {
 
     pub fn new(backend: Arc<dyn Backend>, name: String, leader_timeout: Duration) -> Self {
         Self {
-            backend,
+            store: ChecksummedStore { backend },
             name,
             leader_timeout,
             own_term: None,
@@ -82,7 +84,7 @@ impl Standby {
         let may_take_over = match leader {
             None => true,
             Some((term, name)) => {
-                !self.backend.is_shared()
+                !self.store.backend.is_shared()
                     || Some(term) == self.own_term
                     // The leader was this controller's previous process.
                     || (self.is_first_observation && name == self.name)
@@ -101,12 +103,21 @@ impl Standby {
     }
 
     async fn read_election_keys(&self) -> Result<Observation, StoreError> {
+        let backend = &*self.store.backend;
         let keys = [FORMAT_KEY, LEADER_KEY, HEARTBEAT_KEY, CHECKPOINT_KEY, HEAD_KEY].map(str::to_owned);
-        let values = self.backend.read_keys(&keys).await?;
-        let [format, leader, heartbeat, checkpoint, head] = <[_; 5]>::try_from(values).map_err(|values| {
+        let mut values = backend.read_keys(&keys).await?;
+        while is_migration_pending(values.first().and_then(Option::as_ref)) {
+            migrate_store(backend, &self.name, self.leader_timeout).await?;
+            values = backend.read_keys(&keys).await?;
+        }
+        let mut values = <[_; 5]>::try_from(values).map_err(|values| {
             StoreError::Unavailable(format!("read 5 keys and got {} values", values.len()))
         })?;
-        check_format(format.as_deref())?;
+        check_format(values[0].as_ref(), values.iter().all(Option::is_none))?;
+        for (key, value) in keys.iter().zip(&mut values) {
+            *value = value.take().map(|value| strip_checksum(key, value)).transpose()?;
+        }
+        let [format, leader, heartbeat, checkpoint, head] = values;
         Ok(Observation { format, leader, heartbeat, checkpoint, head: Head::decode(head.as_deref())? })
     }
 
@@ -116,9 +127,11 @@ impl Standby {
         observation: &Observation,
     ) -> Result<Option<(Leadership, Records)>, StoreError> {
         let head = observation.head;
-        if self.mirror.as_ref().is_none_or(|(mirror_head, _)| *mirror_head != head) {
+        let Some((_, records)) = self.mirror.as_ref().filter(|(mirror_head, _)| *mirror_head == head) else {
             return Ok(None);
-        }
+        };
+        let digests = DigestTracker::from_records(records);
+        head.digest.check(digests.get_digest())?;
         let sequences = list_unflushed_sequences(observation.checkpoint.as_deref(), head)?;
         let Some(entries) = self.read_log(sequences).await? else { return Ok(None) };
         let mut backlog = Backlog::default();
@@ -141,16 +154,16 @@ impl Standby {
         ]
         .map(|(key, value)| Write { key: key.to_owned(), value: Some(value) });
         let start_time = Instant::now();
-        if !self.backend.apply_transaction(&conditions, &writes).await?
+        if !self.store.apply_transaction(&conditions, &writes).await?
             && self.read_election_keys().await?.leader.as_ref() != Some(&leader_value)
         {
             return Ok(None);
         }
         let leadership = Leadership::new(
-            self.backend.clone(),
+            self.store.clone(),
             term,
             leader_value,
-            head,
+            (head, digests),
             backlog,
             start_time,
             self.leader_timeout,
@@ -163,7 +176,7 @@ impl Standby {
             return Ok(());
         }
         self.mirror = None;
-        let values: BTreeMap<_, _> = self.backend.scan_keys().await?.into_iter().collect();
+        let values = self.store.scan_keys().await?;
         let get_value = |key: &str| values.get(key).map(Bytes::as_ref);
         let head = Head::decode(get_value(HEAD_KEY))?;
         // Copying releases the large response buffers, which one surviving value would pin.
@@ -174,9 +187,10 @@ impl Standby {
         for sequence in list_unflushed_sequences(get_value(CHECKPOINT_KEY), head)? {
             let key = get_log_key(sequence);
             let entry = LogEntry::decode(get_value(&key), sequence)
-                .ok_or_else(|| StoreError::Fatal(format!("the store's key {key:?} is corrupt")))?;
+                .ok_or_else(|| StoreError::new_corrupt_key(&key))?;
             apply_writes(&mut records, entry.writes);
         }
+        head.digest.check(Digest::from_records(&records))?;
         self.mirror = Some((head, records));
         Ok(())
     }
@@ -202,7 +216,7 @@ impl Standby {
         for first in sequences.clone().step_by(LOG_ENTRIES_PER_READ as usize) {
             let chunk = first..=(first + LOG_ENTRIES_PER_READ - 1).min(*sequences.end());
             let keys: Vec<_> = chunk.clone().map(get_log_key).collect();
-            for (sequence, value) in chunk.zip(self.backend.read_keys(&keys).await?) {
+            for (sequence, value) in chunk.zip(self.store.read_keys(&keys).await?) {
                 let Some(entry) = LogEntry::decode(value.as_deref(), sequence) else { return Ok(None) };
                 entries.push(entry);
             }

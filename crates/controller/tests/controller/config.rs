@@ -1,11 +1,13 @@
 //! Flags, the configuration file and refusals at start.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
 use voldrain_controller::store::{Backend, EmbeddedBackend, Write};
 use voldrain_controller::{Config, RunArgs, Settings, StoreConfig};
 
+use crate::store_conformance::{build_standby, win_election};
 use crate::support::*;
 
 fn load_config(directory: &TempDir, text: &str, settings: Settings) -> anyhow::Result<Config> {
@@ -67,8 +69,13 @@ fn second_controller_on_a_data_directory_is_refused() {
 #[tokio::test]
 async fn undecodable_record_stops_the_controller_and_is_named() {
     let directory = TempDir::new().unwrap();
-    let write = Write { key: "records/volume/1".to_owned(), value: Some(vec![0xff; 8].into()) };
-    EmbeddedBackend::open(directory.path()).unwrap().apply_transaction(&[], &[write]).await.unwrap();
+    let backend: Arc<dyn Backend> = Arc::new(EmbeddedBackend::open(directory.path()).unwrap());
+    let (leader, _) = win_election(&mut build_standby(&backend, "writer")).await;
+    leader
+        .commit_writes(vec![Write { key: "volume/1".to_owned(), value: Some(vec![0xff; 8].into()) }])
+        .await
+        .unwrap();
+    drop((leader, backend));
     let controller = TestController::start(build_settings(directory.path())).unwrap();
     wait_until("the controller to fail", async || controller.has_failed().then_some(())).await;
     let error = controller.stop().unwrap_err();

@@ -205,7 +205,7 @@ async fn commit_with_a_lost_reply_is_applied_once(backend: Arc<dyn Backend>) {
     leader.commit_writes(vec![build_put("a", "1")]).await.unwrap();
     leader.commit_writes(vec![build_put("b", "2")]).await.unwrap();
     let head = backend.read_keys(&["head".to_owned()]).await.unwrap().remove(0).unwrap();
-    assert!(head.ends_with(b" 2"), "{head:?}");
+    assert_eq!(str::from_utf8(&head).unwrap().split(' ').nth(1), Some("2"), "{head:?}");
 }
 
 fn build_puts(count: usize, value: &str) -> Vec<Write> {
@@ -214,7 +214,11 @@ fn build_puts(count: usize, value: &str) -> Vec<Write> {
 
 async fn scan_flushed_records(backend: &Arc<dyn Backend>) -> Records {
     let entries = backend.scan_keys().await.unwrap().into_iter();
-    entries.filter_map(|(key, value)| Some((key.strip_prefix("records/")?.to_owned(), value))).collect()
+    entries
+        .filter_map(|(key, value)| {
+            Some((key.strip_prefix("record/")?.to_owned(), strip_checksum(&key, value).unwrap()))
+        })
+        .collect()
 }
 
 async fn flush_until_stored(leader: &Leadership, backend: &Arc<dyn Backend>, expected: &[Write]) {
@@ -285,11 +289,11 @@ async fn large_records_are_flushed_within_the_request_limit(backend: Arc<dyn Bac
 async fn missing_log_entry_is_refused(backend: Arc<dyn Backend>) {
     let (leader, _) = win_election(&mut build_standby(&backend, "first")).await;
     leader.commit_writes(vec![build_put("a", "1")]).await.unwrap();
-    overwrite_key(&backend, "log/1", None).await;
+    overwrite_key(&backend, "entry/1", None).await;
     let Err(StoreError::Fatal(message)) = build_standby(&backend, "second").poll_election().await else {
-        panic!("the standby accepted a store without log/1");
+        panic!("the standby accepted a store without entry/1");
     };
-    assert!(message.contains("\"log/1\" is corrupt"), "{message}");
+    assert!(message.contains("\"entry/1\" is corrupt"), "{message}");
 }
 
 async fn standby_that_missed_many_transactions_loads_all_records(backend: Arc<dyn Backend>) {
@@ -305,9 +309,9 @@ async fn standby_that_missed_many_transactions_loads_all_records(backend: Arc<dy
 }
 
 async fn unknown_format_is_refused(backend: Arc<dyn Backend>) {
-    overwrite_key(&backend, "format", Some("2".into())).await;
+    overwrite_key(&backend, "format", Some(append_checksum("format", b"3"))).await;
     let Err(StoreError::Fatal(message)) = build_standby(&backend, "first").poll_election().await else {
-        panic!("the standby accepted format 2");
+        panic!("the standby accepted format 3");
     };
-    assert!(message.contains("has format \"2\" and this release reads format 1"), "{message}");
+    assert!(message.contains("has format \"3\" and this release reads format 2"), "{message}");
 }

@@ -8,7 +8,7 @@ use futures::{SinkExt, StreamExt};
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, spawn_local};
 use voldrain_node_core::StreamId;
-use voldrain_transport::{Identity, MessageStream, Preamble};
+use voldrain_transport::{Identity, MessageStream};
 use voldrain_types::control::{ControllerMessage, Endpoint, NodeMessage};
 
 use super::Node;
@@ -48,10 +48,9 @@ async fn run_stream(
     has_messages: &Notify,
 ) -> Result<Infallible> {
     let (address, credentials) = ((endpoint.address.as_str(), endpoint.port), node.credentials.as_ref());
-    let mut stream = voldrain_transport::connect(address, credentials, Identity::Controller).await?;
-    voldrain_transport::exchange_preamble(&mut stream, Preamble::CONTROL).await?;
+    let stream = voldrain_transport::connect(address, credentials, Identity::Controller).await?;
     let mut stream: MessageStream<ControllerMessage, NodeMessage> =
-        voldrain_transport::frame_messages(stream);
+        voldrain_transport::open_control_stream(stream).await?;
     stream.send(node.update_core(|core, _| core.handle_connected(id))).await?;
     let (mut sink, mut source) = stream.split();
     let receive_messages = async {

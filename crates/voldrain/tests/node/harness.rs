@@ -11,7 +11,7 @@ use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
 use uuid::Uuid;
 use voldrain_cluster::reserve_address;
-use voldrain_transport::{Credentials, MessageStream, Preamble};
+use voldrain_transport::{Credentials, MessageStream};
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage, Peer, Report, Update};
 use voldrain_types::{NodeId, StoreRevision};
 
@@ -74,15 +74,13 @@ impl ScriptedController {
     pub async fn accept_stream(&self) -> NodeStream {
         loop {
             let (socket, _) = run_with_timeout(self.listener.accept()).await.unwrap();
-            let Ok((mut stream, _)) = voldrain_transport::accept(socket, self.credentials.as_ref()).await
-            else {
+            let Ok((stream, _)) = voldrain_transport::accept(socket, self.credentials.as_ref()).await else {
                 continue;
             };
-            if voldrain_transport::exchange_preamble(&mut stream, Preamble::CONTROL).await.is_ok() {
-                let mut messages = voldrain_transport::frame_messages(stream);
-                if let Some(Ok(NodeMessage::Hello(hello))) = run_with_timeout(messages.next()).await {
-                    return NodeStream { messages, hello };
-                }
+            if let Ok(mut messages) = voldrain_transport::open_control_stream(stream).await
+                && let Some(Ok(NodeMessage::Hello(hello))) = run_with_timeout(messages.next()).await
+            {
+                return NodeStream { messages, hello };
             }
         }
     }

@@ -9,9 +9,7 @@ use std::time::Duration;
 use futures::{SinkExt, TryStreamExt};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use voldrain_transport::{
-    Credentials, Identity, MessageStream, Preamble, connect, exchange_preamble, frame_messages,
-};
+use voldrain_transport::{Credentials, Identity, MessageStream, connect, open_control_stream};
 use voldrain_types::control::*;
 use voldrain_types::*;
 
@@ -44,9 +42,8 @@ pub async fn open_stream(
     credentials: Option<&Credentials>,
     hello: Hello,
 ) -> io::Result<ControlStream> {
-    let mut stream = connect(address, credentials, Identity::Controller).await?;
-    exchange_preamble(&mut stream, Preamble::CONTROL).await?;
-    let mut messages = frame_messages(stream);
+    let stream = connect(address, credentials, Identity::Controller).await?;
+    let mut messages = open_control_stream(stream).await?;
     messages.send(NodeMessage::Hello(hello)).await?;
     Ok(messages)
 }

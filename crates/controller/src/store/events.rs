@@ -1,0 +1,35 @@
+//! The encoding of a chunk of the event log.
+
+use bytes::Bytes;
+use voldrain_api as api;
+use voldrain_schema::{DecodeError, Schema, define_schema};
+
+pub const EVENT_KEY_PREFIX: &str = "events/";
+
+struct EventChunk {
+    events: Vec<api::Event>,
+}
+
+define_schema! {
+    message Chunk for EventChunk {
+        1 => events: Vec<Event>,
+    }
+
+    message Event for api::Event {
+        1 => sequence: u64,
+        2 => time_ms: u64,
+        3 => kind: String,
+        4 => actor: String,
+        5 => node: Option<String>,
+        6 => volume: Option<String>,
+        7 => message: String,
+    }
+}
+
+pub fn encode_events(events: Vec<api::Event>) -> Bytes {
+    Chunk::encode_value(&EventChunk { events }).into()
+}
+
+pub fn decode_events(value: &[u8]) -> Result<Vec<api::Event>, DecodeError> {
+    Chunk::decode_value(value).map(|chunk: EventChunk| chunk.events)
+}

@@ -1,0 +1,185 @@
+//! Converts the records of format 1 to current records. Each field that format 1 lacks gets its value here.
+
+use std::sync::Arc;
+
+use voldrain_api::{self as api, RolloutNodePhase, RolloutState};
+use voldrain_reconciler::*;
+use voldrain_types::control::{Endpoint, HostSecret};
+use voldrain_types::{Attachment, Member, MemberKind, Position, Role, VolumeRecord};
+
+use super::version_1 as v1;
+use crate::store::events::encode_events;
+use crate::store::{Records, StoreError};
+
+pub fn convert_records(old_records: Records) -> Result<Records, StoreError> {
+    let mut records = Records::new();
+    for (key, value) in old_records {
+        let value = if key.starts_with(v1::EVENT_PREFIX) {
+            let events = serde_json::from_slice::<Vec<v1::Event>>(&value).ok();
+            events.map(|events| encode_events(events.into_iter().map(convert_event).collect()))
+        } else {
+            // Format 1 has no checksums, so this comparison is the only check of a record's identifier.
+            (v1::decode_record(&value).map(convert_record))
+                .filter(|record| record.get_key().to_string() == key)
+                .map(|record| record.encode().into())
+        };
+        let value = value.ok_or_else(|| StoreError::new_corrupt_key(&format!("records/{key}")))?;
+        records.insert(key, value);
+    }
+    Ok(records)
+}
+
+fn convert_record(record: v1::Record) -> Record {
+    match record {
+        v1::Record::Cluster(cluster) => Record::Cluster(convert_cluster(cluster)),
+        v1::Record::Node(node) => Record::Node(Box::new(convert_node(node))),
+        v1::Record::Host(host) => Record::Host(convert_host(host)),
+        v1::Record::Volume(volume) => Record::Volume(convert_volume(volume)),
+        v1::Record::Rollout(rollout) => Record::Rollout(convert_rollout(rollout)),
+    }
+}
+
+fn convert_event(event: v1::Event) -> api::Event {
+    let v1::Event { sequence, time_ms, kind, actor, node, volume, message } = event;
+    api::Event { sequence, time_ms, kind, actor, node, volume, message }
+}
+
+fn convert_cluster(cluster: v1::ClusterRecord) -> ClusterRecord {
+    ClusterRecord {
+        id: cluster.id,
+        revision: cluster.revision,
+        last_node: cluster.last_node,
+        last_host: cluster.last_host,
+        last_volume: cluster.last_volume,
+        last_replica: cluster.last_replica,
+        last_rollout: cluster.last_rollout,
+        recovery: cluster.recovery.map(|recovery| StoreRecovery {
+            backup_revision: recovery.backup_revision,
+            preserved_replicas: recovery.preserved_replicas,
+            is_complete: recovery.is_complete,
+        }),
+        unheard_nodes: (cluster.unheard_nodes.into_iter())
+            .map(|(node, (revision, last_replica))| (node, StorePosition { revision, last_replica }))
+            .collect(),
+    }
+}
+
+fn convert_node(node: v1::NodeRecord) -> NodeRecord {
+    let convert_endpoint = |(address, port)| Endpoint { address, port };
+    NodeRecord {
+        id: node.id,
+        name: node.name,
+        run: node.run,
+        failure_domain: node.failure_domain,
+        capacity_bytes: node.capacity_bytes,
+        shard_count: node.shard_count,
+        replication_endpoint: convert_endpoint(node.replication_endpoint),
+        nvme_endpoint: convert_endpoint(node.nvme_endpoint),
+        software_version: node.software_version,
+        cordon_labels: node.cordon_labels,
+        drain_labels: node.drain_labels,
+        is_retire_requested: node.is_retire_requested,
+        is_shutdown_requested: node.is_shutdown_requested,
+        is_evacuating: node.is_evacuating,
+    }
+}
+
+fn convert_host(host: v1::HostRecord) -> HostRecord {
+    HostRecord {
+        id: host.id,
+        host_nqn: host.host_nqn,
+        subsystem_nqn: host.subsystem_nqn,
+        secret: host.secret.map(HostSecret),
+        last_nsid: host.last_nsid,
+    }
+}
+
+fn convert_volume(volume: v1::StoredVolume) -> StoredVolume {
+    let record = volume.record;
+    let record = VolumeRecord {
+        id: record.id,
+        name: record.name,
+        uuid: record.uuid,
+        size_bytes: record.size_bytes,
+        logical_block_size: record.logical_block_size,
+        replica_count: record.replica_count,
+        min_copies: record.min_copies,
+        epoch: record.epoch,
+        target_node: record.target_node,
+        target_run: record.target_run,
+        handoff_node: record.handoff_node,
+        membership_version: record.membership_version,
+        members: record.members.into_iter().map(convert_member).collect(),
+        attachments: record.attachments.into_iter().map(|(host, nsid)| Attachment { host, nsid }).collect(),
+        is_initialized: record.is_initialized,
+        requires_full_comparison: record.requires_full_comparison,
+    };
+    StoredVolume {
+        record: Arc::new(record),
+        previous_targets: volume.previous_targets,
+        stale_since: volume.stale_since,
+        unfinished_replicas: volume.unfinished_replicas,
+    }
+}
+
+fn convert_member(member: v1::Member) -> Member {
+    let convert_position = |(epoch, sequence)| Position { epoch, sequence };
+    Member {
+        replica: member.replica,
+        node: member.node,
+        role: match member.role {
+            v1::Role::InSync => Role::InSync,
+            v1::Role::Syncing => Role::Syncing,
+            v1::Role::Stale => Role::Stale,
+            v1::Role::Delta => Role::Delta,
+        },
+        kind: match member.kind {
+            v1::MemberKind::Full => MemberKind::Full,
+            v1::MemberKind::Delta { start } => MemberKind::Delta { start: start.map(convert_position) },
+            v1::MemberKind::BackfillingDelta { start } => {
+                MemberKind::BackfillingDelta { start: convert_position(start) }
+            }
+        },
+    }
+}
+
+fn convert_rollout(rollout: v1::RolloutRecord) -> RolloutRecord {
+    RolloutRecord {
+        id: rollout.id,
+        label: rollout.label,
+        state: match rollout.state {
+            v1::RolloutState::Running => RolloutState::Running,
+            v1::RolloutState::Paused => RolloutState::Paused,
+            v1::RolloutState::Failed => RolloutState::Failed,
+            v1::RolloutState::Rebalancing => RolloutState::Rebalancing,
+            v1::RolloutState::Completed => RolloutState::Completed,
+            v1::RolloutState::Aborted => RolloutState::Aborted,
+        },
+        wave_size: rollout.wave_size,
+        wave: rollout.wave,
+        entries: rollout.entries.into_iter().map(convert_rollout_entry).collect(),
+        late_node_timeout: rollout.late_node_timeout,
+        message: rollout.message,
+        started_at_ms: rollout.started_at_ms,
+    }
+}
+
+fn convert_rollout_entry(entry: v1::RolloutEntry) -> RolloutEntry {
+    RolloutEntry {
+        node: entry.node,
+        wave: entry.wave,
+        phase: match entry.phase {
+            v1::RolloutNodePhase::Pending => RolloutNodePhase::Pending,
+            v1::RolloutNodePhase::Draining => RolloutNodePhase::Draining,
+            v1::RolloutNodePhase::Ready => RolloutNodePhase::Ready,
+            v1::RolloutNodePhase::Executing => RolloutNodePhase::Executing,
+            v1::RolloutNodePhase::Restarting => RolloutNodePhase::Restarting,
+            v1::RolloutNodePhase::CatchingUp => RolloutNodePhase::CatchingUp,
+            v1::RolloutNodePhase::Done => RolloutNodePhase::Done,
+            v1::RolloutNodePhase::Failed => RolloutNodePhase::Failed,
+            v1::RolloutNodePhase::Skipped => RolloutNodePhase::Skipped,
+        },
+        retired_run: entry.retired_run,
+        message: entry.message,
+    }
+}

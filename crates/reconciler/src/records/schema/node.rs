@@ -1,0 +1,28 @@
+//! A node's record.
+
+use voldrain_schema::define_schema;
+use voldrain_types::control;
+
+define_schema! {
+    message NodeRecord for crate::NodeRecord {
+        1 => id: u32,
+        2 => name: String,
+        3 => run: u64,
+        4 => failure_domain: String,
+        5 => capacity_bytes: u64,
+        6 => shard_count: u32,
+        7 => replication_endpoint: Endpoint,
+        8 => nvme_endpoint: Endpoint,
+        9 => software_version: String,
+        10 => cordon_labels: Vec<String>,
+        11 => drain_labels: Vec<String>,
+        12 => is_retire_requested: bool,
+        13 => is_shutdown_requested: bool,
+        14 => is_evacuating: bool,
+    }
+
+    message Endpoint for control::Endpoint {
+        1 => address: String,
+        2 => port: u32,
+    }
+}

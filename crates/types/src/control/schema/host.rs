@@ -1,0 +1,33 @@
+//! Hosts and their connections.
+
+use voldrain_schema::{DecodeError, Scalar, define_schema};
+
+use crate::HostId;
+use crate::control::{self, HostSecret};
+
+define_schema! {
+    message HostEntry for control::HostEntry {
+        1 => id: u32,
+        2 => host_nqn: String,
+        3 => subsystem_nqn: String,
+        4 => secret: Option<String>,
+        5 => path_nodes: Vec<u32>,
+    }
+
+    entry HostConnection for (HostId, bool) {
+        1 => host: u32,
+        2 => is_connected: bool,
+    }
+}
+
+impl Scalar for HostSecret {
+    type Wire = String;
+
+    fn to_scalar(&self) -> String {
+        self.0.clone()
+    }
+
+    fn from_scalar(wire: String) -> Result<Self, DecodeError> {
+        Ok(Self(wire))
+    }
+}

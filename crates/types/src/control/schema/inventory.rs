@@ -1,0 +1,46 @@
+//! The records that a node returns to a controller whose store was restored.
+
+use std::sync::Arc;
+
+use voldrain_schema::{DecodeError, Schema, define_schema};
+
+use super::host::HostEntry;
+use super::node::Peer;
+use super::volume::VolumeRecord;
+use crate::{HostId, NodeId, VolumeId, control};
+
+define_schema! {
+    message Inventory for control::Inventory {
+        1 => node: u32,
+        2 => revision: u64,
+        3 => is_saved: bool,
+        4 => peers: Vec<PeerById>,
+        5 => hosts: Vec<HostById>,
+        6 => volumes: Vec<VolumeById>,
+    }
+
+    entry PeerById for (NodeId, control::Peer) {
+        1 => id: u32,
+        2 => peer: Peer,
+    }
+
+    entry HostById for (HostId, control::HostEntry) {
+        1 => id: u32,
+        2 => host: HostEntry,
+    }
+
+    entry VolumeById for (VolumeId, Arc<crate::VolumeRecord>) {
+        1 => id: u64,
+        2 => record: VolumeRecord,
+    }
+}
+
+impl control::Inventory {
+    pub fn encode(&self) -> Vec<u8> {
+        Inventory::encode_value(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        Inventory::decode_value(bytes)
+    }
+}

@@ -1,0 +1,69 @@
+//! The encoding of the control stream, one file for each subject. See [`voldrain_schema`] for the syntax.
+
+mod host;
+mod inventory;
+mod node;
+mod status;
+mod update;
+mod volume;
+
+use voldrain_schema::{DecodeError, Schema, StreamMessage, define_schema};
+
+use self::node::{Hello, NodeStatistics};
+use self::status::{Report, VerifyResult};
+use self::update::Update;
+use crate::control;
+
+define_schema! {
+    oneof NodeMessage for control::NodeMessage {
+        1 => Hello(Hello),
+        2 => Heartbeat(NodeStatistics),
+        3 => Report(Report),
+        4 => ShutdownRequested,
+        5 => VerifyFinished {
+            1 => request_id: u64,
+            2 => result: VerifyResult,
+        },
+    }
+
+    oneof ControllerMessage for control::ControllerMessage {
+        1 => Snapshot {
+            1 => cluster: Bytes,
+            2 => node: u32,
+            3 => update: Update,
+        },
+        2 => Update(Update),
+        3 => Refused {
+            1 => reason: String,
+        },
+        4 => Heartbeat {
+            1 => revision: u64,
+            2 => time_ms: u64,
+        },
+        5 => ShutdownPermitted,
+        6 => Verify {
+            1 => request_id: u64,
+            2 => volume: u64,
+        },
+    }
+}
+
+impl StreamMessage for control::NodeMessage {
+    fn encode(&self) -> Vec<u8> {
+        NodeMessage::encode_value(self)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Option<Self>, DecodeError> {
+        NodeMessage::decode_known_value(bytes)
+    }
+}
+
+impl StreamMessage for control::ControllerMessage {
+    fn encode(&self) -> Vec<u8> {
+        ControllerMessage::encode_value(self)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Option<Self>, DecodeError> {
+        ControllerMessage::decode_known_value(bytes)
+    }
+}

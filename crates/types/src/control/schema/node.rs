@@ -1,0 +1,50 @@
+//! A node's description of itself, and its description to its peers.
+
+use voldrain_schema::define_schema;
+
+use super::inventory::Inventory;
+use crate::{VolumeId, control};
+
+define_schema! {
+    message Endpoint for control::Endpoint {
+        1 => address: String,
+        2 => port: u32,
+    }
+
+    message Hello for control::Hello {
+        1 => name: String,
+        2 => run: u64,
+        3 => cluster: Option<Bytes>,
+        4 => seen_revision: u64,
+        5 => last_heartbeat_ms: Option<u64>,
+        6 => failure_domain: String,
+        7 => capacity_bytes: u64,
+        8 => shard_count: u32,
+        9 => replication_endpoint: Endpoint,
+        10 => nvme_endpoint: Endpoint,
+        11 => software_version: String,
+        12 => inventory: Option<Inventory>,
+    }
+
+    message NodeStatistics for control::NodeStatistics {
+        1 => catch_up_bytes: u64,
+        2 => single_copy_write_count: u64,
+        3 => accepted_association_count: u64,
+        4 => volume_loads: Vec<VolumeLoad>,
+    }
+
+    entry VolumeLoad for (VolumeId, u32) {
+        1 => volume: u64,
+        2 => requests_per_second: u32,
+    }
+
+    message Peer for control::Peer {
+        1 => id: u32,
+        2 => name: String,
+        3 => run: u64,
+        4 => is_online: bool,
+        5 => shard_count: u32,
+        6 => replication_endpoint: Endpoint,
+        7 => nvme_endpoint: Endpoint,
+    }
+}

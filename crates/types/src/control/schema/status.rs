@@ -1,0 +1,88 @@
+//! The observed state that a node reports.
+
+use voldrain_schema::define_schema;
+
+use super::host::HostConnection;
+use super::volume::Position;
+use crate::control;
+
+define_schema! {
+    message Report for control::Report {
+        1 => targets: Vec<TargetStatus>,
+        2 => replicas: Vec<ReplicaStatus>,
+        3 => unassigned_replicas: Vec<UnassignedReplica>,
+        4 => prepared_volumes: Vec<u64>,
+        5 => host_connections: Vec<HostConnection>,
+        6 => applied_revision: u64,
+    }
+
+    message TargetStatus for crate::TargetStatus {
+        1 => volume: u64,
+        2 => epoch: u64,
+        3 => membership_version: u64,
+        4 => phase: enum TargetPhase,
+        5 => is_initialized: bool,
+        6 => members: Vec<MemberStatus>,
+        7 => activation_time: Option<u64>,
+    }
+
+    enum TargetPhase for crate::TargetPhase {
+        1 => Activating,
+        2 => Unverified,
+        3 => Restoring,
+        4 => Converging,
+        5 => Serving,
+        6 => Stopped,
+    } => Activating
+
+    message MemberStatus for crate::MemberStatus {
+        1 => replica: u64,
+        2 => health: MemberHealth,
+        3 => is_provisional: bool,
+        4 => delta_start: Option<Position>,
+    }
+
+    oneof MemberHealth for crate::MemberHealth {
+        1 => Pending,
+        2 => Behind,
+        3 => Ready,
+        4 => Failed(enum FailureReason),
+    } => Pending
+
+    enum FailureReason for crate::FailureReason {
+        1 => Unreachable,
+        2 => Timeout,
+        3 => Slow,
+        4 => Refused,
+    } => Refused
+
+    message ReplicaStatus for crate::ReplicaStatus {
+        1 => volume: u64,
+        2 => replica: u64,
+        3 => fenced_epoch: u64,
+        4 => is_verified: bool,
+        5 => is_empty: bool,
+        6 => is_incomplete: bool,
+        7 => has_no_source: bool,
+        8 => is_failed: bool,
+    }
+
+    message UnassignedReplica for control::UnassignedReplica {
+        1 => volume: u64,
+        2 => replica: u64,
+        3 => delta_start: Option<Position>,
+    }
+
+    oneof VerifyResult for Result<crate::VerifyReport, String> {
+        1 => Ok(VerifyReport),
+        2 => Err(String),
+    }
+
+    message VerifyReport for crate::VerifyReport {
+        1 => compared_replicas: Vec<u64>,
+        2 => compared_block_count: u64,
+        3 => mismatched_block_count: u64,
+        4 => corrupt_block_count: u64,
+        5 => first_bad_block: Option<u64>,
+    }
+}

@@ -1,0 +1,26 @@
+//! The committed changes that the controller sends to a node.
+
+use voldrain_schema::{InclusiveRange, define_schema};
+
+use super::host::HostEntry;
+use super::node::Peer;
+use super::volume::VolumeRecord;
+use crate::control;
+
+define_schema! {
+    message Update for control::Update {
+        1 => revision: u64,
+        2 => peers: Vec<Peer>,
+        3 => removed_peers: Vec<u32>,
+        4 => hosts: Vec<HostEntry>,
+        5 => assignments: Vec<Assignment>,
+        6 => removed_volumes: Vec<u64>,
+        7 => removed_hosts: Vec<u32>,
+        8 => preserved_replicas: Option<InclusiveRange>,
+    }
+
+    message Assignment for control::Assignment {
+        1 => record: VolumeRecord,
+        2 => should_prepare: bool,
+    }
+}

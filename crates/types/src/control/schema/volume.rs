@@ -1,0 +1,54 @@
+//! A volume as nodes receive it.
+
+use voldrain_schema::define_schema;
+
+define_schema! {
+    message VolumeRecord for crate::VolumeRecord {
+        1 => id: u64,
+        2 => name: String,
+        3 => uuid: Bytes,
+        4 => size_bytes: u64,
+        5 => logical_block_size: u32,
+        6 => replica_count: u32,
+        7 => min_copies: u32,
+        8 => epoch: u64,
+        9 => target_node: u32,
+        10 => target_run: u64,
+        11 => handoff_node: Option<u32>,
+        12 => membership_version: u64,
+        13 => members: Vec<Member>,
+        14 => attachments: Vec<Attachment>,
+        15 => is_initialized: bool,
+        16 => requires_full_comparison: bool,
+    }
+
+    message Member for crate::Member {
+        1 => replica: u64,
+        2 => node: u32,
+        3 => role: enum Role,
+        4 => kind: MemberKind,
+    }
+
+    enum Role for crate::Role {
+        1 => InSync,
+        2 => Syncing,
+        3 => Stale,
+        4 => Delta,
+    }
+
+    oneof MemberKind for crate::MemberKind {
+        1 => Full,
+        2 => Delta { 1 => start: Option<Position>, },
+        3 => BackfillingDelta { 1 => start: Position, },
+    }
+
+    message Position for crate::Position {
+        1 => epoch: u64,
+        2 => sequence: u64,
+    }
+
+    message Attachment for crate::Attachment {
+        1 => host: u32,
+        2 => nsid: u32,
+    }
+}
