@@ -6,6 +6,7 @@ mod demo;
 mod io;
 mod load;
 mod machine;
+mod machine_usage;
 mod testbed;
 
 use std::io::{ErrorKind, Write};

@@ -111,6 +111,7 @@ fn a_frozen_node_shows_as_a_pause_of_its_volumes() {
     assert!(report["counts"]["failover_count"].as_u64() > Some(0));
     // Nothing can detect a frozen node sooner than the interval of its heartbeats.
     assert!(report["run"]["worst_pause_ms"].as_f64() > Some(250.0));
+    assert_eq!(report["run"]["slowest_volumes"][0]["cause"], "failure");
 }
 
 #[test]
@@ -145,4 +146,46 @@ fn io_benchmark_runs_every_shape() {
     let report = run_benchmark(TempDir::new().unwrap().path(), flags);
     assert_eq!(report["shapes"].as_array().unwrap().len(), 10);
     assert_eq!(report["shapes"][0]["iops"], 0.0);
+}
+
+#[test]
+fn io_benchmark_runs_the_steps_of_each_shape_on_sparse_volumes() {
+    let flags = "bench io --volumes 4 --volume-size 1GiB --working-set 8MiB --evict-cache --depth 2 --iops 200 \
+        --duration 200ms --no-disk --discard-writes 100 --shapes discard,restart,crash-restart,overload-small";
+    let report = run_benchmark(TempDir::new().unwrap().path(), flags);
+    let steps: Vec<_> =
+        report["shapes"].as_array().unwrap().iter().map(|row| row["step"].as_str().unwrap()).collect();
+    let restart_steps = "control away start catch-up";
+    assert_eq!(
+        steps.join(" "),
+        format!("control discard {restart_steps} {restart_steps} alone peak overload afterwards")
+    );
+    assert_eq!(report["shapes"][10]["competitor_iops"], 0.0);
+    assert!(report["shapes"][12]["competitor_iops"].as_f64() > Some(0.0));
+}
+
+#[test]
+fn a_failover_that_the_benchmark_did_not_cause_fails_the_run() {
+    let directory = TempDir::new().unwrap();
+    let cluster = start_cluster(&directory.path().join("cluster"), 4);
+    let flags = format!("{SMALL_CYCLE} --scenario soak --duration 1s --config cluster/config.toml");
+    let mut command = build_command(directory.path(), &flags);
+    let mut benchmark = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(benchmark.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("measuring")));
+
+    let benchmark_pid = Pid::from_child(&benchmark);
+    // Frozen, the benchmark cannot finish before the failure.
+    kill_process(benchmark_pid, Signal::STOP).unwrap();
+    let restart = async { cluster.kill(&["node-0"]).await.and(cluster.start(&["node-0"]).await) };
+    let result = tokio::runtime::Runtime::new().unwrap().block_on(restart);
+    kill_process(benchmark_pid, Signal::CONT).unwrap();
+    result.unwrap();
+    assert!(
+        lines.any(
+            |line| line.contains("FAILED: no fault was injected in the run") && line.contains("failover")
+        )
+    );
+    lines.for_each(drop);
+    assert_eq!(benchmark.wait().unwrap().code(), Some(3));
 }

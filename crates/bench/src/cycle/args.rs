@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::Serialize;
 
-use crate::load::{Mix, WorkerOptions};
+use crate::load::{Mix, WorkerOptions, WorkingSetOptions};
 use crate::testbed::{ClusterOptions, RestartOptions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -28,7 +28,7 @@ pub enum Scenario {
     FreezeNode,
     /// A rollout over all nodes, while volumes are created, attached, detached and deleted
     Rollout,
-    /// Load for --duration without faults. Any failover fails the run
+    /// Load for --duration without faults
     Soak,
     /// Load for --duration, while something else injects faults
     ExternalFaults,
@@ -39,7 +39,7 @@ impl Scenario {
         matches!(self, Self::Cycle | Self::KillMidWave | Self::KillLeader | Self::NoRetirement)
     }
 
-    /// Whether no node fails, so that no pause may exceed the promised limit.
+    /// Whether no node fails, so that nothing may fail over and no pause may exceed the promised limit.
     pub fn is_planned(self) -> bool {
         matches!(self, Self::Cycle | Self::KillLeader | Self::StopNode | Self::Rollout | Self::Soak)
     }
@@ -78,7 +78,10 @@ pub struct CycleArgs {
     #[arg(long, value_name = "SIZE", default_value = "1MiB")]
     pub volume_size: ByteSize,
 
-    /// Start with empty volumes instead of writing every block first
+    #[command(flatten)]
+    pub working_set: WorkingSetOptions,
+
+    /// Start with empty volumes instead of writing their working sets first
     #[arg(long)]
     pub no_prefill: bool,
 

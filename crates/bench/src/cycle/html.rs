@@ -4,13 +4,22 @@ use maud::{DOCTYPE, Markup, html};
 
 use super::charts::{render_pause_distribution, render_timeline};
 use super::report::Report;
-use super::text::PAUSE_HEADER;
+use super::text::{LATENCY_HEADER, PAUSE_HEADER};
 
 const STYLE: &str = "body { font: 15px/1.45 sans-serif; max-width: 900px; margin: 2em auto; padding: 0 1em } \
     table { border-collapse: collapse; width: 100%; margin: 1em 0 } \
     th, td { padding: 3px 8px; border-bottom: 1px solid #e1e4e8; text-align: left; vertical-align: top } \
-    .pauses :is(th, td):nth-child(n+3) { text-align: right; font-variant-numeric: tabular-nums } \
+    .figures :is(th, td):nth-child(n+3) { text-align: right; font-variant-numeric: tabular-nums } \
     .failure { color: #b42318; font-weight: bold }";
+
+fn render_table(header: &[&str], rows: Vec<Vec<String>>) -> Markup {
+    html! {
+        table.figures {
+            tr { @for name in header { th { (name) } } }
+            @for row in rows { tr { @for value in row { td { (value) } } } }
+        }
+    }
+}
 
 pub fn render_page(report: &Report) -> Markup {
     let title = format!("voldrain patch-cycle benchmark: {:?}", report.settings.scenario);
@@ -34,10 +43,9 @@ pub fn render_page(report: &Report) -> Markup {
                     "A pause is the longest span in which a request was due and none of its kind completed. "
                     "The control is the same load for the same time with no maintenance."
                 }
-                table.pauses {
-                    tr { @for name in PAUSE_HEADER { th { (name) } } }
-                    @for row in report.list_pause_rows() { tr { @for value in row { td { (value) } } } }
-                }
+                (render_table(&PAUSE_HEADER, report.list_pause_rows()))
+                h2 { "Latency of the requests, in milliseconds" }
+                (render_table(&LATENCY_HEADER, report.list_latency_rows()))
             }
         }
     }

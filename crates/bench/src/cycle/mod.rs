@@ -8,6 +8,7 @@ mod layout;
 mod report;
 mod rollout;
 mod run;
+mod slow_volumes;
 mod statistics;
 mod text;
 mod wave;
@@ -18,6 +19,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use rand::prelude::*;
 use voldrain_api::VolumeQuery;
+use voldrain_types::BLOCK_SIZE;
 
 pub use self::args::CycleArgs;
 use self::args::{Layout, Scenario};
@@ -26,7 +28,7 @@ pub use self::report::Report;
 use self::report::{Settings, Setup};
 use self::run::Run;
 use crate::load::{Load, PROBE_INTERVAL, create_skewed_workloads};
-use crate::testbed::{Testbed, log_progress, run_on_testbed};
+use crate::testbed::{FaultLog, Testbed, log_progress, run_on_testbed};
 
 const VOLUMES_PER_NODE: usize = 150;
 const VOLUMES_PER_HOST: usize = 30;
@@ -69,6 +71,10 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
         .enumerate()
         .map(|(index, nodes)| (get_names(nodes), index * host_count / volume_count));
 
+    let workloads = create_skewed_workloads(volume_count, args.iops.into(), args.mix, &mut random);
+    let working_sets = args.working_set.divide_working_set(args.volume_size, &workloads)?;
+
+    let mut fault_log = FaultLog::start(&testbed.client).await?;
     log_progress(format_args!(
         "creating {volume_count} volumes of {} for {host_count} hosts",
         args.volume_size
@@ -87,11 +93,14 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
     let mut load = Load::connect(&volumes, f64::from(args.iops) + probe_iops, seed, &args.worker).await?;
     let connect_s = start_time.elapsed().as_secs_f64();
     let start_time = Instant::now();
+    load.set_working_sets(&working_sets).await?;
     if !args.no_prefill {
-        log_progress("writing every block");
+        log_progress("writing the working set");
         load.prefill_volumes().await?;
     }
     let setup = Setup { create_s, list_s, connect_s, prefill_s: start_time.elapsed().as_secs_f64() };
+    testbed.evict_cache().await?;
+    fault_log.read_new_events(&testbed.client).await?;
     let settings = Settings {
         scenario: args.scenario,
         layout: args.layout,
@@ -100,14 +109,15 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
         node_count: locations.len(),
         volume_count,
         volume_size_bytes: args.volume_size.as_u64(),
+        working_set_bytes: working_sets.iter().map(|set| set.get_block_count() * BLOCK_SIZE as u64).sum(),
         host_count,
         worker_count: load.get_worker_count(),
         requested_iops: args.iops,
         probes_per_group: args.probes,
     };
 
-    let workloads = create_skewed_workloads(volume_count, args.iops.into(), args.mix, &mut random);
     let mut run = Run::start(args, testbed, load, query, workloads, random).await?;
+    run.failures.extend(fault_log.describe_false_failures("in the prefill", &[]));
     let outcome = match args.scenario {
         Scenario::Rollout => run.run_rollout(waves[0].len()).await,
         _ if is_steady => run.run_steady_load().await,

@@ -12,8 +12,10 @@ use super::args::{Layout, ReportOptions, Scenario};
 use super::counters::Counts;
 use super::layout::{Group, count_overlap};
 use super::run::Phase;
-use crate::load::{LatencyHistogram, Mix, PhaseResult};
+use super::slow_volumes::SlowVolume;
+use crate::load::{Mix, PhaseResult, Quantiles};
 use crate::machine::Machine;
+use crate::machine_usage::MachineUsage;
 use crate::testbed::DaemonUsage;
 
 /// The promised limit on a pause in planned maintenance.
@@ -28,6 +30,7 @@ pub struct Settings {
     pub node_count: usize,
     pub volume_count: usize,
     pub volume_size_bytes: u64,
+    pub working_set_bytes: u64,
     pub host_count: usize,
     pub worker_count: usize,
     pub requested_iops: u32,
@@ -42,22 +45,16 @@ pub struct Setup {
     pub prefill_s: f64,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Quantiles {
+/// A distribution that the controller measured.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ControllerQuantiles {
     pub count: u64,
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
 }
 
-impl From<&LatencyHistogram> for Quantiles {
-    fn from(histogram: &LatencyHistogram) -> Self {
-        let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|quantile| histogram.get_quantile_ms(quantile));
-        Self { count: histogram.get_count(), p50_ms, p99_ms, max_ms }
-    }
-}
-
-impl From<&Distribution> for Quantiles {
+impl From<&Distribution> for ControllerQuantiles {
     fn from(distribution: &Distribution) -> Self {
         let values_us = [distribution.p50_us, distribution.p99_us, distribution.max_us];
         let [p50_ms, p99_ms, max_ms] = values_us.map(|value_us| value_us as f64 / 1000.0);
@@ -155,6 +152,8 @@ pub struct Measurement {
     pub bytes_per_second: f64,
     pub worst_pause_ms: f64,
     pub longest_pauses: Vec<LongPause>,
+    pub slowest_volumes: Vec<SlowVolume>,
+    pub machine_usage: MachineUsage,
     pub cells: Vec<Cell>,
     pub read_latency: Quantiles,
     pub write_latency: Quantiles,
@@ -185,8 +184,8 @@ pub struct Report {
     pub history: Summary,
     pub counts: Counts,
     /// How long switchovers held I/O, as the nodes measured it, since the leader was elected.
-    pub switchover_hold: Quantiles,
-    pub store_latency: Quantiles,
+    pub switchover_hold: ControllerQuantiles,
+    pub store_latency: ControllerQuantiles,
     pub churned_volume_count: u64,
     pub daemon_usage: Option<DaemonUsage>,
     pub waves: Vec<WaveReport>,

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use rand::rngs::StdRng;
@@ -10,13 +10,13 @@ use tokio::time::sleep;
 use voldrain_api::{Condition, Volume, VolumeQuery};
 use voldrain_types::control::HEARTBEAT_INTERVAL;
 
-use super::args::{CycleArgs, Scenario};
+use super::args::CycleArgs;
 use super::counters::{CounterSampler, Counts};
 use super::layout::{self, Group};
 use super::report::{Report, Settings, Setup, WaveReport};
 use super::statistics::summarize_phases;
 use crate::load::{Load, PhasePlan, VolumePhasePlan, Workload};
-use crate::testbed::{DaemonUsage, Testbed, log_progress};
+use crate::testbed::{DaemonUsage, FaultLog, Testbed, log_progress};
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -25,6 +25,8 @@ const HEALTH_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct WaveImpact {
     /// As they were before the wave.
     pub volumes: Vec<Volume>,
+    /// The nodes that go away.
+    pub absent_nodes: Vec<String>,
     pub groups: Vec<Group>,
     /// The number of its full replicas that go away.
     pub overlaps: Vec<usize>,
@@ -39,6 +41,8 @@ pub struct Phase {
     pub wave_index: usize,
     pub impact: Rc<WaveImpact>,
     pub start_time: Instant,
+    /// For comparison with the times of events.
+    pub start_unix_time: Duration,
     pub duration: Duration,
     /// The associations that hosts had established when the phase began.
     pub connection_count: u64,
@@ -60,6 +64,7 @@ pub struct Run<'a> {
     workloads: Vec<Workload>,
     impact: Rc<WaveImpact>,
     initial_counts: Counts,
+    fault_log: FaultLog,
 }
 
 impl<'a> Run<'a> {
@@ -74,6 +79,7 @@ impl<'a> Run<'a> {
         let mut sampler = CounterSampler::default();
         Ok(Self {
             initial_counts: sampler.sample_counts(&testbed.client).await?,
+            fault_log: FaultLog::start(&testbed.client).await?,
             args,
             testbed,
             random,
@@ -95,6 +101,7 @@ impl<'a> Run<'a> {
     }
 
     pub async fn sample_counts(&mut self) -> Result<Counts> {
+        self.fault_log.read_new_events(&self.testbed.client).await?;
         self.sampler.sample_counts(&self.testbed.client).await
     }
 
@@ -106,6 +113,7 @@ impl<'a> Run<'a> {
 
     /// Groups the volumes for the absence of `nodes`, moves the probes, and runs the warm-up.
     pub async fn run_warm_up(&mut self, volumes: &[Volume], nodes: &[String]) -> Result<()> {
+        let absent_nodes = nodes.to_vec();
         let nodes: HashSet<&str> = nodes.iter().map(String::as_str).collect();
         let groups: Vec<_> = volumes.iter().map(|volume| layout::classify_volume(volume, &nodes)).collect();
         let overlaps: Vec<_> = volumes.iter().map(|volume| layout::count_overlap(volume, &nodes)).collect();
@@ -117,7 +125,8 @@ impl<'a> Run<'a> {
                 is_probed,
             })
             .collect();
-        self.impact = Rc::new(WaveImpact { volumes: volumes.to_vec(), groups, overlaps, probes });
+        self.impact =
+            Rc::new(WaveImpact { volumes: volumes.to_vec(), absent_nodes, groups, overlaps, probes });
         self.push_phase(None, false, PhasePlan { volumes: plans, ..PhasePlan::default() }).await?;
         sleep(self.args.warm_up).await;
         Ok(())
@@ -155,6 +164,7 @@ impl<'a> Run<'a> {
             wave_index,
             impact,
             start_time,
+            start_unix_time: SystemTime::UNIX_EPOCH.elapsed()?,
             duration,
             connection_count,
         });
@@ -211,8 +221,9 @@ impl<'a> Run<'a> {
             self.failures
                 .push(format!("{} writes were acknowledged on one copy", counts.single_copy_write_count));
         }
-        if self.args.scenario == Scenario::Soak && counts.failover_count > 0 {
-            self.failures.push(format!("{} failovers without a fault", counts.failover_count));
+        if self.args.scenario.is_planned() {
+            let stopped_nodes = self.testbed.list_stopped_nodes();
+            self.failures.extend(self.fault_log.describe_false_failures("in the run", &stopped_nodes));
         }
         log_progress("reading back every block that was written");
         let result = self.load.finish().await?;
@@ -225,7 +236,7 @@ impl<'a> Run<'a> {
             daemon_usage: self.daemon_usage,
             waves: self.waves,
             failures: self.failures,
-            measurements: summarize_phases(&self.phases, &result.phases),
+            measurements: summarize_phases(&self.phases, &result.phases, self.fault_log.get_events()),
             io_error_count: result.error_count,
             history: result.summary.clone(),
             settings,

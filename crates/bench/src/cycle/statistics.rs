@@ -1,13 +1,17 @@
 //! Reduces the results of the phases to the pauses, latencies and timeline of a report.
 
+use voldrain_api::Event;
+
 use super::layout::Group;
-use super::report::{Cell, LongPause, Measurement, Measurements, Quantiles, TimelinePoint};
+use super::report::{Cell, LongPause, Measurement, Measurements, TimelinePoint};
 use super::run::Phase;
-use crate::load::{LatencyHistogram, PhaseResult, TIMELINE_INTERVAL, TimelineBucket};
+use super::slow_volumes::list_slowest_volumes;
+use crate::load::{LatencyHistogram, PhaseResult, Quantiles, TIMELINE_INTERVAL, TimelineBucket};
+use crate::machine_usage::MachineCounters;
 
 const LONG_PAUSE_COUNT: usize = 20;
 
-type PhaseData<'a> = (&'a Phase, &'a PhaseResult);
+pub type PhaseData<'a> = (&'a Phase, &'a PhaseResult);
 
 fn summarize_latencies<'a>(histograms: impl Iterator<Item = &'a LatencyHistogram>) -> Quantiles {
     (&histograms.collect::<LatencyHistogram>()).into()
@@ -78,7 +82,7 @@ fn create_point(time_s: f64, bucket: &TimelineBucket) -> TimelinePoint {
     }
 }
 
-fn summarize_measurement(phases: &[PhaseData]) -> Measurement {
+fn summarize_measurement(phases: &[PhaseData], fault_events: &[Event]) -> Measurement {
     let mut measurement = Measurement::default();
     for (phase, result) in phases {
         let (name, start_s) = (phase.name.unwrap_or_default(), measurement.duration_s);
@@ -99,7 +103,11 @@ fn summarize_measurement(phases: &[PhaseData]) -> Measurement {
     let write_latency = summarize_latencies(results().flat_map(|result| &result.write_latencies));
     let pause_distribution = compute_pause_distribution(phases);
     let duration_s = measurement.duration_s.max(f64::MIN_POSITIVE);
+    let counters = results()
+        .fold(MachineCounters::default(), |total, result| total.add_period(&result.machine_counters));
     Measurement {
+        machine_usage: counters.summarize(duration_s, read_latency.count + write_latency.count),
+        slowest_volumes: list_slowest_volumes(phases, fault_events),
         iops: (read_latency.count + write_latency.count) as f64 / duration_s,
         bytes_per_second: results().map(|result| result.transferred_bytes).sum::<u64>() as f64 / duration_s,
         worst_pause_ms: pause_distribution.first().map_or(0.0, |(pause_ms, _)| *pause_ms),
@@ -116,11 +124,11 @@ fn summarize_measurement(phases: &[PhaseData]) -> Measurement {
     }
 }
 
-pub fn summarize_phases(phases: &[Phase], results: &[PhaseResult]) -> Measurements {
+pub fn summarize_phases(phases: &[Phase], results: &[PhaseResult], fault_events: &[Event]) -> Measurements {
     let reported = phases.iter().zip(results).filter(|(phase, _)| phase.name.is_some());
     let (control, run): (Vec<_>, Vec<_>) = reported.partition(|(phase, _)| phase.is_control);
     Measurements {
-        run: summarize_measurement(&run),
-        control: (!control.is_empty()).then(|| summarize_measurement(&control)),
+        run: summarize_measurement(&run, fault_events),
+        control: (!control.is_empty()).then(|| summarize_measurement(&control, fault_events)),
     }
 }

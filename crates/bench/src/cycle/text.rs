@@ -2,14 +2,24 @@
 
 use bytesize::ByteSize;
 
-use super::report::{Measurement, Quantiles, Report, WaveReport};
+use super::report::{Cell, ControllerQuantiles, Measurement, Report, WaveReport};
 use crate::check_history::format_summary;
 use crate::format_table;
+use crate::load::Quantiles;
 
+/// How many of the slowest volumes the text names.
+const SLOW_VOLUME_COUNT: usize = 3;
+
+pub const LATENCY_HEADER: [&str; 6] = ["PHASE", "GROUP", "REQUESTS", "P99.9", "CONTROL", "RATIO"];
 pub const PAUSE_HEADER: [&str; 10] =
     ["PHASE", "GROUP", "VOLUMES", "P50", "P99", "MAX", "PROBES P50", "CONTROL P50", "P99", "MAX"];
 
 fn format_quantiles(quantiles: &Quantiles) -> String {
+    let Quantiles { p50_ms, p99_ms, p999_ms, max_ms, .. } = quantiles;
+    format!("p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, p99.9 {p999_ms:.1} ms, max {max_ms:.1} ms")
+}
+
+fn format_controller_quantiles(quantiles: &ControllerQuantiles) -> String {
     format!("p50 {:.2} ms, p99 {:.2} ms, max {:.1} ms", quantiles.p50_ms, quantiles.p99_ms, quantiles.max_ms)
 }
 
@@ -45,13 +55,32 @@ fn describe_wave(wave: &WaveReport) -> String {
 }
 
 impl Report {
+    fn find_control_cell(&self, cell: &Cell) -> Option<&Cell> {
+        let control = self.measurements.control.as_ref()?;
+        control.cells.iter().find(|other| (other.phase, other.group) == (cell.phase, cell.group))
+    }
+
+    /// Returns the rows under `LATENCY_HEADER`, in milliseconds.
+    pub(super) fn list_latency_rows(&self) -> Vec<Vec<String>> {
+        let rows = self.measurements.run.cells.iter().map(|cell| {
+            let Quantiles { count, p999_ms, .. } = cell.latency;
+            let control_ms = self.find_control_cell(cell).map(|control| control.latency.p999_ms);
+            let values = [Some(p999_ms), control_ms, control_ms.map(|control_ms| p999_ms / control_ms)];
+            let values = values.map(|value| value.map_or("-".to_owned(), |value| format!("{value:.2}")));
+            [cell.phase.to_owned(), cell.group.get_name().to_owned(), count.to_string()]
+                .into_iter()
+                .chain(values)
+                .collect()
+        });
+        rows.collect()
+    }
+
     /// Returns the rows under `PAUSE_HEADER`, in milliseconds.
     pub(super) fn list_pause_rows(&self) -> Vec<Vec<String>> {
         let list_values =
             |pause: Quantiles| [pause.p50_ms, pause.p99_ms, pause.max_ms].map(|value| format!("{value:.1}"));
         let rows = self.measurements.run.cells.iter().map(|cell| {
-            let mut control_cells = self.measurements.control.iter().flat_map(|control| &control.cells);
-            let control = control_cells.find(|other| (other.phase, other.group) == (cell.phase, cell.group));
+            let control = self.find_control_cell(cell);
             let mut row =
                 vec![cell.phase.to_owned(), cell.group.get_name().to_owned(), cell.pause.count.to_string()];
             row.extend(list_values(cell.pause));
@@ -86,10 +115,11 @@ impl Report {
             format!("{:.0} IOPS, {}/s", measurement.iops, ByteSize(measurement.bytes_per_second as u64))
         };
         let cluster = format!(
-            "{} nodes, {} volumes of {}, {} hosts on {} workers, {:?} layout, seed {}",
+            "{} nodes, {} volumes of {} with {} of data, {} hosts on {} workers, {:?} layout, seed {}",
             settings.node_count,
             settings.volume_count,
             ByteSize(settings.volume_size_bytes),
+            ByteSize(settings.working_set_bytes),
             settings.host_count,
             settings.worker_count,
             settings.layout,
@@ -122,10 +152,14 @@ impl Report {
                 self.format_beside_control(|run| format!("{:.2} ms", run.bystander_latency.p99_ms)),
             ),
             ("Generator delay", self.format_beside_control(|run| format_quantiles(&run.scheduling_delay))),
-            ("Switchover hold", format_quantiles(&self.switchover_hold)),
-            ("Store latency", format_quantiles(&self.store_latency)),
+            ("Switchover hold", format_controller_quantiles(&self.switchover_hold)),
+            ("Store latency", format_controller_quantiles(&self.store_latency)),
             ("Changes", changes),
+            ("Busiest machine", self.format_beside_control(|run| run.machine_usage.format_utilization())),
+            ("Disks a request", self.format_beside_control(|run| run.machine_usage.format_device_work())),
         ];
+        let slowest_volumes = self.measurements.run.slowest_volumes.iter().take(SLOW_VOLUME_COUNT);
+        facts.extend(slowest_volumes.map(|volume| ("Slow volume", volume.to_string())));
         facts.extend(self.daemon_usage.map(|usage| ("Daemons", usage.to_string())));
         if self.churned_volume_count > 0 {
             facts.push((
@@ -141,6 +175,10 @@ impl Report {
     pub fn format_text(&self) -> String {
         let facts: String =
             self.list_facts().iter().map(|(name, value)| format!("{name:<17}{value}\n")).collect();
-        format!("Pause of each volume, in milliseconds\n{}\n\n{facts}", self.format_pause_table())
+        format!(
+            "Pause of each volume, in milliseconds\n{}\n\nLatency of the requests, in milliseconds\n{}\n\n{facts}",
+            self.format_pause_table(),
+            format_table(&LATENCY_HEADER, 2, self.list_latency_rows())
+        )
     }
 }

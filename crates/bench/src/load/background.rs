@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use rand::prelude::*;
 use voldrain_api::Volume;
 
-use super::{Load, Mix, PhasePlan, Progress, VolumePhasePlan, WorkerOptions, create_skewed_workloads};
+use super::{Load, Mix, PhasePlan, VolumePhasePlan, WorkerOptions, create_skewed_workloads};
 
 /// The first this many volumes also carry a probe.
 const PROBED_VOLUME_COUNT: usize = 2;
@@ -64,10 +64,9 @@ impl VerifiedLoad {
     /// Waits until `request_count` further requests have succeeded.
     pub async fn wait_for_requests(&mut self, request_count: u64, timeout: Duration) -> Result<()> {
         let deadline = Instant::now() + timeout;
-        let count_requests = |progress: Progress| progress.read_count + progress.write_count;
-        let initial_count = count_requests(self.load.get_progress().await?);
+        let initial_count = self.load.get_progress().await?.get_request_count();
         loop {
-            let completed_count = count_requests(self.load.get_progress().await?) - initial_count;
+            let completed_count = self.load.get_progress().await?.get_request_count() - initial_count;
             if completed_count >= request_count {
                 return Ok(());
             }

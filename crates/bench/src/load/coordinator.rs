@@ -12,13 +12,13 @@ use futures::{SinkExt, TryStreamExt, future};
 use tokio::net::{TcpListener, UnixStream};
 use tokio::process::Child;
 use tokio::time::timeout;
-use voldrain_api::Volume;
+use voldrain_api::{Attachment, Volume};
 use voldrain_history::Summary;
 use voldrain_types::control::Endpoint;
 
-use super::PhaseResult;
 use super::protocol::*;
 use super::worker::serve_coordinator;
+use super::{PhaseResult, WorkingSet};
 
 /// An association takes two descriptors, and the hard limit of a process is often about 20,000.
 const MAX_ASSOCIATIONS_PER_WORKER: usize = 7000;
@@ -113,6 +113,11 @@ pub struct LoadResult {
 pub struct Load {
     workers: Vec<WorkerLink>,
     volume_count: usize,
+    phase_count: usize,
+}
+
+pub fn list_endpoints(attachment: &Attachment) -> impl Iterator<Item = Endpoint> {
+    attachment.paths.iter().map(|path| Endpoint { address: path.address.clone(), port: path.port })
 }
 
 /// Groups `volumes` by their first attachment. Returns each host with the indexes of its volumes.
@@ -125,8 +130,7 @@ fn plan_hosts(volumes: &[Volume]) -> Result<Vec<(HostPlan, Vec<usize>)>> {
             let host_nqn = attachment.host_nqn.clone();
             (HostPlan { host_nqn, endpoints: Vec::new(), volumes: Vec::new() }, Vec::new())
         });
-        for path in &attachment.paths {
-            let endpoint = Endpoint { address: path.address.clone(), port: path.port };
+        for endpoint in list_endpoints(attachment) {
             if !host.endpoints.contains(&endpoint) {
                 host.endpoints.push(endpoint);
             }
@@ -160,7 +164,7 @@ impl Load {
             }
             None => None,
         };
-        let mut load = Self { workers: Vec::new(), volume_count: volumes.len() };
+        let mut load = Self { workers: Vec::new(), volume_count: volumes.len(), phase_count: 0 };
         let mut plans = Vec::new();
         for index in 0..worker_count as u64 {
             load.workers.push(WorkerLink::start(options, listener.as_ref()).await?);
@@ -181,6 +185,15 @@ impl Load {
         self.workers.len()
     }
 
+    pub fn get_volume_count(&self) -> usize {
+        self.volume_count
+    }
+
+    /// Returns the index that the next phase will have in `LoadResult::phases`.
+    pub fn get_phase_count(&self) -> usize {
+        self.phase_count
+    }
+
     async fn broadcast_command(
         &mut self,
         mut create_command: impl FnMut(&[usize]) -> Command,
@@ -195,6 +208,13 @@ impl Load {
         Ok(replies.into_iter().filter_map(get_progress).sum())
     }
 
+    pub async fn set_working_sets(&mut self, sets: &[WorkingSet]) -> Result<Progress> {
+        self.broadcast_command(|indexes| {
+            Command::SetWorkingSets(indexes.iter().map(|index| sets[*index]).collect())
+        })
+        .await
+    }
+
     pub async fn prefill_volumes(&mut self) -> Result<Progress> {
         self.broadcast_command(|_| Command::Prefill).await
     }
@@ -205,6 +225,7 @@ impl Load {
 
     /// Returns once every worker is in the new phase.
     pub async fn begin_phase(&mut self, plan: &PhasePlan) -> Result<Progress> {
+        self.phase_count += 1;
         self.broadcast_command(|indexes| {
             let volumes = indexes.iter().filter_map(|index| plan.volumes.get(*index).copied()).collect();
             Command::BeginPhase(PhasePlan { volumes, resets_distinct_blocks: plan.resets_distinct_blocks })

@@ -23,13 +23,12 @@ use voldrain_history::{
 };
 use voldrain_types::BLOCK_SIZE;
 
-use super::meter::{PauseMeter, VolumePhaseResult, convert_to_microseconds};
+use super::meter::{PauseMeter, SlowRequest, VolumePhaseResult, convert_to_microseconds};
 use super::protocol::{MAX_KEPT_ERRORS, PROBE_INTERVAL, VolumePlan, WorkerResult};
 use super::workload::Access;
-use super::{Pacing, PhasePlan, PhaseResult, Progress, VolumePhasePlan};
+use super::{Pacing, PhasePlan, PhaseResult, Progress, VolumePhasePlan, WorkingSet};
+use crate::machine_usage::MachineCounters;
 
-/// Bounds the memory of a stalled open-loop volume. Later requests wait, and keep their due times.
-const MAX_IN_FLIGHT_PER_SOURCE: u32 = 64;
 /// Bounds the interval of a workload whose rate is nearly zero.
 const MAX_ARRIVAL_INTERVAL_S: f64 = 1e6;
 
@@ -46,12 +45,22 @@ struct Source {
     next_due: Option<Instant>,
     in_flight_count: u32,
     issued_count: u64,
+    /// When a request last completed while the source was at its limit of requests in flight.
+    unblocked_at: Option<Instant>,
+}
+
+/// When a request was due, when its source had room for it, and when it was sent.
+#[derive(Clone, Copy)]
+struct RequestTimes {
+    due: Instant,
+    admitted: Instant,
+    sent: Instant,
 }
 
 struct VolumeState {
     plan: VolumePlan,
     handle: Volume,
-    size_blocks: u64,
+    working_set: WorkingSet,
     phase_plan: VolumePhasePlan,
     cursor: u64,
     sources: [Source; 2],
@@ -72,6 +81,7 @@ struct State {
     in_flight_count: u64,
     phase_starts: Vec<Instant>,
     phase_start_cpu_time: Duration,
+    phase_start_counters: MachineCounters,
     result: WorkerResult,
 }
 
@@ -121,7 +131,8 @@ impl State {
         self.schedule.extend(due.map(|due| Reverse((due, index, kind))));
     }
 
-    fn record_completion(&mut self, index: usize, access: Access, due: Instant, now: Instant) {
+    fn record_completion(&mut self, index: usize, access: Access, times: RequestTimes, now: Instant) {
+        let RequestTimes { due, admitted, sent } = times;
         let is_read = access.operation.is_read();
         let volume = &mut self.volumes[index];
         let pause_start = volume.pause_meters[usize::from(is_read)].complete_request(now);
@@ -136,6 +147,12 @@ impl State {
             return;
         };
         let latency_us = convert_to_microseconds(now - due);
+        let slowest_request = &mut phase.volumes[index].slowest_request;
+        if latency_us > slowest_request.get_latency_us() {
+            let [queued_us, scheduling_us, service_us] =
+                [admitted - due, sent - admitted, now - sent].map(convert_to_microseconds);
+            *slowest_request = SlowRequest { scheduling_us, queued_us, service_us };
+        }
         let latencies = if is_read { &mut phase.read_latencies } else { &mut phase.write_latencies };
         latencies[usize::from(volume.phase_plan.group)].record_many(latency_us.into(), 1);
         phase.transferred_bytes += u64::from(access.block_count) * BLOCK_SIZE as u64;
@@ -169,7 +186,7 @@ impl Generator {
             VolumeState {
                 plan,
                 handle,
-                size_blocks,
+                working_set: WorkingSet::new_contiguous(size_blocks),
                 phase_plan: VolumePhasePlan::default(),
                 cursor: random.random_range(0..size_blocks),
                 sources: Default::default(),
@@ -189,6 +206,7 @@ impl Generator {
             in_flight_count: 0,
             phase_starts: Vec::new(),
             phase_start_cpu_time: Duration::ZERO,
+            phase_start_counters: MachineCounters::default(),
             result: WorkerResult::default(),
         };
         let timer =
@@ -217,8 +235,19 @@ impl Generator {
         }
     }
 
-    pub fn get_volume_sizes(&self) -> Vec<u64> {
-        self.state.borrow().volumes.iter().map(|volume| volume.size_blocks).collect()
+    pub fn get_volume_count(&self) -> usize {
+        self.state.borrow().volumes.len()
+    }
+
+    pub fn get_working_set(&self, index: usize) -> WorkingSet {
+        self.state.borrow().volumes[index].working_set
+    }
+
+    pub fn set_working_sets(&self, sets: Vec<WorkingSet>) {
+        for (volume, set) in self.state.borrow_mut().volumes.iter_mut().zip(sets) {
+            volume.working_set = set;
+            volume.cursor %= set.get_block_count();
+        }
     }
 
     pub fn get_written_blocks(&self, index: usize) -> RoaringBitmap {
@@ -230,11 +259,13 @@ impl Generator {
     }
 
     /// Ends the current phase and begins one that follows `plan`.
-    pub fn begin_phase(self: &Rc<Self>, plan: PhasePlan) {
+    pub fn begin_phase(self: &Rc<Self>, plan: PhasePlan) -> procfs::ProcResult<()> {
+        let counters = MachineCounters::sample()?;
         let state = &mut *self.state.borrow_mut();
         let (now, cpu_time) = (Instant::now(), get_thread_cpu_time());
         if let Some(phase) = state.result.phases.last_mut() {
             phase.cpu_time = cpu_time - state.phase_start_cpu_time;
+            phase.machine_counters = counters.clone().get_increase_since(&state.phase_start_counters);
             for (result, volume) in phase.volumes.iter_mut().zip(&state.volumes) {
                 result.distinct_block_count = volume.distinct_blocks.len() as u32;
             }
@@ -243,6 +274,7 @@ impl Generator {
         state.result.phases.push(PhaseResult { volumes, ..PhaseResult::default() });
         state.phase_starts.push(now);
         state.phase_start_cpu_time = cpu_time;
+        state.phase_start_counters = counters;
         if plan.resets_distinct_blocks {
             state.volumes.iter_mut().for_each(|volume| volume.distinct_blocks.clear());
         }
@@ -262,6 +294,7 @@ impl Generator {
             self.fill_closed_loop(state, index, now);
         }
         self.arm_timer(state);
+        Ok(())
     }
 
     /// Returns the results of all phases but the last, which is the one that stopped the load.
@@ -307,11 +340,12 @@ impl Generator {
         kind: SourceKind,
         now: Instant,
     ) -> bool {
+        let max_depth = state.volumes[index].phase_plan.workload.pattern.get_max_depth();
         let mut has_issued = false;
         loop {
             let source = &state.volumes[index].sources[kind as usize];
             match source.next_due {
-                Some(due) if due <= now && source.in_flight_count < MAX_IN_FLIGHT_PER_SOURCE => {
+                Some(due) if due <= now && source.in_flight_count < max_depth => {
                     self.issue_request(state, index, kind, due);
                     let next_due = state.choose_interval(index, kind).map(|interval| due + interval);
                     state.volumes[index].sources[kind as usize].next_due = next_due;
@@ -338,10 +372,12 @@ impl Generator {
         let source = &mut volume.sources[kind as usize];
         source.in_flight_count += 1;
         source.issued_count += 1;
-        let access = match kind {
+        let admitted = source.unblocked_at.map_or(due, |time| time.max(due));
+        let block_count = volume.working_set.get_block_count();
+        let access = volume.working_set.map_access(match kind {
             SourceKind::Application => {
                 let pattern = volume.phase_plan.workload.pattern;
-                pattern.choose_access(volume.size_blocks, &mut volume.cursor, &mut state.random)
+                pattern.choose_access(block_count, &mut volume.cursor, &mut state.random)
             }
             SourceKind::Probe => Access {
                 operation: if source.issued_count.is_multiple_of(2) {
@@ -349,24 +385,30 @@ impl Generator {
                 } else {
                     Operation::Write
                 },
-                first_block: volume.cursor % volume.size_blocks,
+                first_block: volume.cursor % block_count,
                 block_count: 1,
             },
-        };
+        });
         volume.pause_meters[usize::from(access.operation.is_read())].begin_request(due);
         state.in_flight_count += 1;
         let generator = self.clone();
         tokio::task::spawn_local(async move {
+            let times = RequestTimes { due, admitted, sent: Instant::now() };
             let is_successful = generator.execute_access(index, access).await;
             let now = Instant::now();
-            generator.state.borrow_mut().record_completion(index, access, due, now);
+            generator.state.borrow_mut().record_completion(index, access, times, now);
             if !is_successful {
                 // A closed loop must not spin on an immediate error.
                 tokio::time::sleep(PROBE_INTERVAL).await;
             }
             let state = &mut *generator.state.borrow_mut();
             state.in_flight_count -= 1;
-            state.volumes[index].sources[kind as usize].in_flight_count -= 1;
+            let volume = &mut state.volumes[index];
+            let source = &mut volume.sources[kind as usize];
+            if source.in_flight_count >= volume.phase_plan.workload.pattern.get_max_depth() {
+                source.unblocked_at = Some(now);
+            }
+            source.in_flight_count -= 1;
             generator.fill_closed_loop(state, index, now);
             if generator.issue_due_requests(state, index, kind, now) {
                 generator.arm_timer(state);

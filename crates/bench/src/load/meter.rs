@@ -9,6 +9,7 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 use super::GROUP_COUNT;
+use crate::machine_usage::MachineCounters;
 
 pub const TIMELINE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -90,6 +91,23 @@ impl<'a> FromIterator<&'a LatencyHistogram> for LatencyHistogram {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Quantiles {
+    pub count: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+}
+
+impl From<&LatencyHistogram> for Quantiles {
+    fn from(histogram: &LatencyHistogram) -> Self {
+        let [p50_ms, p99_ms, p999_ms, max_ms] =
+            [0.5, 0.99, 0.999, 1.0].map(|quantile| histogram.get_quantile_ms(quantile));
+        Self { count: histogram.get_count(), p50_ms, p99_ms, p999_ms, max_ms }
+    }
+}
+
 /// The requests that completed in one `TIMELINE_INTERVAL`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TimelineBucket {
@@ -108,8 +126,26 @@ impl TimelineBucket {
     }
 }
 
+/// Where a request spent the time from when it was due until it completed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SlowRequest {
+    /// Until the generator noticed that it was due.
+    pub scheduling_us: u32,
+    /// Behind the volume's earlier requests, at the generator's limit of requests in flight.
+    pub queued_us: u32,
+    /// From when it was sent.
+    pub service_us: u32,
+}
+
+impl SlowRequest {
+    pub fn get_latency_us(self) -> u32 {
+        self.scheduling_us.saturating_add(self.queued_us).saturating_add(self.service_us)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct VolumePhaseResult {
+    pub slowest_request: SlowRequest,
     /// The longest pause of reads or writes. 0 if the volume had no request.
     pub pause_us: u32,
     /// Distinct blocks written from the last reset until the end of this phase.
@@ -128,6 +164,7 @@ pub struct PhaseResult {
     pub transferred_bytes: u64,
     /// The generator, the checker and the client library together.
     pub cpu_time: Duration,
+    pub machine_counters: MachineCounters,
 }
 
 impl PhaseResult {
@@ -153,6 +190,7 @@ impl PhaseResult {
         self.timeline.iter_mut().zip(&other.timeline).for_each(|(bucket, other)| bucket.merge(other));
         self.transferred_bytes += other.transferred_bytes;
         self.cpu_time += other.cpu_time;
+        self.machine_counters.merge(&other.machine_counters);
     }
 }
 

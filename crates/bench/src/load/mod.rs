@@ -10,11 +10,15 @@ mod generator;
 mod meter;
 mod protocol;
 mod worker;
+mod working_set;
 mod workload;
 
 pub use background::{LoadOptions, VerifiedLoad};
-pub(crate) use coordinator::{Load, WorkerOptions};
-pub(crate) use meter::{LatencyHistogram, PhaseResult, TIMELINE_INTERVAL, TimelineBucket};
+pub(crate) use coordinator::{Load, WorkerOptions, list_endpoints};
+pub(crate) use meter::{
+    LatencyHistogram, PhaseResult, Quantiles, SlowRequest, TIMELINE_INTERVAL, TimelineBucket,
+};
 pub(crate) use protocol::{GROUP_COUNT, PROBE_INTERVAL, PhasePlan, Progress, VolumePhasePlan};
 pub(crate) use worker::{WorkerArgs, run_worker};
+pub(crate) use working_set::{WorkingSet, WorkingSetOptions};
 pub(crate) use workload::{Mix, Pacing, Pattern, Workload, create_skewed_workloads};

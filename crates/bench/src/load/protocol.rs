@@ -11,9 +11,9 @@ use voldrain_schema::{DecodeError, StreamMessage};
 use voldrain_transport::MessageCodec;
 use voldrain_types::control::Endpoint;
 
-use super::{PhaseResult, Workload};
+use super::{PhaseResult, WorkingSet, Workload};
 
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// Latency is recorded separately for this many groups of volumes.
 pub const GROUP_COUNT: usize = 3;
@@ -93,7 +93,9 @@ pub enum Command {
     CheckVersion(u32),
     /// Connects all hosts to all their nodes.
     Connect(WorkerPlan),
-    /// Writes every block of every volume.
+    /// One entry a volume. Until then a working set is the whole volume.
+    SetWorkingSets(Vec<WorkingSet>),
+    /// Writes the working set of every volume.
     Prefill,
     BeginPhase(PhasePlan),
     GetProgress,
@@ -110,6 +112,13 @@ pub struct Progress {
     pub violation_count: u64,
     /// I/O associations that the hosts have established.
     pub connection_count: u64,
+}
+
+impl Progress {
+    /// Returns the number of requests that succeeded.
+    pub fn get_request_count(&self) -> u64 {
+        self.read_count + self.write_count
+    }
 }
 
 impl std::iter::Sum for Progress {

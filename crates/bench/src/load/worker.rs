@@ -104,8 +104,9 @@ async fn execute_command(
         }
         (Command::Connect(plan), _) => *worker = Some(Worker::connect(plan, history).await?),
         (_, None) => bail!("the worker has no hosts yet"),
+        (Command::SetWorkingSets(sets), Some(worker)) => worker.generator.set_working_sets(sets),
         (Command::Prefill, Some(worker)) => worker.prefill_volumes().await?,
-        (Command::BeginPhase(plan), Some(worker)) => worker.generator.begin_phase(plan),
+        (Command::BeginPhase(plan), Some(worker)) => worker.generator.begin_phase(plan)?,
         (Command::GetProgress, _) => {}
         (Command::Finish, Some(worker)) => return Ok(Reply::Finished(worker.finish().await?)),
     }
@@ -150,15 +151,11 @@ impl Worker {
         Ok(Progress { connection_count, ..self.generator.get_progress() })
     }
 
-    /// Applies `operation` to the blocks that `get_blocks` returns for each volume index and size.
+    /// Applies `operation` to the blocks that `get_blocks` returns for each volume index.
     /// Stops at the first error, so that an unavailable cluster costs one I/O timeout.
-    async fn access_blocks(
-        &self,
-        operation: Operation,
-        get_blocks: impl Fn(usize, u64) -> RoaringBitmap,
-    ) -> bool {
-        let access_volume = async |(index, size_blocks)| {
-            let blocks = get_blocks(index, size_blocks);
+    async fn access_blocks(&self, operation: Operation, get_blocks: impl Fn(usize) -> RoaringBitmap) -> bool {
+        let access_volume = async |index| {
+            let blocks = get_blocks(index);
             let mut blocks = blocks.iter().peekable();
             while let Some(first) = blocks.next() {
                 let mut block_count = 1;
@@ -173,25 +170,28 @@ impl Worker {
             }
             true
         };
-        let volumes = stream::iter(self.generator.get_volume_sizes().into_iter().enumerate());
+        let volumes = stream::iter(0..self.generator.get_volume_count());
         volumes.map(access_volume).buffer_unordered(BULK_VOLUME_LIMIT).all(future::ready).await
     }
 
     async fn prefill_volumes(&self) -> Result<()> {
-        if !self.access_blocks(Operation::Write, |_, size_blocks| (0..size_blocks as u32).collect()).await {
+        if !self
+            .access_blocks(Operation::Write, |index| self.generator.get_working_set(index).list_blocks())
+            .await
+        {
             bail!("the prefill failed: {}", self.generator.take_result()?.errors.join("; "));
         }
         Ok(())
     }
 
     async fn finish(&self) -> Result<WorkerResult> {
-        let volumes = vec![VolumePhasePlan::default(); self.generator.get_volume_sizes().len()];
-        self.generator.begin_phase(PhasePlan { volumes, ..PhasePlan::default() });
+        let volumes = vec![VolumePhasePlan::default(); self.generator.get_volume_count()];
+        self.generator.begin_phase(PhasePlan { volumes, ..PhasePlan::default() })?;
         // The client's I/O timeout bounds this wait.
         while !self.generator.is_idle() {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        self.access_blocks(Operation::ReadBack, |index, _| self.generator.get_written_blocks(index)).await;
+        self.access_blocks(Operation::ReadBack, |index| self.generator.get_written_blocks(index)).await;
         future::join_all(self.hosts.iter().map(Host::close)).await;
         Ok(self.generator.take_result()?)
     }

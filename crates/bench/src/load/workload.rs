@@ -46,6 +46,13 @@ pub struct Workload {
     pub pattern: Pattern,
 }
 
+impl Workload {
+    /// Returns the rate of an open loop, and 0 for any other.
+    pub fn get_iops(&self) -> f64 {
+        if let Pacing::Open { iops } = self.pacing { iops } else { 0.0 }
+    }
+}
+
 /// The patterns of a fleet of volumes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -89,6 +96,22 @@ pub struct Access {
 }
 
 impl Pattern {
+    /// Returns the percentage of reads and the size in blocks, if all requests have one size.
+    pub fn get_request_shape(self) -> Option<(u32, u32)> {
+        match self {
+            Self::Database | Self::Queue => None,
+            Self::Uniform { read_percent, block_count } | Self::Sequential { read_percent, block_count } => {
+                Some((read_percent, block_count))
+            }
+        }
+    }
+
+    /// Returns the most requests that an open loop keeps in flight, which bounds the memory of a
+    /// stalled volume. Later requests wait, and keep their due times.
+    pub fn get_max_depth(self) -> u32 {
+        if matches!(self, Self::Sequential { .. }) { 8 } else { 64 }
+    }
+
     /// Chooses the next request on a volume of `size_blocks`. `cursor` is the volume's log head, or
     /// the start of its hot region.
     pub fn choose_access(self, size_blocks: u64, cursor: &mut u64, random: &mut impl Rng) -> Access {
@@ -136,9 +159,7 @@ mod tests {
     fn rates_are_heavy_tailed_and_add_up() {
         let workloads =
             create_skewed_workloads(10_000, 50_000.0, Mix::Applications, &mut StdRng::seed_from_u64(1));
-        let get_rate =
-            |workload: &Workload| if let Pacing::Open { iops } = workload.pacing { iops } else { 0.0 };
-        let mut rates: Vec<f64> = workloads.iter().map(get_rate).collect();
+        let mut rates: Vec<f64> = workloads.iter().map(Workload::get_iops).collect();
         rates.sort_by(|a, b| b.total_cmp(a));
         assert!((rates.iter().sum::<f64>() - 50_000.0).abs() < 1.0);
         assert!(rates[..100].iter().sum::<f64>() > 10_000.0);

@@ -3,6 +3,8 @@
 //! Whatever ends a run, Ctrl-C included, a temporary cluster is removed. On an existing cluster the
 //! run's volumes and labels are removed, and it touches no others.
 
+mod cache;
+mod fault_log;
 mod outage;
 mod usage;
 
@@ -21,6 +23,8 @@ use voldrain_api::{
 };
 use voldrain_cluster::{ClusterSpec, LocalCluster, Settings, StoreKind, merge_settings, parse_setting};
 
+use self::cache::{CacheControl, CacheOptions};
+pub use self::fault_log::FaultLog;
 pub use self::outage::{Outage, RestartOptions};
 pub use self::usage::DaemonUsage;
 use crate::machine::Machine;
@@ -64,6 +68,9 @@ pub struct ClusterOptions {
     /// Keep its data and logs after its processes have ended
     #[arg(long)]
     pub keep_files: bool,
+
+    #[command(flatten)]
+    pub cache: CacheOptions,
 }
 
 pub fn log_progress(message: impl std::fmt::Display) {
@@ -80,6 +87,9 @@ pub struct Testbed {
     prefix: String,
     /// The nodes that this run has taken down and not yet brought back.
     absent_nodes: RefCell<BTreeSet<String>>,
+    /// One entry for each time that this run has taken a node down.
+    stopped_nodes: RefCell<Vec<String>>,
+    cache: Option<CacheControl>,
 }
 
 /// Kills the cluster in a directory when dropped, also if it has started only in part.
@@ -148,13 +158,13 @@ pub fn run_on_testbed<T>(
         return runtime.block_on(run_until_signal(async {
             log_progress(format_args!("starting {node_count} nodes in {}", directory.display()));
             let cluster = LocalCluster::up(directory, &options.build_spec(node_count, domain_count)?).await?;
-            body(&Testbed::new(cluster.create_client()?, Some(cluster))?).await
+            body(&Testbed::new(cluster.create_client()?, Some(cluster), options)?).await
         }));
     };
     let client = Client::new(&ClientConfig::load(config)?)?;
     let config = config.canonicalize()?;
     let local = config.parent().filter(|directory| LocalCluster::exists(directory)).map(LocalCluster::open);
-    let testbed = Testbed::new(client, local.transpose()?)?;
+    let testbed = Testbed::new(client, local.transpose()?, options)?;
     runtime.block_on(async {
         testbed.client.get_cluster().await?;
         let result = run_until_signal(body(&testbed)).await;
@@ -169,10 +179,22 @@ pub fn run_on_testbed<T>(
 }
 
 impl Testbed {
-    fn new(client: Client, local: Option<LocalCluster>) -> Result<Self> {
+    fn new(client: Client, local: Option<LocalCluster>, options: &ClusterOptions) -> Result<Self> {
         let machine = Machine::inspect(local.as_ref().map(LocalCluster::get_directory))?;
         let prefix = format!("bench-{:08x}", rand::random::<u32>());
-        Ok(Self { client, machine, local, prefix, absent_nodes: RefCell::default() })
+        let cache = CacheControl::new(&options.cache, &prefix, local.as_ref())?;
+        let (absent_nodes, stopped_nodes) = Default::default();
+        Ok(Self { client, machine, local, prefix, absent_nodes, stopped_nodes, cache })
+    }
+
+    pub fn list_stopped_nodes(&self) -> Vec<String> {
+        self.stopped_nodes.borrow().clone()
+    }
+
+    /// Evicts every node's files, if the options ask for it.
+    pub async fn evict_cache(&self) -> Result<()> {
+        let Some(cache) = &self.cache else { return Ok(()) };
+        cache.evict_all_nodes().await
     }
 
     pub fn get_name(&self, suffix: &str) -> String {

@@ -20,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const BPF_RETURN_CONSTANT: u16 = 0x06;
 
 /// How to restart the nodes of a cluster on other machines.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Nodes on other machines (with --config)")]
 pub struct RestartOptions {
     /// A shell command that takes down the node named by $VOLDRAIN_NODE. $VOLDRAIN_OUTAGE is stop,
@@ -151,6 +151,7 @@ impl Testbed {
             .collect();
         ensure!(runs.len() == nodes.len(), "the cluster lacks one of the nodes {nodes:?}");
         self.absent_nodes.borrow_mut().extend(nodes.iter().cloned());
+        self.stopped_nodes.borrow_mut().extend(nodes.iter().cloned());
         let mut silent_sockets = Vec::new();
         if let Some(cluster) = self.get_signalled_cluster(options) {
             let sockets =
@@ -162,6 +163,9 @@ impl Testbed {
             log_progress(format_args!("waiting for you to {} {}", outage.get_name(), nodes.join(", ")));
             self.wait_for_nodes(&runs, "down", |node, has_restarted| !node.online || has_restarted).await?;
         }
+        if let Some(cache) = self.cache.as_ref().filter(|_| outage != Outage::Freeze) {
+            try_join_all(nodes.iter().map(|node| cache.evict_node(node))).await?;
+        }
         Ok(ActiveOutage { outage, runs, silent_sockets })
     }
 
@@ -172,7 +176,14 @@ impl Testbed {
         let nodes: Vec<&str> = runs.keys().map(String::as_str).collect();
         match (self.get_signalled_cluster(options), &options.start_command) {
             (Some(cluster), _) if outage == Outage::Freeze => cluster.thaw(&nodes)?,
-            (Some(cluster), _) => cluster.start(&nodes).await?,
+            (Some(cluster), _) => {
+                if let Some(cache) = &self.cache {
+                    // The limit must apply before a node reads its files.
+                    cluster.spawn(&nodes)?;
+                    cache.limit_memory()?;
+                }
+                cluster.start(&nodes).await?;
+            }
             (None, Some(command)) => {
                 drop(try_join_all(nodes.iter().map(|node| run_command(command, node, outage))).await?)
             }

@@ -1,0 +1,131 @@
+//! Names the volumes with the slowest requests, and what each request waited for.
+
+use std::cmp::Reverse;
+use std::collections::HashSet;
+use std::time::Duration;
+
+use serde::Serialize;
+use voldrain_api::Event;
+
+use super::layout::Group;
+use super::run::Phase;
+use super::statistics::PhaseData;
+use crate::load::SlowRequest;
+
+const SLOW_VOLUME_COUNT: usize = 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "cause", rename_all = "kebab-case")]
+pub enum Cause {
+    /// Most of the time passed before the generator ran.
+    GeneratorLate,
+    /// Most of the time passed behind the volume's own earlier requests.
+    VolumeBacklog,
+    /// Most of the time passed in the cluster, which logged a failure of the volume in that phase.
+    Failure { kind: String, node: Option<String> },
+    /// Most of the time passed in the cluster or the network, and no failure was logged.
+    Service,
+}
+
+impl Cause {
+    fn classify(request: SlowRequest, failure: Option<&Event>) -> Self {
+        let SlowRequest { scheduling_us, queued_us, service_us } = request;
+        match failure {
+            _ if scheduling_us > queued_us.max(service_us) => Self::GeneratorLate,
+            // A stall also builds a backlog.
+            Some(event) => Self::Failure { kind: event.kind.clone(), node: event.node.clone() },
+            None if queued_us > service_us => Self::VolumeBacklog,
+            None => Self::Service,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct SlowVolume {
+    pub volume: String,
+    pub latency_ms: f64,
+    pub wave: usize,
+    pub phase: &'static str,
+    pub group: Group,
+    /// Before the wave.
+    pub target_node: String,
+    pub request: SlowRequest,
+    #[serde(flatten)]
+    pub cause: Cause,
+}
+
+impl std::fmt::Display for SlowVolume {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { volume, latency_ms, wave, phase, target_node, .. } = self;
+        let group = self.group.get_name();
+        write!(
+            formatter,
+            "{volume} ({group}, target {target_node}): {latency_ms:.1} ms in {phase} of wave {wave}, "
+        )?;
+        match &self.cause {
+            Cause::GeneratorLate => write!(formatter, "because the load generator ran late"),
+            Cause::VolumeBacklog => {
+                write!(formatter, "behind its own requests, which arrive faster than they complete")
+            }
+            Cause::Failure { kind, node } => {
+                write!(formatter, "with a {kind} event of {}", node.as_deref().unwrap_or("its node"))
+            }
+            Cause::Service => write!(formatter, "in the cluster or the network, with no failure logged"),
+        }
+    }
+}
+
+pub fn list_slowest_volumes(phases: &[PhaseData], fault_events: &[Event]) -> Vec<SlowVolume> {
+    let mut requests = Vec::new();
+    for (phase, result) in phases {
+        requests.extend(
+            result.volumes.iter().enumerate().map(|(index, volume)| (volume.slowest_request, index, *phase)),
+        );
+        requests.sort_unstable_by_key(|(request, ..)| Reverse(request.get_latency_us()));
+        let mut seen_indexes = HashSet::new();
+        requests.retain(|(request, index, _)| request.get_latency_us() > 0 && seen_indexes.insert(*index));
+        requests.truncate(SLOW_VOLUME_COUNT);
+    }
+    let describe_request = |(request, index, phase): (SlowRequest, usize, &Phase)| {
+        let volume = &phase.impact.volumes[index];
+        // The request completed in the phase, and may have begun before it.
+        let latency = Duration::from_micros(request.get_latency_us().into());
+        let period = phase.start_unix_time - latency..phase.start_unix_time + phase.duration;
+        let failure = fault_events.iter().find(|event| {
+            let is_related = match &event.volume {
+                Some(name) => *name == volume.name,
+                None => {
+                    !phase.impact.absent_nodes.iter().any(|node| Some(node) == event.node.as_ref())
+                        && volume.replicas.iter().any(|replica| Some(&replica.node) == event.node.as_ref())
+                }
+            };
+            is_related && period.contains(&Duration::from_millis(event.time_ms))
+        });
+        SlowVolume {
+            volume: volume.name.clone(),
+            latency_ms: latency.as_secs_f64() * 1000.0,
+            wave: phase.wave_index + 1,
+            phase: phase.name.unwrap_or_default(),
+            group: phase.impact.groups[index],
+            target_node: volume.target_node.clone(),
+            request,
+            cause: Cause::classify(request, failure),
+        }
+    };
+    requests.into_iter().map(describe_request).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cause_is_the_longest_part_of_the_request() {
+        let classify = |scheduling_us, queued_us, service_us| {
+            Cause::classify(SlowRequest { scheduling_us, queued_us, service_us }, None)
+        };
+        assert_eq!(classify(900, 0, 100), Cause::GeneratorLate);
+        assert_eq!(classify(10, 900, 100), Cause::VolumeBacklog);
+        assert_eq!(classify(10, 0, 100), Cause::Service);
+    }
+}
