@@ -39,7 +39,7 @@ pub struct Agent<K> {
     resolved: BTreeMap<(String, u16), (SocketAddr, Instant)>,
     connect_tasks: JoinSet<(SocketAddr, anyhow::Result<()>)>,
     connecting: BTreeSet<SocketAddr>,
-    /// Since when each controller has been unlisted or hung.
+    /// Since when each controller has been unlisted, hung or without a secret.
     removable_since: BTreeMap<SocketAddr, Instant>,
     warned_at: BTreeMap<String, Instant>,
     /// The controllers of an earlier run that still have another secret. `None` before the first pass.
@@ -210,7 +210,9 @@ impl<K: Kernel> Agent<K> {
         let previous_names = self.outdated_controllers.take();
         let mut checks: FuturesUnordered<_> = (controllers.iter())
             .filter(|controller| previous_names.as_ref().is_none_or(|names| names.contains(&controller.name)))
-            .filter(|controller| !self.sysfs.has_secret(&controller.name, &secret))
+            .filter(|controller| {
+                !controller.lacks_secret && !self.sysfs.has_secret(&controller.name, &secret)
+            })
             .map(|controller| async move { (&controller.name, can_take_secret(controller).await) })
             .collect();
         let mut remaining_names = BTreeSet::new();
@@ -224,8 +226,8 @@ impl<K: Kernel> Agent<K> {
         self.outdated_controllers = Some(remaining_names);
     }
 
-    /// Removes the controllers of unlisted nodes, and those that hang in a re-authentication, which
-    /// only their deletion ends (journal/secret-rotation.md). A later pass connects a listed node again.
+    /// Removes the controllers of unlisted nodes, those that hang in a re-authentication, and those that
+    /// were created without a secret (journal/secret-rotation.md). A later pass connects a listed node again.
     async fn remove_controllers(
         &mut self,
         subsystem_nqn: &str,
@@ -235,7 +237,8 @@ impl<K: Kernel> Agent<K> {
         let has_secret = self.settings.secret.is_some();
         let removable: BTreeSet<SocketAddr> = (controllers.iter())
             .filter(|controller| {
-                !listed.contains(&controller.address) || (has_secret && controller.is_resetting())
+                !listed.contains(&controller.address)
+                    || (has_secret && (controller.is_resetting() || controller.lacks_secret))
             })
             .map(|controller| controller.address)
             .collect();
@@ -251,7 +254,11 @@ impl<K: Kernel> Agent<K> {
             let Some(controller) = controllers.iter().find(|controller| controller.address == address) else {
                 continue;
             };
-            let reason = if listed.contains(&address) { "hung in a reset with" } else { "to unlisted" };
+            let reason = match listed.contains(&address) {
+                true if controller.lacks_secret => "without a secret to",
+                true => "hung in a reset with",
+                false => "to unlisted",
+            };
             let description = format!("{} {reason} node {address}", controller.name);
             if let Some(device) = find_dependent_device(controller, &controllers, listed) {
                 self.log_warning(format!("keeping {description}: /dev/{device} needs it"));

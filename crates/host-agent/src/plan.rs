@@ -12,7 +12,8 @@ fn is_optimized(controller: &NvmeController, path: &NamespacePath) -> bool {
 /// Returns a device that still needs `controller`, which is a candidate for removal.
 ///
 /// Removing a namespace's last path deletes its device and fails its I/O. So each of its namespaces
-/// must also be on a live controller that is `listed`, and must not be served through this one.
+/// must also be on a live controller that is `listed`. It must not be served through this one, unless
+/// this one is `listed` too and so is connected again at once.
 pub(crate) fn find_dependent_device<'a>(
     controller: &'a NvmeController,
     controllers: &[NvmeController],
@@ -25,8 +26,10 @@ pub(crate) fn find_dependent_device<'a>(
             })
             .any(|other| other.paths.iter().any(|other_path| other_path.device == path.device))
     };
-    let path =
-        controller.paths.iter().find(|path| is_optimized(controller, path) || !has_other_path(path))?;
+    let is_replaced = listed.contains(&controller.address);
+    let is_needed =
+        |path: &&NamespacePath| (is_optimized(controller, path) && !is_replaced) || !has_other_path(path);
+    let path = controller.paths.iter().find(is_needed)?;
     Some(&path.device)
 }
 

@@ -30,6 +30,8 @@ pub(crate) struct NvmeController {
     pub subsystem_nqn: String,
     pub model: String,
     pub state: String,
+    /// The kernel has DH-HMAC-CHAP, but this controller was created without a secret and can never take one.
+    pub lacks_secret: bool,
     pub paths: Vec<NamespacePath>,
 }
 
@@ -120,6 +122,7 @@ fn read_controller(directory: &Path, name: String) -> io::Result<Option<NvmeCont
         subsystem_nqn: read_attribute(directory, "subsysnqn")?,
         model: read_attribute(directory, "model")?,
         state: read_attribute(directory, "state")?,
+        lacks_secret: read_attribute(directory, SECRET_ATTRIBUTE).is_ok_and(|text| text == "none"),
         paths,
     }))
 }

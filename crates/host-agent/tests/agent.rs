@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use voldrain_host_agent::{Agent, Kernel, RunArgs, Settings, Sysfs, list_volumes};
 use voldrain_nvme::auth::Secret;
 use voldrain_nvme_fixture::{HOST_NQN, SUBSYSTEM_NQN, SocketCluster};
+const OLD_SECRET: &str = "DHHC-1:00:old:";
 
 #[derive(Parser)]
 struct CommandLine {
@@ -57,7 +58,7 @@ impl FakeKernel {
                 ("model", if subsystem_nqn == SUBSYSTEM_NQN { "voldrain    " } else { "Linux" }),
                 ("state", state),
                 ("delete_controller", ""),
-                ("dhchap_secret", "none"),
+                ("dhchap_secret", OLD_SECRET),
             ],
         );
         for (nsid, ana_state) in paths {
@@ -267,7 +268,7 @@ async fn controller_of_a_silent_node_gets_the_secret_only_once_it_reconnects() {
     kernel.add_controller(silent_port, SUBSYSTEM_NQN, "live", &[]);
     let _agent = kernel.start_agent(ports[0], &[&secret_flag]);
     wait_until(|| kernel.read_attribute(ports[0], "dhchap_secret") == secret).await;
-    assert_eq!(kernel.read_attribute(silent_port, "dhchap_secret"), "none");
+    assert_eq!(kernel.read_attribute(silent_port, "dhchap_secret"), OLD_SECRET);
 
     write_attributes(&kernel.get_directory(silent_port), &[("state", "connecting")]);
     wait_until(|| kernel.read_attribute(silent_port, "dhchap_secret") == secret).await;
@@ -288,10 +289,27 @@ async fn controller_that_stays_resetting_is_removed_unless_it_holds_a_last_path(
     wait_until(|| kernel.is_deleted(removable)).await;
     assert_eq!([live, connecting, last_path].map(|port| kernel.is_deleted(port)), [false; 3]);
     // The write would block until the reset ends.
-    assert_eq!(kernel.read_attribute(last_path, "dhchap_secret"), "none");
+    assert_eq!(kernel.read_attribute(last_path, "dhchap_secret"), OLD_SECRET);
 
     fs::rename(kernel.get_directory(removable), kernel.root.path().join("deleted")).unwrap();
     wait_until(|| kernel.get_directory(removable).exists()).await;
+}
+
+#[tokio::test]
+async fn controller_without_a_secret_is_replaced_unless_it_holds_a_last_path() {
+    let (_cluster, mut ports, kernel) = start_cluster().await;
+    ports[..2].sort_unstable();
+    let [last_path, replaceable] = ports[..2].try_into().unwrap();
+    kernel.add_controller(last_path, SUBSYSTEM_NQN, "live", &[(1, "inaccessible"), (2, "optimized")]);
+    kernel.add_controller(replaceable, SUBSYSTEM_NQN, "live", &[(1, "optimized")]);
+    for port in [last_path, replaceable] {
+        write_attributes(&kernel.get_directory(port), &[("dhchap_secret", "none")]);
+    }
+    let _agent = kernel.start_agent(last_path, &[&kernel.create_secret().1]);
+    wait_until(|| kernel.is_deleted(replaceable)).await;
+    assert!(!kernel.is_deleted(last_path));
+    // The kernel would refuse the write.
+    assert_eq!(kernel.read_attribute(last_path, "dhchap_secret"), "none");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use voldrain_types::control::{NodeMessage, Report, UnassignedReplica};
-use voldrain_types::{HostId, ReplicaStatus, StoreRevision, TargetStatus, VolumeId};
+use voldrain_types::{HostId, HostStatus, ReplicaStatus, StoreRevision, TargetStatus, VolumeId};
 
 use crate::ShardReport;
 
@@ -15,6 +15,7 @@ struct Changes {
     unassigned_replicas: Vec<UnassignedReplica>,
     prepared_volumes: BTreeSet<VolumeId>,
     host_connections: BTreeMap<HostId, bool>,
+    hosts: BTreeMap<HostId, HostStatus>,
     volume_loads: BTreeMap<VolumeId, u32>,
     verify_results: Vec<NodeMessage>,
     /// `None` until the first report of the stream.
@@ -58,6 +59,7 @@ impl Outbox {
         changes.unassigned_replicas.extend(report.unassigned_replicas);
         changes.prepared_volumes.extend(report.prepared_volumes);
         changes.host_connections.extend(report.host_connections);
+        changes.hosts.extend(report.hosts.into_iter().map(|status| (status.host, status)));
         changes.volume_loads.extend(volume_loads);
         changes.verify_results.extend(verify_results);
     }
@@ -76,6 +78,7 @@ impl Outbox {
             unassigned_replicas: take(&mut changes.unassigned_replicas),
             prepared_volumes: take(&mut changes.prepared_volumes).into_iter().collect(),
             host_connections: take(&mut changes.host_connections).into_iter().collect(),
+            hosts: take(&mut changes.hosts).into_values().collect(),
             applied_revision,
         };
         let is_changed = changes.sent_revision.replace(applied_revision) != Some(applied_revision)

@@ -80,6 +80,7 @@ impl MemoryCluster {
             attachments: vec![Attachment { host: self.host.id, nsid }],
             is_initialized: true,
             requires_full_comparison: false,
+            is_shared: false,
         };
         self.volumes.insert(nsid, MemoryVolume { record, data: vec![0; VOLUME_SIZE_BYTES as usize] });
         self.set_replicas(nsid, nodes);
@@ -127,7 +128,7 @@ impl MemoryCluster {
     }
 
     pub fn set_secret(&mut self, secret: &str) {
-        self.host.secret = Some(HostSecret(secret.into()));
+        self.host.secret = Some(HostSecret(secret.into()).into());
         self.publish_state();
     }
 
@@ -181,7 +182,7 @@ impl MemoryCluster {
     }
 
     pub fn accept_connection(&mut self, node: usize) -> ConnectionKey {
-        let options = ConnectionOptions { allows_unauthenticated_host: true };
+        let options = ConnectionOptions::TRUSTED_LOOPBACK;
         self.targets[node].accept_connection(self.now, Handshake::default(), options)
     }
 

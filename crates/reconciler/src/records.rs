@@ -11,7 +11,7 @@ use std::time::Duration;
 use uuid::Uuid;
 use voldrain_api::{RolloutNodePhase, RolloutState};
 use voldrain_schema::{DecodeError, Schema};
-use voldrain_types::control::{Endpoint, Hello, HostSecret};
+use voldrain_types::control::{AcceptedSecrets, Endpoint, Hello};
 use voldrain_types::{
     HostId, MembershipVersion, NodeId, ReplicaId, RunId, StoreRevision, VolumeId, VolumeRecord,
 };
@@ -102,7 +102,7 @@ pub struct HostRecord {
     pub id: HostId,
     pub host_nqn: String,
     pub subsystem_nqn: String,
-    pub secret: Option<HostSecret>,
+    pub secret: Option<AcceptedSecrets>,
     /// Namespace identifiers are assigned round-robin after this one, to delay their reuse.
     pub last_nsid: u32,
 }

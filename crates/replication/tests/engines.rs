@@ -57,6 +57,7 @@ fn build_record(id: u64) -> VolumeRecord {
         attachments: vec![Attachment { host: HostId(1), nsid: 1 }],
         is_initialized: false,
         requires_full_comparison: false,
+        is_shared: false,
     }
 }
 

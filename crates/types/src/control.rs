@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::{
-    Attachment, HostId, Member, NodeId, Position, ReplicaId, ReplicaStatus, RunId, StoreRevision,
+    Attachment, HostId, HostStatus, Member, NodeId, Position, ReplicaId, ReplicaStatus, RunId, StoreRevision,
     TargetStatus, VerifyReport, VolumeId, VolumeRecord,
 };
 
@@ -135,6 +135,8 @@ pub struct Report {
     pub prepared_volumes: Vec<VolumeId>,
     /// Hosts that gained (`true`) or lost (`false`) a working association with this node.
     pub host_connections: Vec<(HostId, bool)>,
+    /// The first report on a stream omits the hosts whose status is empty.
+    pub hosts: Vec<HostStatus>,
     /// Every update up to this revision is in effect in replication and in the NVMe target.
     pub applied_revision: StoreRevision,
 }
@@ -188,13 +190,27 @@ impl std::fmt::Debug for HostSecret {
     }
 }
 
+/// The secrets with which a host can authenticate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptedSecrets {
+    pub current: HostSecret,
+    /// Set during a rotation, until the host uses `current` on all its associations.
+    pub previous: Option<HostSecret>,
+}
+
+impl From<HostSecret> for AcceptedSecrets {
+    fn from(current: HostSecret) -> Self {
+        Self { current, previous: None }
+    }
+}
+
 /// A host and its subsystem.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostEntry {
     pub id: HostId,
     pub host_nqn: String,
     pub subsystem_nqn: String,
-    pub secret: Option<HostSecret>,
+    pub secret: Option<AcceptedSecrets>,
     /// The nodes with a full replica of a volume attached to this host: its discovery log.
     pub path_nodes: Vec<NodeId>,
 }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crate::{Epoch, MembershipVersion, Position, ReplicaId, VolumeId};
+use crate::{Epoch, HostId, MembershipVersion, Position, ReplicaId, VolumeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TargetPhase {
@@ -97,6 +97,23 @@ pub struct ReplicaStatus {
     pub has_no_source: bool,
     /// Its storage failed. It answers nothing until the node restarts.
     pub is_failed: bool,
+}
+
+/// A node's view of how a host connects to it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HostStatus {
+    pub host: HostId,
+    /// The fingerprints of the secrets that the queues of its association have proved, in ascending order.
+    pub used_secrets: Vec<u64>,
+    /// The source addresses of initiators that share the host's NQN and keep ending each other's
+    /// associations. Empty if there is no such conflict.
+    pub conflicting_addresses: Vec<String>,
+}
+
+impl HostStatus {
+    pub fn is_empty(&self) -> bool {
+        self.used_secrets.is_empty() && self.conflicting_addresses.is_empty()
+    }
 }
 
 /// The outcome of comparing a volume's in-sync replicas.

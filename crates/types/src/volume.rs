@@ -103,6 +103,9 @@ pub struct VolumeRecord {
     pub membership_version: MembershipVersion,
     pub members: Vec<Member>,
     pub attachments: Vec<Attachment>,
+    /// Several hosts may be attached. Otherwise at most one is, and no other has had access in `epoch`.
+    #[serde(skip)]
+    pub is_shared: bool,
     /// False until all required members have logged a first entry. Until then the volume takes no
     /// host I/O and its in-sync replicas are trusted as they are, empty ones included.
     pub is_initialized: bool,

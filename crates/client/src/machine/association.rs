@@ -5,13 +5,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use voldrain_nvme::codec::{self, BlockRange};
+use voldrain_nvme::auth::AuthenticationError;
+use voldrain_nvme::codec::{self, BlockRange, Status};
 use voldrain_types::Timestamp;
 
 use super::admin::Purpose;
 use super::discovery::DiscoveredPort;
 use super::namespaces::Namespaces;
 use super::queue::{Payload, Queue, QueueOutput, Response};
+use super::setup::SetupStep;
 use super::{ConnectionId, Event, Operation, Shared};
 use crate::{Endpoint, Error, PathAccess, VolumeInfo};
 
@@ -171,6 +173,9 @@ impl Association {
                 Ok(())
             }
             Purpose::Scan(step) => self.continue_scan(shared, step, status, &data),
+            Purpose::Setup(SetupStep::AuthenticationOutcome) if status == Status::CONNECT_INVALID_HOST => {
+                Err(AuthenticationError::Failed.into())
+            }
             _ if !status.is_success() => Err(Failure::Broken(format!("{purpose} failed: {status}"))),
             Purpose::Setup(step) => self.continue_setup(shared, is_io_queue, step, result, &data),
             Purpose::EventRequest => {

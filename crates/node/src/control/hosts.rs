@@ -24,8 +24,11 @@ pub(super) async fn accept_host(node: &Node, mut stream: TcpStream) -> Result<()
     stream.set_nodelay(true)?;
     enable_keepalive(&stream)?;
     socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-    let options =
-        ConnectionOptions { allows_unauthenticated_host: node.config.is_trusted(stream.peer_addr()?.ip()) };
+    let source_address = stream.peer_addr()?.ip().to_canonical();
+    let options = ConnectionOptions {
+        source_address,
+        allows_unauthenticated_host: node.config.is_trusted(source_address),
+    };
     let (mut handshake, mut input) = (Handshake::new(), BytesMut::with_capacity(HANDSHAKE_BUFFER_BYTES));
     let identify_host = async {
         node.view.subscribe().wait_for(|view| view.node.is_some()).await?;

@@ -49,6 +49,7 @@ impl Shard {
                     self.shards.get_metrics().accepted_associations.inc_by(is_connected.into());
                     self.reporter.set_host_connected(host, is_connected);
                 }
+                Output::HostStatus(status) => self.reporter.get_pending().report.hosts.push(status),
                 Output::VolumePrepared(volume) => match volume.get_shard_index(shard_count) {
                     index if index == self.index => self.reporter.handle_volume_prepared(index, volume),
                     index => self.send_to_shard(

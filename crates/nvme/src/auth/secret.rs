@@ -2,7 +2,7 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use ring::hmac;
+use ring::{digest, hmac};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SecretError {
@@ -63,6 +63,12 @@ impl Secret {
     pub fn to_text(&self) -> String {
         let encoded = STANDARD.encode([&self.key[..], &compute_checksum(&self.key)].concat());
         format!("DHHC-1:{:02}:{encoded}:", self.transform_hash_id)
+    }
+
+    /// Returns a hash that tells secrets apart without revealing them.
+    pub fn get_fingerprint(&self) -> u64 {
+        let hash = digest::digest(&digest::SHA256, self.to_text().as_bytes());
+        u64::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 yields 32 bytes"))
     }
 
     pub(super) fn derive_key(&self, algorithm: hmac::Algorithm, host_nqn: &str) -> hmac::Key {

@@ -180,6 +180,12 @@ impl Target {
         association.held_commands.clear();
         association.throttled_commands.clear();
         let Some(host) = association.get_host() else { return };
+        // An evicted association has been replaced by now.
+        if let Some(host) = self.hosts.get_mut(&host).filter(|host| host.association == Some(key))
+            && !association.io_queues.is_empty()
+        {
+            host.evictions.record_ordinary_end();
+        }
         for (_, queue_key) in std::mem::take(&mut association.io_queues) {
             self.close_connection(now, queue_key);
         }
@@ -203,6 +209,7 @@ impl Target {
                 if let Some(host) = self.hosts.get_mut(&host_id) {
                     host.association.take_if(|current_key| *current_key == key);
                 }
+                self.report_host_status(host_id);
                 self.remove_host_if_unused(host_id);
             }
             None => {}

@@ -6,7 +6,7 @@ use voldrain_types::{HostId, MAX_TRANSFER_BYTES, NodeId, Timestamp};
 use super::association::{Association, Subsystem};
 use super::connection::Phase;
 use super::{ConnectionKey, HOLD_TIMEOUT, MAX_QUEUE_SIZE, Target};
-use crate::auth::{self, AuthenticationError, Transaction};
+use crate::auth::{self, AuthenticationError};
 use crate::codec::{
     CONNECT_AUTHENTICATION_REQUIRED, Command, ConnectData, DISCOVERY_NQN, Operation, QueueKind, Status,
 };
@@ -21,7 +21,7 @@ pub(super) enum Authentication {
     Idle,
     Challenged(Vec<u8>),
     Succeeded(Vec<u8>),
-    Failed(Vec<u8>),
+    Failed { transaction_id: u16, error: AuthenticationError },
 }
 
 /// A host has one association with each node, so one identifier for each node is enough.
@@ -157,6 +157,10 @@ impl Target {
         let connection = self.connections.get_mut(&key).ok_or(Status::INTERNAL_ERROR)?;
         let host =
             connection.host.and_then(|id| self.hosts.get_mut(&id)).ok_or(Status::CONNECT_INVALID_HOST)?;
+        // The secret may have been revoked since this queue proved it.
+        if !host.admits_queue(connection) {
+            return Err(Status::CONNECT_INVALID_HOST);
+        }
         let host_id = host.entry.id;
         if let Some(association_key) = association {
             let association =
@@ -171,10 +175,19 @@ impl Target {
             let older_association = host.association.replace(key);
             self.create_association(key, Subsystem::Host(host_id), namespace_count);
             if let Some(older_key) = older_association {
+                self.record_eviction(now, host_id, older_key);
                 self.end_association(now, older_key);
             }
         }
         Ok(())
+    }
+
+    fn record_eviction(&mut self, now: Timestamp, host_id: HostId, evicted_key: ConnectionKey) {
+        if let Some(host) = self.hosts.get_mut(&host_id).filter(|host| host.is_connected)
+            && let Some(admin_queue) = self.connections.get(&evicted_key)
+        {
+            host.evictions.record_eviction(now, admin_queue.options.source_address);
+        }
     }
 
     /// Also serves a host that authenticates again on a working queue, after a change of its secret.
@@ -188,28 +201,26 @@ impl Target {
         let host =
             connection.host.and_then(|id| self.hosts.get(&id)).ok_or(Status::COMMAND_SEQUENCE_ERROR)?;
         let id = auth::get_transaction_id(message);
-        let result = match (&connection.authentication, &host.secret) {
-            (Authentication::Idle, Some(_)) => {
+        let result = match &connection.authentication {
+            Authentication::Idle if host.secrets.is_empty() => Err(AuthenticationError::Failed),
+            Authentication::Idle => {
                 self.challenge_count += 1;
                 let nonce = hmac::sign(&self.challenge_key, &self.challenge_count.to_le_bytes());
                 let nonce = nonce.as_ref().try_into().expect("HMAC-SHA-512 yields 64 bytes");
                 auth::create_challenge(message, nonce, (self.challenge_count as u32).max(1))
                     .map(Authentication::Challenged)
             }
-            (Authentication::Challenged(challenge), Some(secret)) => Transaction {
-                id,
-                secret,
-                host_nqn: &host.entry.host_nqn,
-                subsystem_nqn: &host.entry.subsystem_nqn,
+            Authentication::Challenged(challenge) => {
+                host.verify_reply(id, challenge, message).map(|(secret, outcome)| {
+                    connection.proven_secret = Some(secret.get_fingerprint());
+                    Authentication::Succeeded(outcome)
+                })
             }
-            .verify_reply(challenge, message)
-            .map(Authentication::Succeeded),
-            (_, Some(_)) => Err(AuthenticationError::IncorrectMessage),
-            (_, None) => Err(AuthenticationError::Failed),
+            _ => Err(AuthenticationError::IncorrectMessage),
         };
         connection.authentication = result.unwrap_or_else(|error| {
             tracing::warn!(host_nqn = host.entry.host_nqn, %error, "host authentication failed");
-            Authentication::Failed(auth::encode_failure(id, error))
+            Authentication::Failed { transaction_id: id, error }
         });
         self.complete_command(key, command.id, 0);
         Ok(())
@@ -228,21 +239,29 @@ impl Target {
             Authentication::Succeeded(message) => {
                 let message = message.clone();
                 connection.authentication = Authentication::Idle;
+                let host = connection.host.ok_or(Status::INTERNAL_ERROR)?;
                 if let Phase::Authenticating { association } = connection.phase {
                     self.bind_queue(now, key, association)?;
                 }
+                self.report_host_status(host);
                 message
             }
-            Authentication::Failed(message) => {
-                let message = message.clone();
+            &Authentication::Failed { transaction_id, error } => {
                 match &mut connection.phase_deadline {
                     // The state stays `Failed`. The delay lets the host read the reason.
-                    Some(deadline) => *deadline = (now + HOLD_TIMEOUT).min(*deadline),
+                    Some(deadline) => {
+                        *deadline = (now + HOLD_TIMEOUT).min(*deadline);
+                        // Linux deletes a reconnecting controller, and with the last one its devices, when
+                        // it receives a failure message. After this status it reconnects until it has
+                        // been given the right secret.
+                        if error == AuthenticationError::Failed {
+                            return Err(Status::CONNECT_INVALID_HOST);
+                        }
+                    }
                     // A working queue need not authenticate again, so closing it would protect nothing.
-                    // Linux would reconnect, be refused, and delete the controller with its devices.
                     None => connection.authentication = Authentication::Idle,
                 }
-                message
+                auth::encode_failure(transaction_id, error)
             }
         };
         self.complete_with_page(key, command, message, 0)

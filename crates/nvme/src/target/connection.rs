@@ -113,6 +113,8 @@ pub(super) struct Connection {
     /// Set by the Connect of a queue that is not for discovery.
     pub host: Option<HostId>,
     pub authentication: Authentication,
+    /// The fingerprint of the secret of the latest successful authentication.
+    pub proven_secret: Option<u64>,
     pub queue_id: u16,
     pub queue_size: u32,
     pub keep_alive_timeout_ms: u32,
@@ -142,6 +144,7 @@ impl Connection {
             phase_deadline: Some(now + TRANSFER_TIMEOUT),
             host: None,
             authentication: Authentication::Idle,
+            proven_secret: None,
             queue_id: 0,
             queue_size: 2,
             keep_alive_timeout_ms: 0,

@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 use voldrain_types::control::{HostEntry, Update};
-use voldrain_types::{Attachment, HostId, PathState, Timestamp, VolumeId, VolumeRecord};
+use voldrain_types::{Attachment, HostId, HostStatus, PathState, Timestamp, VolumeId, VolumeRecord};
 
+use super::access::parse_secrets;
 use super::association::Association;
+use super::conflict::Evictions;
 use super::{ChangeCount, ConnectionKey, MAX_NAMESPACE_COUNT, MAX_NSID, Output, Target};
 use crate::auth::Secret;
 use crate::codec::{AnaState, Command, Notice};
@@ -16,14 +18,16 @@ const MAX_CHANGED_NAMESPACE_COUNT: usize = 1024;
 
 pub(super) struct Host {
     pub entry: HostEntry,
-    /// `None` also if the entry's secret is malformed, in which case authentication always fails.
-    pub secret: Option<Secret>,
+    /// The secrets that authenticate the host.
+    pub secrets: Vec<Secret>,
     /// False once the host has no path here. Its association stays, since only a connected host
     /// can learn that its last namespace is gone.
     pub is_assigned: bool,
     pub is_connected: bool,
     pub namespaces: BTreeMap<u32, VolumeId>,
     pub association: Option<ConnectionKey>,
+    pub evictions: Evictions,
+    pub reported_status: HostStatus,
     pub discovery_generation: u64,
     /// Submitted and unanswered writes of associations that have ended.
     pub abandoned_write_count: usize,
@@ -70,6 +74,9 @@ impl Target {
         };
         self.handle_update(now, &removals);
         self.handle_update(now, update);
+        let statuses =
+            self.hosts.values().map(|host| &host.reported_status).filter(|status| !status.is_empty());
+        self.outputs.extend(statuses.cloned().map(Output::HostStatus));
         self.has_snapshot = true;
     }
 
@@ -203,27 +210,25 @@ impl Target {
         {
             self.end_association(now, key);
         }
-        let secret = entry.secret.as_ref().and_then(|secret| {
-            Secret::parse(&secret.0)
-                .inspect_err(|error| tracing::error!(host_nqn = entry.host_nqn, %error, "the host cannot authenticate"))
-                .ok()
-        });
         let host = self.hosts.entry(entry.id).or_insert_with(|| Host {
             entry: entry.clone(),
-            secret: None,
+            secrets: Vec::new(),
             is_assigned: false,
             is_connected: false,
             namespaces: BTreeMap::new(),
             association: None,
+            evictions: Evictions::default(),
+            reported_status: HostStatus { host: entry.id, ..HostStatus::default() },
             discovery_generation: 0,
             abandoned_write_count: 0,
             waiting_connects: Vec::new(),
         });
         let has_changed = !host.is_assigned || host.entry != *entry;
         host.entry = entry.clone();
-        host.secret = secret;
+        host.secrets = parse_secrets(entry);
         host.is_assigned = true;
         if has_changed {
+            self.end_association_if_revoked(now, entry.id);
             self.notify_discovery_change(entry.id);
             self.report_host_connection(entry.id);
         }
@@ -242,6 +247,7 @@ impl Target {
             && !host.is_assigned
             && host.association.is_none()
             && host.abandoned_write_count == 0
+            && host.reported_status.is_empty()
         {
             if self.host_ids.get(&host.entry.host_nqn) == Some(&host_id) {
                 self.host_ids.remove(&host.entry.host_nqn);

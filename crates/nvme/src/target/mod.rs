@@ -12,14 +12,17 @@
 //! - A volume that cannot serve answers with the ANA inaccessible status, never with a final error.
 //! - All connections of one host NQN must reach the same `Target`: see [`Handshake`].
 
+mod access;
 mod admin;
 mod association;
+mod conflict;
 mod connect;
 mod connection;
 mod inventory;
 mod io;
 
 use std::collections::VecDeque;
+use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -27,10 +30,11 @@ use ring::hmac;
 use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 use voldrain_types::control::Endpoint;
-use voldrain_types::{HostId, HostRequest, NodeId, Timestamp, VolumeId};
+use voldrain_types::{HostId, HostRequest, HostStatus, NodeId, Timestamp, VolumeId};
 
 use crate::codec::{Command, Operation, Pdu, ProtocolError, QueueKind, Status, TransmitQueue};
 use association::Association;
+pub use conflict::MAX_EVICTION_INTERVAL;
 pub use connection::Handshake;
 use connection::{Connection, Phase};
 use inventory::{Host, Volume};
@@ -64,6 +68,12 @@ pub struct TargetConfig {
 pub struct ConnectionOptions {
     /// Whether a host without a secret may connect. A host with a secret always authenticates.
     pub allows_unauthenticated_host: bool,
+    pub source_address: IpAddr,
+}
+
+impl ConnectionOptions {
+    pub const TRUSTED_LOOPBACK: Self =
+        Self { allows_unauthenticated_host: true, source_address: IpAddr::V4(Ipv4Addr::LOCALHOST) };
 }
 
 /// Identifies a connection of one `Target`. Never reused.
@@ -81,6 +91,8 @@ pub enum Output {
     Close(ConnectionKey),
     /// The host gained or lost an association with an I/O queue.
     HostConnection { host: HostId, is_connected: bool },
+    /// The status has changed, or it is not empty and a snapshot was applied.
+    HostStatus(HostStatus),
     /// `is_volume_prepared` became true. Emitted once each time a volume becomes non-optimized.
     VolumePrepared(VolumeId),
 }
@@ -110,6 +122,8 @@ pub struct Target {
     peers: FxHashMap<NodeId, Endpoint>,
     hosts: FxHashMap<HostId, Host>,
     host_ids: FxHashMap<String, HostId>,
+    /// The hosts whose reported status has conflicting addresses.
+    conflicting_hosts: FxHashSet<HostId>,
     volumes: FxHashMap<VolumeId, Volume>,
     /// Non-optimized volumes for which `VolumePrepared` has not been emitted.
     preparing_volumes: FxHashSet<VolumeId>,
@@ -141,6 +155,7 @@ impl Target {
             peers: Default::default(),
             hosts: Default::default(),
             host_ids: Default::default(),
+            conflicting_hosts: Default::default(),
             volumes: Default::default(),
             preparing_volumes: Default::default(),
             change_count: Default::default(),
@@ -218,6 +233,7 @@ impl Target {
             self.next_sweep = now + SWEEP_INTERVAL;
             self.expire_connections(now);
             self.expire_associations(now);
+            self.expire_conflicts(now);
         }
         for key in std::mem::take(&mut self.throttled_associations) {
             self.resume_throttled_commands(now, key);
@@ -233,7 +249,7 @@ impl Target {
         if can_resume || !self.notified_associations.is_empty() {
             return Some(Timestamp::ZERO);
         }
-        (!self.connections.is_empty()).then_some(self.next_sweep)
+        (!self.connections.is_empty() || !self.conflicting_hosts.is_empty()).then_some(self.next_sweep)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

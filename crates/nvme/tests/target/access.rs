@@ -1,15 +1,18 @@
 //! Which hosts may connect, and what they reach.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use voldrain_nvme::auth::{AuthenticationError, Secret, Transaction};
 use voldrain_nvme::codec::*;
-use voldrain_nvme::target::{ConnectionKey, HOLD_TIMEOUT, TRANSFER_TIMEOUT};
-use voldrain_types::control::{HostEntry, HostSecret, Update};
+use voldrain_nvme::target::{ConnectionKey, HOLD_TIMEOUT, MAX_EVICTION_INTERVAL, Output, TRANSFER_TIMEOUT};
+use voldrain_types::control::{AcceptedSecrets, HostEntry, HostSecret, Update};
 use voldrain_types::*;
 
 use crate::fixture::*;
 
 fn set_secret(fixture: &mut Fixture, text: String) {
-    let host = HostEntry { secret: Some(HostSecret(text)), ..create_host(HOST) };
+    let host = HostEntry { secret: Some(HostSecret(text).into()), ..create_host(HOST) };
     fixture.apply_update(Update { hosts: vec![host], ..Update::default() });
 }
 
@@ -19,19 +22,64 @@ fn open_unauthenticated_queue(fixture: &mut Fixture, queue_id: u16) -> Connectio
     key
 }
 
-fn authenticate_queue(
-    fixture: &mut Fixture,
-    key: ConnectionKey,
-    secret: &Secret,
-) -> Result<(), AuthenticationError> {
-    let transaction = Transaction { id: 9, secret, host_nqn: HOST_NQN, subsystem_nqn: SUBSYSTEM_NQN };
-    let mut exchange_messages = |message: Vec<u8>| {
-        fixture.send_capsule(key, Operation::AuthenticationSend { length: message.len() as u32 }, &message);
-        assert_eq!(fixture.receive_completion(key).status, Status::SUCCESS);
-        fixture.fetch_page(key, Operation::AuthenticationReceive { length: 4096 })
-    };
-    let challenge = exchange_messages(transaction.encode_negotiation());
-    transaction.check_outcome(&exchange_messages(transaction.answer_challenge(&challenge)?))
+/// Returns the target's answer, or the status with which it refuses to send one.
+fn exchange_messages(fixture: &mut Fixture, key: ConnectionKey, message: &[u8]) -> Result<Bytes, Status> {
+    fixture.send_capsule(key, Operation::AuthenticationSend { length: message.len() as u32 }, message);
+    assert_eq!(fixture.receive_completion(key).status, Status::SUCCESS);
+    receive_message(fixture, key)
+}
+
+fn receive_message(fixture: &mut Fixture, key: ConnectionKey) -> Result<Bytes, Status> {
+    let receive = Operation::AuthenticationReceive { length: 4096 };
+    fixture.send_command(key, receive, DataTransfer::Transport(4096), &[]);
+    match fixture.receive_pdu(key) {
+        Some(Pdu::ControllerData { data, .. }) => {
+            assert_eq!(fixture.receive_completion(key).status, Status::SUCCESS);
+            Ok(data)
+        }
+        Some(Pdu::Response(completion)) => Err(completion.status),
+        other => panic!("expected data or a response, received {other:?}"),
+    }
+}
+
+#[derive(Debug, PartialEq)]
+enum Refusal {
+    Message(AuthenticationError),
+    Status(Status),
+}
+
+/// The refusal after which Linux keeps its controller: no failure message, and Do Not Retry is clear.
+const RETRYABLE_REFUSAL: Result<(), Refusal> = Err(Refusal::Status(Status::CONNECT_INVALID_HOST));
+
+fn create_transaction(secret: &Secret) -> Transaction<'_> {
+    Transaction { id: 9, secret, host_nqn: HOST_NQN, subsystem_nqn: SUBSYSTEM_NQN }
+}
+
+fn authenticate_queue(fixture: &mut Fixture, key: ConnectionKey, secret: &Secret) -> Result<(), Refusal> {
+    let transaction = create_transaction(secret);
+    let challenge =
+        exchange_messages(fixture, key, &transaction.encode_negotiation()).map_err(Refusal::Status)?;
+    let reply = transaction.answer_challenge(&challenge).map_err(Refusal::Message)?;
+    let outcome = exchange_messages(fixture, key, &reply).map_err(Refusal::Status)?;
+    transaction.check_outcome(&outcome).map_err(Refusal::Message)
+}
+
+fn connect_with_secret(fixture: &mut Fixture, secret: &Secret) -> Queues {
+    let admin = open_unauthenticated_queue(fixture, 0);
+    assert_eq!(authenticate_queue(fixture, admin, secret), Ok(()));
+    fixture.enable_controller(admin);
+    let io = open_unauthenticated_queue(fixture, 1);
+    assert_eq!(authenticate_queue(fixture, io, secret), Ok(()));
+    Queues { admin, io }
+}
+
+/// Creates a target that serves `VOLUME` to `HOST`, which has authenticated with `secret`.
+fn start_authenticated_host(secret: &Secret) -> (Fixture, Queues) {
+    let mut fixture = Fixture::new();
+    fixture.optimize(1);
+    set_secret(&mut fixture, secret.to_text());
+    let queues = connect_with_secret(&mut fixture, secret);
+    (fixture, queues)
 }
 
 #[test]
@@ -90,13 +138,11 @@ fn every_queue_authenticates_before_its_first_command() {
 
 #[test]
 fn wrong_secret_is_refused_and_leaves_the_working_association_alone() {
-    let (mut fixture, working) = Fixture::new_serving();
-    set_secret(&mut fixture, Secret::from_key([1; 32]).to_text());
+    let (mut fixture, working) = start_authenticated_host(&Secret::from_key([1; 32]));
     let key = open_unauthenticated_queue(&mut fixture, 0);
-    assert_eq!(
-        authenticate_queue(&mut fixture, key, &Secret::from_key([2; 32])),
-        Err(AuthenticationError::Failed)
-    );
+    assert_eq!(authenticate_queue(&mut fixture, key, &Secret::from_key([2; 32])), RETRYABLE_REFUSAL);
+    // Linux repeats the command.
+    assert_eq!(receive_message(&mut fixture, key), Err(Status::CONNECT_INVALID_HOST));
     assert_eq!(
         fixture.execute_command(key, Operation::KeepAlive).status.get_code(),
         Status::AUTHENTICATION_REQUIRED
@@ -106,21 +152,13 @@ fn wrong_secret_is_refused_and_leaves_the_working_association_alone() {
 }
 
 #[test]
-fn working_queue_authenticates_again_with_a_rotated_secret() {
-    let (mut fixture, Queues { io, .. }) = Fixture::new_serving();
-    let secret = Secret::from_key([1; 32]);
-    set_secret(&mut fixture, secret.to_text());
-    assert_eq!(authenticate_queue(&mut fixture, io, &secret), Ok(()));
-    fixture.send_write(io, 1);
-    assert_eq!(fixture.requests.len(), 1);
-}
-
-#[test]
 fn working_queue_survives_a_failed_reauthentication_and_can_repeat_it() {
-    let (mut fixture, Queues { io, .. }) = Fixture::new_serving();
     let (secret, wrong_secret) = (Secret::from_key([1; 32]), Secret::from_key([2; 32]));
-    set_secret(&mut fixture, secret.to_text());
-    assert_eq!(authenticate_queue(&mut fixture, io, &wrong_secret), Err(AuthenticationError::Failed));
+    let (mut fixture, Queues { io, .. }) = start_authenticated_host(&secret);
+    assert_eq!(
+        authenticate_queue(&mut fixture, io, &wrong_secret),
+        Err(Refusal::Message(AuthenticationError::Failed))
+    );
     fixture.advance_time(2 * HOLD_TIMEOUT);
     assert!(!fixture.is_closed(io));
     assert_eq!(authenticate_queue(&mut fixture, io, &secret), Ok(()));
@@ -131,8 +169,121 @@ fn malformed_secret_admits_nobody() {
     let mut fixture = Fixture::new();
     set_secret(&mut fixture, "DHHC-1:00:broken:".into());
     let key = open_unauthenticated_queue(&mut fixture, 0);
-    assert_eq!(
-        authenticate_queue(&mut fixture, key, &Secret::from_key([0; 32])),
-        Err(AuthenticationError::Failed)
-    );
+    assert_eq!(authenticate_queue(&mut fixture, key, &Secret::from_key([0; 32])), RETRYABLE_REFUSAL);
+}
+
+#[test]
+fn first_secret_ends_the_unauthenticated_association() {
+    let (mut fixture, Queues { admin, io }) = Fixture::new_serving();
+    set_secret(&mut fixture, Secret::from_key([1; 32]).to_text());
+    assert!(fixture.is_closed(admin) && fixture.is_closed(io));
+}
+
+#[test]
+fn removal_of_the_secret_ends_the_association_only_on_an_untrusted_network() {
+    for is_trusted in [false, true] {
+        let (mut fixture, secret) = (Fixture::new(), Secret::from_key([1; 32]));
+        fixture.allows_unauthenticated_host = is_trusted;
+        set_secret(&mut fixture, secret.to_text());
+        let queues = connect_with_secret(&mut fixture, &secret);
+        fixture.apply_update(Update { hosts: vec![create_host(HOST)], ..Update::default() });
+        assert_eq!(fixture.is_closed(queues.io), !is_trusted);
+    }
+}
+
+#[test]
+fn secret_that_is_revoked_during_an_authentication_admits_no_queue() {
+    let (mut fixture, secret) = (Fixture::new(), Secret::from_key([1; 32]));
+    set_secret(&mut fixture, secret.to_text());
+    let (key, transaction) = (open_unauthenticated_queue(&mut fixture, 0), create_transaction(&secret));
+    let challenge = exchange_messages(&mut fixture, key, &transaction.encode_negotiation()).unwrap();
+    let reply = transaction.answer_challenge(&challenge).unwrap();
+    fixture.send_capsule(key, Operation::AuthenticationSend { length: reply.len() as u32 }, &reply);
+    fixture.receive_completion(key);
+    set_secret(&mut fixture, Secret::from_key([2; 32]).to_text());
+    assert_eq!(receive_message(&mut fixture, key), Err(Status::CONNECT_INVALID_HOST));
+}
+
+fn start_rotation(fixture: &mut Fixture, previous: &Secret, current: &Secret) {
+    let secret = AcceptedSecrets {
+        current: HostSecret(current.to_text()),
+        previous: Some(HostSecret(previous.to_text())),
+    };
+    let host = HostEntry { secret: Some(secret), ..create_host(HOST) };
+    fixture.apply_update(Update { hosts: vec![host], ..Update::default() });
+}
+
+#[test]
+fn working_queues_authenticate_again_with_a_rotated_secret() {
+    let (previous, current) = (Secret::from_key([1; 32]), Secret::from_key([2; 32]));
+    let (mut fixture, Queues { admin, io }) = start_authenticated_host(&previous);
+    start_rotation(&mut fixture, &previous, &current);
+    assert_eq!(fixture.get_host_status().used_secrets, [previous.get_fingerprint()]);
+    assert_eq!(authenticate_queue(&mut fixture, admin, &current), Ok(()));
+    assert_eq!(fixture.get_host_status().used_secrets.len(), 2);
+    assert_eq!(authenticate_queue(&mut fixture, io, &current), Ok(()));
+    assert_eq!(fixture.get_host_status().used_secrets, [current.get_fingerprint()]);
+    set_secret(&mut fixture, current.to_text());
+    fixture.send_write(io, 1);
+    assert_eq!(fixture.requests.len(), 1);
+}
+
+#[test]
+fn previous_secret_admits_a_host_until_it_is_dropped() {
+    let (previous, current) = (Secret::from_key([1; 32]), Secret::from_key([2; 32]));
+    let mut fixture = Fixture::new();
+    start_rotation(&mut fixture, &previous, &current);
+    let Queues { admin, io } = connect_with_secret(&mut fixture, &previous);
+    // One queue with the dropped secret is enough to end the association.
+    assert_eq!(authenticate_queue(&mut fixture, admin, &current), Ok(()));
+    set_secret(&mut fixture, current.to_text());
+    assert!(fixture.is_closed(admin) && fixture.is_closed(io));
+    assert!(fixture.get_host_status().is_empty());
+    let key = open_unauthenticated_queue(&mut fixture, 0);
+    assert_eq!(authenticate_queue(&mut fixture, key, &previous), RETRYABLE_REFUSAL);
+}
+
+#[test]
+fn machines_that_keep_evicting_each_other_are_reported_until_one_stops() {
+    let mut fixture = Fixture::new();
+    for index in 0..5 {
+        assert!(fixture.get_host_status().is_empty());
+        fixture.source_address = [192, 0, 2, 1 + index % 2].into();
+        fixture.connect_host();
+        fixture.advance_time(Duration::from_secs(10));
+    }
+    assert_eq!(fixture.get_host_status().conflicting_addresses, ["192.0.2.1", "192.0.2.2"]);
+
+    // A new leader must hear of it too.
+    fixture.events.clear();
+    let snapshot =
+        Update { hosts: vec![create_host(HOST)], ..assign_record(create_record(VOLUME, HOST, NSID)) };
+    fixture.target.handle_snapshot(fixture.now, &snapshot);
+    fixture.process();
+    assert_eq!(fixture.get_host_status().conflicting_addresses.len(), 2);
+
+    fixture.advance_time(MAX_EVICTION_INTERVAL);
+    assert!(fixture.get_host_status().is_empty());
+}
+
+#[test]
+fn reboots_and_reconnects_are_no_conflict() {
+    let mut fixture = Fixture::new();
+    // A reboot closes no connection, and may change the address.
+    for index in 0..10 {
+        fixture.source_address = [192, 0, 2, index].into();
+        fixture.connect_host();
+        fixture.advance_time(MAX_EVICTION_INTERVAL + Duration::from_secs(1));
+    }
+    // Rapid reconnects, of which every second one overtakes the closing of its predecessor.
+    for _ in 0..10 {
+        fixture.connect_host();
+        let queues = fixture.connect_host();
+        fixture.target.handle_connection_closed(fixture.now, queues.io);
+    }
+    // Attempts that the host gave up while the node was stalled.
+    for _ in 0..10 {
+        fixture.connect_admin(HOST_NQN, SUBSYSTEM_NQN);
+    }
+    assert!(!fixture.events.iter().any(|event| matches!(event, Output::HostStatus(_))));
 }

@@ -1,6 +1,7 @@
 //! A target driven by scripted hosts over in-memory connections.
 
 use std::collections::{HashMap, VecDeque};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,6 +67,7 @@ pub fn create_record(id: VolumeId, host: HostId, nsid: u32) -> VolumeRecord {
         attachments: vec![Attachment { host, nsid }],
         is_initialized: true,
         requires_full_comparison: false,
+        is_shared: false,
     }
 }
 
@@ -91,6 +93,7 @@ struct HostSocket {
 pub struct Fixture {
     pub target: Target,
     pub now: Timestamp,
+    pub source_address: IpAddr,
     pub allows_unauthenticated_host: bool,
     /// While false, the hosts leave the transmit queues unread.
     pub is_reading: bool,
@@ -105,6 +108,7 @@ impl Fixture {
         Self {
             target: Target::new(TargetConfig { node: NODE, random_seed: [0; 32] }),
             now: Timestamp::ZERO,
+            source_address: [192, 0, 2, 1].into(),
             allows_unauthenticated_host: true,
             is_reading: true,
             requests: VecDeque::new(),
@@ -189,6 +193,15 @@ impl Fixture {
         self.target.handle_host_response(self.now, HostResponse { tag: request.tag, result });
         self.process();
         request
+    }
+
+    /// Returns the latest reported status of `HOST`.
+    pub fn get_host_status(&self) -> HostStatus {
+        let latest_status = self.events.iter().rev().find_map(|event| match event {
+            Output::HostStatus(status) => Some(status.clone()),
+            _ => None,
+        });
+        latest_status.unwrap_or_default()
     }
 
     pub fn is_closed(&self, key: ConnectionKey) -> bool {
@@ -309,7 +322,10 @@ impl Fixture {
         assert_eq!(handshake.process(&mut encode_pdu(Pdu::InitializeRequest(Default::default()))), Ok(None));
         let mut capsule = encode_pdu(Pdu::Command { command, data: data.encode().to_vec().into() });
         assert_eq!(handshake.process(&mut capsule), Ok(Some(host_nqn.into())));
-        let options = ConnectionOptions { allows_unauthenticated_host: self.allows_unauthenticated_host };
+        let options = ConnectionOptions {
+            source_address: self.source_address,
+            allows_unauthenticated_host: self.allows_unauthenticated_host,
+        };
         let key = self.target.accept_connection(self.now, handshake, options);
         let decoder = Decoder::new(Sender::Controller, MAX_TRANSFER_BYTES);
         self.sockets.insert(key, HostSocket { decoder, received_pdus: VecDeque::new(), is_closed: false });

@@ -311,6 +311,7 @@ impl Reconciler {
             attachments: Vec::new(),
             is_initialized: false,
             requires_full_comparison: false,
+            is_shared: false,
         };
         self.insert_volume(Volume::new(StoredVolume::new(record)));
         self.writes.enqueue(RecordKey::Volume(id), Priority::Command);

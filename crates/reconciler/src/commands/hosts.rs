@@ -69,7 +69,8 @@ impl Reconciler {
         self.check_host_count(usize::from(is_new))?;
         let id = self.register_host(&request.host_nqn);
         let action = if request.secret.is_some() { "set" } else { "removed" };
-        self.hosts.get_mut(&id).expect("the host is registered").record.secret = request.secret;
+        self.hosts.get_mut(&id).expect("the host is registered").record.secret =
+            request.secret.map(Into::into);
         self.writes.enqueue(RecordKey::Host(id), Priority::Command);
         self.log_event(
             "host-secret",

@@ -168,6 +168,7 @@ impl NodeProcess {
                 nvme::Output::HostConnection { host, is_connected } => {
                     self.reporter.set_host_connected(host, is_connected)
                 }
+                nvme::Output::HostStatus(status) => self.reporter.get_pending().report.hosts.push(status),
                 nvme::Output::VolumePrepared(volume) => self.reporter.handle_volume_prepared(0, volume),
             }
         }

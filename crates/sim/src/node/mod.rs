@@ -122,7 +122,7 @@ impl Process for NodeProcess {
         let now = environment.now;
         match (packet, self.sockets.get_mut(&socket), &mut self.target) {
             (Packet::Accept(Port::Nvme), _, Some(target)) => {
-                let options = nvme::ConnectionOptions { allows_unauthenticated_host: true };
+                let options = nvme::ConnectionOptions::TRUSTED_LOOPBACK;
                 let key = target.accept_connection(now, nvme::Handshake::new(), options);
                 self.sockets.insert(socket, SocketRole::Nvme(key, BytesMut::new()));
                 self.nvme_sockets.insert(key, socket);

@@ -89,7 +89,7 @@ fn convert_host(host: v1::HostRecord) -> HostRecord {
         id: host.id,
         host_nqn: host.host_nqn,
         subsystem_nqn: host.subsystem_nqn,
-        secret: host.secret.map(HostSecret),
+        secret: host.secret.map(|text| HostSecret(text).into()),
         last_nsid: host.last_nsid,
     }
 }
@@ -110,6 +110,7 @@ fn convert_volume(volume: v1::StoredVolume) -> StoredVolume {
         handoff_node: record.handoff_node,
         membership_version: record.membership_version,
         members: record.members.into_iter().map(convert_member).collect(),
+        is_shared: record.attachments.len() > 1,
         attachments: record.attachments.into_iter().map(|(host, nsid)| Attachment { host, nsid }).collect(),
         is_initialized: record.is_initialized,
         requires_full_comparison: record.requires_full_comparison,

@@ -7,7 +7,12 @@ define_schema! {
         1 => id: u32,
         2 => host_nqn: String,
         3 => subsystem_nqn: String,
-        4 => secret: Option<String>,
+        4 => secret: Option<AcceptedSecrets>,
         5 => last_nsid: u32,
+    }
+
+    message AcceptedSecrets for voldrain_types::control::AcceptedSecrets {
+        1 => current: String,
+        2 => previous: Option<String>,
     }
 }

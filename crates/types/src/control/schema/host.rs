@@ -10,8 +10,19 @@ define_schema! {
         1 => id: u32,
         2 => host_nqn: String,
         3 => subsystem_nqn: String,
-        4 => secret: Option<String>,
+        4 => secret: Option<AcceptedSecrets>,
         5 => path_nodes: Vec<u32>,
+    }
+
+    message AcceptedSecrets for control::AcceptedSecrets {
+        1 => current: String,
+        2 => previous: Option<String>,
+    }
+
+    message HostStatus for crate::HostStatus {
+        1 => host: u32,
+        2 => used_secrets: Vec<u64>,
+        3 => conflicting_addresses: Vec<String>,
     }
 
     entry HostConnection for (HostId, bool) {

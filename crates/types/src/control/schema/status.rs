@@ -2,7 +2,7 @@
 
 use voldrain_schema::define_schema;
 
-use super::host::HostConnection;
+use super::host::{HostConnection, HostStatus};
 use super::volume::Position;
 use crate::control;
 
@@ -14,6 +14,7 @@ define_schema! {
         4 => prepared_volumes: Vec<u64>,
         5 => host_connections: Vec<HostConnection>,
         6 => applied_revision: u64,
+        7 => hosts: Vec<HostStatus>,
     }
 
     message TargetStatus for crate::TargetStatus {

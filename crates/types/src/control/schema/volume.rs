@@ -20,6 +20,7 @@ define_schema! {
         14 => attachments: Vec<Attachment>,
         15 => is_initialized: bool,
         16 => requires_full_comparison: bool,
+        17 => is_shared: bool,
     }
 
     message Member for crate::Member {

@@ -1,0 +1,111 @@
+//! Which queues a host's secrets admit, and the status that reports how the host connects.
+//!
+//! Invariant: every queue of a host's association would be admitted by the host's present entry. A
+//! change of the entry ends an association for which that no longer holds.
+
+use std::collections::BTreeSet;
+use std::iter::once;
+
+use voldrain_types::control::HostEntry;
+use voldrain_types::{HostId, HostStatus, Timestamp};
+
+use super::connection::Connection;
+use super::inventory::Host;
+use super::{Output, Target};
+use crate::auth::{AuthenticationError, Secret, Transaction};
+
+/// Returns the secrets that `entry` accepts. A malformed one is left out, so it admits nobody.
+pub(super) fn parse_secrets(entry: &HostEntry) -> Vec<Secret> {
+    let parse_secret = |text: &str| {
+        Secret::parse(text)
+            .inspect_err(
+                |error| tracing::error!(host_nqn = entry.host_nqn, %error, "the host cannot authenticate"),
+            )
+            .ok()
+    };
+    let texts = entry.secret.iter().flat_map(|secrets| once(&secrets.current).chain(&secrets.previous));
+    texts.filter_map(|secret| parse_secret(&secret.0)).collect()
+}
+
+impl Host {
+    pub fn admits_queue(&self, queue: &Connection) -> bool {
+        match self.entry.secret {
+            Some(_) => {
+                (self.secrets.iter()).any(|secret| queue.proven_secret == Some(secret.get_fingerprint()))
+            }
+            None => queue.options.allows_unauthenticated_host,
+        }
+    }
+
+    /// Returns the secret that `reply` proves, and the success message.
+    pub fn verify_reply(
+        &self,
+        id: u16,
+        challenge: &[u8],
+        reply: &[u8],
+    ) -> Result<(&Secret, Vec<u8>), AuthenticationError> {
+        let HostEntry { host_nqn, subsystem_nqn, .. } = &self.entry;
+        for secret in &self.secrets {
+            match (Transaction { id, secret, host_nqn, subsystem_nqn }).verify_reply(challenge, reply) {
+                Err(AuthenticationError::Failed) => {}
+                result => return result.map(|message| (secret, message)),
+            }
+        }
+        Err(AuthenticationError::Failed)
+    }
+}
+
+impl Target {
+    /// Returns the admin queue and the I/O queues of the host's association.
+    fn iter_queues(&self, host: &Host) -> impl Iterator<Item = &Connection> {
+        let association = host.association.and_then(|key| self.associations.get(&key));
+        let io_queues = association.into_iter().flat_map(|current| &current.io_queues).map(|(_, key)| *key);
+        host.association.into_iter().chain(io_queues).filter_map(|key| self.connections.get(&key))
+    }
+
+    pub(super) fn end_association_if_revoked(&mut self, now: Timestamp, host_id: HostId) {
+        let Some(host) = self.hosts.get(&host_id) else { return };
+        if let Some(key) = host.association
+            && !self.iter_queues(host).all(|queue| host.admits_queue(queue))
+        {
+            tracing::warn!(
+                host_nqn = host.entry.host_nqn,
+                "ending an association that has not proved a secret that the host still has"
+            );
+            self.end_association(now, key);
+        }
+    }
+
+    /// Emits `HostStatus` if the host's status differs from the last one emitted.
+    pub(super) fn report_host_status(&mut self, host_id: HostId) {
+        let Some(host) = self.hosts.get(&host_id) else { return };
+        let used_secrets =
+            BTreeSet::from_iter(self.iter_queues(host).filter_map(|queue| queue.proven_secret));
+        let status = HostStatus {
+            host: host_id,
+            used_secrets: used_secrets.into_iter().collect(),
+            conflicting_addresses: host.evictions.list_conflicting_addresses(),
+        };
+        if !host.evictions.is_conflict() {
+            self.conflicting_hosts.remove(&host_id);
+        } else if self.conflicting_hosts.insert(host_id) {
+            tracing::warn!(
+                host_nqn = host.entry.host_nqn,
+                addresses = status.conflicting_addresses.join(", "),
+                "several machines or programs use one host NQN, and end each other's associations"
+            );
+        }
+        if let Some(host) = self.hosts.get_mut(&host_id).filter(|host| host.reported_status != status) {
+            host.reported_status = status.clone();
+            self.outputs.push_back(Output::HostStatus(status));
+        }
+    }
+
+    pub(super) fn expire_conflicts(&mut self, now: Timestamp) {
+        for host_id in self.conflicting_hosts.clone() {
+            self.hosts.entry(host_id).and_modify(|host| host.evictions.expire_series(now));
+            self.report_host_status(host_id);
+            self.remove_host_if_unused(host_id);
+        }
+    }
+}
