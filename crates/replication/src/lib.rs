@@ -5,7 +5,6 @@
 
 mod block_limit;
 mod catch_up;
-mod codec;
 mod config;
 mod context;
 mod copy_scheduler;
@@ -18,9 +17,10 @@ mod replica;
 mod target;
 mod verify;
 mod volume;
+mod wire;
 
-pub use codec::{CodecError, MAX_FRAME_BYTES, PROTOCOL_VERSION, WireMessage};
 pub use config::{EngineConfig, Safeguard};
 pub use engine::Engine;
 pub use message::{Reply, Request};
 pub use output::{ConnectionId, EngineStatistics, LinkClass, LinkKey, Output};
+pub use wire::{CodecError, MAX_FRAME_BYTES, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, WireMessage};

@@ -5,23 +5,22 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
 use voldrain_storage::{Entry, ScanMode, ScanResult};
 use voldrain_types::{Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
 
 /// Increases with each session that an engine opens.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SessionId(pub u64);
 
 /// The replica that a request is for, and the sender's epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address {
     pub volume: VolumeId,
     pub replica: ReplicaId,
     pub epoch: Epoch,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// Answered at once, behind every revocation that the receiver has made.
     Barrier(u64),
@@ -57,7 +56,7 @@ impl Request {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SessionRequest {
     /// Fences older epochs and starts a session.
     Open(OpenMode),
@@ -85,7 +84,7 @@ pub enum SessionRequest {
     ReleaseLease,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
     /// Reports the positions in the log.
     Describe,
@@ -96,7 +95,7 @@ pub enum OpenMode {
     ResumeAt(Position),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ScanRequest {
     pub blocks: Range<u64>,
     pub mode: ScanMode,
@@ -105,7 +104,7 @@ pub struct ScanRequest {
     pub max_bytes: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
     Barrier(u64),
     Session {
@@ -126,7 +125,7 @@ pub enum Reply {
     LeasedBarrier(u64),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SessionReply {
     /// The fence is durable.
     Opened(Box<LogSummary>),
@@ -141,7 +140,7 @@ pub enum SessionReply {
     Contended,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Revocation {
     /// The replica has seen a newer epoch.
     Fenced,
@@ -153,7 +152,7 @@ pub enum Revocation {
 }
 
 /// A replica's log at the moment a session opened.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LogSummary {
     pub committed: Position,
     pub tail_positions: Vec<Position>,
@@ -172,7 +171,7 @@ impl LogSummary {
 }
 
 /// A result that covers no block says that the source lacks the first requested write of the first block.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ScanReply {
     pub result: ScanResult,
     /// The source holds the latest write of every block up to this number.

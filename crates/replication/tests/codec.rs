@@ -2,7 +2,7 @@ use bytes::{Bytes, BytesMut};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use voldrain_replication::message::*;
-use voldrain_replication::{CodecError, MAX_FRAME_BYTES, WireMessage};
+use voldrain_replication::{CodecError, MAX_FRAME_BYTES, PROTOCOL_VERSION, WireMessage};
 use voldrain_storage::{Entry, Extent, ExtentContent, Operation, ScanMode, ScanResult};
 use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
 
@@ -67,7 +67,7 @@ fn create_replies() -> Vec<Reply> {
 fn encode_all(messages: Vec<impl WireMessage>) -> BytesMut {
     let mut stream = BytesMut::new();
     for message in messages {
-        let payload = message.encode(&mut stream);
+        let payload = message.encode(PROTOCOL_VERSION, &mut stream).unwrap();
         stream.extend_from_slice(&payload.unwrap_or_default());
     }
     stream
@@ -113,6 +113,61 @@ fn write_of_a_partial_block_is_refused() {
         let result = decode_in_chunks::<Request>(&encode_all(vec![create_append(length)]), usize::MAX);
         assert!(matches!(result, Err(CodecError::InvalidPayload(_))), "{result:?}");
     }
+}
+
+#[test]
+fn data_of_a_write_is_copied_by_neither_side() {
+    let get_address = |request: &Request| match request {
+        Request::Session {
+            body: SessionRequest::Append { entry: Entry { operation: Operation::Write { data, .. }, .. }, .. },
+            ..
+        } => data.as_ptr(),
+        _ => panic!("{request:?} is not a write"),
+    };
+    let (request, mut stream) = (create_append(BLOCK_SIZE), BytesMut::new());
+    let payload = request.clone().encode(PROTOCOL_VERSION, &mut stream).unwrap().unwrap();
+    assert_eq!(payload.as_ptr(), get_address(&request));
+    stream.extend_from_slice(&payload);
+    let expected = stream[stream.len() - BLOCK_SIZE..].as_ptr();
+    assert_eq!(get_address(&Request::decode(&mut stream).unwrap().unwrap()), expected);
+}
+
+/// Field 1000 with the value 1, and field 1000 with an empty message.
+const UNKNOWN_FIELD: [u8; 3] = [0xc0, 0x3e, 1];
+const UNKNOWN_VARIANT: [u8; 3] = [0xc2, 0x3e, 0];
+
+fn build_frame(header: &[u8], payload: &[u8]) -> Vec<u8> {
+    [&(header.len() as u32).to_le_bytes(), &(payload.len() as u32).to_le_bytes(), header, payload].concat()
+}
+
+/// Encodes `messages` as a later release might: with longer headers, and between frames of new kinds.
+fn encode_as_newer_release(messages: Vec<impl WireMessage>) -> Vec<u8> {
+    let mut stream = Vec::new();
+    for message in messages {
+        let mut frame = BytesMut::new();
+        let payload = message.encode(PROTOCOL_VERSION, &mut frame).unwrap().unwrap_or_default();
+        stream.extend(build_frame(&[200, 1, 2], &[3; 100]));
+        stream.extend(build_frame(&[&[0][..], &UNKNOWN_VARIANT].concat(), &[]));
+        stream.extend(build_frame(&[&frame[8..], &UNKNOWN_FIELD].concat(), &payload));
+    }
+    stream
+}
+
+#[test]
+fn unknown_fields_and_messages_are_skipped() {
+    for chunk_length in [1, usize::MAX] {
+        let requests = decode_in_chunks::<Request>(&encode_as_newer_release(create_requests()), chunk_length);
+        assert_eq!(requests.unwrap(), create_requests());
+        let replies = decode_in_chunks::<Reply>(&encode_as_newer_release(create_replies()), chunk_length);
+        assert_eq!(replies.unwrap(), create_replies());
+    }
+}
+
+#[test]
+fn message_is_not_sent_to_a_peer_whose_version_is_too_old() {
+    let (request, mut stream) = (Request::Barrier(1), BytesMut::new());
+    let result = request.clone().encode(request.get_min_version() - 1, &mut stream);
+    assert!(matches!(result, Err(CodecError::UnsupportedByPeer { .. })) && stream.is_empty(), "{result:?}");
 }
 
 #[test]

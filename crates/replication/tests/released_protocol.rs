@@ -1,11 +1,13 @@
-//! Every message of protocol version 1, against the bytes that release 0.1.0 sends. The encoding follows
-//! the order of fields and variants, also of the storage types that the messages contain.
+//! Every message of protocol version 2, against the bytes that release 0.2.0 sends. Later releases must
+//! decode them to the same values. `VOLDRAIN_WRITE_FIXTURE=1` writes a fixture that does not exist yet.
 
 use std::fmt::Debug;
+use std::fs;
+use std::path::Path;
 
 use bytes::{Bytes, BytesMut};
-use voldrain_replication::WireMessage;
 use voldrain_replication::message::*;
+use voldrain_replication::{PROTOCOL_VERSION, WireMessage};
 use voldrain_storage::{Entry, Extent, ExtentContent, Operation, ScanMode, ScanResult};
 use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
 
@@ -89,22 +91,28 @@ fn build_replies() -> Vec<Reply> {
         .collect()
 }
 
-fn check_encoding<Message: WireMessage + Debug + PartialEq>(messages: Vec<Message>, released_bytes: &[u8]) {
-    let (mut input, mut output) = (BytesMut::from(released_bytes), BytesMut::new());
-    for message in messages {
-        assert_eq!(Message::decode(&mut input).unwrap().as_ref(), Some(&message));
-        let payload = message.encode(&mut output);
-        output.extend_from_slice(&payload.unwrap_or_default());
+fn check_encoding<Message: WireMessage + Clone + Debug + PartialEq>(messages: Vec<Message>, name: &str) {
+    let mut current_bytes = BytesMut::new();
+    for message in messages.clone() {
+        let payload = message.encode(PROTOCOL_VERSION, &mut current_bytes).unwrap();
+        current_bytes.extend_from_slice(&payload.unwrap_or_default());
     }
-    assert!(output == released_bytes, "the encoding differs from that of the release");
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/version-2-{name}.bin"));
+    if std::env::var_os("VOLDRAIN_WRITE_FIXTURE").is_some() && !path.exists() {
+        fs::write(&path, &current_bytes).unwrap();
+    }
+    for mut input in [current_bytes, BytesMut::from(&fs::read(path).unwrap()[..])] {
+        let decoded = Vec::from_iter(std::iter::from_fn(|| Message::decode(&mut input).unwrap()));
+        assert_eq!(decoded, messages);
+    }
 }
 
 #[test]
-fn requests_have_the_encoding_of_version_1() {
-    check_encoding(build_requests(), include_bytes!("fixtures/version-1-requests.bin"));
+fn requests_of_version_2_are_decoded() {
+    check_encoding(build_requests(), "requests");
 }
 
 #[test]
-fn replies_have_the_encoding_of_version_1() {
-    check_encoding(build_replies(), include_bytes!("fixtures/version-1-replies.bin"));
+fn replies_of_version_2_are_decoded() {
+    check_encoding(build_replies(), "replies");
 }

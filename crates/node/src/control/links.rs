@@ -6,15 +6,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, Result, bail, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_util::either::Either;
 use uuid::Uuid;
-use voldrain_replication::{LinkClass, LinkKey, PROTOCOL_VERSION};
+use voldrain_replication::{LinkKey, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
+use voldrain_schema::Schema;
 use voldrain_transport::{HANDSHAKE_TIMEOUT, Identity, Preamble, Protocol, Stream};
 use voldrain_types::NodeId;
 
@@ -25,25 +24,46 @@ use crate::socket::Socket;
 
 const PREAMBLE: Preamble = Preamble {
     protocol: Protocol::Replication,
-    min_version: PROTOCOL_VERSION,
+    min_version: MIN_PROTOCOL_VERSION,
     max_version: PROTOCOL_VERSION,
 };
 /// How long a link waits for this node's first snapshot, or for the update that introduces its source.
 const UNKNOWN_PEER_TIMEOUT: Duration = Duration::from_secs(2);
+const MALFORMED_MESSAGE: &str = "malformed link handshake";
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 struct LinkHello {
     cluster: Uuid,
     source: NodeId,
     destination: NodeId,
     shard_index: u16,
     shard_count: u16,
-    /// Part of protocol version 1. The destination treats both classes of link alike.
-    is_bulk: bool,
+    /// Names the source in messages when the destination does not know it. It grants nothing.
+    source_name: String,
 }
 
-/// The reason, if the link is refused.
-type LinkVerdict = Result<(), String>;
+enum LinkVerdict {
+    Accepted,
+    Refused { reason: String },
+}
+
+mod schema {
+    voldrain_schema::define_schema! {
+        message LinkHello for super::LinkHello {
+            1 => cluster: Bytes,
+            2 => source: u32,
+            3 => destination: u32,
+            4 => shard_index: u32,
+            5 => shard_count: u32,
+            6 => source_name: String,
+        }
+
+        oneof LinkVerdict for super::LinkVerdict {
+            1 => Accepted,
+            2 => Refused { 1 => reason: String, },
+        }
+    }
+}
 
 pub(super) async fn connect_link(node: Rc<Node>, request: ConnectRequest) {
     let ConnectRequest { shard_index, key, attempt_number } = request;
@@ -63,32 +83,39 @@ async fn open_link(node: &Node, key: LinkKey) -> Result<Box<Socket>> {
             destination: key.node,
             shard_index: key.shard,
             shard_count: peer.shard_count,
-            is_bulk: key.class == LinkClass::Bulk,
+            source_name: node.config.name.clone(),
         };
         (peer.clone(), hello)
     };
     let address = (peer.replication_endpoint.address.as_str(), peer.replication_endpoint.port);
     let mut stream =
         voldrain_transport::connect(address, node.credentials.as_ref(), Identity::Node(peer.name)).await?;
-    voldrain_transport::exchange_preamble(&mut stream, PREAMBLE).await?;
-    write_message(&mut stream, &hello).await?;
-    read_message::<LinkVerdict>(&mut stream).await?.map_err(|reason| anyhow!("refused: {reason}"))?;
-    finish_link(stream)
+    let version = voldrain_transport::exchange_preamble(&mut stream, PREAMBLE).await?;
+    write_message(&mut stream, schema::LinkHello::encode_value(&hello)).await?;
+    match schema::LinkVerdict::decode_value(&*read_message(&mut stream).await?).context(MALFORMED_MESSAGE)? {
+        LinkVerdict::Accepted => finish_link(stream, version),
+        LinkVerdict::Refused { reason } => bail!("refused: {reason}"),
+    }
 }
 
 pub(super) async fn accept_link(node: &Node, socket: TcpStream) -> Result<()> {
     let (mut stream, identity) = voldrain_transport::accept(socket, node.credentials.as_ref()).await?;
-    voldrain_transport::exchange_preamble(&mut stream, PREAMBLE).await?;
-    let hello: LinkHello = timeout(HANDSHAKE_TIMEOUT, read_message(&mut stream)).await??;
+    let version = voldrain_transport::exchange_preamble(&mut stream, PREAMBLE).await?;
+    let hello = timeout(HANDSHAKE_TIMEOUT, read_message(&mut stream)).await??;
+    let hello: LinkHello = schema::LinkHello::decode_value(&*hello).context(MALFORMED_MESSAGE)?;
     let mut view = node.view.subscribe();
     drop(timeout(UNKNOWN_PEER_TIMEOUT, view.wait_for(|view| view.peers.contains_key(&hello.source))).await);
     let result = check_hello(&view.borrow(), node.directory.get_shard_count(), &hello, identity);
-    let verdict: LinkVerdict = result.as_ref().copied().map_err(ToString::to_string);
-    timeout(HANDSHAKE_TIMEOUT, write_message(&mut stream, &verdict)).await??;
+    let verdict = match &result {
+        Ok(()) => LinkVerdict::Accepted,
+        Err(error) => LinkVerdict::Refused { reason: error.to_string() },
+    };
+    timeout(HANDSHAKE_TIMEOUT, write_message(&mut stream, schema::LinkVerdict::encode_value(&verdict)))
+        .await??;
     result?;
     node.shards
         .get_shard(hello.shard_index)
-        .send(ShardMessage::InboundLink { source: hello.source, socket: finish_link(stream)? });
+        .send(ShardMessage::InboundLink { source: hello.source, socket: finish_link(stream, version)? });
     Ok(())
 }
 
@@ -98,7 +125,7 @@ fn check_hello(
     hello: &LinkHello,
     identity: Option<Identity>,
 ) -> Result<()> {
-    let LinkHello { source, destination, .. } = hello;
+    let LinkHello { source, destination, source_name, .. } = hello;
     let (Some(cluster), Some(node)) = (view.cluster, view.node) else {
         bail!("the destination has not heard from a controller since it started")
     };
@@ -114,7 +141,10 @@ fn check_hello(
         hello.shard_index,
         hello.shard_count
     );
-    let peer = view.peers.get(source).with_context(|| format!("source node {source} is unknown"))?;
+    let peer = view
+        .peers
+        .get(source)
+        .with_context(|| format!("source node {source} ({source_name:?}) is unknown"))?;
     match identity {
         Some(identity) if identity != Identity::Node(peer.name.clone()) => {
             bail!("the certificate identifies {identity}, and source node {source} is {}", peer.name)
@@ -123,25 +153,26 @@ fn check_hello(
     }
 }
 
-fn finish_link(stream: Stream) -> Result<Box<Socket>> {
+fn finish_link(stream: Stream, version: u16) -> Result<Box<Socket>> {
     enable_keepalive(match &stream {
         Either::Left(socket) => socket,
         Either::Right(stream) => stream.get_ref().0,
     })?;
-    Ok(Box::new(Socket::from_stream(stream)?))
+    let mut socket = Socket::from_stream(stream)?;
+    socket.link_version = Some(version);
+    Ok(Box::new(socket))
 }
 
-async fn write_message(stream: &mut Stream, message: &impl Serialize) -> Result<()> {
-    let body = postcard::to_stdvec(message)?;
+async fn write_message(stream: &mut Stream, body: Vec<u8>) -> Result<()> {
     stream.write_all(&[&u16::try_from(body.len())?.to_be_bytes()[..], &body].concat()).await?;
     Ok(stream.flush().await?)
 }
 
 /// Reads exactly one message, because the following bytes belong to the shard.
-async fn read_message<Message: DeserializeOwned>(stream: &mut Stream) -> Result<Message> {
+async fn read_message(stream: &mut Stream) -> Result<Vec<u8>> {
     let mut body = vec![0; stream.read_u16().await?.into()];
     stream.read_exact(&mut body).await?;
-    postcard::from_bytes(&body).context("malformed link handshake")
+    Ok(body)
 }
 
 #[cfg(test)]
@@ -157,7 +188,7 @@ mod tests {
         destination: NodeId(1),
         shard_index: 1,
         shard_count: 2,
-        is_bulk: false,
+        source_name: String::new(),
     };
 
     fn check_link(hello: LinkHello, identity: &str) -> Result<(), String> {
@@ -197,7 +228,7 @@ mod tests {
             (LinkHello { shard_count: 3, ..HELLO }, "of 3"),
         ];
         for (hello, expected) in cases {
-            assert!(check_link(hello, "node/b").unwrap_err().contains(expected), "{hello:?}");
+            assert!(check_link(hello.clone(), "node/b").unwrap_err().contains(expected), "{hello:?}");
         }
     }
 

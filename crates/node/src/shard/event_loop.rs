@@ -266,7 +266,7 @@ impl Shard {
         result.is_ok()
     }
 
-    fn fail_connection(&mut self, slot: usize, error: &io::Error) {
+    pub fn fail_connection(&mut self, slot: usize, error: &io::Error) {
         let Some(connection) = self.connections.remove(slot) else { return };
         match error.kind() {
             io::ErrorKind::Other => tracing::warn!(%error, role = ?connection.role, "closing a connection"),

@@ -74,9 +74,12 @@ impl Shard {
 
     fn queue_message(&mut self, role: ConnectionRole, message: impl WireMessage) {
         let Some(slot) = self.connections.find_slot(role) else { return };
-        let output = &mut self.connections.list_for_send(slot).output;
-        if let Some(payload) = message.encode(output.get_header_buffer()) {
-            output.push_payload(payload);
+        let connection = self.connections.list_for_send(slot);
+        let version = connection.socket.link_version.expect("a link has negotiated its version");
+        match message.encode(version, connection.output.get_header_buffer()) {
+            Ok(Some(payload)) => connection.output.push_payload(payload),
+            Ok(None) => {}
+            Err(error) => self.fail_connection(slot, &std::io::Error::other(error)),
         }
     }
 

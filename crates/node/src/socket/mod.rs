@@ -37,6 +37,8 @@ pub(crate) struct Socket {
     tls: Option<Box<rustls::Connection>>,
     /// Received bytes that the caller has not consumed.
     pub input: BytesMut,
+    /// The negotiated protocol version, if this is a replication link.
+    pub link_version: Option<u16>,
     is_readable: bool,
     is_writable: bool,
     /// The peer has closed its side, so a short read does not imply that another event will follow.
@@ -63,6 +65,7 @@ impl Socket {
             stream: TcpStream::from_std(stream.into_std()?),
             tls,
             input: BytesMut::new(),
+            link_version: None,
             is_readable: true,
             is_writable: true,
             is_read_closed: false,

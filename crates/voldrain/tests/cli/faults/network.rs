@@ -1,6 +1,6 @@
 //! Partitions a local cluster with TCP proxies. As in a real partition, bytes are held and arrive late.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -8,7 +8,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use voldrain_transport::PREAMBLE_BYTES;
 
 use super::*;
 
@@ -31,25 +30,15 @@ impl Network {
         let network = Self::default();
         let workspace = Workspace::with_cluster(&format!("--nodes {}", NODES.len())).await;
         let cluster = workspace.open_cluster();
-        let mut nodes_by_id = BTreeMap::new();
-        for node in NODES {
-            let path = cluster.get_daemon(node).unwrap().get_data_directory().join("inventory");
-            wait_until("the node has saved its identifier", async || path.exists()).await;
-            // It follows the version byte.
-            nodes_by_id
-                .insert(postcard::from_bytes::<u32>(&std::fs::read(path).unwrap()[1..]).unwrap(), node);
-        }
-        let find_node: SourceFinder = Arc::new(move |bytes| {
-            // The link's hello starts with its length, the cluster and the source.
-            let (_, source): (uuid::Uuid, u32) =
-                postcard::from_bytes(bytes.get(PREAMBLE_BYTES + 2..)?).ok()?;
-            Some(nodes_by_id[&source])
-        });
-        let find_host: SourceFinder = Arc::new(|bytes| {
-            [HOST_NQN, OTHER_HOST_NQN]
-                .into_iter()
-                .find(|nqn| bytes.windows(nqn.len()).any(|window| window == nqn.as_bytes()))
-        });
+        // A link's hello has the source's name, and a host's first command its NQN.
+        let build_finder = |machines: &'static [Machine]| -> SourceFinder {
+            Arc::new(|bytes| {
+                let is_named =
+                    |name: &Machine| bytes.windows(name.len()).any(|window| window == name.as_bytes());
+                machines.iter().copied().find(is_named)
+            })
+        };
+        let (find_node, find_host) = (build_finder(&NODES), build_finder(&[HOST_NQN, OTHER_HOST_NQN]));
         cluster.kill(&NODES).await.unwrap();
         let control_address = cluster.get_daemon(CONTROLLER).unwrap().addresses[1];
         for node in NODES {

@@ -1,0 +1,27 @@
+//! Log entries as they travel between nodes, which is independent of how a replica stores them.
+
+use voldrain_schema::define_schema;
+
+define_schema! {
+    message Position for voldrain_types::Position {
+        1 => epoch: u64,
+        2 => sequence: u64,
+    }
+
+    message Entry for voldrain_storage::Entry {
+        1 => position: Position,
+        2 => operation: Operation,
+    }
+
+    oneof Operation for voldrain_storage::Operation {
+        1 => StartEpoch,
+        2 => Write {
+            1 => first_block: u64,
+            2 => data: Bytes,
+        },
+        3 => Zero {
+            1 => first_block: u64,
+            2 => block_count: u64,
+        },
+    }
+}

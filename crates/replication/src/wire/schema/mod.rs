@@ -1,0 +1,55 @@
+//! The encoding of replication messages outside the data path. See [`voldrain_schema`] for the syntax.
+
+mod log;
+mod scan;
+mod session;
+
+use voldrain_schema::define_schema;
+
+use self::scan::{ScanReply, ScanRequest};
+use self::session::{SessionReply, SessionRequest};
+use crate::message;
+
+define_schema! {
+    oneof Request for message::Request {
+        1 => Barrier(u64),
+        2 => Session {
+            1 => address: Address,
+            2 => session: u64,
+            3 => body: SessionRequest,
+        },
+        3 => Handoff {
+            1 => volume: u64,
+            2 => epoch: u64,
+        },
+        4 => Scan {
+            1 => address: Address,
+            2 => tag: u64,
+            3 => scan: ScanRequest,
+        },
+    }
+
+    oneof Reply for message::Reply {
+        1 => Barrier(u64),
+        2 => Session {
+            1 => volume: u64,
+            2 => session: u64,
+            3 => body: SessionReply,
+        },
+        3 => HandoffFinished {
+            1 => volume: u64,
+            2 => epoch: u64,
+        },
+        4 => Scan {
+            1 => tag: u64,
+            2 => result: Option<ScanReply>,
+        },
+        5 => LeasedBarrier(u64),
+    }
+
+    message Address for message::Address {
+        1 => volume: u64,
+        2 => replica: u64,
+        3 => epoch: u64,
+    }
+}

@@ -1,0 +1,52 @@
+//! Scans, which serve catch-up and verification.
+
+use voldrain_schema::define_schema;
+
+use super::log::Position;
+use crate::message;
+
+define_schema! {
+    message ScanRequest for message::ScanRequest {
+        1 => blocks: BlockRange,
+        2 => mode: ScanMode,
+        3 => known_committed: Position,
+        4 => max_bytes: u32,
+    }
+
+    message BlockRange for std::ops::Range<u64> {
+        1 => start: u64,
+        2 => end: u64,
+    }
+
+    oneof ScanMode for voldrain_storage::ScanMode {
+        1 => Changes {
+            1 => after: u64,
+            2 => through: u64,
+        },
+        2 => Contents,
+        3 => Checksums,
+    }
+
+    message ScanReply for message::ScanReply {
+        1 => result: ScanResult,
+        2 => covered_through: u64,
+    }
+
+    message ScanResult for voldrain_storage::ScanResult {
+        1 => extents: Vec<Extent>,
+        2 => next_block: u64,
+    }
+
+    message Extent for voldrain_storage::Extent {
+        1 => blocks: BlockRange,
+        2 => stamp: u64,
+        3 => content: ExtentContent,
+    }
+
+    oneof ExtentContent for voldrain_storage::ExtentContent {
+        1 => Data(Bytes),
+        2 => Zeros,
+        3 => Checksums(Vec<u32>),
+        4 => Corrupt,
+    }
+}

@@ -1,0 +1,71 @@
+//! The messages of a session.
+
+use voldrain_schema::{DecodeError, Scalar, define_schema};
+
+use super::log::{Entry, Position};
+use crate::message::{self, SessionId};
+
+define_schema! {
+    oneof SessionRequest for message::SessionRequest {
+        1 => Open(OpenMode),
+        2 => Resume {
+            1 => keep_through: u64,
+            2 => verified_at: u64,
+        },
+        3 => Skip {
+            1 => to: Position,
+            2 => delta_start: Option<Position>,
+            3 => known_committed: Vec<Position>,
+            4 => verified_at: u64,
+        },
+        4 => Append {
+            1 => entry: Entry,
+            2 => committed: u64,
+        },
+        5 => Commit(u64),
+        6 => Close,
+        7 => ReleaseLease,
+    }
+
+    oneof OpenMode for message::OpenMode {
+        1 => Describe,
+        2 => ReturnTail,
+        3 => ResumeAt(Position),
+    }
+
+    oneof SessionReply for message::SessionReply {
+        1 => Opened(LogSummary),
+        2 => Durable(u64),
+        3 => Complete { 1 => delta_start: Option<Position>, },
+        4 => Revoked(enum Revocation),
+        5 => Contended,
+    }
+
+    enum Revocation for message::Revocation {
+        1 => Fenced,
+        2 => UnknownReplica,
+        3 => StorageFailed,
+        4 => Superseded,
+    }
+
+    message LogSummary for message::LogSummary {
+        1 => committed: Position,
+        2 => tail_positions: Vec<Position>,
+        3 => tail_entries: Vec<Entry>,
+        4 => has_gaps: bool,
+        5 => is_verified: bool,
+        6 => is_resumed: bool,
+    }
+}
+
+impl Scalar for SessionId {
+    type Wire = u64;
+
+    fn to_scalar(&self) -> u64 {
+        self.0
+    }
+
+    fn from_scalar(wire: u64) -> Result<Self, DecodeError> {
+        Ok(Self(wire))
+    }
+}
