@@ -14,9 +14,9 @@ use super::replace_file;
 
 const REVISION_FILE_NAME: &str = "seen-revision";
 const REVISION_DIGIT_COUNT: usize = 20;
-/// Holds a version byte, an `Inventory` in postcard, and the CRC-32C of both.
+/// Holds a version byte, an `Inventory`, and the CRC-32C of both.
 const INVENTORY_FILE_NAME: &str = "inventory";
-const INVENTORY_VERSION: u8 = 1;
+const INVENTORY_VERSION: u8 = 2;
 
 #[derive(Debug)]
 pub(super) struct HistoryFiles {
@@ -56,7 +56,7 @@ impl HistoryFiles {
     }
 
     fn save_inventory(&self, inventory: &Inventory) -> Result<()> {
-        let mut bytes = postcard::to_extend(inventory, vec![INVENTORY_VERSION])?;
+        let mut bytes = [vec![INVENTORY_VERSION], inventory.encode()].concat();
         bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
         replace_file(&self.path, INVENTORY_FILE_NAME, &bytes)
     }
@@ -71,7 +71,9 @@ impl HistoryFiles {
             .split_last_chunk()
             .filter(|(contents, checksum)| crc_fast::crc32_iscsi(contents) == u32::from_le_bytes(**checksum));
         match contents.and_then(|(contents, _)| contents.split_first()) {
-            Some((&INVENTORY_VERSION, payload)) => Ok(Some(postcard::from_bytes(payload)?)),
+            Some((&INVENTORY_VERSION, payload)) => Ok(Some(Inventory::decode(payload)?)),
+            // The next snapshot replaces the file of release 0.1.0.
+            Some((1, _)) => Ok(None),
             Some((version, _)) => bail!(
                 "{} has format version {version}, and this release supports only version {INVENTORY_VERSION}",
                 path.display()
