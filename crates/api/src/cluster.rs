@@ -129,13 +129,15 @@ pub enum Condition {
     VolumesReady { volumes: Vec<String> },
     /// The volume is `ready` with its target on `node`.
     VolumeMoved { volume: String, node: String },
+    /// The volume has no planned move: it has either moved, or its move was abandoned.
+    MoveEnded { volume: String },
     /// Each node is `retired`, or `drained` unless `retire` is set.
     NodesDrained { nodes: Vec<String>, retire: bool },
     /// Each node is online and all its replicas are in sync.
     NodesInSync { nodes: Vec<String> },
     /// Each node holds no replica.
     NodesEvacuated { nodes: Vec<String> },
-    /// No planned move is queued or in flight. Completes a rebalance.
+    /// No planned move is queued or in flight. A move that was abandoned counts as finished too.
     #[serde(deserialize_with = "refuse_fields")]
     MovesFinished,
     /// Every volume is `healthy`.

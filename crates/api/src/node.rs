@@ -23,6 +23,9 @@ pub struct Node {
     pub state: NodeState,
     pub cordon_labels: Vec<String>,
     pub drain_labels: Vec<String>,
+    /// The drain labels that ask for retirement. The node catches up once none is left.
+    #[serde(default)]
+    pub retire_labels: Vec<String>,
     pub target_count: u64,
     pub replica_count: u64,
     /// Resync and rebuild bytes received since the process started.

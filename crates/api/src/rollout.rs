@@ -1,17 +1,23 @@
 //! Rollouts. The controller chooses waves, retires them and uncordons them after their catch-up.
-//! The client runs the operator's command for each node in the phase `ready` and reports the result.
+//! One runner holds the rollout's claim, runs the operator's command for each node in the phase `ready`
+//! and reports the result.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::Blocker;
 
+pub const CLAIM_TIMEOUT_RANGE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(3600);
+
 define_string_enum! {
     RolloutState {
         Running = "running",
         /// Starts no further wave and offers no further node.
         Paused = "paused",
-        /// A command failed. Resuming offers that node again.
+        /// A command failed, or a node cannot be restarted safely. Resuming offers that node again.
         Failed = "failed",
         /// All nodes are done and the final rebalance is in progress.
         Rebalancing = "rebalancing",
@@ -28,6 +34,9 @@ define_string_enum! {
         Ready = "ready",
         /// The client has reported `command-started`.
         Executing = "executing",
+        /// The runner that started the command no longer holds the claim, and has reported no result.
+        /// Ends when the node restarts, or with the action `retry` or `skip`.
+        Unresolved = "unresolved",
         /// The command succeeded, and the node's process has not restarted yet.
         Restarting = "restarting",
         CatchingUp = "catching-up",
@@ -51,6 +60,32 @@ pub struct RolloutRequest {
     /// Leaves a node behind, if that is safe, when it is not back this long after its command.
     #[serde(default)]
     pub late_node_timeout_ms: Option<u64>,
+    /// Claims the rollout. With or without it, the request is refused while another runner has the claim.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub runner: Option<ClaimRequest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClaimRequest {
+    /// Chosen at random by each runner process.
+    pub id: String,
+    /// Tells an operator where the runner is.
+    pub description: String,
+    /// The claim expires after this long without a renewal. From 1 s to 1 h.
+    pub timeout_ms: u64,
+}
+
+/// The holder of a rollout's claim.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RolloutRunner {
+    pub id: String,
+    pub description: String,
+    /// The identity that took the claim.
+    pub actor: String,
+    /// `null` until the current leader has taken a renewal.
+    pub renewed_at_ms: Option<u64>,
+    pub expires_in_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -74,6 +109,8 @@ pub struct Rollout {
     /// What the rollout waits for, or why it stopped.
     pub message: Option<String>,
     pub started_at_ms: u64,
+    #[serde(default)]
+    pub runner: Option<RolloutRunner>,
 }
 
 /// `POST /v1/rollouts/{label}/actions`. Answered with the rollout.
@@ -84,16 +121,40 @@ pub enum RolloutAction {
     Resume,
     /// Removes the rollout's label from all its nodes.
     Abort,
-    /// Sent before the command runs. Refused unless the node is still safe to stop.
+    /// Refused once the claim has expired. `runner` is the claim's `id`, here and below.
+    RenewClaim {
+        runner: String,
+    },
+    /// Lets another runner take over at once.
+    ReleaseClaim {
+        runner: String,
+    },
+    /// Sent before the command runs, and renews the claim. Refused unless `runner` holds the claim and the
+    /// node is still safe to stop. Without `runner`, it succeeds once for a node, and only if there is no claim.
     CommandStarted {
         node: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        runner: Option<String>,
     },
     CommandSucceeded {
         node: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        runner: Option<String>,
     },
     CommandFailed {
         node: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        runner: Option<String>,
         message: String,
+    },
+    /// The runner sent `command-started`, and then did not run the command.
+    CommandCancelled {
+        node: String,
+        runner: String,
+    },
+    /// Offers a node again whose command is unresolved, or succeeded without restarting it.
+    Retry {
+        node: String,
     },
     /// Leaves the node behind. Refused if that is not safe.
     Skip {

@@ -19,6 +19,7 @@ const ROLLOUT_PHASES = [
   "catching-up",
   "restarting",
   "executing",
+  "unresolved",
   "ready",
   "draining",
   "pending",

@@ -111,7 +111,7 @@ impl Node {
     }
 
     pub fn is_retiring(&self) -> bool {
-        self.record.is_retire_requested || self.record.is_shutdown_requested
+        self.record.iter_retire_labels().next().is_some() || self.record.is_shutdown_requested
     }
 
     pub fn is_draining(&self) -> bool {

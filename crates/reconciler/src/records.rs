@@ -6,15 +6,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use uuid::Uuid;
-use voldrain_api::{RolloutNodePhase, RolloutState};
 use voldrain_schema::{DecodeError, Schema};
 use voldrain_types::control::{AcceptedSecrets, Endpoint, Hello};
 use voldrain_types::{
     HostId, MembershipVersion, NodeId, ReplicaId, RunId, StoreRevision, VolumeId, VolumeRecord,
 };
+
+pub use crate::retirement::DrainLabel;
+pub use crate::rollout::{RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
 
 /// New fields and kinds of record do not change it. A later release raises it in the records that this
 /// release must not load, because it would ignore their new fields and drop them when it rewrites them.
@@ -76,9 +77,7 @@ pub struct NodeRecord {
     pub nvme_endpoint: Endpoint,
     pub software_version: String,
     pub cordon_labels: BTreeSet<String>,
-    pub drain_labels: BTreeSet<String>,
-    /// A drain asked to retire `run`. Cleared by a restart, or with the last drain label.
-    pub is_retire_requested: bool,
+    pub drain_labels: BTreeMap<String, DrainLabel>,
     /// `run` received SIGTERM.
     pub is_shutdown_requested: bool,
     pub is_evacuating: bool,
@@ -128,29 +127,6 @@ impl StoredVolume {
             unfinished_replicas: Vec::new(),
         }
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RolloutEntry {
-    pub node: NodeId,
-    pub wave: u32,
-    pub phase: RolloutNodePhase,
-    /// The run that was retired. Another run means that the node has restarted.
-    pub retired_run: RunId,
-    pub message: Option<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RolloutRecord {
-    pub id: u64,
-    pub label: String,
-    pub state: RolloutState,
-    pub wave_size: u32,
-    pub wave: u32,
-    pub entries: Vec<RolloutEntry>,
-    pub late_node_timeout: Option<Duration>,
-    pub message: Option<String>,
-    pub started_at_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -107,7 +107,6 @@ impl Reconciler {
             self.log_node_event("node-started", id, message);
         }
         self.update_node(id, |record| {
-            record.is_retire_requested &= !is_new_run;
             record.is_shutdown_requested &= !is_new_run;
             record.apply_hello(hello);
         });

@@ -47,7 +47,7 @@ pub enum DrainCommand {
     Drain {
         #[command(flatten)]
         selection: LabelledNodes,
-        /// Also retire the nodes' replicas, so that the nodes can lose power without a pause
+        /// Also retire the nodes' replicas, so that the nodes can lose power without a pause until the label is removed
         #[arg(long)]
         retire: bool,
         /// Show the plan and change nothing. Exits with 3 if the plan has blockers
@@ -184,13 +184,7 @@ async fn wait_for_drains(
 ) -> Result<Vec<Drain>, ClientError> {
     let condition = Condition::NodesDrained { nodes: request.nodes.clone(), retire: request.retire };
     client.wait_until(&condition, PROGRESS_INTERVAL.min(deadline - Instant::now())).await?;
-    let drains = client.get_drains(&request.nodes).await?;
-    // A node's restart keeps its label and ends its retirement, which must then be requested again.
-    let has_labels = drains.iter().all(|drain| drain.labels.contains(&request.label));
-    if request.retire && has_labels && drains.iter().any(|drain| !drain.retire) {
-        return client.drain(request).await;
-    }
-    Ok(drains)
+    client.get_drains(&request.nodes).await
 }
 
 /// The progress bar, which is hidden unless stderr is a terminal, and one line for each reason that blocks.

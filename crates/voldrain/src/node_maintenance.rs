@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use voldrain_api::{Condition, EvacuateRequest, RebalanceRequest, WaitResult};
+use anyhow::{Result, bail};
+use voldrain_api::{Client, Condition, EvacuateRequest, RebalanceRequest, WaitResult};
 
+use crate::Incomplete;
 use crate::context::{Context, WaitOptions, parse_duration};
 use crate::drain::print_plan;
+use crate::moves::wait_for_rebalance;
+
+const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub enum NodeMaintenanceCommand {
-    /// Even out targets by switchovers alone, copying no data
+    /// Even out targets by switchovers alone, copying no data. Exits with 3 if a planned move did not happen
     #[command(mut_arg("timeout", |timeout| timeout.default_value("1h")))]
     Rebalance {
         /// Show the plan and change nothing
@@ -51,13 +55,21 @@ impl NodeMaintenanceCommand {
                 if dry_run {
                     return print_plan(context, &plan);
                 }
-                wait.wait_until(&client, Condition::MovesFinished, "the moves to finish").await?;
-                context.output.print(&plan, || format!("planned moves: {}", plan.moves.len()))
+                let result = wait_for_rebalance(&client, &wait, &plan.moves).await;
+                context.output.print(&plan, || format!("planned moves: {}", plan.moves.len()))?;
+                result
             }
             Self::Evacuate { nodes, cancel, wait } => {
                 let mut states = client.evacuate(&EvacuateRequest { nodes: nodes.clone(), cancel }).await?;
                 if !cancel {
-                    wait.wait_until(&client, Condition::NodesEvacuated { nodes }, "the evacuation").await?;
+                    let condition = Condition::NodesEvacuated { nodes: nodes.clone() };
+                    tokio::select! {
+                        biased;
+                        result = wait.wait_until(&client, condition, "the evacuation") => result?,
+                        name = wait_for_cancelled_evacuation(&client, &nodes) => {
+                            bail!(Incomplete(format!("the evacuation of {name} was cancelled")))
+                        }
+                    }
                     for node in &mut states {
                         *node = client.get_node(&node.name).await?;
                     }
@@ -75,6 +87,19 @@ impl NodeMaintenanceCommand {
                     .output
                     .print(&WaitResult { satisfied: true, ..WaitResult::default() }, || outcome.to_owned())
             }
+        }
+    }
+}
+
+/// Returns the name of a node that still has replicas and is no longer being evacuated.
+async fn wait_for_cancelled_evacuation(client: &Client, names: &[String]) -> String {
+    loop {
+        tokio::time::sleep(CANCELLATION_POLL_INTERVAL).await;
+        // The wait for the evacuation itself reports an unreachable controller.
+        let nodes = client.list_nodes(&Default::default()).await.unwrap_or_default();
+        let mut cancelled = nodes.into_iter().filter(|node| !node.evacuating && node.replica_count > 0);
+        if let Some(node) = cancelled.find(|node| names.contains(&node.name)) {
+            return node.name;
         }
     }
 }

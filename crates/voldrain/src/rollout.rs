@@ -4,21 +4,26 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use voldrain_api::{Rollout, RolloutAction, RolloutNodePhase, RolloutRequest, RolloutState};
+use voldrain_api::{
+    CLAIM_TIMEOUT_RANGE, Rollout, RolloutAction, RolloutNodePhase, RolloutRequest, RolloutState,
+};
 
 use crate::Incomplete;
 use crate::context::{Context, parse_duration};
-use crate::output::{format_list, format_rows, format_section, print_message};
-use crate::rollout_runner::{RolloutRunner, lock_rollout};
+use crate::output::{format_list, format_rows, format_section};
+use crate::rollout_runner::RolloutRunner;
 use crate::shell_template::ShellTemplate;
 use crate::tables::get_rollout_nodes;
 
 const RUN_HELP: &str = "\
 The command runs under `sh -c`, for all nodes of a wave at once. It must restart the node's daemon,
-and may return before the node is back. It must be safe to repeat: after an interruption it runs
-again for nodes whose result was not recorded.
+and may return before the node is back. A rerun repeats a command that failed. It never repeats one
+whose result is unknown: that node waits for its restart, or for `rollout retry` or `rollout skip`.
 
-Exit codes: 0 complete, 1 a command failed, 3 aborted, timed out, or nodes were left behind.
+A rollout has one runner. A second is refused, and takes over if the first has died.
+
+Exit codes: 0 complete, 1 a command failed or another runner is alive, 3 aborted, interrupted, timed
+out, stopped as unsafe, or nodes were left behind.
 
 Examples:
   voldrain rollout run --label kernel-6.12 --wave-size 10 --exec 'ssh {node} sudo systemctl reboot'
@@ -53,6 +58,9 @@ pub enum RolloutCommand {
         /// Start no further command after this long, and exit with code 3 [default: no limit]
         #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
         timeout: Option<Duration>,
+        /// Another runner may take over after this one has been silent for this long
+        #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_claim_timeout)]
+        claim_timeout: Duration,
         /// [default: all nodes]
         #[arg(value_name = "NODE")]
         nodes: Vec<String>,
@@ -68,6 +76,13 @@ pub enum RolloutCommand {
     Resume(RolloutSelection),
     /// End a rollout and remove its label from all nodes
     Abort(RolloutSelection),
+    /// Run a node's command again, after its runner was lost. Check first that it is not still running
+    #[command(after_help = "Example:\n  voldrain rollout retry --label kernel-6.12 node-7")]
+    Retry {
+        #[command(flatten)]
+        selection: RolloutSelection,
+        node: String,
+    },
     /// Leave a node behind. Exits with 3 if that is not safe
     Skip {
         #[command(flatten)]
@@ -80,19 +95,13 @@ impl RolloutCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.create_client()?;
         let (selection, action) = match self {
-            Self::Run { label, wave_size, exec, late_node_timeout, timeout, nodes } => {
-                let _lock = lock_rollout(&client, &label).await?;
+            Self::Run { label, wave_size, exec, late_node_timeout, timeout, claim_timeout, nodes } => {
                 let late_node_timeout_ms = late_node_timeout.map(|timeout| timeout.as_millis() as u64);
-                let rollout = client
-                    .start_rollout(&RolloutRequest { label, wave_size, nodes, late_node_timeout_ms })
-                    .await?;
-                if rollout.state == RolloutState::Completed {
-                    print_message(
-                        "this rollout was already completed and nothing is restarted; another pass needs a new label",
-                    );
-                }
-                let mut runner = RolloutRunner::new(client, ShellTemplate::new(&exec), rollout);
-                let result = runner.run_until_stopped(timeout).await;
+                let request = RolloutRequest { label, wave_size, nodes, late_node_timeout_ms, runner: None };
+                let template = ShellTemplate::new(&exec);
+                let mut runner =
+                    RolloutRunner::claim_rollout(client, template, request, claim_timeout, timeout).await?;
+                let result = runner.run_until_stopped().await;
                 print_rollout(context, runner.get_rollout())?;
                 return result.and_then(|()| check_completion(runner.get_rollout()));
             }
@@ -103,10 +112,16 @@ impl RolloutCommand {
             Self::Pause(selection) => (selection, RolloutAction::Pause),
             Self::Resume(selection) => (selection, RolloutAction::Resume),
             Self::Abort(selection) => (selection, RolloutAction::Abort),
+            Self::Retry { selection, node } => (selection, RolloutAction::Retry { node }),
             Self::Skip { selection, node } => (selection, RolloutAction::Skip { node }),
         };
         context.output.print_row(&client.update_rollout(&selection.label, &action).await?)
     }
+}
+
+fn parse_claim_timeout(text: &str) -> Result<Duration, String> {
+    let timeout = parse_duration(text).ok().filter(|timeout| CLAIM_TIMEOUT_RANGE.contains(timeout));
+    timeout.ok_or_else(|| "expected a duration from 1s to 1h".to_owned())
 }
 
 fn print_rollout(context: &Context, rollout: &Rollout) -> Result<()> {
@@ -130,6 +145,12 @@ fn check_completion(rollout: &Rollout) -> Result<()> {
                 ))
             );
             Ok(())
+        }
+        RolloutState::Failed if get_rollout_nodes(rollout, RolloutNodePhase::Failed).next().is_none() => {
+            bail!(Incomplete(format!(
+                "rollout {label} stopped: {}; run it again to resume it",
+                format_list(&rollout.message)
+            )))
         }
         RolloutState::Failed => bail!(
             "rollout {label} stopped because the command failed for {}: fix the cause and run it again to resume",

@@ -1,22 +1,24 @@
 //! Runs the operator's command for the nodes that the controller offers.
 //!
-//! A command starts only directly after the controller has accepted `CommandStarted`, which checks
-//! that the node is still safe to stop. The runner never abandons a running command, and it repeats
-//! each result until the controller has recorded it.
+//! A command starts only directly after the controller has committed `CommandStarted`, which checks
+//! that this runner holds the claim and that the node is still safe to stop. A runner that has lost its
+//! claim starts nothing more. It still waits for its running commands, and repeats each result until the
+//! controller has recorded it.
 
-use std::collections::{HashSet, VecDeque};
-use std::hash::{DefaultHasher, Hash, Hasher};
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use humantime::format_duration;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
-use voldrain_api::{Client, ClientError, ErrorKind, Rollout, RolloutAction, RolloutNodePhase, RolloutState};
+use voldrain_api::{
+    Client, ClientError, ErrorKind, Rollout, RolloutAction, RolloutNodePhase, RolloutRequest, RolloutState,
+};
 
 use crate::Incomplete;
 use crate::output::{print_blockers, print_message};
+use crate::rollout_claim::{Claim, read_boot_time, wait_for_former_runner};
 use crate::shell_template::ShellTemplate;
 use crate::tables::get_rollout_nodes;
 
@@ -25,52 +27,72 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const CONTROLLER_OUTAGE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// How long a rollout makes no progress before the runner prints what it waits for.
 const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// If the release takes longer, the claim is left to expire.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Excludes other runners of the rollout on this machine, until the result is dropped. The lock is the
-/// name of an abstract socket, which leaves no file behind.
-pub async fn lock_rollout(client: &Client, label: &str) -> Result<UnixDatagram> {
-    let mut hasher = DefaultHasher::new();
-    (client.get_cluster().await?.cluster_id, label).hash(&mut hasher);
-    let name = format!("voldrain-rollout-{:016x}", hasher.finish());
-    match UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&name)?) {
-        Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
-            bail!("another `rollout run` with label {label} is running on this machine")
-        }
-        result => result.with_context(|| format!("cannot bind the socket @{name}")),
-    }
+/// Whether the rollout's current state does not allow the request.
+fn is_refusal(error: &ClientError) -> bool {
+    matches!(error.get_kind(), Some(ErrorKind::Conflict | ErrorKind::Unsafe))
 }
 
 pub struct RolloutRunner {
     client: Client,
     template: ShellTemplate,
     rollout: Rollout,
+    claim: Claim,
+    start_time: Instant,
+    /// No command starts this long after `start_time`.
+    timeout: Option<Duration>,
     commands: JoinSet<(String, RolloutAction)>,
     unreported_results: VecDeque<(String, RolloutAction)>,
     /// Nodes with a command that is running or whose result is not recorded yet.
-    busy_nodes: HashSet<String>,
-    /// Nodes for which this runner sent `CommandStarted` and may have missed the answer.
-    claimed_nodes: HashSet<String>,
+    busy_nodes: BTreeSet<String>,
+    /// Nodes for which this runner has sent `CommandStarted` and has not run the command.
+    announced_nodes: BTreeSet<String>,
     last_report_time: Instant,
 }
 
 impl RolloutRunner {
-    pub fn new(client: Client, template: ShellTemplate, rollout: Rollout) -> Self {
+    /// Starts or resumes the rollout of `request` as its only runner.
+    pub async fn claim_rollout(
+        client: Client,
+        template: ShellTemplate,
+        request: RolloutRequest,
+        claim_timeout: Duration,
+        timeout: Option<Duration>,
+    ) -> Result<Self> {
+        let start_time = Instant::now();
+        wait_for_former_runner(&client, &request.label, timeout).await?;
+        let claim = Claim::new(claim_timeout);
+        let rollout =
+            client.start_rollout(&RolloutRequest { runner: Some(claim.build_request()), ..request }).await?;
+        if rollout.state == RolloutState::Completed {
+            print_message(
+                "this rollout was already completed and nothing is restarted; another pass needs a new label",
+            );
+        }
         let done_count = get_rollout_nodes(&rollout, RolloutNodePhase::Done).count();
         print_message(format!(
             "rollout {}: {done_count} of {} nodes are done",
             rollout.label,
             rollout.nodes.len()
         ));
-        Self {
+        if get_rollout_nodes(&rollout, RolloutNodePhase::Unresolved).next().is_some() {
+            rollout.message.iter().for_each(print_message);
+        }
+        Ok(Self {
             client,
             template,
-            claimed_nodes: HashSet::new(),
             rollout,
+            claim,
+            start_time,
+            timeout,
             commands: JoinSet::new(),
             unreported_results: VecDeque::new(),
-            busy_nodes: HashSet::new(),
+            busy_nodes: BTreeSet::new(),
+            announced_nodes: BTreeSet::new(),
             last_report_time: Instant::now(),
-        }
+        })
     }
 
     pub fn get_rollout(&self) -> &Rollout {
@@ -78,38 +100,63 @@ impl RolloutRunner {
     }
 
     /// Returns `Ok` once the rollout is completed, failed or aborted.
-    pub async fn run_until_stopped(&mut self, timeout: Option<Duration>) -> Result<()> {
-        let result = self.poll_until_stopped(timeout).await;
-        while self.commands.join_next().await.is_some() {}
+    pub async fn run_until_stopped(&mut self) -> Result<()> {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let run = async {
+            let result = self.poll_until_stopped().await;
+            while self.commands.join_next().await.is_some() {}
+            result
+        };
+        // The signal may have ended an `ssh` whose remote command goes on, so no outcome is reported.
+        let result = tokio::select! {
+            biased;
+            _ = futures::future::select(Box::pin(terminate.recv()), Box::pin(interrupt.recv())) => {
+                Err(Incomplete("interrupted; run the rollout again to resume it".to_owned()).into())
+            }
+            result = run => result,
+        };
+        let release = async {
+            self.cancel_announced_starts().await?;
+            self.send_action(&RolloutAction::ReleaseClaim { runner: self.claim.get_id() }).await
+        };
+        if !matches!(tokio::time::timeout(RELEASE_TIMEOUT, release).await, Ok(Ok(None))) {
+            print_message(
+                "the claim on the rollout was not released, so another runner waits until it expires",
+            );
+        }
         result
     }
 
-    async fn poll_until_stopped(&mut self, timeout: Option<Duration>) -> Result<()> {
-        let start = Instant::now();
+    async fn poll_until_stopped(&mut self) -> Result<()> {
         let mut outage_start = None;
         loop {
-            let expired_timeout = timeout.filter(|timeout| start.elapsed() >= *timeout);
-            match self.synchronize_rollout(expired_timeout.is_none()).await {
+            match self.synchronize_rollout().await {
                 Ok(()) => outage_start = None,
                 Err(error) if error.is_transient() || error.get_kind() == Some(ErrorKind::Timeout) => {
                     let outage_start = outage_start.get_or_insert_with(|| {
                         print_message(format!("{error}; retrying"));
                         Instant::now()
                     });
-                    if outage_start.elapsed() >= CONTROLLER_OUTAGE_TIMEOUT || expired_timeout.is_some() {
+                    if outage_start.elapsed() >= CONTROLLER_OUTAGE_TIMEOUT
+                        || self.get_expired_timeout().is_some()
+                    {
                         bail!(Incomplete(format!("{error}; run the rollout again to resume it")));
                     }
                 }
                 Err(error) => return Err(error.into()),
             }
             if self.busy_nodes.is_empty() {
+                if let Some(cause) = self.claim.get_loss_cause() {
+                    bail!(Incomplete(format!("{cause}; this runner starts no further command")));
+                }
                 if matches!(
                     self.rollout.state,
                     RolloutState::Completed | RolloutState::Failed | RolloutState::Aborted
                 ) {
                     return Ok(());
                 }
-                if let Some(timeout) = expired_timeout.map(format_duration) {
+                if let Some(timeout) = self.get_expired_timeout().map(format_duration) {
                     bail!(Incomplete(format!(
                         "the rollout is not complete after {timeout}; run it again to resume it"
                     )));
@@ -122,7 +169,22 @@ impl RolloutRunner {
         }
     }
 
-    async fn synchronize_rollout(&mut self, may_start_commands: bool) -> Result<(), ClientError> {
+    fn get_expired_timeout(&self) -> Option<Duration> {
+        self.timeout.filter(|timeout| self.start_time.elapsed() >= *timeout)
+    }
+
+    fn may_start_commands(&self) -> bool {
+        self.claim.get_loss_cause().is_none()
+            && self.get_expired_timeout().is_none()
+            && self.rollout.state == RolloutState::Running
+    }
+
+    async fn synchronize_rollout(&mut self) -> Result<(), ClientError> {
+        if self.claim.is_renewal_due() {
+            let refusal =
+                self.send_action(&RolloutAction::RenewClaim { runner: self.claim.get_id() }).await?;
+            self.claim.record_renewal(refusal);
+        }
         while let Some((node, action)) = self.unreported_results.front().cloned() {
             if let Some(refusal) = self.send_action(&action).await? {
                 print_message(format!("{node}: the command's result was not recorded: {refusal}"));
@@ -130,27 +192,54 @@ impl RolloutRunner {
             self.unreported_results.pop_front();
             self.busy_nodes.remove(&node);
         }
+        self.cancel_announced_starts().await?;
         let rollout = self.client.get_rollout(&self.rollout.label).await?;
         self.update_rollout(rollout);
-        if !may_start_commands || self.rollout.state != RolloutState::Running {
-            return Ok(());
-        }
-        let unconfirmed_nodes = get_rollout_nodes(&self.rollout, RolloutNodePhase::Executing)
-            .filter(|node| self.claimed_nodes.contains(*node));
         let offered_nodes: Vec<String> = get_rollout_nodes(&self.rollout, RolloutNodePhase::Ready)
-            .chain(unconfirmed_nodes)
             .filter(|node| !self.busy_nodes.contains(*node))
             .map(str::to_owned)
             .collect();
         for node in offered_nodes {
-            self.claimed_nodes.insert(node.clone());
-            match self.send_action(&RolloutAction::CommandStarted { node: node.clone() }).await? {
-                None => self.start_command(node),
-                Some(refusal) if self.is_stall_report_due() => {
-                    print_message(format!("{node}: waiting: {refusal}"))
-                }
-                Some(_) => {}
+            if self.may_start_commands() {
+                self.request_start(node).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Runs the command for `node` if the controller commits its start.
+    async fn request_start(&mut self, node: String) -> Result<(), ClientError> {
+        self.announced_nodes.insert(node.clone());
+        let sent_at = read_boot_time();
+        let action = RolloutAction::CommandStarted { node: node.clone(), runner: Some(self.claim.get_id()) };
+        match self.client.update_rollout(&self.rollout.label, &action).await {
+            Ok(rollout) => {
+                // Nothing that can block, such as printing, comes between this check and the spawn.
+                if self.claim.is_certainly_held(sent_at) {
+                    self.start_command(node);
+                } else {
+                    print_message(format!(
+                        "{node}: not started: the answer took over half of the claim timeout"
+                    ));
+                }
+                self.update_rollout(rollout);
+            }
+            Err(refusal) if is_refusal(&refusal) => {
+                if self.is_stall_report_due() {
+                    print_message(format!("{node}: waiting: {refusal}"));
+                }
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Takes back the starts that may be committed although their commands never ran: the answer was lost,
+    /// or came too late. The controller then offers those nodes again.
+    async fn cancel_announced_starts(&mut self) -> Result<(), ClientError> {
+        while let Some(node) = self.announced_nodes.first().cloned() {
+            self.send_action(&RolloutAction::CommandCancelled { node, runner: self.claim.get_id() }).await?;
+            self.announced_nodes.pop_first();
         }
         Ok(())
     }
@@ -159,29 +248,28 @@ impl RolloutRunner {
     async fn send_action(&mut self, action: &RolloutAction) -> Result<Option<ClientError>, ClientError> {
         match self.client.update_rollout(&self.rollout.label, action).await {
             Ok(rollout) => self.update_rollout(rollout),
-            Err(error) if matches!(error.get_kind(), Some(ErrorKind::Conflict | ErrorKind::Unsafe)) => {
-                return Ok(Some(error));
-            }
+            Err(error) if is_refusal(&error) => return Ok(Some(error)),
             Err(error) => return Err(error),
         }
         Ok(None)
     }
 
     fn start_command(&mut self, node: String) {
-        self.claimed_nodes.remove(&node);
+        self.announced_nodes.remove(&node);
         self.busy_nodes.insert(node.clone());
         let mut command = self.template.build_command(&node);
         // stdout is reserved for the result of `rollout run`.
         let child = command.stdout(std::io::stderr()).spawn();
+        let runner = Some(self.claim.get_id());
         self.commands.spawn(async move {
             let message = match async { child?.wait().await }.await {
                 Ok(status) if status.success() => {
-                    return (node.clone(), RolloutAction::CommandSucceeded { node });
+                    return (node.clone(), RolloutAction::CommandSucceeded { node, runner });
                 }
                 Ok(status) => format!("the command ended with {status}"),
                 Err(error) => format!("cannot run sh: {error}"),
             };
-            (node.clone(), RolloutAction::CommandFailed { node, message })
+            (node.clone(), RolloutAction::CommandFailed { node, runner, message })
         });
     }
 

@@ -127,6 +127,7 @@ define_table!(Rollout, |rollout| {
     "WAVE" => rollout.wave,
     "DONE" => format!("{}/{}", get_rollout_nodes(rollout, RolloutNodePhase::Done).count(), rollout.nodes.len()),
     "STARTED" => format_time(rollout.started_at_ms),
+    "RUNNER" => format_list(rollout.runner.as_ref().map(|runner| &runner.description)),
     "MESSAGE" => format_list(&rollout.message),
 });
 

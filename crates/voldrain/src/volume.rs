@@ -9,6 +9,7 @@ use voldrain_api::{
 
 use crate::context::{Context, WaitOptions, parse_size};
 use crate::manifest::read_manifest;
+use crate::moves::wait_for_move;
 use crate::output::{format_list, format_rows, print_message};
 use crate::verify::verify_volumes;
 
@@ -183,9 +184,7 @@ impl VolumeCommand {
             }
             Self::Move { volume, to, wait } => {
                 client.move_volume(&volume, &MoveRequest { to: to.clone() }).await?;
-                let goal = format!("volume {volume} to move to {to}");
-                wait.wait_until(client, Condition::VolumeMoved { volume: volume.clone(), node: to }, &goal)
-                    .await?;
+                wait_for_move(client, &wait, &volume, &to).await?;
                 context.output.print_row(&client.get_volume(&volume).await?)
             }
             Self::Apply { file, dry_run, wait } => apply_manifest(context, client, file, dry_run, wait).await,

@@ -21,10 +21,14 @@ const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(240);
 pub async fn run_rollout(fixture: &Fixture, nodes: &[String], signal: Signal, identifier: u32) -> Result<()> {
     let (api, label) = (&fixture.api, format!("rollout-{identifier}"));
     report::log(format!("start {label}"));
-    api.post("/v1/rollouts", json!({"label": label, "wave_size": 2, "nodes": nodes})).await?;
+    // The claim outlasts the rollout, so it needs no renewal.
+    let runner = json!({"id": label, "description": "audit", "timeout_ms": 2000 * ROLLOUT_TIMEOUT.as_secs()});
+    api.post("/v1/rollouts", json!({"label": label, "wave_size": 2, "nodes": nodes, "runner": runner}))
+        .await?;
     let (path, deadline) = (format!("/v1/rollouts/{label}"), Instant::now() + ROLLOUT_TIMEOUT);
     let send_action = async |action: &str, node: &str| {
-        api.send(&format!("{path}/actions"), Some(&json!({"action": action, "node": node}))).await
+        api.send(&format!("{path}/actions"), Some(&json!({"action": action, "node": node, "runner": label})))
+            .await
     };
     loop {
         let rollout = api.get(&path).await?;

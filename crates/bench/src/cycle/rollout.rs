@@ -74,6 +74,7 @@ impl Run<'_> {
                 wave_size,
                 nodes,
                 late_node_timeout_ms: None,
+                runner: None,
             })
             .await?;
         let mut deadline = Instant::now() + STEP_TIMEOUT;
@@ -98,13 +99,15 @@ impl Run<'_> {
             log_progress(format_args!("wave {}: restarting {}", rollout.wave, wave.join(", ")));
             self.sample_counts().await?;
             for node in wave.iter().cloned() {
-                client.update_rollout(&label, &RolloutAction::CommandStarted { node }).await?;
+                client.update_rollout(&label, &RolloutAction::CommandStarted { node, runner: None }).await?;
             }
             let active_outage = testbed.begin_outage(&wave, Outage::Stop, restart).await?;
             sleep(self.args.away).await;
             testbed.end_outage(active_outage, restart).await?;
             for node in wave {
-                client.update_rollout(&label, &RolloutAction::CommandSucceeded { node }).await?;
+                client
+                    .update_rollout(&label, &RolloutAction::CommandSucceeded { node, runner: None })
+                    .await?;
             }
             deadline = Instant::now() + STEP_TIMEOUT;
         }

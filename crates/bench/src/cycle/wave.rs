@@ -103,9 +103,9 @@ impl Run<'_> {
         )
         .await?;
         let start_time = Instant::now();
+        testbed.client.uncordon(&LabelRequest { nodes: nodes.to_vec(), label }).await?;
         testbed.wait_until(Condition::NodesInSync { nodes: absent_nodes }).await?;
         report.catch_up_s = start_time.elapsed().as_secs_f64();
-        testbed.client.uncordon(&LabelRequest { nodes: nodes.to_vec(), label }).await?;
         report.counts = self.sample_settled_counts().await?.get_increase_since(initial_counts);
         Ok(report)
     }

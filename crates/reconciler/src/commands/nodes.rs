@@ -1,5 +1,7 @@
 //! Commands on nodes: labels, evacuation and removal.
 
+use std::collections::BTreeSet;
+
 use voldrain_api::limits::check_limit;
 use voldrain_api::{self as api, ApiError, ErrorKind, limits};
 use voldrain_types::{NodeId, Role};
@@ -22,8 +24,8 @@ impl Reconciler {
         validate_label(label)?;
         let ids = self.find_nodes(names)?;
         for record in ids.iter().map(|id| &self.nodes[id].record) {
-            let other_count =
-                record.cordon_labels.union(&record.drain_labels).filter(|other| *other != label).count();
+            let labels = BTreeSet::from_iter(record.cordon_labels.iter().chain(record.drain_labels.keys()));
+            let other_count = labels.into_iter().filter(|other| *other != label).count();
             check_limit(
                 &format!("the number of labels on node {}", record.name),
                 other_count + 1,
@@ -67,8 +69,7 @@ impl Reconciler {
 
     pub(crate) fn add_drain_label(&mut self, actor: &str, id: NodeId, label: &str, should_retire: bool) {
         let is_changed = self.update_node(id, |record| {
-            record.drain_labels.insert(label.to_owned());
-            record.is_retire_requested |= should_retire;
+            record.drain_labels.entry(label.to_owned()).or_default().is_retiring |= should_retire;
         });
         if is_changed {
             let action = if should_retire { "draining and retiring" } else { "draining" };
@@ -93,8 +94,6 @@ impl Reconciler {
         let is_changed = self.update_node(id, |record| {
             record.cordon_labels.remove(label);
             record.drain_labels.remove(label);
-            // The owner of any remaining drain label may have seen the node retired.
-            record.is_retire_requested &= !record.drain_labels.is_empty();
         });
         if is_changed {
             self.log_event("uncordon", Some(actor), Some(id), None, format!("removed label {label}"));

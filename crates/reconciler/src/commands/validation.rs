@@ -33,7 +33,12 @@ pub(crate) fn validate_name(subject: &str, name: &str) -> Result<(), ApiError> {
 }
 
 pub(crate) fn validate_label(label: &str) -> Result<(), ApiError> {
-    validate_text("label", label, limits::MAX_LABEL_BYTES)
+    validate_label_text("label", label)
+}
+
+/// Checks free text under the limits of a label.
+pub(crate) fn validate_label_text(subject: &str, text: &str) -> Result<(), ApiError> {
+    validate_text(subject, text, limits::MAX_LABEL_BYTES)
 }
 
 pub(crate) fn validate_host_nqn(nqn: &str) -> Result<(), ApiError> {

@@ -7,7 +7,7 @@ mod destinations;
 mod planning;
 mod switchover;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -65,6 +65,15 @@ pub(crate) struct MoveQueues {
     wave_started_at: Timestamp,
     pub wave_deadline: Timestamp,
     is_replan_needed: bool,
+    /// Why each volume's latest `move` or `rebalance` was abandoned, until it gets another move or epoch.
+    abandonments: BTreeMap<VolumeId, String>,
+    pub abandoned_count: u64,
+}
+
+impl MoveQueues {
+    pub fn find_abandonment(&self, id: VolumeId) -> Option<&str> {
+        self.abandonments.get(&id).map(String::as_str)
+    }
 }
 
 impl Reconciler {
@@ -110,12 +119,18 @@ impl Reconciler {
                 .is_some_and(|member| self.can_host_target(volume, member));
         let is_reached =
             planned.reason == MoveReason::HostPath && self.count_connected_hosts(volume, planned.source) > 0;
-        if !self.is_movable(volume)
-            || !(has_paths || awaits_paths)
-            || is_reached
-            || (is_drain && !self.nodes[&planned.source].is_draining())
-        {
+        if is_reached || (is_drain && !self.nodes[&planned.source].is_draining()) {
             return self.cancel_move(id);
+        }
+        if !self.is_movable(volume) || !(has_paths || awaits_paths) {
+            return match planned.reason {
+                // These are planned again by themselves.
+                MoveReason::Drain | MoveReason::HostPath => self.cancel_move(id),
+                _ if self.is_movable(volume) => {
+                    self.abandon_move(id, destination, "the destination is no longer eligible")
+                }
+                _ => self.abandon_move(id, destination, "the volume stopped serving"),
+            };
         }
         if planned.stage == MoveStage::Scheduled {
             return if self.now < deadline { self.set_timer(id, deadline) } else { self.prepare_move(id) };
@@ -138,14 +153,21 @@ impl Reconciler {
             self.enqueue_move(id);
         } else if is_exhausted {
             volume.failed_preparation_count = 0;
-            self.cancel_move(id);
-            let message = "the destination or a host did not prepare in time".to_owned();
-            self.log_event("move-abandoned", None, Some(destination), Some(id), message);
+            self.abandon_move(id, destination, "the destination or a host did not prepare in time");
         } else if is_drain && destinations.len() > 1 {
             self.cancel_move(id);
         } else {
             self.set_timer(id, next_deadline);
         }
+    }
+
+    /// Ends a move that has not reached `destination`, and keeps `cause` for the client that waits for it.
+    pub(crate) fn abandon_move(&mut self, id: VolumeId, destination: NodeId, cause: &str) {
+        self.cancel_move(id);
+        let message = format!("the move to {} was abandoned: {cause}", self.get_node_name(destination));
+        self.moves.abandonments.insert(id, message);
+        self.moves.abandoned_count += 1;
+        self.log_event("move-abandoned", None, Some(destination), Some(id), cause.to_owned());
     }
 
     /// Moves a target that none of its hosts reaches to a replica that they do reach.
@@ -200,6 +222,7 @@ impl Reconciler {
     /// Ends the volume's move, whether it is complete or not.
     pub(crate) fn cancel_move(&mut self, id: VolumeId) {
         self.moves.unplanned.remove(&id);
+        self.moves.abandonments.remove(&id);
         let Some(planned) = self.get_volume_mut(id).planned_move.take() else { return };
         if planned.stage != MoveStage::Switching {
             self.adjust_projections(planned.destination, planned.source, planned.load_iops);

@@ -88,7 +88,7 @@ impl Reconciler {
 
     fn describe_drain_cause(&self, node: NodeId) -> String {
         let record = &self.nodes[&node].record;
-        match Vec::from_iter(record.drain_labels.iter().map(String::as_str)).join(", ") {
+        match Vec::from_iter(record.drain_labels.keys().map(String::as_str)).join(", ") {
             labels if !labels.is_empty() => format!("drain with label {labels}"),
             _ if record.is_shutdown_requested => "shutdown".to_owned(),
             _ => "evacuation".to_owned(),

@@ -1,20 +1,25 @@
-//! The commands that start, pause, resume and abort a rollout, and that report a node's command.
+//! The commands that start, claim, pause, resume and abort a rollout, and that report a node's command.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use voldrain_api::{
-    self as api, ApiError, ErrorKind, NodeState, RolloutAction, RolloutNodePhase as Phase, RolloutState,
-};
-use voldrain_types::RunId;
+use voldrain_api::{self as api, ApiError, ErrorKind, RolloutAction, RolloutState};
+use voldrain_types::NodeId;
 
-use super::{ACTOR, RolloutProgress, is_finished, reject_action};
+use super::{ACTOR, RolloutEntry, RolloutProgress, RolloutRecord, RolloutStep, RunnerClaim, reject_action};
 use crate::commands::{Accepted, PendingReply, reject_argument};
 use crate::commit::Priority;
-use crate::{Reconciler, RecordKey, RolloutEntry, RolloutRecord};
+use crate::{Reconciler, RecordKey};
 
 const MAX_ROLLOUT_COUNT: usize = 16;
 const MAX_MESSAGE_BYTES: usize = 512;
+
+enum CommandOutcome {
+    Succeeded,
+    Failed(String),
+    /// The runner never ran the command.
+    Cancelled,
+}
 
 impl Reconciler {
     fn accept_rollout(&mut self, rollout: RolloutRecord) -> Result<Accepted, ApiError> {
@@ -45,37 +50,38 @@ impl Reconciler {
             ));
         }
         let late_node_timeout = request.late_node_timeout_ms.map(Duration::from_millis);
+        let claim = request.runner.map(|runner| RunnerClaim::from_request(actor, runner)).transpose()?;
+        let label = request.label;
         if let Some(mut rollout) = self.find_active_rollout().cloned() {
-            if rollout.label != request.label {
-                return reject_action(
-                    ErrorKind::Conflict,
-                    format!("rollout {} is unfinished; resume or abort it first", rollout.label),
-                );
-            }
+            self.check_resumable(&rollout, &label, if request.nodes.is_empty() { &[] } else { &nodes })?;
+            self.take_claim(&mut rollout, claim)?;
             rollout.late_node_timeout = late_node_timeout;
-            // The client that ran these commands is gone. A node that went down needs none again.
-            for entry in rollout.entries.iter_mut().filter(|entry| entry.phase == Phase::Executing) {
-                let is_untouched = self.nodes.get(&entry.node).is_some_and(|node| {
-                    node.is_reachable()
-                        && node.record.run == entry.retired_run
-                        && !node.record.is_shutdown_requested
-                });
-                entry.phase = if is_untouched { Phase::Draining } else { Phase::Restarting };
-            }
             self.resume_rollout(actor, &mut rollout);
             return self.accept_rollout(rollout);
         }
         // No command restarts a node a second time under the same label.
         let completed = (self.rollouts.values())
-            .filter(|rollout| rollout.label == request.label && rollout.state == RolloutState::Completed);
+            .filter(|rollout| rollout.label == label && rollout.state == RolloutState::Completed);
         if let Some(latest) = completed.clone().next_back() {
+            let earlier_entries = completed
+                .clone()
+                .filter(|rollout| rollout.id != latest.id)
+                .flat_map(|rollout| &rollout.entries);
+            let skipped = earlier_entries
+                .filter(|entry| entry.step == RolloutStep::Skipped && nodes.contains(&entry.node));
+            let skipped_names = self.abbreviate_node_names(skipped.map(|entry| entry.node));
             let covered_nodes =
                 BTreeSet::from_iter(completed.flat_map(|rollout| &rollout.entries).map(|entry| entry.node));
             nodes.retain(|node| !covered_nodes.contains(node));
-            if nodes.is_empty() {
+            if nodes.is_empty() && !skipped_names.is_empty() {
+                let message = format!(
+                    "rollout {label} is completed, but left behind {skipped_names}; use another label"
+                );
+                return reject_action(ErrorKind::Unsafe, message);
+            } else if nodes.is_empty() {
                 return self.accept_rollout(latest.clone());
             } else if request.nodes.is_empty() {
-                let (label, names) = (&request.label, self.abbreviate_node_names(nodes.into_iter()));
+                let names = self.abbreviate_node_names(nodes.into_iter());
                 let message = format!(
                     "rollout {label} is completed, and did not include {names}; name the nodes to add, or use another label"
                 );
@@ -92,23 +98,17 @@ impl Reconciler {
             nodes.iter().map(move |&node| RolloutEntry {
                 node,
                 wave,
-                phase: Phase::Pending,
-                retired_run: RunId(0),
+                step: RolloutStep::Pending,
                 message: None,
             })
         });
         self.cluster.last_rollout += 1;
         self.rollout_progress = RolloutProgress::default();
-        self.log_event(
-            "rollout",
-            Some(actor),
-            None,
-            None,
-            format!("rollout {} started with {} waves", request.label, waves.len()),
-        );
-        self.accept_rollout(RolloutRecord {
+        let message = format!("rollout {label} started with {} waves", waves.len());
+        self.log_event("rollout", Some(actor), None, None, message);
+        let mut rollout = RolloutRecord {
             id: self.cluster.last_rollout,
-            label: request.label,
+            label,
             state: RolloutState::Running,
             wave_size: request.wave_size,
             wave: 0,
@@ -116,17 +116,76 @@ impl Reconciler {
             late_node_timeout,
             message: None,
             started_at_ms: self.get_unix_time_ms(),
-        })
+            claim: None,
+        };
+        self.take_claim(&mut rollout, claim)?;
+        self.accept_rollout(rollout)
+    }
+
+    /// Refuses a request that the unfinished `rollout` would complete without having fulfilled it.
+    fn check_resumable(
+        &self,
+        rollout: &RolloutRecord,
+        label: &str,
+        named_nodes: &[NodeId],
+    ) -> Result<(), ApiError> {
+        let entries = self
+            .rollouts
+            .values()
+            .filter(|other| other.label == label && other.state != RolloutState::Aborted);
+        let covered_nodes =
+            BTreeSet::from_iter(entries.flat_map(|other| &other.entries).map(|entry| entry.node));
+        let names = self
+            .abbreviate_node_names(named_nodes.iter().copied().filter(|node| !covered_nodes.contains(node)));
+        let message = if rollout.label != label {
+            format!("rollout {} is unfinished; resume or abort it first", rollout.label)
+        } else if !names.is_empty() {
+            format!(
+                "rollout {label} is unfinished, and does not include {names}; finish it first, and then name them"
+            )
+        } else {
+            return Ok(());
+        };
+        reject_action(ErrorKind::Conflict, message)
+    }
+
+    /// Gives the rollout to the runner of `claim`, unless another runner holds it.
+    fn take_claim(
+        &mut self,
+        rollout: &mut RolloutRecord,
+        claim: Option<RunnerClaim>,
+    ) -> Result<(), ApiError> {
+        match (&rollout.claim, &claim) {
+            (Some(_), _) => rollout.check_runner(claim.as_ref().map(|claim| claim.runner_id.as_str()))?,
+            (None, Some(claim)) => {
+                let message = format!("{} claimed rollout {}", claim.description, rollout.label);
+                self.log_event("rollout", Some(&claim.actor), None, None, message);
+            }
+            (None, None) => {}
+        }
+        rollout.claim = claim;
+        self.renew_claim();
+        Ok(())
+    }
+
+    fn renew_claim(&mut self) {
+        let unix_time_ms = self.get_unix_time_ms();
+        self.rollout_progress.claim_timer.record_renewal(self.now, unix_time_ms);
+    }
+
+    /// Makes `entry` retire again, after which its command is offered.
+    fn offer_again(&mut self, label: &str, entry: &mut RolloutEntry) {
+        entry.step = RolloutStep::Draining;
+        entry.message = None;
+        if self.nodes.contains_key(&entry.node) {
+            self.add_drain_label(ACTOR, entry.node, label, true);
+        }
     }
 
     fn resume_rollout(&mut self, actor: &str, rollout: &mut RolloutRecord) {
-        for entry in
-            rollout.entries.iter_mut().filter(|entry| matches!(entry.phase, Phase::Failed | Phase::Draining))
-        {
-            entry.phase = Phase::Draining;
-            entry.message = None;
-            if self.nodes.contains_key(&entry.node) {
-                self.add_drain_label(ACTOR, entry.node, &rollout.label, true);
+        for entry in &mut rollout.entries {
+            if matches!(entry.step, RolloutStep::Failed { .. } | RolloutStep::Draining) {
+                self.offer_again(&rollout.label, entry);
             }
         }
         if matches!(rollout.state, RolloutState::Paused | RolloutState::Failed) {
@@ -142,8 +201,9 @@ impl Reconciler {
     ) -> Result<Accepted, ApiError> {
         let mut rollout = self.find_rollout(&label)?.clone();
         match action {
-            RolloutAction::Abort if is_finished(&rollout) => {}
-            _ if is_finished(&rollout) => {
+            RolloutAction::Abort | RolloutAction::RenewClaim { .. } | RolloutAction::ReleaseClaim { .. }
+                if rollout.is_finished() => {}
+            _ if rollout.is_finished() => {
                 return reject_action(ErrorKind::Conflict, format!("rollout {label} is {}", rollout.state));
             }
             RolloutAction::Pause if rollout.state != RolloutState::Running => {}
@@ -159,62 +219,153 @@ impl Reconciler {
                 }
                 self.set_rollout_state(Some(actor), &mut rollout, RolloutState::Aborted, None);
             }
-            RolloutAction::CommandStarted { ref node }
-            | RolloutAction::CommandSucceeded { ref node }
-            | RolloutAction::CommandFailed { ref node, .. }
-            | RolloutAction::Skip { ref node } => {
-                let id = self.find_node(node)?;
-                let Some(index) = rollout.entries.iter().position(|entry| entry.node == id) else {
-                    return reject_action(
-                        ErrorKind::NotFound,
-                        format!("node {node} is not part of rollout {label}"),
-                    );
-                };
-                self.apply_node_action(actor, &mut rollout, index, &action)?;
+            RolloutAction::RenewClaim { runner } => {
+                rollout.check_runner(Some(&runner))?;
+                self.renew_claim();
+            }
+            RolloutAction::ReleaseClaim { runner } => {
+                if let Some(claim) = rollout.claim.take_if(|claim| claim.runner_id == runner) {
+                    let message = format!("{} released rollout {label}", claim.description);
+                    self.log_event("rollout", Some(actor), None, None, message);
+                }
+            }
+            RolloutAction::CommandStarted { node, runner } => {
+                let index = self.find_entry(&rollout, &node)?;
+                self.record_command_start(actor, &mut rollout, index, runner)?;
+            }
+            RolloutAction::CommandSucceeded { node, runner } => {
+                self.record_command_outcome(actor, &mut rollout, &node, runner, CommandOutcome::Succeeded)?
+            }
+            RolloutAction::CommandFailed { node, runner, message } => self.record_command_outcome(
+                actor,
+                &mut rollout,
+                &node,
+                runner,
+                CommandOutcome::Failed(message),
+            )?,
+            RolloutAction::CommandCancelled { node, runner } => self.record_command_outcome(
+                actor,
+                &mut rollout,
+                &node,
+                Some(runner),
+                CommandOutcome::Cancelled,
+            )?,
+            RolloutAction::Retry { node } => {
+                let index = self.find_entry(&rollout, &node)?;
+                self.retry_command(actor, &mut rollout, index)?;
+            }
+            RolloutAction::Skip { node } => {
+                let index = self.find_entry(&rollout, &node)?;
+                let entry = &mut rollout.entries[index];
+                if !matches!(entry.step, RolloutStep::Skipped | RolloutStep::Done) {
+                    self.skip_node(actor, &label, entry)?;
+                }
             }
         }
         self.accept_rollout(rollout)
     }
 
-    fn apply_node_action(
+    /// Returns the index of the entry of the node `name`.
+    fn find_entry(&self, rollout: &RolloutRecord, name: &str) -> Result<usize, ApiError> {
+        let id = self.find_node(name)?;
+        rollout.entries.iter().position(|entry| entry.node == id).ok_or_else(|| {
+            ApiError::new(
+                ErrorKind::NotFound,
+                format!("node {name} is not part of rollout {}", rollout.label),
+            )
+        })
+    }
+
+    fn reject_in_phase(&self, rollout: &RolloutRecord, index: usize) -> Result<(), ApiError> {
+        let entry = &rollout.entries[index];
+        let (name, phase) = (self.get_node_name(entry.node), rollout.get_phase(entry));
+        reject_action(
+            ErrorKind::Conflict,
+            format!("node {name} is {phase}, and the rollout is {}", rollout.state),
+        )
+    }
+
+    fn record_command_start(
         &mut self,
         actor: &str,
         rollout: &mut RolloutRecord,
         index: usize,
-        action: &RolloutAction,
+        runner_id: Option<String>,
     ) -> Result<(), ApiError> {
+        rollout.check_runner(runner_id.as_deref())?;
+        let RolloutEntry { node, ref step, .. } = rollout.entries[index];
+        // Two clients without a claim look alike, so only a runner may repeat its request.
+        let is_repeated = matches!(step, RolloutStep::Started { runner_id: starter @ Some(_), .. } if *starter == runner_id);
+        if rollout.state != RolloutState::Running || !(is_repeated || *step == RolloutStep::Ready) {
+            return self.reject_in_phase(rollout, index);
+        }
+        self.check_command_may_start(rollout, node)?;
+        self.renew_claim();
+        if !is_repeated {
+            rollout.entries[index].step =
+                RolloutStep::Started { run: self.nodes[&node].record.run, runner_id };
+            let runner = rollout.claim.as_ref().map_or("a client", |claim| &claim.description);
+            let message = format!("{runner} starts the command of rollout {}", rollout.label);
+            self.log_event("rollout", Some(actor), Some(node), None, message);
+        }
+        Ok(())
+    }
+
+    /// Takes the outcome from the runner that started the command, also after its claim has ended.
+    fn record_command_outcome(
+        &mut self,
+        actor: &str,
+        rollout: &mut RolloutRecord,
+        name: &str,
+        runner_id: Option<String>,
+        outcome: CommandOutcome,
+    ) -> Result<(), ApiError> {
+        let index = self.find_entry(rollout, name)?;
         let entry = &mut rollout.entries[index];
-        let node = &self.nodes[&entry.node];
-        let name = node.record.name.clone();
-        match (action, entry.phase) {
-            (RolloutAction::CommandStarted { .. }, Phase::Ready | Phase::Executing)
-                if rollout.state == RolloutState::Running =>
-            {
-                if node.get_state() != NodeState::Retired {
-                    return reject_action(ErrorKind::Unsafe, format!("node {name} is no longer retired"));
-                }
-                entry.phase = Phase::Executing;
-                entry.retired_run = node.record.run;
-            }
-            (RolloutAction::CommandSucceeded { .. }, Phase::Executing) => entry.phase = Phase::Restarting,
-            (RolloutAction::CommandFailed { message, .. }, Phase::Executing) => {
+        let run = match (&entry.step, &outcome) {
+            (RolloutStep::Started { run, runner_id: starter }, _) if *starter == runner_id => *run,
+            (
+                RolloutStep::Restarting { .. } | RolloutStep::CatchingUp | RolloutStep::Done,
+                CommandOutcome::Succeeded,
+            )
+            | (RolloutStep::Failed { .. }, CommandOutcome::Failed(_))
+            | (RolloutStep::Draining | RolloutStep::Ready, CommandOutcome::Cancelled) => return Ok(()),
+            _ => return self.reject_in_phase(rollout, index),
+        };
+        match outcome {
+            CommandOutcome::Succeeded => entry.step = RolloutStep::Restarting { run },
+            // A label that an operator has removed meanwhile stays removed, and pauses the rollout.
+            CommandOutcome::Cancelled => entry.step = RolloutStep::Draining,
+            CommandOutcome::Failed(message) => {
                 let message = &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)];
-                entry.phase = Phase::Failed;
+                entry.step = RolloutStep::Failed { run };
                 entry.message = Some(message.to_owned());
                 let message = format!("the command failed on {name}: {message}");
                 self.set_rollout_state(Some(actor), rollout, RolloutState::Failed, Some(message));
             }
-            (RolloutAction::CommandSucceeded { .. }, Phase::Restarting | Phase::CatchingUp | Phase::Done)
-            | (RolloutAction::CommandFailed { .. }, Phase::Failed)
-            | (RolloutAction::Skip { .. }, Phase::Skipped | Phase::Done) => {}
-            (RolloutAction::Skip { .. }, _) => self.skip_node(actor, &rollout.label, entry)?,
-            (_, phase) => {
-                return reject_action(
-                    ErrorKind::Conflict,
-                    format!("node {name} is {phase}, and the rollout is {}", rollout.state),
-                );
-            }
         }
+        Ok(())
+    }
+
+    /// The operator's statement that a started command is not running, and has not restarted the node.
+    fn retry_command(
+        &mut self,
+        actor: &str,
+        rollout: &mut RolloutRecord,
+        index: usize,
+    ) -> Result<(), ApiError> {
+        match &rollout.entries[index].step {
+            RolloutStep::Pending | RolloutStep::Draining | RolloutStep::Ready => return Ok(()),
+            // Only the holder of a claim is known to be alive and to report the outcome.
+            RolloutStep::Started { runner_id, .. }
+                if runner_id.is_none() || runner_id.as_deref() != rollout.get_runner_id() => {}
+            RolloutStep::Restarting { .. } => {}
+            _ => return self.reject_in_phase(rollout, index),
+        }
+        let entry = &mut rollout.entries[index];
+        self.offer_again(&rollout.label, entry);
+        let message = format!("rollout {} runs the node's command again", rollout.label);
+        self.log_event("rollout", Some(actor), Some(entry.node), None, message);
         Ok(())
     }
 }

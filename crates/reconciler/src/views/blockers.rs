@@ -217,7 +217,10 @@ impl Reconciler {
                     "a replica must be rebuilt, and no node is eligible; uncordon, start or add a node".into()
                 }
                 (false, true) => "a replica is about to be rebuilt".into(),
-                (false, false) => format!("not in sync on {nodes}"),
+                (false, false) => match self.describe_retire_labels(volume) {
+                    Some(cause) => format!("not in sync on {nodes}; {cause}"),
+                    None => format!("not in sync on {nodes}"),
+                },
             });
         }
         // A target that has ended leaves a report that no longer describes its members.

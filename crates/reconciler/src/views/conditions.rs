@@ -34,7 +34,12 @@ impl Reconciler {
             Condition::VolumeMoved { volume, node } => {
                 let (volume, node) = (&self.volumes[&self.find_volume(volume)?], self.find_node(node)?);
                 let is_moved = volume.get_record().target_node == node && self.is_volume_ready(volume);
-                build_result(u64::from(!is_moved), std::iter::once_with(|| self.explain_wait(volume)))
+                build_result(u64::from(!is_moved), std::iter::once_with(|| self.explain_move(volume)))
+            }
+            Condition::MoveEnded { volume } => {
+                let volume = &self.volumes[&self.find_volume(volume)?];
+                let is_moving = volume.planned_move.is_some();
+                build_result(u64::from(is_moving), std::iter::once_with(|| self.explain_wait(volume)))
             }
             Condition::NodesDrained { nodes, retire } => {
                 let expected = if *retire { NodeState::Retired } else { NodeState::Drained };
@@ -101,6 +106,16 @@ impl Reconciler {
         volumes
             .filter(|volume| volume.health != VolumeHealth::Healthy)
             .map(|volume| self.explain_wait(volume))
+    }
+
+    fn explain_move(&self, volume: &Volume) -> Blocker {
+        let record = volume.get_record();
+        let Some(message) = self.moves.find_abandonment(record.id) else { return self.explain_wait(volume) };
+        Blocker {
+            volume: record.name.clone(),
+            reason: "move-abandoned".to_owned(),
+            message: message.to_owned(),
+        }
     }
 
     fn explain_wait(&self, volume: &Volume) -> Blocker {

@@ -114,6 +114,7 @@ impl Reconciler {
                 ));
             }
         }
+        summary.warnings.extend(self.describe_unresolved_starts());
         if self.detector.is_mass_loss {
             summary
                 .warnings
@@ -207,7 +208,8 @@ impl Reconciler {
             online: node.is_reachable(),
             state: node.get_state(),
             cordon_labels: record.cordon_labels.iter().cloned().collect(),
-            drain_labels: record.drain_labels.iter().cloned().collect(),
+            drain_labels: record.drain_labels.keys().cloned().collect(),
+            retire_labels: record.iter_retire_labels().map(str::to_owned).collect(),
             target_count: node.target_count,
             replica_count: node.volumes.len() as u64,
             catch_up_bytes: node.statistics.catch_up_bytes,
@@ -244,7 +246,7 @@ impl Reconciler {
     pub(crate) fn build_drain_view(&self, node: &Node) -> api::Drain {
         api::Drain {
             node: node.record.name.clone(),
-            labels: node.record.drain_labels.iter().cloned().collect(),
+            labels: node.record.drain_labels.keys().cloned().collect(),
             state: node.get_state(),
             remaining_count: (node.pending_moves.len() + node.pending_retirements.len()) as u64,
             blockers: self.iter_blockers(node).collect(),

@@ -277,6 +277,12 @@ fn whole_cluster_killed_during_a_drain_heals_in_any_order() {
                 model.run_for(Duration::from_millis(700));
             }
         }
+        model.wait_for_state(&[0, 1], NodeState::Retired);
+        model.wait_until("every volume serves", |model| {
+            model.list_volumes().iter().all(|volume| volume.ready)
+        });
+        model.drain(&[0, 1], "other", false);
+        model.uncordon(&[0, 1], "patch");
         model.wait_until_healthy();
         model.wait_for_state(&[0, 1], NodeState::Drained);
     }

@@ -50,14 +50,15 @@ fn generate_command(rng: &mut StdRng) -> Command {
             wave_size: 2,
             nodes: Vec::new(),
             late_node_timeout_ms: Some(500),
+            runner: None,
         }),
         _ => {
             let action = match rng.random_range(0..6) {
                 0 => RolloutAction::Abort,
                 1 => RolloutAction::Resume,
                 2 => RolloutAction::Skip { node },
-                3 => RolloutAction::CommandSucceeded { node },
-                _ => RolloutAction::CommandStarted { node },
+                3 => RolloutAction::CommandSucceeded { node, runner: None },
+                _ => RolloutAction::CommandStarted { node, runner: None },
             };
             Command::UpdateRollout { label, action }
         }

@@ -17,7 +17,7 @@ fn retire_two_replicas() -> (Model, usize) {
 }
 
 #[test]
-fn retirement_lasts_until_the_node_restarts() {
+fn retirement_outlasts_restarts_of_the_controller_and_the_node() {
     let mut model = Model::new(3, 3);
     model.create_volume(&[0, 1, 2]);
     model.drain(&[0], "patch", true);
@@ -27,22 +27,29 @@ fn retirement_lasts_until_the_node_restarts() {
     assert_eq!((model.get_node(0).state, model.get_role(0)), (NodeState::Retired, Some(Role::Stale)));
     model.kill_node(0);
     model.start_node(0);
+    model.run_for(Duration::from_secs(10));
+    assert_eq!((model.get_node(0).state, model.get_role(0)), (NodeState::Retired, Some(Role::Stale)));
+    let message = model.get_volume().message.unwrap();
+    assert!(message.contains("node-0 catches up once these labels are removed: patch"), "{message}");
+    model.uncordon(&[0], "patch");
     model.wait_until_healthy();
-    assert_eq!(model.get_node(0).state, NodeState::Drained);
 }
 
 #[test]
-fn retirement_lasts_until_the_last_drain_label_is_removed() {
+fn retirement_lasts_until_the_last_label_that_asked_for_it_is_removed() {
     let mut model = Model::new(3, 3);
     model.create_volume(&[0, 1, 2]);
     model.drain(&[1], "kernel", true);
+    model.drain(&[1], "firmware", true);
     model.drain(&[1], "firmware", false);
+    model.drain(&[1], "inspection", false);
     model.wait_for_state(&[1], NodeState::Retired);
     model.uncordon(&[1], "kernel");
     model.run_for(Duration::from_secs(2));
     assert_eq!(model.get_node(1).state, NodeState::Retired);
     model.uncordon(&[1], "firmware");
     model.wait_until_healthy();
+    assert_eq!(model.get_node(1).state, NodeState::Drained);
 }
 
 #[test]

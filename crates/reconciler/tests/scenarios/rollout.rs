@@ -9,6 +9,8 @@ use voldrain_reconciler::{Command, Reply};
 use crate::model::Model;
 use crate::operator::*;
 
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
+
 impl Model {
     pub fn start_rollout(&mut self, wave_size: u32) {
         let request = api::RolloutRequest {
@@ -16,8 +18,37 @@ impl Model {
             wave_size,
             nodes: Vec::new(),
             late_node_timeout_ms: Some(10_000),
+            runner: None,
         };
         self.execute(Command::StartRollout(request)).unwrap();
+    }
+
+    fn claim_rollout(&mut self, runner: &str) -> Result<Reply, ApiError> {
+        let timeout_ms = CLAIM_TIMEOUT.as_millis() as u64;
+        self.execute(Command::StartRollout(api::RolloutRequest {
+            label: "patch".into(),
+            wave_size: 2,
+            runner: Some(api::ClaimRequest { id: runner.into(), description: runner.into(), timeout_ms }),
+            ..Default::default()
+        }))
+    }
+
+    fn start_command(&mut self, index: usize, runner: &str) -> Result<Reply, ApiError> {
+        self.update_rollout(RolloutAction::CommandStarted {
+            node: get_name(index),
+            runner: Some(runner.into()),
+        })
+    }
+
+    fn report_success(&mut self, index: usize, runner: &str) -> Result<Reply, ApiError> {
+        self.update_rollout(RolloutAction::CommandSucceeded {
+            node: get_name(index),
+            runner: Some(runner.into()),
+        })
+    }
+
+    fn wait_for_claim_expiry(&mut self) -> Duration {
+        self.wait_until("the claim expires", |model| model.get_rollout().runner.is_none())
     }
 
     fn get_rollout(&self) -> api::Rollout {
@@ -45,9 +76,11 @@ impl Model {
     fn stop_wave(&mut self, wave: &[usize]) {
         assert!(self.check_ok_to_stop(wave).ok);
         for &index in wave {
-            self.update_rollout(RolloutAction::CommandStarted { node: get_name(index) }).unwrap();
+            self.update_rollout(RolloutAction::CommandStarted { node: get_name(index), runner: None })
+                .unwrap();
             self.kill_node(index);
-            self.update_rollout(RolloutAction::CommandSucceeded { node: get_name(index) }).unwrap();
+            self.update_rollout(RolloutAction::CommandSucceeded { node: get_name(index), runner: None })
+                .unwrap();
         }
         self.run_for(Duration::from_millis(200));
         assert_eq!(self.count_unavailable(), 0);
@@ -123,13 +156,20 @@ fn waves_follow_failure_domains_and_need_no_delta() {
 fn rollout_resumes_after_restarts_of_the_controller_and_the_client() {
     let (mut model, wave) = start_small_rollout();
     for &index in &wave {
-        model.update_rollout(RolloutAction::CommandStarted { node: get_name(index) }).unwrap();
+        model.update_rollout(RolloutAction::CommandStarted { node: get_name(index), runner: None }).unwrap();
     }
     model.kill_node(wave[0]);
     model.start_node(wave[0]);
     model.restart_controller();
     model.run_for(Duration::from_secs(1));
-    model.start_rollout(2);
+    model.claim_rollout("successor").unwrap();
+    model.run_for(Duration::from_secs(2));
+    assert_eq!(
+        (model.list_nodes_in_phase(Phase::Done), model.list_nodes_in_phase(Phase::Unresolved)),
+        (vec![wave[0]], vec![wave[1]])
+    );
+    model.update_rollout(RolloutAction::ReleaseClaim { runner: "successor".into() }).unwrap();
+    model.update_rollout(RolloutAction::Retry { node: get_name(wave[1]) }).unwrap();
     let remaining = model.finish_rollout().concat();
     assert!(remaining.len() == 5 && !remaining.contains(&wave[0]));
     model.start_rollout(2);
@@ -139,14 +179,17 @@ fn rollout_resumes_after_restarts_of_the_controller_and_the_client() {
 #[test]
 fn failed_command_stops_the_rollout_until_it_is_resumed() {
     let (mut model, wave) = start_small_rollout();
-    model.update_rollout(RolloutAction::CommandStarted { node: get_name(wave[0]) }).unwrap();
+    model.update_rollout(RolloutAction::CommandStarted { node: get_name(wave[0]), runner: None }).unwrap();
     model
         .update_rollout(RolloutAction::CommandFailed {
             node: get_name(wave[0]),
+            runner: None,
             message: "exit code 1".into(),
         })
         .unwrap();
-    let error = model.update_rollout(RolloutAction::CommandStarted { node: get_name(wave[1]) }).unwrap_err();
+    let error = model
+        .update_rollout(RolloutAction::CommandStarted { node: get_name(wave[1]), runner: None })
+        .unwrap_err();
     assert_eq!((error.kind, model.get_rollout().state), (ErrorKind::Conflict, RolloutState::Failed));
     model.update_rollout(RolloutAction::Resume).unwrap();
     assert_eq!(model.finish_rollout().concat().len(), 6);
@@ -175,7 +218,11 @@ fn withdrawn_label_pauses_the_rollout_and_revokes_the_offer() {
     let (mut model, wave) = start_small_rollout();
     model.uncordon(&wave[..1], "patch");
     assert_eq!(model.get_rollout().state, RolloutState::Paused);
-    assert!(model.update_rollout(RolloutAction::CommandStarted { node: get_name(wave[0]) }).is_err());
+    assert!(
+        model
+            .update_rollout(RolloutAction::CommandStarted { node: get_name(wave[0]), runner: None })
+            .is_err()
+    );
 }
 
 #[test]
@@ -215,4 +262,117 @@ fn label_that_no_url_can_address_is_refused() {
     for label in [".", ".."] {
         assert_eq!(model.execute(build_rollout(label, &[])).unwrap_err().kind, ErrorKind::InvalidArgument);
     }
+}
+
+#[test]
+fn claim_excludes_other_runners_and_lasts_its_whole_timeout_under_a_new_leader() {
+    let (mut model, wave) = start_small_rollout();
+    model.claim_rollout("first").unwrap();
+    model.run_for(CLAIM_TIMEOUT - Duration::from_secs(1));
+    model.restart_controller();
+    model.run_for(Duration::from_secs(5));
+    let anonymous_start = RolloutAction::CommandStarted { node: get_name(wave[0]), runner: None };
+    for result in [
+        model.claim_rollout("second"),
+        model.start_command(wave[0], "second"),
+        model.update_rollout(anonymous_start),
+    ] {
+        let error = result.unwrap_err();
+        assert!(error.kind == ErrorKind::Conflict && error.message.contains("first"), "{error}");
+    }
+    assert!(model.wait_for_claim_expiry() >= CLAIM_TIMEOUT - Duration::from_secs(5));
+    assert!(model.start_command(wave[0], "first").is_err());
+    assert!(model.update_rollout(RolloutAction::RenewClaim { runner: "first".into() }).is_err());
+    model.claim_rollout("second").unwrap();
+    model.start_command(wave[0], "second").unwrap();
+}
+
+#[test]
+fn time_in_which_the_controller_did_not_run_does_not_expire_a_claim() {
+    let (mut model, _) = start_small_rollout();
+    model.claim_rollout("first").unwrap();
+    model.now += 3 * CLAIM_TIMEOUT;
+    model.run_for(Duration::from_secs(1));
+    model.update_rollout(RolloutAction::RenewClaim { runner: "first".into() }).unwrap();
+}
+
+#[test]
+fn unresolved_start_stays_retired_and_is_repeated_only_on_an_order() {
+    let (mut model, wave) = start_small_rollout();
+    model.claim_rollout("first").unwrap();
+    model.start_command(wave[0], "first").unwrap();
+    let retry = RolloutAction::Retry { node: get_name(wave[0]) };
+    assert!(model.update_rollout(retry.clone()).is_err());
+    model.wait_for_claim_expiry();
+    model.claim_rollout("second").unwrap();
+    model.update_rollout(RolloutAction::Resume).unwrap();
+    assert!(model.start_command(wave[0], "second").is_err());
+    assert_eq!(model.list_nodes_in_phase(Phase::Unresolved), [wave[0]]);
+    assert_eq!(model.get_node(wave[0]).state, NodeState::Retired);
+
+    model.update_rollout(retry).unwrap();
+    model.start_command(wave[0], "second").unwrap();
+    assert!(model.report_success(wave[0], "first").is_err());
+}
+
+#[test]
+fn runner_reports_its_result_after_its_claim_has_expired() {
+    let (mut model, wave) = start_small_rollout();
+    model.claim_rollout("first").unwrap();
+    model.start_command(wave[0], "first").unwrap();
+    model.wait_for_claim_expiry();
+    model.report_success(wave[0], "first").unwrap();
+    assert_eq!(model.list_nodes_in_phase(Phase::Restarting), [wave[0]]);
+}
+
+#[test]
+fn client_without_a_claim_gets_each_start_once() {
+    let (mut model, wave) = start_small_rollout();
+    let start = RolloutAction::CommandStarted { node: get_name(wave[0]), runner: None };
+    model.update_rollout(start.clone()).unwrap();
+    model.start_rollout(2);
+    assert_eq!(model.update_rollout(start).unwrap_err().kind, ErrorKind::Conflict);
+}
+
+#[test]
+fn brief_disconnection_during_the_catch_up_does_not_make_a_node_late() {
+    let (mut model, wave) = start_small_rollout();
+    model.stop_wave(&wave);
+    model.is_copying_stalled = true;
+    wave.iter().for_each(|&index| model.start_node(index));
+    for _ in 0..2 {
+        model.run_for(Duration::from_secs(11));
+        model.close_stream(wave[0]);
+    }
+    model.resume_copying();
+    model.finish_rollout();
+    assert_eq!(model.list_nodes_in_phase(Phase::Done).len(), 6);
+}
+
+#[test]
+fn rollout_releases_only_its_own_retirement() {
+    let (mut model, wave) = start_small_rollout();
+    model.drain(&wave[..1], "firmware", true);
+    model.drain(&wave[1..], "inspection", false);
+    assert_eq!(model.finish_rollout().concat().len(), 6);
+    assert_eq!(
+        (model.get_node(wave[0]).state, model.get_node(wave[1]).state),
+        (NodeState::Retired, NodeState::Drained)
+    );
+    assert_eq!(model.get_node(wave[0]).retire_labels, ["firmware"]);
+}
+
+#[test]
+fn node_that_a_rollout_does_not_restart_is_never_answered_with_success() {
+    let mut model = Model::new(4, 4);
+    model.create_fleet(20);
+    model.execute(build_rollout("patch", &[0])).unwrap();
+    let error = model.execute(build_rollout("patch", &[1])).unwrap_err();
+    assert!(error.message.contains("does not include node-1"), "{error}");
+    model.update_rollout(RolloutAction::Skip { node: get_name(0) }).unwrap();
+    model.finish_rollout();
+    model.execute(build_rollout("patch", &[1])).unwrap();
+    model.finish_rollout();
+    let error = model.execute(build_rollout("patch", &[0])).unwrap_err();
+    assert!(error.kind == ErrorKind::Unsafe && error.message.contains("left behind node-0"), "{error}");
 }

@@ -1,5 +1,6 @@
 //! `voldrain rollout`. The operator's command is a script that restarts the node.
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::process::Child;
 
@@ -27,9 +28,9 @@ fn spawn_rollout(workspace: &Workspace, options: &str) -> Child {
 }
 
 /// Starts a rollout and returns while the commands of its first wave are all running.
-async fn spawn_held_rollout(workspace: &Workspace, wave_size: usize) -> Child {
+async fn spawn_held_rollout(workspace: &Workspace, wave_size: usize, options: &str) -> Child {
     workspace.write_file("hold", "");
-    let rollout = spawn_rollout(workspace, &format!("--wave-size {wave_size}"));
+    let rollout = spawn_rollout(workspace, &format!("--wave-size {wave_size} {options}"));
     wait_until("the first wave's commands run", async || list_started_nodes(workspace).len() == wave_size)
         .await;
     rollout
@@ -54,6 +55,23 @@ fn count_nodes_in_phase(rollout: &Value, phase: &str) -> usize {
     rollout["nodes"].as_array().unwrap().iter().filter(|node| node["phase"] == phase).count()
 }
 
+/// Returns the name of a node in `phase`.
+async fn wait_for_node_in_phase(workspace: &Workspace, phase: &str) -> String {
+    let mut name = None;
+    wait_until(&format!("a node is {phase}"), async || {
+        let rollout = get_rollout(workspace).await;
+        let node = rollout["nodes"].as_array().unwrap().iter().find(|node| node["phase"] == phase);
+        name = node.map(|node| node["name"].as_str().unwrap().to_owned());
+        name.is_some()
+    })
+    .await;
+    name.unwrap()
+}
+
+fn send_signal(child: &Child, signal: Signal) {
+    kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), signal).unwrap();
+}
+
 async fn assert_no_labels(workspace: &Workspace) {
     assert_eq!(workspace.get_json("get nodes --label patch").await, json!([]));
 }
@@ -63,7 +81,7 @@ async fn rollout_under_load_restarts_each_node_once_with_whole_waves_down_togeth
     let workspace = create_cluster(6).await;
     let load = workspace.start_load().await;
     let old_run_ids = select_field(&workspace.get_json("get nodes").await, "run_id");
-    let rollout = spawn_held_rollout(&workspace, 2).await;
+    let rollout = spawn_held_rollout(&workspace, 2, "").await;
     let wave = list_started_nodes(&workspace).join(" ");
     assert_eq!(
         select_field(&workspace.get_json(&format!("get nodes {wave}")).await, "state"),
@@ -109,23 +127,91 @@ async fn failed_command_stops_the_rollout_and_a_rerun_resumes_it() {
 }
 
 #[tokio::test]
-async fn rerun_resumes_after_the_runner_and_the_controller_are_killed() {
+async fn successor_repeats_an_unresolved_start_only_after_a_retry() {
     let workspace = create_cluster(4).await;
     // The command kills its runner, so that the node is not restarted and no result is recorded.
-    let killed = workspace.run("rollout run --label patch --wave-size 1 --exec 'kill -KILL $PPID'").await;
+    let killed = workspace
+        .run("rollout run --label patch --wave-size 1 --claim-timeout 4s --exec 'kill -KILL $PPID'")
+        .await;
     assert_eq!(killed.exit_code, None);
     workspace.run_ok("cluster kill --dir cluster controller-0").await;
     workspace.run_ok("cluster start --dir cluster controller-0").await;
-    assert_eq!(count_nodes_in_phase(&get_rollout(&workspace).await, "executing"), 1);
+    let node = wait_for_node_in_phase(&workspace, "unresolved").await;
+
+    let outcome =
+        wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1 --timeout 2s")).await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("voldrain rollout retry"), "{outcome:?}");
+    assert!(list_started_nodes(&workspace).is_empty());
+    assert!(workspace.get_json("status").await["warnings"].to_string().contains(&node));
+    wait_until("the node is retired", async || workspace.get_node(&node).await["state"] == "retired").await;
+
+    let successor = spawn_rollout(&workspace, "--wave-size 1");
+    workspace.run_ok(&format!("rollout retry --label patch {node}")).await;
+    wait_for_outcome(successor).await.expect_exit_code(0);
+    assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-2", "node-3"]);
+}
+
+#[tokio::test]
+async fn successor_takes_over_from_a_killed_runner_whose_command_restarts_the_node_later() {
+    let workspace = create_cluster(4).await;
+    let mut first = spawn_held_rollout(&workspace, 1, "--claim-timeout 4s").await;
+    first.kill().await.unwrap();
+    let successor = spawn_rollout(&workspace, "--wave-size 1");
+    wait_for_node_in_phase(&workspace, "unresolved").await;
+    remove_file(&workspace, "hold");
+    wait_for_outcome(successor).await.expect_exit_code(0);
+    assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-2", "node-3"]);
+}
+
+#[tokio::test]
+async fn frozen_runner_starts_nothing_after_its_claim_has_expired() {
+    let workspace = create_cluster(4).await;
+    let frozen = spawn_held_rollout(&workspace, 1, "--claim-timeout 4s").await;
+    send_signal(&frozen, Signal::STOP);
+    remove_file(&workspace, "hold");
+    // The first command restarts its node, the claim expires, and the second wave is offered.
+    wait_for_node_in_phase(&workspace, "ready").await;
+    send_signal(&frozen, Signal::CONT);
+    let outcome = wait_for_outcome(frozen).await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("claim on rollout patch has expired"), "{outcome:?}");
+    assert_eq!(list_started_nodes(&workspace).len(), 1);
 
     wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_exit_code(0);
     assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-2", "node-3"]);
 }
 
 #[tokio::test]
+async fn interrupted_runner_releases_its_claim() {
+    let workspace = create_cluster(4).await;
+    let interrupted = spawn_held_rollout(&workspace, 1, "--claim-timeout 1h").await;
+    send_signal(&interrupted, Signal::TERM);
+    wait_for_node_in_phase(&workspace, "unresolved").await;
+    remove_file(&workspace, "hold");
+    wait_for_outcome(interrupted).await.expect_exit_code(3);
+    wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_exit_code(0);
+    assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-2", "node-3"]);
+}
+
+#[tokio::test]
+async fn node_stays_retired_for_another_team_through_a_rollout_and_a_restart() {
+    let workspace = create_cluster(5).await;
+    let load = workspace.start_load().await;
+    workspace.run_ok("drain node-0 --label firmware --retire").await;
+    wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1 node-0 node-1")).await.expect_exit_code(0);
+    workspace.run_ok("cluster kill --dir cluster node-0").await;
+    workspace.run_ok("cluster start --dir cluster node-0").await;
+    let outcome = workspace.run("wait node-0 --timeout 2s").await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("labels are removed: firmware"), "{outcome:?}");
+    let node = workspace.get_node("node-0").await;
+    assert_eq!((&node["state"], &node["retire_labels"]), (&json!("retired"), &json!(["firmware"])));
+    workspace.run_ok("uncordon node-0 --label firmware").await;
+    workspace.finish_load(load).await;
+}
+
+#[tokio::test]
 async fn paused_rollout_starts_no_wave_until_it_is_resumed() {
     let workspace = create_cluster(4).await;
-    let rollout = spawn_held_rollout(&workspace, 1).await;
+    let rollout = spawn_held_rollout(&workspace, 1, "").await;
     workspace.run_ok("rollout pause --label patch").await;
     remove_file(&workspace, "hold");
     wait_until("the first node is done", async || {
@@ -143,7 +229,7 @@ async fn paused_rollout_starts_no_wave_until_it_is_resumed() {
 #[tokio::test]
 async fn aborted_rollout_exits_with_3_and_removes_its_labels() {
     let workspace = create_cluster(4).await;
-    let rollout = spawn_held_rollout(&workspace, 1).await;
+    let rollout = spawn_held_rollout(&workspace, 1, "").await;
     workspace.run_ok("rollout abort --label patch").await;
     remove_file(&workspace, "hold");
     assert_eq!(wait_for_outcome(rollout).await.expect_exit_code(3).parse_json()["state"], "aborted");
@@ -153,12 +239,22 @@ async fn aborted_rollout_exits_with_3_and_removes_its_labels() {
 }
 
 #[tokio::test]
-async fn second_runner_of_a_rollout_is_refused() {
+async fn second_runner_of_a_rollout_is_refused_also_by_a_new_leader() {
     let workspace = create_cluster(4).await;
-    let rollout = spawn_held_rollout(&workspace, 1).await;
-    wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_error("another `rollout run`");
+    let rollout = spawn_held_rollout(&workspace, 1, "").await;
+    for _ in 0..2 {
+        let outcome = wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_exit_code(1);
+        let holder = format!(
+            "another `rollout run` holds the claim on rollout patch: process {}",
+            rollout.id().unwrap()
+        );
+        assert!(outcome.stderr.contains(&holder), "{outcome:?}");
+        workspace.run_ok("cluster kill --dir cluster controller-0").await;
+        workspace.run_ok("cluster start --dir cluster controller-0").await;
+    }
     remove_file(&workspace, "hold");
     wait_for_outcome(rollout).await.expect_exit_code(0);
+    assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-2", "node-3"]);
 }
 
 #[tokio::test]

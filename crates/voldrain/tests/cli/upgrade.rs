@@ -87,9 +87,10 @@ async fn check_fixture(path: &Path) {
         .unpack(workspace.get_path("cluster"))
         .unwrap();
     workspace.run_ok(&format!("cluster up --dir cluster {CLUSTER_OPTIONS}")).await;
+    assert_eq!(workspace.get_node("node-2").await["retire_labels"], json!(["patch"]));
+    workspace.run_ok("uncordon node-2 --label patch").await;
     workspace.run_ok("wait --timeout 2m").await;
 
-    assert_eq!(workspace.get_node("node-2").await["drain_labels"], json!(["patch"]));
     let (_host, volume) = open_volume(&workspace).await;
     let expected: Vec<u8> = BLOCK_VALUES.iter().flat_map(|&value| [value; BLOCK_SIZE]).collect();
     assert!(volume.read(0, expected.len()).await.unwrap() == expected, "the volume's data differs");

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use voldrain_api::{self as api, RolloutNodePhase, RolloutState};
+use voldrain_api::{self as api, RolloutState};
 use voldrain_reconciler::*;
 use voldrain_types::control::{Endpoint, HostSecret};
 use voldrain_types::{Attachment, Member, MemberKind, Position, Role, VolumeRecord};
@@ -77,8 +77,10 @@ fn convert_node(node: v1::NodeRecord) -> NodeRecord {
         nvme_endpoint: convert_endpoint(node.nvme_endpoint),
         software_version: node.software_version,
         cordon_labels: node.cordon_labels,
-        drain_labels: node.drain_labels,
-        is_retire_requested: node.is_retire_requested,
+        // Format 1 does not say which label asked for the retirement, so the owner of each may rely on it.
+        drain_labels: (node.drain_labels.into_iter())
+            .map(|name| (name, DrainLabel { is_retiring: node.is_retire_requested }))
+            .collect(),
         is_shutdown_requested: node.is_shutdown_requested,
         is_evacuating: node.is_evacuating,
     }
@@ -162,25 +164,26 @@ fn convert_rollout(rollout: v1::RolloutRecord) -> RolloutRecord {
         late_node_timeout: rollout.late_node_timeout,
         message: rollout.message,
         started_at_ms: rollout.started_at_ms,
+        claim: None,
     }
 }
 
 fn convert_rollout_entry(entry: v1::RolloutEntry) -> RolloutEntry {
+    let run = entry.retired_run;
     RolloutEntry {
         node: entry.node,
         wave: entry.wave,
-        phase: match entry.phase {
-            v1::RolloutNodePhase::Pending => RolloutNodePhase::Pending,
-            v1::RolloutNodePhase::Draining => RolloutNodePhase::Draining,
-            v1::RolloutNodePhase::Ready => RolloutNodePhase::Ready,
-            v1::RolloutNodePhase::Executing => RolloutNodePhase::Executing,
-            v1::RolloutNodePhase::Restarting => RolloutNodePhase::Restarting,
-            v1::RolloutNodePhase::CatchingUp => RolloutNodePhase::CatchingUp,
-            v1::RolloutNodePhase::Done => RolloutNodePhase::Done,
-            v1::RolloutNodePhase::Failed => RolloutNodePhase::Failed,
-            v1::RolloutNodePhase::Skipped => RolloutNodePhase::Skipped,
+        step: match entry.phase {
+            v1::RolloutNodePhase::Pending => RolloutStep::Pending,
+            v1::RolloutNodePhase::Draining => RolloutStep::Draining,
+            v1::RolloutNodePhase::Ready => RolloutStep::Ready,
+            v1::RolloutNodePhase::Executing => RolloutStep::Started { run, runner_id: None },
+            v1::RolloutNodePhase::Restarting => RolloutStep::Restarting { run },
+            v1::RolloutNodePhase::CatchingUp => RolloutStep::CatchingUp,
+            v1::RolloutNodePhase::Done => RolloutStep::Done,
+            v1::RolloutNodePhase::Failed => RolloutStep::Failed { run },
+            v1::RolloutNodePhase::Skipped => RolloutStep::Skipped,
         },
-        retired_run: entry.retired_run,
         message: entry.message,
     }
 }

@@ -15,10 +15,18 @@ define_schema! {
         8 => nvme_endpoint: Endpoint,
         9 => software_version: String,
         10 => cordon_labels: Vec<String>,
-        11 => drain_labels: Vec<String>,
-        12 => is_retire_requested: bool,
+        11 => drain_labels: Vec<DrainLabelEntry>,
         13 => is_shutdown_requested: bool,
         14 => is_evacuating: bool,
+    }
+
+    entry DrainLabelEntry for (String, crate::DrainLabel) {
+        1 => name: String,
+        2 => label: DrainLabel,
+    }
+
+    message DrainLabel for crate::DrainLabel {
+        1 => is_retiring: bool,
     }
 
     message Endpoint for control::Endpoint {

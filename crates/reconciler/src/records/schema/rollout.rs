@@ -13,6 +13,14 @@ define_schema! {
         7 => late_node_timeout: Option<u64>,
         8 => message: Option<String>,
         9 => started_at_ms: u64,
+        10 => claim: Option<RunnerClaim>,
+    }
+
+    message RunnerClaim for crate::RunnerClaim {
+        1 => runner_id: String,
+        2 => description: String,
+        3 => actor: String,
+        4 => timeout: u64,
     }
 
     enum RolloutState for voldrain_api::RolloutState {
@@ -27,20 +35,26 @@ define_schema! {
     message RolloutEntry for crate::RolloutEntry {
         1 => node: u32,
         2 => wave: u32,
-        3 => phase: enum RolloutNodePhase,
-        4 => retired_run: u64,
-        5 => message: Option<String>,
+        3 => step: RolloutStep,
+        4 => message: Option<String>,
     }
 
-    enum RolloutNodePhase for voldrain_api::RolloutNodePhase {
+    oneof RolloutStep for crate::RolloutStep {
         1 => Pending,
         2 => Draining,
         3 => Ready,
-        4 => Executing,
-        5 => Restarting,
-        6 => CatchingUp,
-        7 => Done,
-        8 => Failed,
+        4 => Started {
+            1 => run: u64,
+            2 => runner_id: Option<String>,
+        },
+        5 => Failed {
+            1 => run: u64,
+        },
+        6 => Restarting {
+            1 => run: u64,
+        },
+        7 => CatchingUp,
+        8 => Done,
         9 => Skipped,
     }
 }
