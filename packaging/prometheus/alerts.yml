@@ -14,7 +14,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Controller {{ $labels.instance }} is down or cannot reach the store."
+          summary: "Controller {{ $labels.instance }} is down or cannot use the store. Run `voldrain get controllers`."
       - alert: VoldrainStoreRolledBack
         expr: max(voldrain_store_rolled_back) > 0
         labels: {severity: critical}
@@ -26,6 +26,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Store transactions take more than 500 ms, which delays failovers.
+      - alert: VoldrainStoreNearQuota
+        expr: max(voldrain_store_size_bytes / voldrain_store_quota_bytes) >= 0.7
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "etcd uses {{ $value | humanizePercentage }} of its quota, at which no volume can fail over. Run `voldrain status`."
       - alert: VoldrainVolumesUnavailable
         expr: max(voldrain_volumes{health="unavailable"}) > 0
         for: 30s

@@ -14,6 +14,19 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: No controller leads, so no volume can fail over. Run `voldrain get controllers`.
+  - name: a store alerts before it reaches its quota
+    interval: 1m
+    input_series:
+      - {series: 'voldrain_store_size_bytes{instance="a"}', values: 600x9 750x9}
+      - {series: 'voldrain_store_quota_bytes{instance="a"}', values: 1000x19}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: VoldrainStoreNearQuota}
+      - eval_time: 16m
+        alertname: VoldrainStoreNearQuota
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: etcd uses 75% of its quota, at which no volume can fail over. Run `voldrain status`.
   - name: a blocker alerts only once it persists
     interval: 1m
     input_series:

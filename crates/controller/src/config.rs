@@ -1,11 +1,13 @@
 //! Flags and the configuration file. Each flag overrides the key of the same name.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use serde::Deserialize;
 use voldrain_transport::{check_listen_address, read_config_file, resolve_config_path};
 use voldrain_types::control::HEARTBEAT_INTERVAL;
@@ -85,6 +87,9 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub etcd_compaction_interval: Option<Duration>,
+    /// etcd's --quota-backend-bytes, for the warning before it is reached. etcd 3.6 and later report it [default: 2GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub etcd_quota: Option<ByteSize>,
     /// How long the leader may be silent before a standby takes over [default: 2s]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
@@ -160,7 +165,7 @@ impl Settings {
         }
         merge_fields! {
             name api_listen node_listen tls_dir store data_dir etcd_endpoints etcd_prefix etcd_ca_file
-            etcd_cert_file etcd_key_file etcd_user etcd_password_file etcd_compaction_interval
+            etcd_cert_file etcd_key_file etcd_user etcd_password_file etcd_compaction_interval etcd_quota
             leader_timeout rebuild_after policy
         }
     }
@@ -210,7 +215,9 @@ impl Settings {
             self.etcd_user.is_some() == self.etcd_password_file.is_some(),
             "etcd_user and etcd_password_file must be set together"
         );
+        let quota_bytes = self.etcd_quota.map(|quota| NonZeroU64::new(quota.0).context("etcd_quota is 0"));
         Ok(StoreConfig::Etcd(EtcdConfig {
+            quota_bytes: quota_bytes.transpose()?,
             endpoints: self.etcd_endpoints.clone().unwrap_or_default(),
             prefix: self.etcd_prefix.clone().unwrap_or_else(|| DEFAULT_ETCD_PREFIX.to_owned()),
             ca_file: self.etcd_ca_file.clone(),

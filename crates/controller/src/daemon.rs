@@ -15,13 +15,14 @@ use voldrain_transport::{Credentials, Identity, TlsFiles};
 
 use crate::leader::{Leader, LeaderHandle};
 use crate::listener::accept_connections;
-use crate::store::{Backend, Election, Leadership, Records, Standby, StoreError};
+use crate::store::{Backend, Election, Leadership, Maintenance, Records, Standby, StoreError};
 use crate::{Config, RunArgs, http, node_stream};
 
 const WORKER_THREAD_COUNT: usize = 2;
 /// All nodes connect at once after an election.
 const LISTEN_BACKLOG: u32 = 4096;
 const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
+const LEADER_TIMEOUTS_PER_MEASUREMENT: u32 = 5;
 
 #[derive(Clone)]
 pub(crate) enum Role {
@@ -80,7 +81,12 @@ impl Controller {
         tracing::info!(name = config.name, %api_address, %node_address, tls = credentials.is_some(), "listening");
 
         let (role_sender, role) = watch::channel(Role::Unready { reason: "starting".to_owned() });
-        http_runtime.spawn(http::serve(api_listener, credentials.clone(), config.name.clone(), role.clone()));
+        let maintenance = Arc::new(Maintenance::new(backend.clone()));
+        let (monitor, interval) =
+            (maintenance.clone(), config.leader_timeout * LEADER_TIMEOUTS_PER_MEASUREMENT);
+        control_runtime.spawn(async move { monitor.measure_usage_periodically(interval).await });
+        let (name, store_health) = (config.name.clone(), maintenance.subscribe());
+        http_runtime.spawn(http::serve(api_listener, credentials.clone(), name, role.clone(), store_health));
         control_runtime.spawn(accept_connections(
             node_listener,
             node_stream::MAX_STREAM_COUNT,
@@ -95,7 +101,8 @@ impl Controller {
             },
         ));
         let (stop_sender, stop) = watch::channel(false);
-        let supervisor = Supervisor { config: Arc::new(config), backend, role: role_sender, stop };
+        let supervisor =
+            Supervisor { config: Arc::new(config), backend, maintenance, role: role_sender, stop };
         let supervisor = control_runtime.spawn(supervisor.run());
         Ok(Self {
             api_address,
@@ -140,6 +147,7 @@ fn bind_listener(runtime: &Runtime, address: SocketAddr) -> Result<TcpListener> 
 struct Supervisor {
     config: Arc<Config>,
     backend: Arc<dyn Backend>,
+    maintenance: Arc<Maintenance>,
     role: watch::Sender<Role>,
     stop: watch::Receiver<bool>,
 }
@@ -157,12 +165,17 @@ impl Supervisor {
                 result = self.run_event_loop(leadership.clone(), records) => result,
                 error = leadership.renew_until_lost() => Err(error),
                 error = leadership.flush_until_lost() => Err(error),
-                () = self.compact_periodically() => unreachable!("compaction never ends"),
+                never = self.maintenance.compact_periodically(self.config.compaction_interval) => match never {},
                 () = self.wait_for_stop() => Ok(()),
             };
             match result {
                 Err(error @ (StoreError::Deposed | StoreError::Unavailable(_))) => {
                     self.set_role(Role::Unready { reason: format!("lost the leadership: {error}") });
+                }
+                // etcd still accepts a deletion, which tells the standbys at once.
+                Err(error @ StoreError::Full) => {
+                    self.set_role(Role::Unready { reason: error.to_string() });
+                    _ = timeout(RESIGN_TIMEOUT, leadership.release_leader_key()).await;
                 }
                 result => {
                     self.role.send_replace(Role::Unready { reason: "stopping".to_owned() });
@@ -195,8 +208,9 @@ impl Supervisor {
         let (_stop_guard, stop) = oneshot::channel();
         let (handle_sender, handle) = oneshot::channel();
         let (config, record_count) = (self.config.clone(), records.len());
+        let store_health = self.maintenance.subscribe();
         let event_loop = spawn_blocking(move || {
-            let (leader, handle) = Leader::load(&config, leadership, records)
+            let (leader, handle) = Leader::load(&config, leadership, records, store_health)
                 .map_err(|error| StoreError::Fatal(format!("{error:#}")))?;
             _ = handle_sender.send(handle);
             Handle::current().block_on(leader.run(stop))
@@ -206,16 +220,6 @@ impl Supervisor {
             self.set_role(Role::Leader(handle));
         }
         event_loop.await.map_err(|error| StoreError::Fatal(format!("the event loop failed: {error}")))?
-    }
-
-    async fn compact_periodically(&self) {
-        while !self.config.compaction_interval.is_zero() {
-            if let Err(error) = self.backend.compact_history().await {
-                tracing::warn!(%error, "cannot compact the store's history");
-            }
-            sleep(self.config.compaction_interval).await;
-        }
-        std::future::pending().await
     }
 
     /// Logs only changes, because a standby sets its role at every observation.

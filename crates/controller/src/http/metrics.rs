@@ -19,6 +19,7 @@ use voldrain_api::{ClusterSummary, Distribution, Drain, NodeQuery, NodeState, Ro
 
 use super::ServerState;
 use crate::leader::{ClusterState, SOFTWARE_VERSION};
+use crate::store::Usage;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -26,7 +27,7 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
     OpenApiRouter::new().routes(routes!(get_metrics))
 }
 
-/// Get the metrics in the OpenMetrics text format. A standby has only those of its role
+/// Get the metrics in the OpenMetrics text format. A standby has only those of its role and the store's size
 #[utoipa::path(get, path = "/metrics", tag = "health", responses((status = OK, body = String)))]
 async fn get_metrics(State(state): State<ServerState>) -> impl IntoResponse {
     let cluster = match state.get_leader() {
@@ -35,8 +36,9 @@ async fn get_metrics(State(state): State<ServerState>) -> impl IntoResponse {
     };
     let is_ready =
         state.check_leadership().err().is_none_or(|error| error.kind == voldrain_api::ErrorKind::NotLeader);
+    let store_usage = state.store_health.borrow().usage;
     let mut registry = Registry::with_prefix("voldrain");
-    registry.register_collector(Box::new(Metrics { is_ready, cluster }));
+    registry.register_collector(Box::new(Metrics { is_ready, store_usage, cluster }));
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("writing to a string succeeds");
     ([(header::CONTENT_TYPE, CONTENT_TYPE)], body)
@@ -45,6 +47,7 @@ async fn get_metrics(State(state): State<ServerState>) -> impl IntoResponse {
 #[derive(Debug)]
 struct Metrics {
     is_ready: bool,
+    store_usage: Option<Usage>,
     cluster: Option<ClusterMetrics>,
 }
 
@@ -138,6 +141,10 @@ impl Collector for Metrics {
         writer.write_gauges("controller_build", "Always 1.", "version", [(SOFTWARE_VERSION, 1)])?;
         writer.write_gauge("controller_is_leader", "1 on the leader.", self.cluster.is_some().into())?;
         writer.write_gauge("controller_is_ready", "1 while it reaches the store.", self.is_ready.into())?;
+        if let Some(Usage { size_bytes, quota_bytes }) = self.store_usage {
+            writer.write_gauge("store_size_bytes", "The size of etcd's fullest member.", size_bytes)?;
+            writer.write_gauge("store_quota_bytes", "The size at which it refuses writes.", quota_bytes)?;
+        }
         self.cluster.as_ref().map_or(Ok(()), |cluster| cluster.encode(&mut writer))
     }
 }

@@ -35,6 +35,7 @@ use self::access::Caller;
 use self::extract::HttpError;
 use crate::daemon::Role;
 use crate::listener::accept_connections;
+use crate::store::StoreHealth;
 
 const MAX_CONNECTION_COUNT: usize = 1024;
 /// Also the idle timeout between requests.
@@ -45,6 +46,7 @@ const MAX_HEADER_BYTES: usize = 64 << 10;
 struct ServerState {
     name: Arc<str>,
     role: watch::Receiver<Role>,
+    store_health: watch::Receiver<StoreHealth>,
 }
 
 #[derive(OpenApi)]
@@ -80,6 +82,7 @@ pub async fn serve(
     credentials: Option<Credentials>,
     name: String,
     role: watch::Receiver<Role>,
+    store_health: watch::Receiver<StoreHealth>,
 ) {
     let refuse_route = async |method: Method, uri: Uri| {
         HttpError(ApiError::new(ErrorKind::NotFound, format!("the API has no call {method} {}", uri.path())))
@@ -92,7 +95,7 @@ pub async fn serve(
         .method_not_allowed_fallback(refuse_route)
         .layer(DefaultBodyLimit::max(limits::MAX_BODY_BYTES))
         .layer(middleware::from_fn(access::guard_request))
-        .with_state(ServerState { name: name.into(), role });
+        .with_state(ServerState { name: name.into(), role, store_health });
     // The health endpoints need no certificate, so `access` authorizes each request.
     let acceptor = credentials.map(|credentials| {
         TlsAcceptor::from(Arc::new(credentials.build_server_config(ClientAuthentication::Optional)))

@@ -27,7 +27,7 @@ pub use self::handle::{EXPIRED_LEASE_MESSAGE, LeaderHandle, NodeEvent, NodeSende
 use self::handle::{ReplySender, Request};
 use self::warm_up::WarmUp;
 use crate::Config;
-use crate::store::{Leadership, Records, StoreError, Write};
+use crate::store::{Leadership, Records, StoreError, StoreHealth, Write};
 
 pub const SOFTWARE_VERSION: &str = env!("CARGO_PKG_VERSION");
 
@@ -45,6 +45,7 @@ pub struct ClusterState {
     /// The longest time that node messages may have waited for each pass of the event loop.
     pub pass_times: DurationRecorder,
     leader_name: String,
+    store_health: watch::Receiver<StoreHealth>,
     switchover_pauses: DurationRecorder,
     failover_pauses: DurationRecorder,
     store_latencies: DurationRecorder,
@@ -61,6 +62,7 @@ impl ClusterState {
             ..self.reconciler.get_summary()
         };
         summary.counters.store_transaction_count = summary.store_latency.count;
+        summary.warnings.extend(self.store_health.borrow().describe_problem());
         summary
     }
 }
@@ -85,6 +87,7 @@ impl Leader {
         config: &Config,
         leadership: Arc<Leadership>,
         mut records: Records,
+        store_health: watch::Receiver<StoreHealth>,
     ) -> anyhow::Result<(Self, LeaderHandle)> {
         let events = EventLog::extract_from(&mut records)?;
         let records = records
@@ -116,6 +119,7 @@ impl Leader {
             events,
             pass_times: DurationRecorder::default(),
             leader_name: config.name.clone(),
+            store_health,
             switchover_pauses: DurationRecorder::default(),
             failover_pauses: DurationRecorder::default(),
             store_latencies: DurationRecorder::default(),

@@ -15,6 +15,13 @@ pub enum StoreError {
     Unavailable(String),
     #[error("another controller has taken over, or the store was replaced")]
     Deposed,
+    /// As with `Unavailable`, a write may have been applied.
+    #[error(
+        "etcd has reached its quota and accepts no write, so no controller can lead: as etcd's root user, compact \
+         its history, run `etcdctl defrag` on each member, and then `etcdctl alarm disarm` (\"etcd is full\" in \
+         docs/recovery.md)"
+    )]
+    Full,
     /// Repeating the call cannot help.
     #[error("{0}")]
     Fatal(String),
@@ -47,6 +54,24 @@ pub struct Write {
     pub value: Option<Bytes>,
 }
 
+/// An opaque value that changes with each heartbeat of a leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Heartbeat(pub [i64; 2]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Usage {
+    pub size_bytes: u64,
+    /// Above zero.
+    pub quota_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Compaction {
+    Finished,
+    /// The controller's user lacks the permission.
+    Denied,
+}
+
 /// A linearizable and durable key-value database.
 #[async_trait]
 pub trait Backend: Send + Sync {
@@ -66,6 +91,23 @@ pub trait Backend: Send + Sync {
     async fn apply_transaction(&self, conditions: &[Condition], writes: &[Write])
     -> Result<bool, StoreError>;
 
-    /// Discards the history from before the previous call.
-    async fn compact_history(&self) -> Result<(), StoreError>;
+    /// Shows that the leader of `term` is alive, without using space. `number` increases by one with each
+    /// heartbeat. Only a shared database needs it.
+    async fn write_heartbeat(&self, _term: u64, _number: u64) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    async fn read_heartbeat(&self, _term: u64) -> Result<Heartbeat, StoreError> {
+        Ok(Heartbeat::default())
+    }
+
+    /// Returns `None` if the database has no quota.
+    async fn measure_usage(&self) -> Result<Option<Usage>, StoreError> {
+        Ok(None)
+    }
+
+    /// Discards the history from before the previous call, if the database keeps any.
+    async fn compact_history(&self) -> Result<Compaction, StoreError> {
+        Ok(Compaction::Finished)
+    }
 }

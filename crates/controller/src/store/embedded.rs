@@ -145,9 +145,4 @@ impl Backend for EmbeddedBackend {
         })
         .await
     }
-
-    /// redb reuses freed pages and keeps no history.
-    async fn compact_history(&self) -> Result<(), StoreError> {
-        Ok(())
-    }
 }

@@ -4,7 +4,6 @@
 //! |---|---|
 //! | `format` | The format version, in decimal |
 //! | `leader` | The leader's term and name, in text |
-//! | `heartbeat` | The term and a counter that the leader increments, in text |
 //! | `head` | The term and sequence number of the last transaction and the digest of the records after it, in text |
 //! | `entry/N` | Transaction N modulo `LOG_LENGTH` |
 //! | `checkpoint` | The term, the last transaction that is not needed from the log, and a counter, in text |
@@ -20,7 +19,6 @@ use super::checksum::{Digest, strip_checksum};
 
 pub const FORMAT_KEY: &str = "format";
 pub const LEADER_KEY: &str = "leader";
-pub const HEARTBEAT_KEY: &str = "heartbeat";
 pub const HEAD_KEY: &str = "head";
 pub const CHECKPOINT_KEY: &str = "checkpoint";
 pub const RECORD_PREFIX: &str = "record/";

@@ -1,5 +1,6 @@
 //! One tenure of a leader: its transactions and its heartbeat.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -44,6 +45,10 @@ pub struct Leadership {
     /// Locked for the duration of a commit or a flush, which serializes them.
     log: Mutex<LogState>,
     has_committed: Notify,
+    /// The last transaction that is known to be committed.
+    committed_sequence: AtomicU64,
+    /// The number of the next heartbeat.
+    heartbeat_number: AtomicU64,
     /// When the latest write that proved the leadership was sent.
     renewal_time: watch::Sender<Instant>,
 }
@@ -68,7 +73,18 @@ impl Leadership {
             commit_time: renewal_time,
         });
         let renewal_time = watch::Sender::new(renewal_time);
-        Self { store, term, leader_value, leader_timeout, log, has_committed: Notify::new(), renewal_time }
+        let committed_sequence = AtomicU64::new(head.sequence);
+        Self {
+            store,
+            term,
+            leader_value,
+            leader_timeout,
+            log,
+            has_committed: Notify::new(),
+            committed_sequence,
+            heartbeat_number: AtomicU64::new(0),
+            renewal_time,
+        }
     }
 
     /// Whether no standby can have taken over yet. Guards reads only: commits trust no clock.
@@ -95,6 +111,7 @@ impl Leadership {
         log.backlog.push_entry(entry);
         self.advance_key(HEAD_KEY, head.encode(), conditions, vec![write]).await?;
         log.commit_time = Instant::now();
+        self.committed_sequence.store(head.sequence, Ordering::Relaxed);
         self.has_committed.notify_one();
         Ok(())
     }
@@ -138,20 +155,30 @@ impl Leadership {
             return std::future::pending().await;
         }
         let step_down_timeout = self.leader_timeout * TIMEOUTS_BEFORE_STEPPING_DOWN;
-        let mut counter = 0u64;
         loop {
             let renewal_time = *self.renewal_time.borrow();
             sleep_until(renewal_time + self.leader_timeout / HEARTBEATS_PER_TIMEOUT).await;
-            let [previous, next] =
-                [counter, counter + 1].map(|value| Some(encode_term_value(self.term, value)));
-            let condition = Condition { key: HEARTBEAT_KEY.to_owned(), value: previous };
-            let renewal = self.advance_key(HEARTBEAT_KEY, next, vec![condition], Vec::new());
-            match timeout_at(Instant::now() + step_down_timeout, renewal).await {
-                Ok(Ok(())) => counter += 1,
+            match timeout_at(Instant::now() + step_down_timeout, self.renew_once()).await {
+                Ok(Ok(())) => {}
                 Ok(Err(error)) => return error,
                 Err(_) => return StoreError::Unavailable(format!("no renewal for {step_down_timeout:?}")),
             }
         }
+    }
+
+    /// Writes a heartbeat, and then confirms that no standby had taken over before it.
+    async fn renew_once(&self) -> Result<(), StoreError> {
+        let number = self.heartbeat_number.fetch_add(1, Ordering::Relaxed);
+        let committed_sequence = self.committed_sequence.load(Ordering::Relaxed);
+        self.retry_while_unavailable("heartbeat", || async {
+            self.store.backend.write_heartbeat(self.term, number).await?;
+            let values = self.store.read_keys(&[LEADER_KEY, HEAD_KEY].map(str::to_owned)).await?;
+            let [leader, head] = &values[..] else { return Ok(false) };
+            // A head that is behind shows a restored store.
+            Ok(leader.as_ref() == Some(&self.leader_value)
+                && Head::decode(head.as_deref())?.sequence >= committed_sequence)
+        })
+        .await
     }
 
     /// Lets a standby take over at once. The caller must have stopped answering requests.
@@ -176,15 +203,24 @@ impl Leadership {
     ) -> Result<(), StoreError> {
         conditions.push(self.build_leader_condition());
         writes.push(Write { key: key.to_owned(), value: next.clone() });
+        self.retry_while_unavailable(key, || async {
+            let expected = [Some(self.leader_value.clone()), next.clone()];
+            Ok(self.store.apply_transaction(&conditions, &writes).await?
+                || self.store.read_keys(&[LEADER_KEY.to_owned(), key.to_owned()]).await? == expected)
+        })
+        .await
+    }
+
+    /// Repeats `attempt` until it has an outcome: true if it proves the leadership, and false if that is lost.
+    async fn retry_while_unavailable<Attempt: Future<Output = Result<bool, StoreError>>>(
+        &self,
+        key: &str,
+        attempt: impl Fn() -> Attempt,
+    ) -> Result<(), StoreError> {
         let start_time = Instant::now();
         let mut has_warned = false;
         loop {
-            let is_applied = async {
-                let expected = [Some(self.leader_value.clone()), next.clone()];
-                Ok(self.store.apply_transaction(&conditions, &writes).await?
-                    || self.store.read_keys(&[LEADER_KEY.to_owned(), key.to_owned()]).await? == expected)
-            };
-            match is_applied.await {
+            match attempt().await {
                 Ok(true) => break,
                 Ok(false) => return Err(StoreError::Deposed),
                 Err(StoreError::Unavailable(error)) => {

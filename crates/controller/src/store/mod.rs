@@ -19,12 +19,14 @@ mod etcd;
 pub(crate) mod events;
 mod layout;
 mod leadership;
+mod maintenance;
 mod migration;
 mod standby;
 
-pub use backend::{Backend, Condition, MAX_OPERATION_COUNT, StoreError, Write};
+pub use backend::{Backend, Compaction, Condition, Heartbeat, MAX_OPERATION_COUNT, StoreError, Usage, Write};
 pub use checksum::{append_checksum, strip_checksum};
 pub use embedded::EmbeddedBackend;
 pub use etcd::{EtcdBackend, EtcdConfig};
 pub use leadership::Leadership;
+pub use maintenance::{Maintenance, StoreHealth};
 pub use standby::{Election, Records, Standby};

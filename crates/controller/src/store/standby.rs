@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use super::backend::{Backend, Condition, StoreError, Write};
+use super::backend::{Backend, Condition, Heartbeat, StoreError, Write};
 use super::backlog::Backlog;
 use super::checksum::{ChecksummedStore, Digest, DigestTracker, strip_checksum};
 use super::layout::*;
@@ -33,7 +33,7 @@ pub enum Election {
 struct Observation {
     format: Option<Bytes>,
     leader: Option<Bytes>,
-    heartbeat: Option<Bytes>,
+    heartbeat: Heartbeat,
     checkpoint: Option<Bytes>,
     head: Head,
 }
@@ -42,8 +42,8 @@ pub struct Standby {
     store: ChecksummedStore,
     name: String,
     leader_timeout: Duration,
-    /// The term of this process's latest attempt to lead.
-    own_term: Option<u64>,
+    /// The terms of this process's attempts to lead that the store may still name.
+    own_terms: Vec<u64>,
     is_first_observation: bool,
     /// The latest observation, and since when all observations have succeeded and equalled it.
     unchanged_since: Option<(Observation, Instant)>,
@@ -59,7 +59,7 @@ impl Standby {
             store: ChecksummedStore { backend },
             name,
             leader_timeout,
-            own_term: None,
+            own_terms: Vec::new(),
             is_first_observation: true,
             unchanged_since: None,
             mirror: None,
@@ -81,43 +81,75 @@ impl Standby {
             _ => Instant::now(),
         };
         let leader = observation.leader.as_deref().and_then(decode_term_value);
-        let may_take_over = match leader {
-            None => true,
-            Some((term, name)) => {
-                !self.store.backend.is_shared()
-                    || Some(term) == self.own_term
-                    // The leader was this controller's previous process.
-                    || (self.is_first_observation && name == self.name)
-                    || start_time.saturating_duration_since(unchanged_since) >= self.leader_timeout
-            }
-        };
+        let is_leader_gone = leader.is_none_or(|(term, name)| {
+            !self.store.backend.is_shared()
+                || self.own_terms.contains(&term)
+                // The leader was this controller's previous process.
+                || (self.is_first_observation && name == self.name)
+        });
+        let is_leader_silent = start_time.saturating_duration_since(unchanged_since) >= self.leader_timeout;
         let leader_name = leader.map_or("", |(_, name)| name).to_owned();
         self.update_mirror(observation.head).await?;
-        if may_take_over && let Some((leadership, records)) = self.take_over(&observation).await? {
+        let takeover =
+            if is_leader_gone || is_leader_silent { self.take_over(&observation).await } else { Ok(None) };
+        if let Ok(Some((leadership, records))) = takeover {
             self.is_first_observation = false;
+            if !is_leader_gone {
+                self.wait_for_previous_lease(&observation, &leadership).await?;
+            }
             return Ok(Election::Won(Arc::new(leadership), records));
         }
+        // A full store keeps failing the takeover, so that this controller never passes for a standby.
+        if let Ok(_) | Err(StoreError::Full) = takeover {
+            self.unchanged_since = Some((observation, unchanged_since));
+        }
+        takeover?;
         self.is_first_observation = false;
-        self.unchanged_since = Some((observation, unchanged_since));
         Ok(Election::Following { leader_name })
+    }
+
+    /// A takeover cannot be conditional on the heartbeat. If the silent leader wrote one just before it, that
+    /// leader answers reads for another timeout, during which this one must change nothing.
+    async fn wait_for_previous_lease(
+        &self,
+        observation: &Observation,
+        leadership: &Leadership,
+    ) -> Result<(), StoreError> {
+        let wait = async {
+            if self.read_heartbeat(observation.leader.as_deref()).await.ok() != Some(observation.heartbeat) {
+                tokio::time::sleep(self.leader_timeout).await;
+            }
+        };
+        tokio::select! {
+            () = wait => Ok(()),
+            error = leadership.renew_until_lost() => Err(error),
+        }
+    }
+
+    async fn read_heartbeat(&self, leader: Option<&[u8]>) -> Result<Heartbeat, StoreError> {
+        match leader.and_then(decode_term_value) {
+            Some((term, _)) => self.store.backend.read_heartbeat(term).await,
+            None => Ok(Heartbeat::default()),
+        }
     }
 
     async fn read_election_keys(&self) -> Result<Observation, StoreError> {
         let backend = &*self.store.backend;
-        let keys = [FORMAT_KEY, LEADER_KEY, HEARTBEAT_KEY, CHECKPOINT_KEY, HEAD_KEY].map(str::to_owned);
+        let keys = [FORMAT_KEY, LEADER_KEY, CHECKPOINT_KEY, HEAD_KEY].map(str::to_owned);
         let mut values = backend.read_keys(&keys).await?;
         while is_migration_pending(values.first().and_then(Option::as_ref)) {
             migrate_store(backend, &self.name, self.leader_timeout).await?;
             values = backend.read_keys(&keys).await?;
         }
-        let mut values = <[_; 5]>::try_from(values).map_err(|values| {
-            StoreError::Unavailable(format!("read 5 keys and got {} values", values.len()))
+        let mut values = <[_; 4]>::try_from(values).map_err(|values| {
+            StoreError::Unavailable(format!("read 4 keys and got {} values", values.len()))
         })?;
         check_format(values[0].as_ref(), values.iter().all(Option::is_none))?;
         for (key, value) in keys.iter().zip(&mut values) {
             *value = value.take().map(|value| strip_checksum(key, value)).transpose()?;
         }
-        let [format, leader, heartbeat, checkpoint, head] = values;
+        let [format, leader, checkpoint, head] = values;
+        let heartbeat = self.read_heartbeat(leader.as_deref()).await?;
         Ok(Observation { format, leader, heartbeat, checkpoint, head: Head::decode(head.as_deref())? })
     }
 
@@ -136,12 +168,14 @@ impl Standby {
         let Some(entries) = self.read_log(sequences).await? else { return Ok(None) };
         let mut backlog = Backlog::default();
         entries.into_iter().for_each(|entry| backlog.push_entry(entry));
-        let term = *self.own_term.insert(rand::random());
+        let term = rand::random();
+        let current_term = observation.leader.as_deref().and_then(decode_term_value).map(|(term, _)| term);
+        self.own_terms.retain(|term| Some(*term) == current_term);
+        self.own_terms.push(term);
         let leader_value = encode_term_value(term, &self.name);
         let conditions = [
             (FORMAT_KEY, observation.format.clone()),
             (LEADER_KEY, observation.leader.clone()),
-            (HEARTBEAT_KEY, observation.heartbeat.clone()),
             (CHECKPOINT_KEY, observation.checkpoint.clone()),
             (HEAD_KEY, head.encode()),
         ]
@@ -149,7 +183,6 @@ impl Standby {
         let writes = [
             (FORMAT_KEY, Bytes::from_static(FORMAT_VERSION.as_bytes())),
             (LEADER_KEY, leader_value.clone()),
-            (HEARTBEAT_KEY, encode_term_value(term, 0)),
             (CHECKPOINT_KEY, encode_checkpoint(term, head.sequence - backlog.count_entries(), 0)),
         ]
         .map(|(key, value)| Write { key: key.to_owned(), value: Some(value) });

@@ -7,4 +7,5 @@ mod fixture;
 mod security;
 mod store_conformance;
 mod store_etcd;
+mod store_quota;
 mod support;

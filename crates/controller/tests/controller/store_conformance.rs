@@ -194,8 +194,12 @@ impl Backend for ObservedBackend {
         result
     }
 
-    async fn compact_history(&self) -> Result<(), StoreError> {
-        self.inner.compact_history().await
+    async fn write_heartbeat(&self, term: u64, number: u64) -> Result<(), StoreError> {
+        self.inner.write_heartbeat(term, number).await
+    }
+
+    async fn read_heartbeat(&self, term: u64) -> Result<Heartbeat, StoreError> {
+        self.inner.read_heartbeat(term).await
     }
 }
 

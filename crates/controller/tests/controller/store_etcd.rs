@@ -51,7 +51,7 @@ async fn standby_follows_the_log_instead_of_reading_the_records_again() {
         leader.commit_writes(vec![build_put("key", &index.to_string())]).await.unwrap();
     }
     // Only a scan would find this record.
-    cluster.run_etcdctl(&["put", "/test/records/unlogged", "value"]).unwrap();
+    cluster.run_etcdctl(&["put", "/test/record/unlogged", "value"]).unwrap();
     leader.release_leader_key().await.unwrap();
     assert_eq!(win_election(&mut standby).await.1, Records::from([("key".to_owned(), "39".into())]));
 }
@@ -125,9 +125,12 @@ async fn etcd_user_authenticates_with_the_current_password_file() {
     std::fs::write(&password_file, "\u{feff}right-password\r\n").unwrap();
     let (leader, _) = win_election(&mut build_standby(&backend, "first")).await;
     leader.commit_writes(vec![build_put("a", "1")]).await.unwrap();
-    for _ in 0..2 {
+    for number in 0..2 {
         backend.compact_history().await.unwrap();
+        backend.write_heartbeat(1, number).await.unwrap();
     }
+    assert_ne!(backend.read_heartbeat(1).await.unwrap(), Heartbeat::default());
+    assert!(backend.measure_usage().await.unwrap().is_some());
 }
 
 #[tokio::test]

@@ -16,7 +16,7 @@ use tonic::{Request, Status};
 use tonic_prost::ProstCodec;
 
 use super::EtcdConfig;
-use super::messages::{AUTHENTICATE_METHOD, AuthenticateRequest, AuthenticateResponse};
+use super::messages::*;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// etcd closes connections that ping more often than every 5 s.
@@ -61,7 +61,14 @@ impl Member {
                 connection
             }
         };
-        connection.call_method(method, message).await.inspect_err(|_| self.set_connection(None))
+        match connection.call_method(method, message).await {
+            // Another submission of the same call has had its effect.
+            Err(status) if [LEASE_EXISTS_ERROR, LEASE_NOT_FOUND_ERROR].contains(&status.message()) => {
+                Ok(R::default())
+            }
+            Err(status) if status.message() == NO_SPACE_ERROR => Err(status),
+            result => result.inspect_err(|_| self.set_connection(None)),
+        }
     }
 
     fn set_connection(&self, connection: Option<Connection>) {

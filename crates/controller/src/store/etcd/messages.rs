@@ -7,7 +7,16 @@ use prost::{Message, Oneof};
 pub const RANGE_METHOD: &str = "/etcdserverpb.KV/Range";
 pub const TRANSACTION_METHOD: &str = "/etcdserverpb.KV/Txn";
 pub const COMPACT_METHOD: &str = "/etcdserverpb.KV/Compact";
+pub const LEASE_GRANT_METHOD: &str = "/etcdserverpb.Lease/LeaseGrant";
+pub const LEASE_REVOKE_METHOD: &str = "/etcdserverpb.Lease/LeaseRevoke";
+pub const LEASE_READ_METHOD: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
+pub const STATUS_METHOD: &str = "/etcdserverpb.Maintenance/Status";
 pub const AUTHENTICATE_METHOD: &str = "/etcdserverpb.Auth/Authenticate";
+
+/// The texts of etcd's `rpctypes/error.go`. Other errors share their status codes.
+pub const NO_SPACE_ERROR: &str = "etcdserver: mvcc: database space exceeded";
+pub const LEASE_EXISTS_ERROR: &str = "etcdserver: lease already exists";
+pub const LEASE_NOT_FOUND_ERROR: &str = "etcdserver: requested lease not found";
 
 pub const COMPARE_TARGET_VERSION: i32 = 0;
 pub const COMPARE_TARGET_VALUE: i32 = 3;
@@ -135,4 +144,36 @@ pub struct AuthenticateRequest {
 pub struct AuthenticateResponse {
     #[prost(string, tag = "2")]
     pub token: String,
+}
+
+#[derive(Clone, Message)]
+pub struct LeaseGrantRequest {
+    #[prost(int64, tag = "1")]
+    pub duration_seconds: i64,
+    #[prost(int64, tag = "2")]
+    pub id: i64,
+}
+
+/// `LeaseRevokeRequest` and `LeaseTimeToLiveRequest`.
+#[derive(Clone, Message)]
+pub struct LeaseRequest {
+    #[prost(int64, tag = "1")]
+    pub id: i64,
+}
+
+/// `LeaseTimeToLiveResponse`.
+#[derive(Clone, Message)]
+pub struct LeaseResponse {
+    /// Zero if the lease does not exist.
+    #[prost(int64, tag = "4")]
+    pub granted_seconds: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct StatusResponse {
+    #[prost(int64, tag = "3")]
+    pub size_bytes: i64,
+    /// Zero before etcd 3.6, and negative without a quota.
+    #[prost(int64, tag = "12")]
+    pub quota_bytes: i64,
 }

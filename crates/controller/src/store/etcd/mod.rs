@@ -5,9 +5,11 @@
 //! store that is merely slow is never cut short. Attempts continue until the call's timeout, because
 //! etcd drops a proposal silently when its own leader has failed.
 
+mod heartbeat;
 mod member;
 mod messages;
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -18,11 +20,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use prost::Message;
 use tokio::time::{Instant, MissedTickBehavior, timeout};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use self::member::Member;
 use self::messages::*;
-use super::backend::{Backend, Condition, StoreError, Write};
+use super::backend::{Backend, Compaction, Condition, Heartbeat, StoreError, Usage, Write};
 
 const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// A page of a scan takes long even on a healthy member.
@@ -30,6 +32,8 @@ const SCAN_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// etcd 3.4 walks the index of the whole remaining range for every page, so pages are large.
 const SCAN_PAGE_SIZE: i64 = 50_000;
+/// etcd's default for `--quota-backend-bytes`.
+const DEFAULT_QUOTA_BYTES: u64 = 2 << 30;
 
 #[derive(Clone, Debug, Default)]
 pub struct EtcdConfig {
@@ -41,6 +45,8 @@ pub struct EtcdConfig {
     pub client_certificate: Option<(PathBuf, PathBuf)>,
     /// The user name and the password file.
     pub user: Option<(String, PathBuf)>,
+    /// The quota of members that do not report theirs.
+    pub quota_bytes: Option<NonZeroU64>,
 }
 
 pub struct EtcdBackend {
@@ -100,7 +106,10 @@ impl EtcdBackend {
                 tokio::select! {
                     biased;
                     outcome = running.next() => match outcome? {
-                        (index, Ok(response)) => return Some((index, response)),
+                        (index, Ok(response)) => return Some((index, Ok(response))),
+                        (index, Err(status)) if status.message() == NO_SPACE_ERROR => {
+                            return Some((index, Err(StoreError::Full)));
+                        }
                         (index, Err(status)) => {
                             errors[index] = describe_status(&status);
                             failure_count += 1;
@@ -114,9 +123,9 @@ impl EtcdBackend {
                 }
             }
         };
-        if let Ok(Some((index, response))) = timeout(CALL_TIMEOUT, run_attempts).await {
+        if let Ok(Some((index, result))) = timeout(CALL_TIMEOUT, run_attempts).await {
             self.preferred_index.store(index, Ordering::Relaxed);
-            return Ok(response);
+            return result;
         }
         let descriptions: Vec<_> = self
             .members
@@ -125,6 +134,16 @@ impl EtcdBackend {
             .map(|(member, error)| format!("{}: {error}", member.url))
             .collect();
         Err(StoreError::Unavailable(descriptions.join("; ")))
+    }
+
+    /// Makes one attempt on one member.
+    async fn call_member<Q, R>(&self, member: &Member, method: &'static str, request: Q) -> Result<R, Status>
+    where
+        Q: Message + 'static,
+        R: Message + Default + 'static,
+    {
+        let result = timeout(CALL_TIMEOUT, member.call_method(&self.config, method, request)).await;
+        result.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer")))
     }
 
     async fn run_transaction(
@@ -214,20 +233,49 @@ impl Backend for EtcdBackend {
         Ok(self.run_transaction(compares.collect(), operations).await?.succeeded)
     }
 
-    async fn compact_history(&self) -> Result<(), StoreError> {
+    async fn write_heartbeat(&self, term: u64, number: u64) -> Result<(), StoreError> {
+        self.rotate_leases(term, number).await
+    }
+
+    async fn read_heartbeat(&self, term: u64) -> Result<Heartbeat, StoreError> {
+        self.read_leases(term).await
+    }
+
+    /// Returns the member that is nearest to its quota, because one full member stops all writes.
+    async fn measure_usage(&self) -> Result<Option<Usage>, StoreError> {
+        let calls = self
+            .members
+            .iter()
+            .map(|member| self.call_member::<_, StatusResponse>(member, STATUS_METHOD, ()));
+        let results = futures::future::join_all(calls).await;
+        if let Some(Err(status)) = results.first().filter(|_| results.iter().all(Result::is_err)) {
+            return Err(StoreError::Unavailable(describe_status(status)));
+        }
+        let usages = results.into_iter().flatten().filter_map(|status| {
+            let quota_bytes = match u64::try_from(status.quota_bytes).ok()? {
+                0 => self.config.quota_bytes.map_or(DEFAULT_QUOTA_BYTES, NonZeroU64::get),
+                quota_bytes => quota_bytes,
+            };
+            Some(Usage { size_bytes: status.size_bytes.try_into().ok()?, quota_bytes })
+        });
+        Ok(usages.min_by_key(|usage| usage.quota_bytes.saturating_sub(usage.size_bytes)))
+    }
+
+    async fn compact_history(&self) -> Result<Compaction, StoreError> {
         let latest_revision = self.latest_revision.load(Ordering::Relaxed);
         let revision = self.next_compaction_revision.swap(latest_revision, Ordering::Relaxed);
         if revision == 0 {
-            return Ok(());
+            return Ok(Compaction::Finished);
         }
         let member = &self.members[self.preferred_index.load(Ordering::Relaxed)];
-        let call = member.call_method(&self.config, COMPACT_METHOD, CompactionRequest { revision });
-        match timeout(CALL_TIMEOUT, call).await {
-            Ok(Ok(())) => Ok(()),
+        match self.call_member(member, COMPACT_METHOD, CompactionRequest { revision }).await {
+            Ok(()) => Ok(Compaction::Finished),
             // Another client has already compacted further.
-            Ok(Err(status)) if status.code() == tonic::Code::OutOfRange => Ok(()),
-            Ok(Err(status)) => Err(StoreError::Unavailable(describe_status(&status))),
-            Err(_) => Err(StoreError::Unavailable(format!("{}: no answer", member.url))),
+            Err(status) if status.code() == Code::OutOfRange => Ok(Compaction::Finished),
+            Err(status) if status.code() == Code::PermissionDenied => Ok(Compaction::Denied),
+            Err(status) => {
+                Err(StoreError::Unavailable(format!("{}: {}", member.url, describe_status(&status))))
+            }
         }
     }
 }

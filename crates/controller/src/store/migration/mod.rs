@@ -24,6 +24,7 @@ use super::backend::{Backend, Condition, MAX_OPERATION_COUNT, MAX_TRANSACTION_BY
 use super::checksum::{Digest, append_checksum};
 use super::layout::*;
 
+const HEARTBEAT_KEY: &str = "heartbeat";
 const COPYING_FORMAT: &str = "2 copying";
 const CLEANING_FORMAT: &str = "2 cleaning";
 /// The keys that a leader of format 1 or a migration changes while it runs.
