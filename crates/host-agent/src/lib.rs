@@ -12,7 +12,7 @@ mod sysfs;
 
 pub use agent::Agent;
 pub use kernel::{Kernel, LinuxKernel};
-pub use list::{DevicePath, VolumeDevice, list_volumes};
+pub use list::{DevicePath, VolumeDevice, list_devices, list_volumes};
 pub use settings::{RunArgs, Settings};
 pub use sysfs::Sysfs;
 

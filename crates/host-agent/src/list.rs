@@ -40,8 +40,8 @@ impl DevicePath {
     }
 }
 
-/// Returns the voldrain volumes that the kernel has a path to, sorted by name.
-pub fn list_volumes(sysfs: &Sysfs, kernel: &impl Kernel) -> anyhow::Result<Vec<VolumeDevice>> {
+/// Returns the voldrain volumes that the kernel has a path to, without their names. It waits for no node.
+pub fn list_devices(sysfs: &Sysfs) -> anyhow::Result<Vec<VolumeDevice>> {
     let mut volumes = BTreeMap::new();
     for controller in sysfs.read_controllers()?.into_iter().filter(|controller| controller.is_voldrain()) {
         for path in controller.paths {
@@ -64,7 +64,12 @@ pub fn list_volumes(sysfs: &Sysfs, kernel: &impl Kernel) -> anyhow::Result<Vec<V
             });
         }
     }
-    let mut volumes: Vec<VolumeDevice> = volumes.into_values().collect();
+    Ok(volumes.into_values().collect())
+}
+
+/// Returns the voldrain volumes that the kernel has a path to, sorted by name.
+pub fn list_volumes(sysfs: &Sysfs, kernel: &impl Kernel) -> anyhow::Result<Vec<VolumeDevice>> {
+    let mut volumes = list_devices(sysfs)?;
     let mut last_error = None;
     for volume in &mut volumes {
         volume.name = volume.paths.iter().filter(|path| path.is_live()).find_map(|path| {

@@ -4,7 +4,7 @@
 //! ca.crt, ca.key       the CA that issues certificates
 //! next/                the next CA, between the rotation steps prepare and activate
 //! previous.crt         the previous CA, between the steps activate and finish
-//! controller/, node/NAME/, admin/NAME/, read-only/NAME/      ca.crt, tls.crt and tls.key
+//! controller/, ROLE/NAME/                                    ca.crt, tls.crt and tls.key
 //! ```
 //!
 //! Each identity trusts all the CAs above. Every rotation step can be repeated after an interruption.
@@ -85,7 +85,8 @@ impl CertificateDirectory {
     pub fn list_certificates(&self) -> Result<Vec<CertificateSummary>> {
         read_file(&get_authority_certificate_path(&self.path))?;
         let mut directories = vec![self.get_identity_directory(&Identity::Controller)];
-        for path in ["node", "admin", "read-only"].map(|role| self.path.join(role)) {
+        for path in ["node", "admin", "maintenance", "volumes", "read-only"].map(|role| self.path.join(role))
+        {
             if path.exists() {
                 let entries = fs::read_dir(&path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
                 directories.extend(

@@ -11,20 +11,26 @@ use x509_parser::extensions::GeneralName;
 const URI_PREFIX: &str = "voldrain://";
 const MAX_NAME_BYTES: usize = 253;
 
-/// The text form is `controller`, `node/NAME`, `admin/NAME` or `read-only/NAME`.
+/// The text form is `controller` or `ROLE/NAME`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Identity {
     Controller,
     Node(String),
     /// An operator who may change the cluster.
     Admin(String),
+    /// May drain, evacuate and restart nodes, and move targets. It cannot change a volume or delete data.
+    Maintenance(String),
+    /// May create, attach and delete volumes. It cannot touch nodes.
+    Volumes(String),
     /// An operator or a monitoring system that may only read.
     ReadOnly(String),
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum IdentityError {
-    #[error("invalid identity {0:?}: expected controller, node/NAME, admin/NAME or read-only/NAME")]
+    #[error(
+        "invalid identity {0:?}: expected controller, node/NAME, admin/NAME, maintenance/NAME, volumes/NAME or read-only/NAME"
+    )]
     UnknownRole(String),
     #[error(
         "invalid identity name {0:?}: expected 1 to 253 letters, digits, '.', '_', '@' or '-', starting with a letter or digit"
@@ -66,6 +72,8 @@ impl fmt::Display for Identity {
             Self::Controller => formatter.write_str("controller"),
             Self::Node(name) => write!(formatter, "node/{name}"),
             Self::Admin(name) => write!(formatter, "admin/{name}"),
+            Self::Maintenance(name) => write!(formatter, "maintenance/{name}"),
+            Self::Volumes(name) => write!(formatter, "volumes/{name}"),
             Self::ReadOnly(name) => write!(formatter, "read-only/{name}"),
         }
     }
@@ -79,6 +87,8 @@ impl FromStr for Identity {
             None if text == "controller" => Ok(Self::Controller),
             Some(("node", name)) => parse_name(name).map(Self::Node),
             Some(("admin", name)) => parse_name(name).map(Self::Admin),
+            Some(("maintenance", name)) => parse_name(name).map(Self::Maintenance),
+            Some(("volumes", name)) => parse_name(name).map(Self::Volumes),
             Some(("read-only", name)) => parse_name(name).map(Self::ReadOnly),
             _ => Err(IdentityError::UnknownRole(text.to_owned())),
         }

@@ -54,7 +54,7 @@ pub enum CertificateCommand {
     Issue {
         #[command(flatten)]
         location: DirectoryOption,
-        /// controller, node/NAME, admin/NAME or read-only/NAME
+        /// controller, node/NAME, admin/NAME, maintenance/NAME, volumes/NAME or read-only/NAME
         #[arg(value_name = "IDENTITY", required = true)]
         identities: Vec<Identity>,
         /// A DNS name or IP address for browsers and Prometheus to verify. May be repeated

@@ -1,4 +1,4 @@
-//! Who may make which request. A route is for admins unless it is a GET or is listed here.
+//! Who may make which request. A route is for admins unless `classify_request` lists it.
 //!
 //! Browsers reach loopback and present client certificates on behalf of any page, so a request that
 //! names another origin is refused whatever its credentials.
@@ -15,9 +15,6 @@ use voldrain_api::{ApiError, ErrorKind};
 use voldrain_transport::Identity;
 
 use super::extract::HttpError;
-
-const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
-const READ_ONLY_POST_PATHS: [&str; 4] = ["/v1/drain-plan", "/v1/drain-status", "/v1/ok-to-stop", "/v1/wait"];
 
 const RESPONSE_HEADERS: [(HeaderName, &str); 4] = [
     (
@@ -50,15 +47,13 @@ impl std::fmt::Display for Caller {
 
 pub async fn guard_request(Extension(caller): Extension<Caller>, request: Request, next: Next) -> Response {
     let (method, uri) = (request.method().clone(), request.uri().clone());
-    let is_read_only =
-        matches!(method, Method::GET | Method::HEAD) || READ_ONLY_POST_PATHS.contains(&uri.path());
-    let permission =
-        check_origin(&caller, &request).and_then(|()| check_role(&caller, uri.path(), is_read_only));
+    let required = classify_request(&method, uri.path());
+    let permission = check_origin(&caller, &request).and_then(|()| check_role(&caller, required));
     let mut response = match permission {
         Ok(()) => next.run(request).await,
         Err(message) => HttpError(ApiError::new(ErrorKind::PermissionDenied, message)).into_response(),
     };
-    if !is_read_only && caller != Caller::Anonymous {
+    if !matches!(required, Permission::Public | Permission::Read) && caller != Caller::Anonymous {
         tracing::info!(%caller, %method, path = uri.path(), status = response.status().as_u16(), "API request");
     }
     response
@@ -67,14 +62,48 @@ pub async fn guard_request(Extension(caller): Extension<Caller>, request: Reques
     response
 }
 
-fn check_role(caller: &Caller, path: &str, is_read_only: bool) -> Result<(), String> {
-    match caller {
-        Caller::Loopback | Caller::Certified(Identity::Admin(_)) => Ok(()),
-        Caller::Certified(Identity::ReadOnly(_)) if is_read_only => Ok(()),
-        _ if is_read_only && PUBLIC_PATHS.contains(&path) => Ok(()),
-        _ if is_read_only => Err(format!("{caller} may not read: use a read-only or an admin certificate")),
-        _ => Err(format!("{caller} may not change the cluster: use an admin certificate")),
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Permission {
+    Public,
+    Read,
+    /// Harmless, but expensive.
+    Verify,
+    Maintenance,
+    Volumes,
+    Admin,
+}
+
+fn classify_request(method: &Method, path: &str) -> Permission {
+    let segments: Vec<&str> = path.split('/').skip(1).collect();
+    match (method.as_str(), &segments[..]) {
+        ("GET" | "HEAD", ["healthz" | "readyz"]) => Permission::Public,
+        ("GET" | "HEAD", _) | ("POST", ["v1", "drain-plan" | "drain-status" | "ok-to-stop" | "wait"]) => {
+            Permission::Read
+        }
+        ("POST", ["v1", "volumes", _, "verify"]) => Permission::Verify,
+        ("POST", ["v1", "cordon" | "uncordon" | "drains" | "evacuate" | "rebalance" | "rollouts"])
+        | ("POST", ["v1", "rollouts", _, _] | ["v1", "volumes", _, "move"]) => Permission::Maintenance,
+        ("POST", ["v1", "volumes" | "apply"] | ["v1", "volumes", _, "grow" | "attach" | "detach"])
+        | ("DELETE", ["v1", "volumes", _]) => Permission::Volumes,
+        _ => Permission::Admin,
     }
+}
+
+fn check_role(caller: &Caller, required: Permission) -> Result<(), String> {
+    use Permission::*;
+    let (action, roles) = match (caller, required) {
+        (_, Public)
+        | (Caller::Loopback | Caller::Certified(Identity::Admin(_)), _)
+        | (Caller::Certified(Identity::ReadOnly(_)), Read)
+        | (Caller::Certified(Identity::Maintenance(_)), Read | Verify | Maintenance)
+        | (Caller::Certified(Identity::Volumes(_)), Read | Verify | Volumes) => return Ok(()),
+        (_, Read) => ("read", "a read-only or an admin"),
+        (_, Verify) => ("verify a volume", "a maintenance, a volumes or an admin"),
+        (_, Maintenance) => ("change the cluster", "a maintenance or an admin"),
+        (_, Volumes) => ("change volumes", "a volumes or an admin"),
+        (_, Admin) => ("change the cluster", "an admin"),
+    };
+    Err(format!("{caller} may not {action}: use {roles} certificate"))
 }
 
 fn check_origin(caller: &Caller, request: &Request) -> Result<(), String> {

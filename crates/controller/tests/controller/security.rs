@@ -65,6 +65,27 @@ impl SecureCluster {
 }
 
 #[tokio::test]
+async fn maintenance_and_volume_roles_are_limited_to_their_calls() {
+    let cluster = SecureCluster::start().await;
+    for (identity, expected) in [
+        ("maintenance/patching", [true, true, false, false, false, false]),
+        ("volumes/csi", [true, false, true, true, false, false]),
+    ] {
+        let client = cluster.build_client(identity);
+        let kinds = [
+            client.get_volume("recover").await.err(),
+            client.cordon(&build_label_request("node-0", "patch")).await.err(),
+            client.create_volume(&VolumeSpec::default()).await.err(),
+            client.delete_volume("recover", &Default::default()).await.err(),
+            client.recover_volume("attach", &RecoverRequest::default()).await.err(),
+            client.remove_node("node-0", &Default::default()).await.err(),
+        ]
+        .map(|error| error.and_then(|error| error.get_kind()));
+        assert_eq!(kinds.map(|kind| kind != Some(ErrorKind::PermissionDenied)), expected, "{identity}");
+    }
+}
+
+#[tokio::test]
 async fn only_an_admin_changes_the_cluster_and_the_event_names_that_admin() {
     let cluster = SecureCluster::start().await;
     let credentials = cluster.load_credentials("node/node-0");

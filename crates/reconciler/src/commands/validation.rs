@@ -92,8 +92,13 @@ impl Reconciler {
         id.ok_or_else(|| ApiError::new(ErrorKind::NotFound, format!("host {} not found", quote_text(nqn))))
     }
 
+    /// `name` may be `NAME=UUID`, which matches no other volume of that name.
     pub(crate) fn find_volume(&self, name: &str) -> Result<VolumeId, ApiError> {
-        let id = self.volume_names.get(name).copied();
+        let id = match name.split_once('=') {
+            None => self.volume_names.get(name).copied(),
+            Some((name, uuid)) => (self.volume_names.get(name).copied())
+                .filter(|id| uuid.parse() == Ok(self.volumes[id].get_record().uuid)),
+        };
         id.ok_or_else(|| ApiError::new(ErrorKind::NotFound, format!("volume {} not found", quote_text(name))))
     }
 }

@@ -19,7 +19,7 @@ impl Reconciler {
         name: &str,
         force: bool,
     ) -> Result<Accepted, ApiError> {
-        let id = self.volume_names.get(name).copied();
+        let id = self.find_volume(name).ok();
         if let Some(id) = id {
             let attachments = self.volumes[&id].get_record().attachments.iter();
             let hosts = Vec::from_iter(
@@ -52,7 +52,12 @@ impl Reconciler {
     ) -> Result<Accepted, ApiError> {
         let id = self.find_volume(&name)?;
         let size = size.unwrap_or(api::Size(self.volumes[&id].get_record().size_bytes));
-        let spec = api::VolumeSpec { name: name.clone(), size, hosts, ..Default::default() };
+        let spec = api::VolumeSpec {
+            name: self.volumes[&id].get_record().name.clone(),
+            size,
+            hosts,
+            ..Default::default()
+        };
         self.apply_volumes(actor, &api::ApplyRequest { volumes: vec![spec], dry_run: false })?;
         accept_volume(id, name)
     }

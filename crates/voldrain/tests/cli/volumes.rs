@@ -29,6 +29,27 @@ async fn each_volume_command_can_be_repeated() {
 }
 
 #[tokio::test]
+async fn a_name_with_a_uuid_matches_no_later_volume() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    let client = workspace.open_cluster().create_client().unwrap();
+    let create_volume = async || {
+        workspace.run_ok("create volume a --size 1MiB").await;
+        format!("a={}", client.get_volume("a").await.unwrap().uuid)
+    };
+    let delete_volume = async |name| client.delete_volume(name, &Default::default()).await.unwrap().existed;
+    let old_reference = create_volume().await;
+    assert!(delete_volume(&old_reference).await);
+    let new_reference = create_volume().await;
+
+    assert!(!delete_volume(&old_reference).await);
+    let request = voldrain_api::GrowRequest { size: voldrain_api::Size(2 << 20) };
+    assert!(
+        client.grow_volume(&old_reference, &request).await.unwrap_err().to_string().contains("not found")
+    );
+    assert_eq!(client.grow_volume(&new_reference, &request).await.unwrap().size_bytes, 2 << 20);
+}
+
+#[tokio::test]
 async fn attached_volume_is_deleted_only_by_force() {
     let workspace = Workspace::with_cluster("--nodes 3").await;
     workspace.run_ok(&format!("create volume a --size 1MiB --host {HOST_NQN}")).await;
