@@ -137,6 +137,8 @@ pub enum Condition {
     NodesInSync { nodes: Vec<String> },
     /// Each node holds no replica.
     NodesEvacuated { nodes: Vec<String> },
+    /// Every node that can serve one of the host's volumes has its latest secrets. Completes a change of them.
+    HostSecretApplied { host_nqn: String },
     /// No planned move is queued or in flight. A move that was abandoned counts as finished too.
     #[serde(deserialize_with = "refuse_fields")]
     MovesFinished,

@@ -52,6 +52,9 @@ pub struct Volume {
     pub target_node: String,
     pub replicas: Vec<Replica>,
     pub attachments: Vec<Attachment>,
+    /// Several hosts may be attached at once.
+    #[serde(default)]
+    pub shared: bool,
     /// The namespace UUID that hosts see.
     pub uuid: Uuid,
     pub logical_block_size: u32,
@@ -99,7 +102,10 @@ pub struct VolumeSpec {
     /// 512 or 4096. Default: 4096.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub logical_block_size: Option<u32>,
-    /// Host NQNs to attach. Other attachments are kept.
+    /// Whether several hosts may be attached at once. Default: false, or the existing volume's value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shared: Option<bool>,
+    /// Host NQNs to attach. Other attachments are kept, so a second host is `unsafe` unless the volume is shared.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hosts: Vec<String>,
 }
@@ -117,7 +123,7 @@ pub struct ApplyRequest {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ApplyResult {
     pub created_count: u64,
-    /// Existing volumes that grew or gained an attachment.
+    /// Existing volumes that grew, gained an attachment or changed `shared`.
     pub updated_count: u64,
     pub unchanged_count: u64,
 }
@@ -135,11 +141,23 @@ pub struct GrowRequest {
     pub size: Size,
 }
 
-/// `POST /v1/volumes/{name}/attach`.
+/// `POST /v1/volumes/{name}/set`. An omitted field keeps its value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetVolumeRequest {
+    /// `false` is `unsafe` while several hosts are attached.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shared: Option<bool>,
+}
+
+/// `POST /v1/volumes/{name}/attach`. It is `unsafe` if the volume has another host and is not shared.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AttachRequest {
     pub host_nqn: String,
+    /// If set, a volume of that name with another UUID is `not-found`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub volume_uuid: Option<Uuid>,
 }
 
 /// `POST /v1/volumes/{name}/detach`.
@@ -147,9 +165,13 @@ pub struct AttachRequest {
 #[serde(deny_unknown_fields)]
 pub struct DetachRequest {
     pub host_nqn: String,
-    /// Takes a new epoch. Once the volume is ready again, the host cannot write.
+    /// Takes a new epoch, as a volume that is not shared always does. Once the volume is ready again,
+    /// the host cannot write.
     #[serde(default)]
     pub force: bool,
+    /// If set, a volume of that name with another UUID is `not-found`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub volume_uuid: Option<Uuid>,
 }
 
 /// `POST /v1/volumes/{name}/move`.
@@ -189,6 +211,12 @@ pub struct Host {
     pub host_nqn: String,
     pub subsystem_nqn: String,
     pub has_secret: bool,
+    /// A rotation is in progress, so the secret before the current one is accepted too.
+    #[serde(default)]
+    pub has_previous_secret: bool,
+    /// The source addresses of several machines or programs that use this NQN. Normally empty.
+    #[serde(default)]
+    pub conflicting_addresses: Vec<String>,
     pub volume_count: u64,
     pub paths: Vec<Path>,
     /// The nodes with which it has a working association.
@@ -205,6 +233,10 @@ pub struct HostSecretRequest {
     // Makes the field required, so that an omission removes nothing.
     #[serde(deserialize_with = "Option::deserialize")]
     pub secret: Option<HostSecret>,
+    /// Accepts only `secret` from now on, and ends the associations that have proved another. Otherwise
+    /// the previous secret stays accepted until the host uses the new one.
+    #[serde(default)]
+    pub revoke_previous: bool,
 }
 
 /// The parameters of `DELETE /v1/volumes/{name}`.

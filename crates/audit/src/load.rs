@@ -90,6 +90,7 @@ fn describe_volume(seed: u64, index: usize, node_count: usize) -> (Value, usize)
         "size": (first_address + INITIAL_BLOCK_COUNT) * block_size,
         "logical_block_size": block_size,
         "replicas": replica_count,
+        "shared": get_host_indexes(index).len() > 1,
         "hosts": get_host_indexes(index).into_iter().map(get_host_nqn).collect::<Vec<_>>(),
     });
     (request, first_address)
@@ -141,6 +142,7 @@ impl Load {
     pub async fn create_volume(&self, api: &Api, mut options: Value) -> Result<[Device; 2]> {
         options["name"] = json!(format!("temporary-{}", self.rng.borrow_mut().random::<u32>()));
         options["size"] = json!(INITIAL_BLOCK_COUNT * 4096);
+        options["shared"] = json!(true);
         options["hosts"] = json!([get_host_nqn(0), get_host_nqn(1)]);
         let record = api.post("/v1/volumes", options).await?;
         let volume = Volume::new(&record, 0)?;

@@ -67,6 +67,7 @@ impl Reconciler {
     }
 
     pub(crate) fn insert_host(&mut self, record: HostRecord) {
+        self.host_access.index_secrets(&record);
         self.host_names.insert(record.host_nqn.clone(), record.id);
         self.hosts.insert(
             record.id,
@@ -78,6 +79,7 @@ impl Reconciler {
     pub(crate) fn remove_host(&mut self, id: HostId) {
         let host = self.hosts.remove(&id).expect("the caller found the host");
         self.host_names.remove(&host.record.host_nqn);
+        self.host_access.forget_host(id);
         // No priority is higher, so the store never holds this record beside a later one with its NQN.
         self.writes.enqueue(RecordKey::Host(id), Priority::Metadata);
     }

@@ -20,6 +20,7 @@ mod commit;
 mod config;
 mod failover;
 mod host;
+mod host_access;
 mod index;
 mod liveness;
 mod load;
@@ -98,6 +99,7 @@ pub struct Reconciler {
     node_names: BTreeMap<String, NodeId>,
     hosts: FxHashMap<HostId, host::Host>,
     host_names: BTreeMap<String, HostId>,
+    host_access: host_access::HostAccess,
     volumes: FxHashMap<VolumeId, Box<volume::Volume>>,
     volume_names: BTreeMap<String, VolumeId>,
     rollouts: BTreeMap<u64, RolloutRecord>,

@@ -53,6 +53,7 @@ impl Reconciler {
             node_names: Default::default(),
             hosts: Default::default(),
             host_names: Default::default(),
+            host_access: Default::default(),
             volumes: Default::default(),
             volume_names: Default::default(),
             rollouts: Default::default(),

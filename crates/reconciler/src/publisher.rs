@@ -22,6 +22,8 @@ struct Selection {
 #[derive(Default)]
 struct PublishedHost {
     record: Option<HostRecord>,
+    /// The revision of the update with its latest secrets. `None` until that update is built.
+    secret_revision: Option<StoreRevision>,
     /// Sorted. Every path's node receives a copy, so it is contiguous.
     path_nodes: Vec<NodeId>,
     /// The number of attached volumes with a full replica on each of `path_nodes`.
@@ -108,6 +110,10 @@ impl Publisher {
         self.hosts.get(&host).map(|host| host.path_nodes.clone()).unwrap_or_default()
     }
 
+    pub fn get_secret_revision(&self, host: HostId) -> Option<StoreRevision> {
+        self.hosts.get(&host)?.secret_revision
+    }
+
     pub fn apply_put(&mut self, record: &Record) {
         match record {
             Record::Cluster(cluster) => {
@@ -117,8 +123,10 @@ impl Publisher {
             }
             Record::Node(node) => self.replace_peer(node),
             Record::Host(host) => {
-                let previous = self.hosts.entry(host.id).or_default().record.replace(host.clone());
+                let published = self.hosts.entry(host.id).or_default();
+                let previous = published.record.replace(host.clone());
                 if previous.is_none_or(|previous| previous.secret != host.secret) {
+                    published.secret_revision = None;
                     self.changed_hosts.insert(host.id);
                 }
             }
@@ -244,6 +252,7 @@ impl Publisher {
     /// Sends one update to each node that is affected by the changes since the last call.
     pub fn flush(&mut self, outputs: &mut VecDeque<Output>) {
         for host in std::mem::take(&mut self.changed_hosts) {
+            self.hosts.entry(host).or_default().secret_revision.get_or_insert(self.revision);
             for node in self.hosts[&host].path_nodes.iter().filter(|node| self.subscribers.contains_key(node))
             {
                 self.changes.entry(*node).or_default().hosts.insert(host);

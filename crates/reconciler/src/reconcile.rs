@@ -122,6 +122,7 @@ impl Reconciler {
         }
         self.release_quarantined_volumes();
         self.expire_verifications();
+        self.finish_secret_rotations();
         self.rollout_progress.is_dirty = true;
     }
 

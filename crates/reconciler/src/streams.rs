@@ -55,6 +55,7 @@ impl Reconciler {
         self.get_node_mut(id).connection = Connection::Closed;
         self.joining_nodes.remove(&id);
         self.publisher.unsubscribe(id);
+        self.host_access.forget_node(id);
         self.fail_verifications(id);
         self.handle_disconnection(id);
     }
@@ -200,6 +201,9 @@ impl Reconciler {
             self.mark_node_dirty(id);
         } else {
             report.host_connections.iter().for_each(|&(host, _)| self.mark_path_dirty(host, id));
+        }
+        for status in report.hosts {
+            self.handle_host_status(id, status);
         }
         for status in report.replicas {
             self.handle_replica_status(id, status);

@@ -68,7 +68,7 @@ impl World {
             return None;
         }
         self.forced_detaches.retain(|detach| (detach.host_index, detach.volume) != (host_index, volume));
-        let request = api::AttachRequest { host_nqn: get_host_nqn(host_index) };
+        let request = api::AttachRequest { host_nqn: get_host_nqn(host_index), volume_uuid: None };
         self.submit_command(Command::Attach { volume: get_volume_name(volume_index), request })
     }
 
@@ -78,12 +78,13 @@ impl World {
         host_index: usize,
         force: bool,
     ) -> Option<CommandId> {
-        let volume = self.find_volume_uuid(volume_index)?;
+        let api::Volume { uuid: volume, shared, .. } = self.get_volume(volume_index)?;
         self.environment.monitor.revoked_attachments.insert((host_index, volume));
-        let request = api::DetachRequest { host_nqn: get_host_nqn(host_index), force };
+        let request = api::DetachRequest { host_nqn: get_host_nqn(host_index), force, volume_uuid: None };
         let command =
             self.submit_command(Command::Detach { volume: get_volume_name(volume_index), request })?;
-        self.forced_detaches.extend(force.then_some(ForcedDetach {
+        // Every detach from a volume that is not shared fences the host.
+        self.forced_detaches.extend((force || !shared).then_some(ForcedDetach {
             command,
             host_index,
             volume_index,

@@ -36,6 +36,7 @@ impl VolumeShape {
             target_node: self.replica_nodes.first().copied().map(get_node_name),
             min_copies: self.min_copies,
             logical_block_size: Some(self.logical_block_size),
+            shared: Some(self.hosts.len() > 1),
             hosts: self.hosts.iter().copied().map(get_host_nqn).collect(),
         }
     }

@@ -73,6 +73,7 @@ async fn describe_volume(context: &Context, name: String) -> Result<()> {
             ("Health", volume.health.to_string()),
             ("Target", format!("{} in epoch {}", volume.target_node, volume.epoch)),
             ("Replica count", volume.replica_count.to_string()),
+            ("Shared", format_boolean(volume.shared)),
             ("Minimum copies", volume.min_copies.to_string()),
             ("Load", format!("{} IOPS", volume.load_iops)),
         ];

@@ -90,10 +90,11 @@ define_table!(Event, |event| {
 define_table!(Host, |host| {
     "HOST" => host.host_nqn,
     "SUBSYSTEM" => host.subsystem_nqn,
-    "SECRET" => format_boolean(host.has_secret),
+    "SECRET" => if host.has_previous_secret { "rotating".to_owned() } else { format_boolean(host.has_secret) },
     "VOLUMES" => host.volume_count,
     "PATHS" => host.paths.len(),
     "CONNECTED" => host.connected_nodes.len(),
+    "CONFLICT" => format_list(&host.conflicting_addresses),
 });
 
 define_table!(PlannedMove, |planned_move| {

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use voldrain_api::{
-    ApplyRequest, AttachRequest, Client, Condition, DetachRequest, GrowRequest, MoveRequest, Size, VolumeSpec,
+    ApplyRequest, AttachRequest, Client, Condition, DetachRequest, GrowRequest, MoveRequest,
+    SetVolumeRequest, Size, VolumeSpec,
 };
 
 use crate::context::{Context, WaitOptions, parse_size};
@@ -50,7 +51,10 @@ pub enum VolumeCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
-    /// Give a host access to a volume
+    /// Change the settings of a volume
+    #[command(subcommand)]
+    Set(SetCommand),
+    /// Give a host access to a volume. Exits with 3 if it has another host and is not shared
     #[command(after_help = "Example:\n  voldrain attach db-1 --host \"$(cat /etc/nvme/hostnqn)\"")]
     Attach {
         volume: String,
@@ -65,7 +69,7 @@ pub enum VolumeCommand {
         volume: String,
         #[arg(long, value_name = "NQN")]
         host: String,
-        /// Also fence the host with a new epoch: once this exits with 0, the host cannot write
+        /// Fence the host of a shared volume too: once this exits with 0, the host cannot write
         #[arg(long, conflicts_with = "no_wait")]
         force: bool,
         #[command(flatten)]
@@ -105,6 +109,22 @@ pub enum CreateCommand {
     },
 }
 
+#[derive(clap::Subcommand)]
+pub enum SetCommand {
+    /// Change the settings of a volume while it is in use
+    #[command(
+        after_help = "Examples:\n  voldrain set volume db-1 --shared\n  voldrain set volume db-1 --shared=false"
+    )]
+    Volume {
+        name: String,
+        /// Whether several hosts may be attached at once. They must coordinate their writes
+        #[arg(long, value_name = "BOOL", required = true, num_args = 0..=1, default_missing_value = "true")]
+        shared: Option<bool>,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+}
+
 #[derive(clap::Args)]
 pub struct SpecArguments {
     name: String,
@@ -126,7 +146,10 @@ pub struct SpecArguments {
     /// 512 or 4096 [default: 4096]
     #[arg(long, value_name = "BYTES")]
     logical_block_size: Option<u32>,
-    /// Also attach this host. May be repeated
+    /// Allow several hosts at once. They must coordinate their writes, as a cluster file system does
+    #[arg(long)]
+    shared: bool,
+    /// Also attach this host. May be repeated with --shared
     #[arg(long = "host", value_name = "NQN")]
     hosts: Vec<String>,
 }
@@ -141,6 +164,7 @@ impl From<SpecArguments> for VolumeSpec {
             target_node: arguments.target_node,
             min_copies: arguments.min_copies,
             logical_block_size: arguments.logical_block_size,
+            shared: arguments.shared.then_some(true),
             hosts: arguments.hosts,
         }
     }
@@ -156,7 +180,7 @@ impl VolumeCommand {
                 let plan = client.apply(&ApplyRequest { volumes: vec![spec.clone()], dry_run: true }).await?;
                 ensure!(
                     plan.updated_count == 0,
-                    "volume {} exists with another size or other hosts; change it with `voldrain grow` or `voldrain attach`",
+                    "volume {} exists with another size, other hosts or not shared; change it with `voldrain grow`, `voldrain attach` or `voldrain set volume`",
                     spec.name
                 );
                 let volume = client.create_volume(&spec).await?;
@@ -166,15 +190,19 @@ impl VolumeCommand {
                 client.grow_volume(&volume, &GrowRequest { size }).await?;
                 print_ready_volume(context, client, &wait, &volume).await
             }
+            Self::Set(SetCommand::Volume { name, shared, wait }) => {
+                client.set_volume(&name, &SetVolumeRequest { shared }).await?;
+                print_ready_volume(context, client, &wait, &name).await
+            }
             Self::Attach { volume, host, wait } => {
-                client.attach(&volume, &AttachRequest { host_nqn: host }).await?;
+                client.attach(&volume, &AttachRequest { host_nqn: host, volume_uuid: None }).await?;
                 wait_until_ready(client, &wait, vec![volume.clone()]).await?;
                 let volume = client.get_volume(&volume).await?;
                 context.output.print(&volume, || format_rows(&volume.attachments))
             }
             Self::Detach { volume, host, force, wait } => {
-                let remaining =
-                    client.detach(&volume, &DetachRequest { host_nqn: host, force }).await?.attachments;
+                let request = DetachRequest { host_nqn: host, force, volume_uuid: None };
+                let remaining = client.detach(&volume, &request).await?.attachments;
                 // Detaching a host that is not attached succeeds, so this is what shows a mistyped NQN.
                 if !remaining.is_empty() {
                     let hosts = format_list(remaining.iter().map(|attachment| &attachment.host_nqn));

@@ -139,6 +139,10 @@ impl Client {
         self.post_json(&["volumes", name, "grow"], request).await
     }
 
+    pub async fn set_volume(&self, name: &str, request: &SetVolumeRequest) -> Result<Volume> {
+        self.post_json(&["volumes", name, "set"], request).await
+    }
+
     pub async fn attach(&self, volume: &str, request: &AttachRequest) -> Result<Volume> {
         self.post_json(&["volumes", volume, "attach"], request).await
     }

@@ -80,7 +80,8 @@ pub async fn check_limits(cluster: &mut LocalCluster) -> Result<()> {
         ("/v1/apply", 253, |length| build_volume("name", "a".repeat(length))),
         ("/v1/apply", 223, |length| build_volume("hosts", vec![format!("{HOST_NQN:a<length$}")])),
         ("/v1/apply", 16, |count| {
-            build_volume("hosts", (0..count).map(|n| format!("{HOST_NQN}{n}")).collect::<Value>())
+            let hosts: Value = (0..count).map(|n| format!("{HOST_NQN}{n}")).collect();
+            build_apply([json!({"name": "a", "size": 4096, "shared": true, "hosts": hosts})])
         }),
         ("/v1/apply", 7, |count| build_volume("replicas", count)),
         ("/v1/apply", 8 << 28, |block_count| build_volume("size", block_count * 4096)),

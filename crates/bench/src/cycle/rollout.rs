@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use tokio::time::sleep;
 use voldrain_api::{
     AttachRequest, Condition, DetachRequest, RolloutAction, RolloutNodePhase, RolloutRequest, RolloutState,
-    Volume,
+    SetVolumeRequest, Volume,
 };
 
 use super::run::Run;
@@ -24,12 +24,13 @@ async fn churn_volume(testbed: &Testbed, round: u64, busy_volume: &Volume) -> Re
     let options = LoadOptions { iops: 100.0, seed: round };
     let mut load = VerifiedLoad::start(std::slice::from_ref(&volume), options).await?;
     let host_nqn = busy_volume.attachments[0].host_nqn.clone();
-    client.attach(&volume.name, &AttachRequest { host_nqn: host_nqn.clone() }).await?;
+    client.set_volume(&volume.name, &SetVolumeRequest { shared: Some(true) }).await?;
+    client.attach(&volume.name, &AttachRequest { host_nqn: host_nqn.clone(), volume_uuid: None }).await?;
     testbed.wait_until(Condition::VolumesReady { volumes: names.clone() }).await?;
     load.wait_for_requests(50, STEP_TIMEOUT).await?;
     load.finish().await?;
     for host_nqn in [host_nqn, volume.attachments[0].host_nqn.clone()] {
-        client.detach(&volume.name, &DetachRequest { host_nqn, force: false }).await?;
+        client.detach(&volume.name, &DetachRequest { host_nqn, force: false, volume_uuid: None }).await?;
     }
     client.delete_volume(&volume.name, &Default::default()).await?;
     Ok(())

@@ -15,6 +15,7 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
         .routes(routes!(get_volume, delete_volume))
         .routes(routes!(apply_volumes))
         .routes(routes!(grow_volume))
+        .routes(routes!(set_volume))
         .routes(routes!(attach_volume))
         .routes(routes!(detach_volume))
         .routes(routes!(move_volume))
@@ -91,6 +92,13 @@ macro_rules! define_volume_route {
 }
 
 define_volume_route!("Grow a volume", grow_volume, "/v1/volumes/{name}/grow", GrowRequest, Grow);
+define_volume_route!(
+    "Change a volume's settings",
+    set_volume,
+    "/v1/volumes/{name}/set",
+    SetVolumeRequest,
+    SetVolume
+);
 define_volume_route!(
     "Grant a host access",
     attach_volume,

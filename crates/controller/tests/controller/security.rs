@@ -183,8 +183,10 @@ async fn host_secret_appears_in_no_response() {
     let cluster = TestCluster::start(3).await;
     create_volumes(&cluster.client, 1).await;
     let secret = Some(HostSecret(format!("DHHC-1:00:{KEY_TEXT}:")));
-    let host =
-        cluster.client.set_host_secret(&HostSecretRequest { host_nqn: HOST_NQN.to_owned(), secret }).await;
+    let host = cluster
+        .client
+        .set_host_secret(&HostSecretRequest { host_nqn: HOST_NQN.to_owned(), secret, revoke_previous: false })
+        .await;
     assert!(host.unwrap().has_secret);
     for path in ["/v1/hosts", "/v1/volumes", "/v1/events", "/v1/cluster", "/metrics"] {
         let (status, body) = cluster.send_raw(&format!("GET {path}"), &[], "").await;

@@ -11,6 +11,7 @@ use voldrain_types::{
     VolumeRecord,
 };
 
+use super::writers::check_writers;
 use super::{
     Accepted, PendingReply, Reply, reject_argument, validate_host_nqn, validate_name, validate_size,
 };
@@ -97,7 +98,9 @@ impl Reconciler {
     }
 
     fn is_satisfied(&self, id: VolumeId, spec: &VolumeSpec) -> bool {
-        self.volumes[&id].get_record().size_bytes == spec.size.0
+        let record = self.volumes[&id].get_record();
+        record.size_bytes == spec.size.0
+            && spec.shared.is_none_or(|is_shared| is_shared == record.is_shared)
             && spec.hosts.iter().all(|nqn| self.is_attached(id, nqn))
     }
 
@@ -130,6 +133,8 @@ impl Reconciler {
             }
         }
         check_limit("the number of attached hosts", host_count, limits::MAX_HOSTS_PER_VOLUME)?;
+        let is_shared = existing.is_some_and(|id| self.volumes[&id].get_record().is_shared);
+        check_writers(spec, is_shared, &existing.map(|id| self.list_attached_nqns(id)).unwrap_or_default())?;
         match existing {
             Some(id) => self.plan_update(id, spec, reservations),
             None => self.plan_creation(spec, reservations),
@@ -311,7 +316,7 @@ impl Reconciler {
             attachments: Vec::new(),
             is_initialized: false,
             requires_full_comparison: false,
-            is_shared: false,
+            is_shared: spec.shared.unwrap_or(false),
         };
         self.insert_volume(Volume::new(StoredVolume::new(record)));
         self.writes.enqueue(RecordKey::Volume(id), Priority::Command);
@@ -320,7 +325,7 @@ impl Reconciler {
         id
     }
 
-    /// Brings the size and attachments of a volume up to `spec`.
+    /// Brings the size, sharing and attachments of a volume up to `spec`.
     fn extend_volume(&mut self, actor: &str, id: VolumeId, spec: &VolumeSpec) {
         if self.volumes[&id].get_record().size_bytes < spec.size.0 {
             self.update_volume(id, Priority::Command, |record| record.size_bytes = spec.size.0);
@@ -332,6 +337,11 @@ impl Reconciler {
                 format!("grown to {}", ByteSize(spec.size.0)),
             );
         }
+        if let Some(is_shared) =
+            spec.shared.filter(|&shared| shared != self.volumes[&id].get_record().is_shared)
+        {
+            self.set_shared(actor, id, is_shared);
+        }
         for nqn in &spec.hosts {
             if self.is_attached(id, nqn) {
                 continue;
@@ -340,6 +350,7 @@ impl Reconciler {
             let nsid = self.hosts.get_mut(&host).expect("the host is registered").allocate_nsid();
             self.writes.enqueue(RecordKey::Host(host), Priority::Command);
             self.update_volume(id, Priority::Command, |record| {
+                assert!(record.is_shared || record.attachments.is_empty(), "a second writer was admitted");
                 record.attachments.push(Attachment { host, nsid })
             });
             self.log_event("attach", Some(actor), None, Some(id), format!("attached to {nqn}"));

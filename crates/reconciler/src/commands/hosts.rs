@@ -68,17 +68,21 @@ impl Reconciler {
         }
         self.check_host_count(usize::from(is_new))?;
         let id = self.register_host(&request.host_nqn);
-        let action = if request.secret.is_some() { "set" } else { "removed" };
-        self.hosts.get_mut(&id).expect("the host is registered").record.secret =
-            request.secret.map(Into::into);
+        let record = &mut self.hosts.get_mut(&id).expect("the host is registered").record;
+        let secrets = request.secret.map(|secret| match request.revoke_previous {
+            true => secret.into(),
+            false => self.host_access.rotate_secrets(record, secret),
+        });
+        let nqn = &request.host_nqn;
+        let message = match &secrets {
+            None => format!("removed the secret of {nqn}"),
+            Some(_) if request.revoke_previous => format!("set the secret of {nqn} and revoked any other"),
+            Some(_) => format!("set the secret of {nqn}"),
+        };
+        record.secret = secrets;
+        self.host_access.index_secrets(record);
         self.writes.enqueue(RecordKey::Host(id), Priority::Command);
-        self.log_event(
-            "host-secret",
-            Some(actor),
-            None,
-            None,
-            format!("{action} the secret of {}", request.host_nqn),
-        );
+        self.log_event("host-secret", Some(actor), None, None, message);
         Ok(Accepted { reply: PendingReply::Host(request.host_nqn), keys: vec![RecordKey::Host(id)] })
     }
 

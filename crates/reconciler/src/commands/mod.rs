@@ -6,6 +6,7 @@ mod nodes;
 mod validation;
 mod verify;
 mod volumes;
+mod writers;
 
 use std::collections::BTreeMap;
 
@@ -37,6 +38,10 @@ pub enum Command {
     Detach {
         volume: String,
         request: api::DetachRequest,
+    },
+    SetVolume {
+        volume: String,
+        request: api::SetVolumeRequest,
     },
     Move {
         volume: String,
@@ -160,6 +165,7 @@ impl Reconciler {
             Command::Grow { volume, request } => self.grow_volume(actor, volume, &request),
             Command::Attach { volume, request } => self.attach_volume(actor, volume, request),
             Command::Detach { volume, request } => self.detach_volume(actor, volume, &request),
+            Command::SetVolume { volume, request } => self.set_volume(actor, volume, &request),
             Command::Move { volume, request } => self.move_volume(actor, volume, &request),
             Command::Recover { volume, request } => self.recover_volume(actor, volume, &request),
             Command::Verify { volume } => return self.start_verify(id, &volume).map(|()| None),

@@ -1,5 +1,6 @@
 //! Commands on one existing volume.
 
+use uuid::Uuid;
 use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::{Member, Role, VolumeId};
 
@@ -21,11 +22,7 @@ impl Reconciler {
     ) -> Result<Accepted, ApiError> {
         let id = self.find_volume(name).ok();
         if let Some(id) = id {
-            let attachments = self.volumes[&id].get_record().attachments.iter();
-            let hosts = Vec::from_iter(
-                attachments.map(|attachment| self.hosts[&attachment.host].record.host_nqn.as_str()),
-            )
-            .join(", ");
+            let hosts = self.list_attached_nqns(id).join(", ");
             if !hosts.is_empty() && !force {
                 let message =
                     format!("volume {name} is attached to {hosts}; detach it first, or force the deletion");
@@ -43,21 +40,31 @@ impl Reconciler {
         Ok(accept_deletion(id.is_some(), self.writes.list_pending(is_deleted)))
     }
 
+    /// Finds a volume by name. `uuid` tells it from an earlier or later volume of that name.
+    fn find_volume_with_uuid(&self, name: &str, uuid: Option<Uuid>) -> Result<VolumeId, ApiError> {
+        let id = self.find_volume(name)?;
+        let actual = self.volumes[&id].get_record().uuid;
+        match uuid.filter(|expected| *expected != actual) {
+            Some(expected) => Err(ApiError::new(
+                ErrorKind::NotFound,
+                format!("volume {name} with UUID {expected} not found; that name has UUID {actual}"),
+            )),
+            None => Ok(id),
+        }
+    }
+
+    /// Applies `change` to a specification that the volume satisfies.
     fn apply_to_existing(
         &mut self,
         actor: &str,
-        name: String,
-        size: Option<api::Size>,
-        hosts: Vec<String>,
+        id: VolumeId,
+        change: impl FnOnce(&mut api::VolumeSpec),
     ) -> Result<Accepted, ApiError> {
-        let id = self.find_volume(&name)?;
-        let size = size.unwrap_or(api::Size(self.volumes[&id].get_record().size_bytes));
-        let spec = api::VolumeSpec {
-            name: self.volumes[&id].get_record().name.clone(),
-            size,
-            hosts,
-            ..Default::default()
-        };
+        let record = self.volumes[&id].get_record();
+        let name = record.name.clone();
+        let mut spec =
+            api::VolumeSpec { name: name.clone(), size: api::Size(record.size_bytes), ..Default::default() };
+        change(&mut spec);
         self.apply_volumes(actor, &api::ApplyRequest { volumes: vec![spec], dry_run: false })?;
         accept_volume(id, name)
     }
@@ -68,7 +75,16 @@ impl Reconciler {
         name: String,
         request: &api::GrowRequest,
     ) -> Result<Accepted, ApiError> {
-        self.apply_to_existing(actor, name, Some(request.size), Vec::new())
+        self.apply_to_existing(actor, self.find_volume(&name)?, |spec| spec.size = request.size)
+    }
+
+    pub(super) fn set_volume(
+        &mut self,
+        actor: &str,
+        name: String,
+        request: &api::SetVolumeRequest,
+    ) -> Result<Accepted, ApiError> {
+        self.apply_to_existing(actor, self.find_volume(&name)?, |spec| spec.shared = request.shared)
     }
 
     pub(super) fn attach_volume(
@@ -77,7 +93,8 @@ impl Reconciler {
         name: String,
         request: api::AttachRequest,
     ) -> Result<Accepted, ApiError> {
-        self.apply_to_existing(actor, name, None, vec![request.host_nqn])
+        let id = self.find_volume_with_uuid(&name, request.volume_uuid)?;
+        self.apply_to_existing(actor, id, |spec| spec.hosts.push(request.host_nqn))
     }
 
     pub(super) fn detach_volume(
@@ -86,20 +103,23 @@ impl Reconciler {
         name: String,
         request: &api::DetachRequest,
     ) -> Result<Accepted, ApiError> {
-        let id = self.find_volume(&name)?;
+        let id = self.find_volume_with_uuid(&name, request.volume_uuid)?;
         validate_host_nqn(&request.host_nqn)?;
         let Some(&host) = self.host_names.get(&request.host_nqn) else { return accept_volume(id, name) };
-        if self.volumes[&id].get_record().is_attached(host) {
+        let record = self.volumes[&id].get_record();
+        let is_attached = record.is_attached(host);
+        // A shared volume is fenced also after an earlier detach, which a target that is cut off may not
+        // have seen. Any other was fenced then, and may be in use by its next host.
+        let needs_fence = if record.is_shared { request.force } else { is_attached };
+        if is_attached {
             self.update_volume(id, Priority::Command, |record| {
                 record.attachments.retain(|attachment| attachment.host != host)
             });
             let kind = if request.force { "forced-detach" } else { "detach" };
             self.log_event(kind, Some(actor), None, Some(id), format!("detached from {}", request.host_nqn));
         }
-        // Also after an earlier detach, which a target that is cut off may not have seen.
-        if request.force && self.is_target_running(&self.volumes[&id]) {
-            self.cancel_move(id);
-            self.start_epoch(id, self.volumes[&id].get_record().target_node, None, Priority::Command);
+        if needs_fence {
+            self.fence_detached_hosts(id);
         }
         self.mark_dirty(id);
         accept_volume(id, name)

@@ -4,9 +4,9 @@ use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, Blocker, Condition, NodeState, VolumeHealth, WaitResult, limits};
 
 use super::blockers::Obstacle;
-use crate::Reconciler;
 use crate::node::Node;
 use crate::volume::Volume;
+use crate::{Reconciler, RecordKey};
 
 const MAX_BLOCKER_SAMPLE: usize = 10;
 
@@ -59,6 +59,10 @@ impl Reconciler {
                 let volumes = waiting.iter().flat_map(|node| &node.volumes);
                 build_result(waiting.len() as u64, volumes.map(|id| self.explain_wait(&self.volumes[id])))
             }
+            Condition::HostSecretApplied { host_nqn } => {
+                let waiting = self.list_volumes_with_outdated_secrets(host_nqn);
+                build_result(waiting.len() as u64, waiting.iter().map(|volume| self.explain_wait(volume)))
+            }
             Condition::MovesFinished => {
                 let volumes = self.moves.active.iter().map(|id| self.explain_wait(&self.volumes[id]));
                 build_result(self.count_pending_moves(), volumes)
@@ -86,6 +90,23 @@ impl Reconciler {
             && node.volumes.iter().map(|id| &self.volumes[id]).all(|volume| {
                 volume.get_current_status().is_some() && volume.health != VolumeHealth::Unavailable
             })
+    }
+
+    /// Returns the volumes that a host may still reach through a node that lacks its latest secrets.
+    fn list_volumes_with_outdated_secrets(&self, host_nqn: &str) -> Vec<&Volume> {
+        let Some(&host) = self.host_names.get(host_nqn) else { return Vec::new() };
+        let revision = (self.publisher.get_secret_revision(host))
+            .filter(|_| !self.writes.is_uncommitted(RecordKey::Host(host)));
+        let is_outdated = |volume: &&Volume| {
+            let record = volume.get_record();
+            record.members.iter().filter(|member| member.is_full()).any(|member| {
+                let node = &self.nodes[&member.node];
+                // An offline node may only be cut off, and serves until a newer epoch does.
+                let is_fenced = node.is_offline() && member.node != record.target_node && volume.has_served();
+                !is_fenced && revision.is_none_or(|revision| node.applied_revision < revision)
+            })
+        };
+        self.hosts[&host].namespaces.values().map(|id| &*self.volumes[id]).filter(is_outdated).collect()
     }
 
     /// Returns the nodes of `names` that are `is_waiting`, or all of them while the store may be a

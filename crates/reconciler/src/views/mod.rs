@@ -115,6 +115,7 @@ impl Reconciler {
             }
         }
         summary.warnings.extend(self.describe_unresolved_starts());
+        summary.warnings.extend(self.list_host_warnings());
         if self.detector.is_mass_loss {
             summary
                 .warnings
@@ -186,6 +187,7 @@ impl Reconciler {
             target_node: self.get_node_name(record.target_node).to_owned(),
             replicas: replicas.collect(),
             attachments: attachments.collect(),
+            shared: record.is_shared,
             uuid: record.uuid,
             logical_block_size: record.logical_block_size,
             replica_count: record.replica_count,
@@ -237,6 +239,12 @@ impl Reconciler {
             host_nqn: host.record.host_nqn.clone(),
             subsystem_nqn: host.record.subsystem_nqn.clone(),
             has_secret: host.record.secret.is_some(),
+            has_previous_secret: host
+                .record
+                .secret
+                .as_ref()
+                .is_some_and(|secrets| secrets.previous.is_some()),
+            conflicting_addresses: self.host_access.list_conflicting_addresses(host.record.id),
             volume_count: host.namespaces.len() as u64,
             paths: path_nodes.iter().filter_map(|&node| self.build_path(node)).collect(),
             connected_nodes: connected.map(|node| node.record.name.clone()).collect(),

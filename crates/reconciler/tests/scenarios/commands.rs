@@ -125,7 +125,7 @@ fn namespace_identifier_is_not_reused_after_a_detach_and_a_restart() {
     model.restart_controller();
     model.wait_until_healthy();
     model.execute(build_attach()).unwrap();
-    assert_eq!((model.get_volume().attachments[0].nsid, model.get_volume().epoch), (2, 1));
+    assert_eq!((model.get_volume().attachments[0].nsid, model.get_volume().epoch), (2, 2));
 }
 
 #[test]

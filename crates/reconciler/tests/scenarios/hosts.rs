@@ -16,7 +16,11 @@ fn build_deletion(host_index: usize, force: bool) -> Command {
 
 fn build_secret_change() -> Command {
     let secret = Some(api::HostSecret(Secret::from_key([1; 32]).to_text()));
-    Command::SetHostSecret(api::HostSecretRequest { host_nqn: get_host_nqn(0), secret })
+    Command::SetHostSecret(api::HostSecretRequest {
+        host_nqn: get_host_nqn(0),
+        secret,
+        revoke_previous: false,
+    })
 }
 
 fn list_hosts(model: &Model) -> Vec<api::Host> {
@@ -34,8 +38,11 @@ fn create_detached_host() -> Model {
 #[test]
 fn malformed_host_secret_is_refused_without_being_repeated() {
     let mut model = Model::new(1, 1);
-    let request =
-        api::HostSecretRequest { host_nqn: get_host_nqn(0), secret: Some(api::HostSecret("hunter2".into())) };
+    let request = api::HostSecretRequest {
+        host_nqn: get_host_nqn(0),
+        secret: Some(api::HostSecret("hunter2".into())),
+        revoke_previous: false,
+    };
     let error = model.execute(Command::SetHostSecret(request)).unwrap_err();
     assert!(error.kind == ErrorKind::InvalidArgument && !error.message.contains("hunter2"));
 }
@@ -142,7 +149,7 @@ fn store_recovery_adopts_a_host_that_was_deleted_and_attached_again() {
 #[test]
 fn removing_the_secret_of_an_unknown_host_registers_nothing() {
     let mut model = Model::new(1, 1);
-    let request = api::HostSecretRequest { host_nqn: get_host_nqn(0), secret: None };
+    let request = api::HostSecretRequest { host_nqn: get_host_nqn(0), secret: None, revoke_previous: false };
     assert!(
         matches!(model.execute(Command::SetHostSecret(request)), Ok(Reply::Host(host)) if !host.has_secret)
     );
@@ -161,7 +168,7 @@ fn store_recovery_gives_a_reused_namespace_identifier_to_the_reported_volume() {
     model.restart_controller();
     model.wait_until_healthy();
     let backup = model.store.clone();
-    let request = api::DetachRequest { host_nqn: get_host_nqn(0), force: false };
+    let request = api::DetachRequest { host_nqn: get_host_nqn(0), force: false, volume_uuid: None };
     model.execute(Command::Detach { volume: "former".into(), request }).unwrap();
     model.execute(build_attach()).unwrap();
     recover_from_backup(&mut model, backup);

@@ -1,5 +1,6 @@
 //! Scenarios for the controller core, on a model of the nodes and the store.
 
+mod access;
 mod commands;
 mod drain;
 mod failover_cost;

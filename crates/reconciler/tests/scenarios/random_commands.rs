@@ -24,14 +24,21 @@ fn generate_command(rng: &mut StdRng) -> Command {
         3 => Command::DeleteVolume { volume, force },
         4 | 5 => {
             let replicas = Some(rng.random_range(1..=3));
-            let spec = api::VolumeSpec { replicas, hosts: vec![host_nqn], ..build_spec(&volume, &[]) };
+            let spec = api::VolumeSpec {
+                replicas,
+                shared: Some(force),
+                hosts: vec![host_nqn],
+                ..build_spec(&volume, &[])
+            };
             Command::Apply(api::ApplyRequest { volumes: vec![spec], dry_run: false })
         }
-        6 | 7 => Command::Detach { volume, request: api::DetachRequest { host_nqn, force } },
+        6 | 7 => {
+            Command::Detach { volume, request: api::DetachRequest { host_nqn, force, volume_uuid: None } }
+        }
         8 | 9 => Command::DeleteHost { host_nqn, force },
         10 => {
             let secret = force.then(|| api::HostSecret(Secret::from_key([1; 32]).to_text()));
-            Command::SetHostSecret(api::HostSecretRequest { host_nqn, secret })
+            Command::SetHostSecret(api::HostSecretRequest { host_nqn, secret, revoke_previous: false })
         }
         11 => Command::Recover {
             volume,

@@ -1,5 +1,6 @@
 //! The command line's behaviour, on local clusters of real processes.
 
+mod access;
 mod bad_input;
 mod cluster;
 mod drain;

@@ -187,7 +187,9 @@ async fn host_is_deleted_once_it_has_no_volume_and_with_its_secret_only_by_force
     let workspace = Workspace::with_cluster("--nodes 3").await;
     let [attached, unused, authenticated] =
         ["attached", "un/used%", "secret"].map(|name| format!("nqn.{name}"));
-    workspace.run_ok(&format!("create volume a --size 1MiB --host {attached} --host {unused}")).await;
+    workspace
+        .run_ok(&format!("create volume a --size 1MiB --shared --host {attached} --host {unused}"))
+        .await;
     workspace.run_ok(&format!("detach a --host {unused}")).await;
     workspace.run_ok(&format!("host-secret set --host {authenticated} --file secret --generate")).await;
     assert_eq!(workspace.get_json("delete host --unused").await, serde_json::json!([unused]));

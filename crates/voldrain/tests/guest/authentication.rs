@@ -1,6 +1,6 @@
 //! DH-HMAC-CHAP and secret rotation. Debian builds DH-HMAC-CHAP only into 6.12.
 
-use crate::fixture::{CONNECT_OPTIONS, Fixture, describe_volume, get_port};
+use crate::fixture::{CONNECT_OPTIONS, Fixture, describe_volume, get_port, get_standby_node, wait_until};
 use crate::guest::{HOST_NQN, Kernel};
 
 const AGENT_FLAGS: &str = "--secret-file /share/secret --digests";
@@ -31,10 +31,21 @@ fn restart_agent(fixture: &mut Fixture) {
     fixture.start_agent(AGENT_FLAGS);
 }
 
-fn rotate_secret(fixture: &mut Fixture) {
+/// Sets a new secret in the cluster and writes it to the guest's file, which the agent reads when it starts.
+fn replace_secret(fixture: &Fixture, flags: &str) {
     std::fs::remove_file(fixture.guest.get_share_path("secret")).unwrap();
-    set_secret(fixture, "--generate");
+    set_secret(fixture, &format!("--generate {flags}"));
+}
+
+fn rotate_secret(fixture: &mut Fixture) {
+    replace_secret(fixture, "");
     restart_agent(fixture);
+}
+
+fn has_previous_secret(fixture: &Fixture) -> bool {
+    let hosts: Vec<voldrain_api::Host> =
+        serde_json::from_str(&fixture.run("voldrain get hosts -o json")).unwrap();
+    hosts[0].has_previous_secret
 }
 
 /// Checks that the guest regains its path to `node` and that fio continues there without an error.
@@ -68,6 +79,54 @@ fn host_connects_only_with_the_secret() {
     fixture.connect_all("--dhchap-secret=$(</share/secret)");
     let device = fixture.find_device("private");
     fixture.guest.run(&format!("verify_device {device} 1; nvme disconnect-all"));
+    fixture.assert_consistent();
+}
+
+#[test]
+#[ignore = "boots a QEMU guest"]
+fn host_that_is_given_its_first_secret_before_the_cluster_keeps_its_device() {
+    let mut fixture = start_fixture(3);
+    fixture.start_agent("");
+    let device = fixture.find_device("private");
+    fixture.guest.run(&format!("start_loop fio verify_device {device}; wait_for_loops"));
+    fixture.guest.run(&format!("nvme gen-dhchap-key --hmac=0 --nqn={HOST_NQN} >/share/secret"));
+    restart_agent(&mut fixture);
+    fixture.guest.run("while grep -q none /sys/class/nvme/*/dhchap_secret; do sleep 0.1; done");
+    fixture.wait_for_paths();
+    set_secret(&fixture, "");
+    fixture.guest.run("wait_until has_logged 3 'qid 0: authenticated with'");
+    let node = get_standby_node(&fixture.get_volume("private")).to_owned();
+    assert_path_recovers(&mut fixture, &node);
+}
+
+#[test]
+#[ignore = "boots a QEMU guest"]
+fn only_path_reconnects_with_the_previous_secret_until_the_new_one_is_used() {
+    let mut fixture = start_authenticated_load(1);
+    let node = fixture.get_volume("private").target_node;
+    replace_secret(&fixture, "");
+    fixture
+        .run(&format!("voldrain cluster kill --dir $DIR {node}; voldrain cluster start --dir $DIR {node}"));
+    fixture.guest.run("wait_for_new_iteration; dmesg -C");
+    assert!(has_previous_secret(&fixture));
+    restart_agent(&mut fixture);
+    wait_until("the previous secret is dropped", || !has_previous_secret(&fixture));
+    fixture.guest.run("wait_for_new_iteration; stop_loops");
+    assert_eq!(fixture.guest.run("dmesg | grep -i reconnect || true"), "");
+    fixture.assert_consistent();
+}
+
+#[test]
+#[ignore = "boots a QEMU guest"]
+fn device_outlasts_the_revocation_of_its_secret() {
+    let mut fixture = start_authenticated_load(1);
+    let device = fixture.find_device("private");
+    replace_secret(&fixture, "--revoke-previous");
+    fixture.guest.run("wait_until has_logged 3 'Failed reconnect attempt'");
+    assert_eq!(fixture.guest.run("dmesg | grep 'Removing ctrl: NQN .*uuid' || true"), "");
+    restart_agent(&mut fixture);
+    fixture.guest.run("wait_for_new_iteration; stop_loops");
+    assert_eq!(fixture.find_device("private"), device);
     fixture.assert_consistent();
 }
 

@@ -135,7 +135,8 @@ fn overwrite_and_release(fixture: &mut Fixture, proxy: &DelayingProxy, device: &
 fn delayed_write_lands_if_nothing_has_superseded_it(kernel: Kernel) {
     let (fixture, proxy, _) = capture_write(kernel);
     let (volume, observer_nqn) = (fixture.get_volume("volume"), "nqn.2014-08.org.example:observer");
-    fixture.run(&format!("voldrain attach volume --host {observer_nqn}"));
+    fixture
+        .run(&format!("voldrain set volume volume --shared; voldrain attach volume --host {observer_nqn}"));
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let endpoint = Endpoint { address: "127.0.0.1".into(), port: get_port(&volume, &volume.target_node) };
         let observer = Host::start(HostConfig::new(observer_nqn, vec![endpoint])).unwrap();

@@ -1,0 +1,166 @@
+//! What nodes report about how hosts connect: which secrets they use, and whether several machines
+//! share an NQN. It ends a rotation of a secret once the host has no more use for the previous one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use voldrain_nvme::auth::Secret;
+use voldrain_types::control::{AcceptedSecrets, HostSecret};
+use voldrain_types::{HostId, HostStatus, NodeId};
+
+use crate::commit::Priority;
+use crate::{HostRecord, Reconciler, RecordKey};
+
+/// The summary names this many hosts for each kind of warning.
+const MAX_LISTED_HOSTS: usize = 10;
+
+#[derive(Default)]
+pub(crate) struct HostAccess {
+    /// The latest reports, without the empty ones.
+    statuses: BTreeMap<HostId, BTreeMap<NodeId, HostStatus>>,
+    /// The hosts in whose `statuses` some node reports a conflict.
+    conflicting_hosts: BTreeSet<HostId>,
+    /// The hosts that have a previous secret.
+    rotating_hosts: BTreeSet<HostId>,
+    /// Those of `rotating_hosts` that may be using their current secret.
+    switching_hosts: BTreeSet<HostId>,
+}
+
+fn get_fingerprint(secret: &HostSecret) -> Option<u64> {
+    Secret::parse(&secret.0).ok().map(|secret| secret.get_fingerprint())
+}
+
+impl HostAccess {
+    /// Call it for a new record and after each change of its secrets.
+    pub fn index_secrets(&mut self, record: &HostRecord) {
+        if record.secret.as_ref().is_some_and(|secrets| secrets.previous.is_some()) {
+            self.rotating_hosts.insert(record.id);
+            self.switching_hosts.insert(record.id);
+        } else {
+            self.rotating_hosts.remove(&record.id);
+            self.switching_hosts.remove(&record.id);
+        }
+    }
+
+    pub fn forget_host(&mut self, host: HostId) {
+        self.statuses.remove(&host);
+        for hosts in [&mut self.conflicting_hosts, &mut self.rotating_hosts, &mut self.switching_hosts] {
+            hosts.remove(&host);
+        }
+    }
+
+    /// Returns whether `status` is the first that reports the host's present conflict.
+    fn replace_status(&mut self, node: NodeId, status: HostStatus) -> bool {
+        let host = status.host;
+        let statuses = self.statuses.entry(host).or_default();
+        match status.is_empty() {
+            true => statuses.remove(&node),
+            false => statuses.insert(node, status),
+        };
+        if self.rotating_hosts.contains(&host) {
+            self.switching_hosts.insert(host);
+        }
+        if statuses.values().any(|status| !status.conflicting_addresses.is_empty()) {
+            return self.conflicting_hosts.insert(host);
+        }
+        self.conflicting_hosts.remove(&host);
+        false
+    }
+
+    /// Discards the reports of a node, which repeats them on its next stream.
+    pub fn forget_node(&mut self, node: NodeId) {
+        let reported = self.statuses.iter().filter(|(_, statuses)| statuses.contains_key(&node));
+        for host in Vec::from_iter(reported.map(|(host, _)| *host)) {
+            self.replace_status(node, HostStatus { host, ..HostStatus::default() });
+        }
+    }
+
+    fn iter_statuses(&self, host: HostId) -> impl Iterator<Item = &HostStatus> {
+        self.statuses.get(&host).into_iter().flat_map(BTreeMap::values)
+    }
+
+    fn is_secret_used(&self, host: HostId, secret: &HostSecret) -> bool {
+        get_fingerprint(secret)
+            .is_some_and(|used| self.iter_statuses(host).any(|status| status.used_secrets.contains(&used)))
+    }
+
+    pub fn list_conflicting_addresses(&self, host: HostId) -> Vec<String> {
+        let addresses = self.iter_statuses(host).flat_map(|status| &status.conflicting_addresses);
+        BTreeSet::from_iter(addresses).into_iter().cloned().collect()
+    }
+
+    /// Returns the secrets of `record` after a change to `next`. The one that the host holds stays
+    /// accepted: the current one, unless an unfinished rotation has not brought it into use.
+    pub fn rotate_secrets(&self, record: &HostRecord, next: HostSecret) -> AcceptedSecrets {
+        let Some(secrets) = &record.secret else { return next.into() };
+        let is_next = |secret: &HostSecret| get_fingerprint(secret) == get_fingerprint(&next);
+        let held_secret = match &secrets.previous {
+            _ if is_next(&secrets.current) => return secrets.clone(),
+            Some(previous) if !self.is_secret_used(record.id, &secrets.current) => previous,
+            _ => &secrets.current,
+        };
+        AcceptedSecrets { previous: Some(held_secret.clone()).filter(|held| !is_next(held)), current: next }
+    }
+}
+
+impl Reconciler {
+    pub(crate) fn handle_host_status(&mut self, node: NodeId, status: HostStatus) {
+        let host = status.host;
+        if self.hosts.contains_key(&host) && self.host_access.replace_status(node, status) {
+            let message = self.describe_conflict(host);
+            tracing::warn!("{message}");
+            self.log_event("host-conflict", None, Some(node), None, message);
+        }
+    }
+
+    /// Drops the previous secret of each host that uses its current one, and no longer the previous one.
+    pub(crate) fn finish_secret_rotations(&mut self) {
+        for id in std::mem::take(&mut self.host_access.switching_hosts) {
+            // A node that has not reported may have an association with the previous secret.
+            let mut nodes =
+                self.publisher.list_path_nodes(id).into_iter().filter_map(|node| self.nodes.get(&node));
+            if !nodes.all(|node| node.is_offline() || (node.is_reachable() && node.has_reported)) {
+                self.host_access.switching_hosts.insert(id);
+                continue;
+            }
+            let record = &mut self.hosts.get_mut(&id).expect("indexed hosts exist").record;
+            let Some(AcceptedSecrets { current, previous }) = &mut record.secret else { continue };
+            let is_used = |secret: &HostSecret| self.host_access.is_secret_used(id, secret);
+            if is_used(current) && previous.take_if(|previous| !is_used(previous)).is_some() {
+                self.host_access.index_secrets(record);
+                let message =
+                    format!("{} uses its new secret, so the previous one is dropped", record.host_nqn);
+                self.writes.enqueue(RecordKey::Host(id), Priority::Command);
+                self.log_event("host-secret", None, None, None, message);
+            }
+        }
+    }
+
+    fn describe_conflict(&self, host: HostId) -> String {
+        format!(
+            "several machines or programs use the host NQN {} (from {}) and can corrupt its volumes; stop all \
+             but one, and give each its own NQN",
+            self.hosts[&host].record.host_nqn,
+            self.host_access.list_conflicting_addresses(host).join(", ")
+        )
+    }
+
+    pub(crate) fn list_host_warnings(&self) -> Vec<String> {
+        let HostAccess { conflicting_hosts, rotating_hosts, .. } = &self.host_access;
+        let describe_rotation = |host: &HostId| {
+            format!(
+                "host {} is still admitted with its previous secret; give it the new one, or repeat `voldrain \
+                 host-secret set` with --revoke-previous",
+                self.hosts[host].record.host_nqn
+            )
+        };
+        let describe_others = |hosts: &BTreeSet<HostId>, condition: &str| {
+            let count = hosts.len().saturating_sub(MAX_LISTED_HOSTS);
+            (count > 0).then(|| format!("{count} more hosts {condition}; `voldrain get hosts` lists them"))
+        };
+        (conflicting_hosts.iter().take(MAX_LISTED_HOSTS).map(|host| self.describe_conflict(*host)))
+            .chain(describe_others(conflicting_hosts, "have an NQN that several machines use"))
+            .chain(rotating_hosts.iter().take(MAX_LISTED_HOSTS).map(describe_rotation))
+            .chain(describe_others(rotating_hosts, "are still admitted with a previous secret"))
+            .collect()
+    }
+}
