@@ -27,3 +27,20 @@ The deletion follows the rule for unlisted nodes: never a namespace's last live 
 ## A refused re-authentication
 
 The target closed a working queue 2 s after a failed re-authentication. The kernel then reconnects with the same secret, is refused and deletes the controller, so one wrong secret file would delete every device of the host. The closure protected nothing, since a host keeps its connections by not authenticating again. A working queue now reports the failure and stays open. A new queue is still closed.
+
+## Access that outlived a secret, and devices that did not
+
+**Problem.** An association kept writing after the host's first secret was set, and after its secret was replaced. Ending it is easy, but in 6.12.124 `nvmf_should_reconnect` deletes the controller after a failure message (`-EKEYREJECTED`), after a status with Do Not Retry, and when authentication is required of a controller without a key (`-ENOKEY`). The last controller takes the device with it.
+
+| Question | Option | Result |
+|---|---|---|
+| When is the previous secret dropped? | After a grace period | Rejected: a failure on a timer, for a host that is switched off |
+| | At the first use of the new one | Rejected: the agent passes the secret to one controller after another, and ending an association during its re-authentication hangs it (above) |
+| | When one association uses the new one and none the previous | Chosen. Nodes report fingerprints, so a late report cannot end the next rotation. A thief who holds a connection keeps the rotation open, which `status` shows and `--revoke-previous` ends |
+| How is a wrong secret refused? | A failure message, as the specification says | Deletes the devices after a revocation, or with a controller that was reconnecting while the rotation ended |
+| | Close the connection | From the source: a connecting controller then waits for the 60 s admin timeout |
+| | A retryable status, only for secrets that were once valid | Needs revoked secrets in the store, and leaves a mistyped secret fatal |
+| | A retryable status for every wrong secret | Chosen. `nvme_queue_auth_work` returns the status as it is, and the kernel keeps reconnecting |
+| How does a connected host get its first secret? | Write it to sysfs | Wrong guess, and what the agent used to try: `dhchap_secret_store` refuses a controller that was created without one |
+| | Refuse the command while the host is connected | Rejected: the connection may be the intruder's |
+| | The host first: the agent replaces its controllers one at a time | Chosen. A node that requires no secret asks for none. The other order still deletes the devices, and no target can prevent that, since it cannot learn whether the host has a key without requiring it |
