@@ -198,6 +198,7 @@ impl Target {
         self.close_connection(now, key);
         match self.associations.remove(&key).map(|association| association.subsystem) {
             Some(Subsystem::Discovery { host_nqn }) => {
+                self.discovery_association_count -= 1;
                 if let Some(keys) = self.discovery_associations.get_mut(&host_nqn) {
                     keys.retain(|other_key| *other_key != key);
                     if keys.is_empty() {

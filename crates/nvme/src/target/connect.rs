@@ -5,7 +5,7 @@ use voldrain_types::{HostId, MAX_TRANSFER_BYTES, NodeId, Timestamp};
 
 use super::association::{Association, Subsystem};
 use super::connection::Phase;
-use super::{ConnectionKey, HOLD_TIMEOUT, MAX_QUEUE_SIZE, Target};
+use super::{ConnectionKey, HOLD_TIMEOUT, MAX_DISCOVERY_ASSOCIATION_COUNT, MAX_QUEUE_SIZE, Target};
 use crate::auth::{self, AuthenticationError};
 use crate::codec::{
     CONNECT_AUTHENTICATION_REQUIRED, Command, ConnectData, DISCOVERY_NQN, Operation, QueueKind, Status,
@@ -13,7 +13,6 @@ use crate::codec::{
 
 /// Discovery needs no authentication, so its associations are limited.
 const MAX_DISCOVERY_ASSOCIATIONS_PER_HOST: usize = 16;
-const MAX_DISCOVERY_HOST_COUNT: usize = 16_384;
 const MAX_CONTROLLER_ID: u32 = 0xFFEF;
 
 /// The target's side of one DH-HMAC-CHAP transaction, with the message that the host receives next.
@@ -123,13 +122,14 @@ impl Target {
         key: ConnectionKey,
         host_nqn: String,
     ) -> Result<(), Status> {
-        if self.discovery_associations.len() >= MAX_DISCOVERY_HOST_COUNT
+        if self.discovery_association_count >= MAX_DISCOVERY_ASSOCIATION_COUNT
             && !self.host_ids.contains_key(&host_nqn)
         {
             return Err(Status::CONNECT_CONTROLLER_BUSY);
         }
         let keys = self.discovery_associations.entry(host_nqn.clone()).or_default();
         keys.push(key);
+        self.discovery_association_count += 1;
         if keys.len() > MAX_DISCOVERY_ASSOCIATIONS_PER_HOST {
             let oldest_key = keys[0];
             self.end_association(now, oldest_key);

@@ -55,6 +55,12 @@ pub const MAX_NSID: u32 = 1 << 24;
 /// Reads and R2Ts wait while an association has this much data in flight or unsent.
 pub const ASSOCIATION_BUFFER_BYTES: usize = 32 << 20;
 
+/// A connection that has not become a queue is closed once this many newer ones have been accepted.
+/// Anyone who reaches the port can open such connections.
+pub const MAX_CONNECTING_COUNT: u64 = 4096;
+/// Further discovery associations, which need no authentication, are only for hosts with a path here.
+pub const MAX_DISCOVERY_ASSOCIATION_COUNT: usize = 16_384;
+
 /// Timeouts are found by one periodic pass over the connections, so that I/O arms no timer.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -134,6 +140,7 @@ pub struct Target {
     associations: FxHashMap<ConnectionKey, Association>,
     /// The discovery associations of each host NQN, oldest first. The host may be unknown.
     discovery_associations: FxHashMap<String, Vec<ConnectionKey>>,
+    discovery_association_count: usize,
     /// Associations that may have a notice to send. Sending in `process` batches the changes.
     notified_associations: Vec<ConnectionKey>,
     /// Associations with commands that wait for buffer space.
@@ -163,6 +170,7 @@ impl Target {
             accepted_connection_count: 0,
             associations: Default::default(),
             discovery_associations: Default::default(),
+            discovery_association_count: 0,
             notified_associations: Vec::new(),
             throttled_associations: Vec::new(),
             commands: Slab::new(),
@@ -185,6 +193,10 @@ impl Target {
             self.outputs.push_back(Output::Transmit(key));
         }
         self.connections.insert(key, connection);
+        let old_key = ConnectionKey(key.0.saturating_sub(MAX_CONNECTING_COUNT));
+        if self.connections.get(&old_key).is_some_and(|old| old.phase_deadline.is_some()) {
+            self.close_connection(now, old_key);
+        }
         if let Some(pdu) = connect
             && let Err(error) = self.handle_pdu(now, key, pdu)
         {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use voldrain_nvme::auth::{AuthenticationError, Secret, Transaction};
 use voldrain_nvme::codec::*;
-use voldrain_nvme::target::{ConnectionKey, HOLD_TIMEOUT, MAX_EVICTION_INTERVAL, Output, TRANSFER_TIMEOUT};
+use voldrain_nvme::target::*;
 use voldrain_types::control::{AcceptedSecrets, HostEntry, HostSecret, Update};
 use voldrain_types::*;
 
@@ -286,4 +286,29 @@ fn reboots_and_reconnects_are_no_conflict() {
         fixture.connect_admin(HOST_NQN, SUBSYSTEM_NQN);
     }
     assert!(!fixture.events.iter().any(|event| matches!(event, Output::HostStatus(_))));
+}
+
+#[test]
+fn connections_that_are_never_admitted_are_limited_and_displace_no_queue() {
+    let (mut fixture, working) = Fixture::new_serving();
+    let keys: Vec<_> = (0..MAX_CONNECTING_COUNT + 10)
+        .map(|_| fixture.open_queue("nqn.test:unknown", SUBSYSTEM_NQN, 0))
+        .collect();
+    assert_eq!(keys.iter().filter(|key| !fixture.is_closed(**key)).count() as u64, MAX_CONNECTING_COUNT);
+    assert!(!fixture.is_closed(working.admin) && !fixture.is_closed(working.io));
+}
+
+#[test]
+fn discovery_associations_of_unknown_hosts_are_limited() {
+    let mut fixture = Fixture::new();
+    let keys: Vec<_> = (0..MAX_DISCOVERY_ASSOCIATION_COUNT)
+        .map(|index| fixture.connect_admin(&format!("nqn.test:unknown-{}", index / 16), DISCOVERY_NQN))
+        .collect();
+    let refused = fixture.open_queue("nqn.test:unknown", DISCOVERY_NQN, 0);
+    assert_eq!(fixture.receive_completion(refused).status, Status::CONNECT_CONTROLLER_BUSY);
+    let known = fixture.connect_admin(HOST_NQN, DISCOVERY_NQN);
+    for key in [known, keys[0]] {
+        fixture.target.handle_connection_closed(fixture.now, key);
+    }
+    fixture.connect_admin("nqn.test:unknown", DISCOVERY_NQN);
 }
