@@ -32,6 +32,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "etcd uses {{ $value | humanizePercentage }} of its quota, at which no volume can fail over. Run `voldrain status`."
+      - alert: VoldrainCertificateExpiring
+        expr: min by (kind) (voldrain_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of kind {{ $labels.kind }} expires within 30 days. `voldrain status` names it."
+      - alert: VoldrainCertificateExpiryImminent
+        expr: min by (kind) (voldrain_certificate_expiry_timestamp_seconds) - time() < 3 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "A certificate of kind {{ $labels.kind }} expires within 3 days, or has expired. `voldrain status` names it."
       - alert: VoldrainVolumesUnavailable
         expr: max(voldrain_volumes{health="unavailable"}) > 0
         for: 30s
@@ -56,7 +66,7 @@ groups:
         expr: max(voldrain_rollouts{state="failed"}) > 0
         labels: {severity: warning}
         annotations:
-          summary: A rollout stopped on a failed command, and its wave is still drained.
+          summary: A rollout has stopped, and its wave may still be retired. Run `voldrain rollout status`.
       - alert: VoldrainSwitchoversSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(voldrain_switchover_pause_seconds_bucket[30m]))) > 0.05
         labels: {severity: warning}

@@ -52,3 +52,25 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: Replicas are out of sync and none is catching up. Run `voldrain get volumes --health degraded`.
+  - name: a certificate alerts 30 days before it expires, and again 3 days before, until it is renewed
+    interval: 1h
+    input_series:
+      # 30 days and 90 minutes, then 3 days and 150 minutes, then a year.
+      - {series: 'voldrain_certificate_expiry_timestamp_seconds{kind="node"}', values: 2597400x2 268200 31536000}
+      - {series: 'voldrain_certificate_expiry_timestamp_seconds{kind="ca"}', values: 31536000x4}
+    alert_rule_test:
+      - {eval_time: 1h, alertname: VoldrainCertificateExpiring}
+      - eval_time: 2h
+        alertname: VoldrainCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: node}
+            exp_annotations:
+              summary: A certificate of kind node expires within 30 days. `voldrain status` names it.
+      - {eval_time: 2h, alertname: VoldrainCertificateExpiryImminent}
+      - eval_time: 3h
+        alertname: VoldrainCertificateExpiryImminent
+        exp_alerts:
+          - exp_labels: {severity: critical, kind: node}
+            exp_annotations:
+              summary: A certificate of kind node expires within 3 days, or has expired. `voldrain status` names it.
+      - {eval_time: 4h, alertname: VoldrainCertificateExpiring}

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use uuid::Uuid;
 
-use crate::Blocker;
+use crate::{Blocker, Certificate};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HistogramBucket {
@@ -84,6 +84,17 @@ pub struct ClusterSummary {
     pub warnings: Vec<String>,
 }
 
+impl ClusterSummary {
+    /// Adds those of `warnings` that it lacks. Every holder of a certificate reports the same CA.
+    pub fn add_warnings(&mut self, warnings: impl IntoIterator<Item = String>) {
+        for warning in warnings {
+            if !self.warnings.contains(&warning) {
+                self.warnings.push(warning);
+            }
+        }
+    }
+}
+
 /// `GET /v1/status`, which a standby answers too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ControllerStatus {
@@ -92,6 +103,12 @@ pub struct ControllerStatus {
     /// Why it is not the leader.
     pub message: Option<String>,
     pub software_version: String,
+    /// Its own, those for etcd, and their CAs'.
+    #[serde(default)]
+    pub certificates: Vec<Certificate>,
+    /// Conditions of this controller that need an operator's attention.
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }
 
 /// `POST /v1/recover-store`: continue from a store that is, or may be, a backup. Exactly one field

@@ -86,10 +86,13 @@ pub struct OkToStopRequest {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OkToStop {
-    /// Stopping all the nodes together makes no volume unavailable.
+    /// Stopping all the nodes together makes no volume unavailable, and each of them could rejoin.
     pub ok: bool,
     pub nodes: Vec<String>,
     pub at_risk: Vec<Blocker>,
+    /// One sentence for each node that could not rejoin after a restart.
+    #[serde(default)]
+    pub rejoin_risks: Vec<String>,
     /// Volumes that stay available but pause, because a target or a required replica would stop.
     pub pausing_volume_count: u64,
 }

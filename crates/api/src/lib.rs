@@ -42,6 +42,7 @@ macro_rules! define_string_enum {
     };
 }
 
+mod certificate;
 #[cfg(feature = "client")]
 mod client;
 mod cluster;
@@ -53,6 +54,7 @@ mod node;
 mod rollout;
 mod volume;
 
+pub use certificate::*;
 #[cfg(feature = "client")]
 pub use client::{Client, ClientConfig, ClientError, TlsFiles};
 pub use cluster::*;

@@ -43,6 +43,9 @@ pub struct Node {
     /// Changes whenever the process restarts.
     pub run_id: String,
     pub software_version: String,
+    /// `null` without TLS, and while the node is down.
+    #[serde(default)]
+    pub certificate_expires_at_ms: Option<u64>,
     /// `address:port`.
     pub replication_endpoint: String,
     /// `address:port`.

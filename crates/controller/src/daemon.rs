@@ -13,6 +13,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use voldrain_transport::{Credentials, Identity, TlsFiles};
 
+use crate::certificates::OwnCertificates;
 use crate::leader::{Leader, LeaderHandle};
 use crate::listener::accept_connections;
 use crate::store::{Backend, Election, Leadership, Maintenance, Records, Standby, StoreError};
@@ -86,7 +87,16 @@ impl Controller {
             (maintenance.clone(), config.leader_timeout * LEADER_TIMEOUTS_PER_MEASUREMENT);
         control_runtime.spawn(async move { monitor.measure_usage_periodically(interval).await });
         let (name, store_health) = (config.name.clone(), maintenance.subscribe());
-        http_runtime.spawn(http::serve(api_listener, credentials.clone(), name, role.clone(), store_health));
+        let certificates = OwnCertificates::new(&config, credentials.clone());
+        http_runtime.spawn(certificates.clone().watch_etcd_files());
+        http_runtime.spawn(http::serve(
+            api_listener,
+            credentials.clone(),
+            name,
+            role.clone(),
+            store_health,
+            certificates.clone(),
+        ));
         control_runtime.spawn(accept_connections(
             node_listener,
             node_stream::MAX_STREAM_COUNT,
@@ -101,8 +111,14 @@ impl Controller {
             },
         ));
         let (stop_sender, stop) = watch::channel(false);
-        let supervisor =
-            Supervisor { config: Arc::new(config), backend, maintenance, role: role_sender, stop };
+        let supervisor = Supervisor {
+            config: Arc::new(config),
+            backend,
+            maintenance,
+            certificates,
+            role: role_sender,
+            stop,
+        };
         let supervisor = control_runtime.spawn(supervisor.run());
         Ok(Self {
             api_address,
@@ -148,6 +164,7 @@ struct Supervisor {
     config: Arc<Config>,
     backend: Arc<dyn Backend>,
     maintenance: Arc<Maintenance>,
+    certificates: Arc<OwnCertificates>,
     role: watch::Sender<Role>,
     stop: watch::Receiver<bool>,
 }
@@ -208,9 +225,9 @@ impl Supervisor {
         let (_stop_guard, stop) = oneshot::channel();
         let (handle_sender, handle) = oneshot::channel();
         let (config, record_count) = (self.config.clone(), records.len());
-        let store_health = self.maintenance.subscribe();
+        let (store_health, certificates) = (self.maintenance.subscribe(), self.certificates.clone());
         let event_loop = spawn_blocking(move || {
-            let (leader, handle) = Leader::load(&config, leadership, records, store_health)
+            let (leader, handle) = Leader::load(&config, leadership, records, store_health, certificates)
                 .map_err(|error| StoreError::Fatal(format!("{error:#}")))?;
             _ = handle_sender.send(handle);
             Handle::current().block_on(leader.run(stop))

@@ -17,7 +17,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use uuid::Uuid;
-use voldrain_types::control::{ControllerMessage, Endpoint, Hello, NodeMessage, NodeStatistics, Update};
+use voldrain_types::control::{
+    ControllerMessage, CredentialStatus, Endpoint, Hello, NodeMessage, NodeStatistics, Update,
+};
 use voldrain_types::{NodeId, RunId, StoreRevision, Timestamp, VolumeId};
 
 use self::identity::Identity;
@@ -91,6 +93,8 @@ pub struct NodeCore {
     identity: Identity,
     history: StoreHistory,
     shutdown: Shutdown,
+    /// With the stream on which it was last sent. `None` without TLS.
+    credentials: Option<(CredentialStatus, Option<StreamId>)>,
     outputs: VecDeque<Output>,
 }
 
@@ -103,6 +107,7 @@ impl NodeCore {
             identity: Identity::new(identity),
             history: StoreHistory::new(history),
             shutdown: Shutdown::NotRequested,
+            credentials: None,
             outputs: VecDeque::new(),
             config,
         }
@@ -136,6 +141,13 @@ impl NodeCore {
     pub fn handle_shard_report(&mut self, report: ShardReport) {
         self.outbox.add_report(report);
         self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
+    }
+
+    /// Takes the current state of the TLS files. The controller gets it with the next heartbeat if it changed.
+    pub fn handle_credential_status(&mut self, status: CredentialStatus) {
+        if self.credentials.as_ref().is_none_or(|(current, _)| *current != status) {
+            self.credentials = Some((status, None));
+        }
     }
 
     pub fn handle_save_result(&mut self, now: Timestamp, save: Save, result: Result<(), String>) {
@@ -188,7 +200,13 @@ impl NodeCore {
         if self.streams.get_followed() != Some(stream) {
             return Vec::new();
         }
-        let mut messages = self.outbox.take_messages();
+        let mut messages = Vec::new();
+        if let Some((status, sent_on)) = &mut self.credentials
+            && sent_on.replace(stream) != Some(stream)
+        {
+            messages.push(NodeMessage::Credentials(status.clone()));
+        }
+        messages.extend(self.outbox.take_messages());
         if let Some(statistics) = self.streams.take_due_heartbeat().then(get_statistics).flatten() {
             let volume_loads = self.outbox.take_volume_loads();
             messages.push(NodeMessage::Heartbeat(NodeStatistics { volume_loads, ..statistics }));

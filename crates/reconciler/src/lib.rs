@@ -15,6 +15,7 @@
 
 mod adoption;
 mod attestation;
+mod certificates;
 mod commands;
 mod commit;
 mod config;
@@ -53,6 +54,7 @@ use voldrain_types::control::ControllerMessage;
 use voldrain_types::{HostId, NodeId, Timestamp, VolumeId};
 
 pub use attestation::RECENT_CONTACT_DURATION;
+pub use certificates::LeaderCredentials;
 pub use commands::{Command, Reply};
 pub use commit::{MAX_TRANSACTION_OPERATIONS, Transaction};
 pub use config::{Config, Mechanisms, PacingConfig};
@@ -108,6 +110,7 @@ pub struct Reconciler {
     moves: moves::MoveQueues,
     rebalances: rebalance::RebalanceQueue,
     pacer: pacing::Pacer,
+    certificates: certificates::CertificateMonitor,
     detector: liveness::FailureDetector,
     rollout_progress: rollout::RolloutProgress,
     rollback: rollback::RollbackState,

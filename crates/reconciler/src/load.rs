@@ -62,6 +62,7 @@ impl Reconciler {
             rebalances: Default::default(),
             pacer: Pacer::new(&config),
             detector: FailureDetector::new(now, config.election_grace),
+            certificates: Default::default(),
             rollout_progress: Default::default(),
             rollback: RollbackState::new(&cluster),
             pending_attestation: None,

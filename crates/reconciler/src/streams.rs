@@ -31,6 +31,10 @@ impl Reconciler {
             NodeMessage::Heartbeat(statistics) if is_established => self.handle_heartbeat(node, statistics),
             NodeMessage::Report(report) if is_established => self.handle_report(node, report),
             NodeMessage::Heartbeat(_) | NodeMessage::Report(_) => {}
+            NodeMessage::Credentials(status) => {
+                self.certificates.record_report(&self.nodes[&node].record.name, status);
+                self.change_count += 1;
+            }
             NodeMessage::ShutdownRequested => {
                 // A repeated request follows a lost stream, which may have lost the permission too.
                 self.get_node_mut(node).is_shutdown_permitted = false;
@@ -53,6 +57,7 @@ impl Reconciler {
     fn forget_stream(&mut self, stream: StreamId) {
         let Some(id) = self.streams.remove(&stream) else { return };
         self.get_node_mut(id).connection = Connection::Closed;
+        self.certificates.forget_report(&self.nodes[&id].record.name);
         self.joining_nodes.remove(&id);
         self.publisher.unsubscribe(id);
         self.host_access.forget_node(id);

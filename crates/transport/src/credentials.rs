@@ -4,12 +4,13 @@
 //! build one once and keep it. Established connections are not affected by a reload. Session
 //! resumption is off, because it would admit a peer whose CA has since been removed.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -19,7 +20,9 @@ use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
+use voldrain_types::control::CredentialStatus;
 
+use crate::expiry::{ExpiredNodes, get_expiry_ms, inspect_chain};
 use crate::verifier::{CertificateResolver, ClientVerifier, ServerVerifier};
 use crate::{CertificateAuthority, Identity, resolve_config_path};
 
@@ -77,6 +80,7 @@ pub enum ClientAuthentication {
 #[derive(Debug)]
 pub(crate) struct Material {
     identity: Identity,
+    status: CredentialStatus,
     pub certified_key: Arc<CertifiedKey>,
     pub roots: Arc<RootCertStore>,
     pub client_verifier: Arc<dyn ClientCertVerifier>,
@@ -86,7 +90,10 @@ pub(crate) struct Material {
 pub(crate) struct SharedState {
     pub provider: Arc<CryptoProvider>,
     pub material: ArcSwap<Material>,
+    pub expired_nodes: ExpiredNodes,
     files: TlsFiles,
+    /// Why the latest reload left `material` as it was.
+    load_error: ArcSwapOption<String>,
 }
 
 /// A cheaply cloned handle. A background thread reloads the files until the last handle is dropped.
@@ -107,7 +114,13 @@ impl Credentials {
         let provider = Arc::new(provider);
         let contents = FileContents::read(files)?;
         let material = ArcSwap::from_pointee(contents.parse(files, &provider)?);
-        let state = Arc::new(SharedState { provider, material, files: files.clone() });
+        let state = Arc::new(SharedState {
+            provider,
+            material,
+            expired_nodes: ExpiredNodes::default(),
+            files: files.clone(),
+            load_error: ArcSwapOption::empty(),
+        });
         let weak_state = Arc::downgrade(&state);
         thread::Builder::new()
             .name("tls-reload".to_owned())
@@ -125,6 +138,18 @@ impl Credentials {
 
     pub fn get_identity(&self) -> Identity {
         self.0.material.load().identity.clone()
+    }
+
+    /// Describes the files as they were at most a second ago.
+    pub fn get_status(&self) -> CredentialStatus {
+        let load_error = self.0.load_error.load().as_deref().cloned();
+        CredentialStatus { load_error, ..self.0.material.load().status.clone() }
+    }
+
+    /// Returns the nodes that this server keeps refusing for their expired certificates, with the Unix times
+    /// of the expiry in milliseconds.
+    pub fn list_expired_nodes(&self) -> BTreeMap<String, u64> {
+        self.0.expired_nodes.list_expiry_times()
     }
 
     /// Accepts any client with a certificate from a trusted CA. The caller authorizes the result of
@@ -175,10 +200,6 @@ struct FileContents {
 
 impl FileContents {
     fn read(files: &TlsFiles) -> Result<Self, CredentialsError> {
-        let read_file = |path: &Path| match fs::read_to_string(path) {
-            Ok(text) => Ok(text.trim_start_matches('\u{feff}').into()),
-            Err(error) => Err(CredentialsError::Read { path: path.to_owned(), error }),
-        };
         Ok(Self {
             ca: read_file(&files.ca_file)?,
             certificate: read_file(&files.certificate_file)?,
@@ -188,8 +209,9 @@ impl FileContents {
 
     fn parse(&self, files: &TlsFiles, provider: &Arc<CryptoProvider>) -> Result<Material, CredentialsError> {
         let mut roots = RootCertStore::empty();
-        for certificate in parse_certificates(&self.ca, &files.ca_file)? {
-            roots.add(certificate).map_err(|error| build_invalid_error(&files.ca_file, error))?;
+        let authorities = parse_certificates(&self.ca, &files.ca_file)?;
+        for certificate in &authorities {
+            roots.add(certificate.clone()).map_err(|error| build_invalid_error(&files.ca_file, error))?;
         }
         let roots = Arc::new(roots);
         let client_verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
@@ -198,13 +220,31 @@ impl FileContents {
         let chain = parse_certificates(&self.certificate, &files.certificate_file)?;
         let identity = Identity::from_certificate(&chain[0])
             .map_err(|error| build_invalid_error(&files.certificate_file, error))?;
+        let status = inspect_chain(&chain, &authorities, provider)
+            .map_err(|error| build_invalid_error(&files.certificate_file, error))?;
         // The PEM error may quote a line of the key, so it is not reported.
         let key = PrivateKeyDer::from_pem_slice(&self.key)
             .map_err(|_| build_invalid_error(&files.key_file, "no PEM private key found"))?;
         let certified_key = CertifiedKey::from_der(chain, key, provider)
             .map_err(|error| build_invalid_error(&files.key_file, error))?;
-        Ok(Material { identity, certified_key: Arc::new(certified_key), roots, client_verifier })
+        Ok(Material { identity, status, certified_key: Arc::new(certified_key), roots, client_verifier })
     }
+}
+
+fn read_file(path: &Path) -> Result<Vec<u8>, CredentialsError> {
+    match fs::read_to_string(path) {
+        Ok(text) => Ok(text.trim_start_matches('\u{feff}').into()),
+        Err(error) => Err(CredentialsError::Read { path: path.to_owned(), error }),
+    }
+}
+
+/// Returns the Unix time, in milliseconds, at which each certificate in the PEM file `path` expires.
+pub fn read_expiry_times(path: &Path) -> Result<Vec<u64>, CredentialsError> {
+    let certificates = parse_certificates(&read_file(path)?, path)?;
+    certificates
+        .iter()
+        .map(|certificate| get_expiry_ms(certificate).map_err(|error| build_invalid_error(path, error)))
+        .collect()
 }
 
 fn parse_certificates(pem: &[u8], path: &Path) -> Result<Vec<CertificateDer<'static>>, CredentialsError> {
@@ -223,17 +263,15 @@ fn build_invalid_error(path: &Path, reason: impl ToString) -> CredentialsError {
 
 /// Files that are unreadable, mismatched or issued for another identity leave the current material in use.
 fn watch_files(state: &Weak<SharedState>, mut loaded_contents: FileContents) {
-    let mut reported_error = String::new();
     loop {
         thread::sleep(RELOAD_INTERVAL);
         let Some(state) = state.upgrade() else { return };
-        match reload_if_changed(&state, &mut loaded_contents) {
-            Ok(()) => reported_error.clear(),
-            Err(error) if error.to_string() == reported_error => {}
-            Err(error) => {
-                tracing::warn!(%error, "keeping the previous TLS credentials");
-                reported_error = error.to_string();
-            }
+        let error =
+            reload_if_changed(&state, &mut loaded_contents).err().map(|error| Arc::new(error.to_string()));
+        if state.load_error.swap(error.clone()) != error
+            && let Some(error) = error
+        {
+            tracing::warn!(%error, "keeping the previous TLS credentials");
         }
     }
 }

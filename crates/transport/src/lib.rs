@@ -9,6 +9,7 @@ mod authority;
 mod config_file;
 mod credentials;
 mod directory;
+mod expiry;
 mod framing;
 mod identity;
 mod logging;
@@ -20,8 +21,9 @@ pub use authority::{
     AuthorityError, CertificateAuthority, IssuedCertificate, check_validity, write_file_atomically,
 };
 pub use config_file::{ConfigFileError, read_config_file, resolve_config_path};
-pub use credentials::{ClientAuthentication, Credentials, CredentialsError, TlsFiles};
+pub use credentials::{ClientAuthentication, Credentials, CredentialsError, TlsFiles, read_expiry_times};
 pub use directory::{CertificateDirectory, CertificateSummary};
+pub use expiry::get_unix_time_ms;
 pub use framing::{MAX_CONTROL_MESSAGE_BYTES, MessageCodec, MessageStream, open_control_stream};
 pub use identity::{Identity, IdentityError, get_peer_identity};
 pub use logging::{LogFormat, initialize_logging};

@@ -1,6 +1,7 @@
 //! rustls hooks that delegate to the currently loaded material.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{ResolvesClientCert, verify_server_cert_signed_by_trust_anchor};
@@ -8,7 +9,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use rustls::{DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
+use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 
 use crate::credentials::SharedState;
 use crate::{ClientAuthentication, Identity};
@@ -81,7 +82,19 @@ impl ServerCertVerifier for ServerVerifier {
             intermediates,
             now,
             self.state.provider.signature_verification_algorithms.all,
-        )?;
+        )
+        .map_err(|error| match find_expiry_time(&error) {
+            Some(time) => {
+                let time = humantime::format_rfc3339_seconds(
+                    SystemTime::UNIX_EPOCH + Duration::from_secs(time.as_secs()),
+                );
+                Error::General(format!(
+                    "the certificate of {} expired at {time}; renew it",
+                    self.expected_server
+                ))
+            }
+            None => error,
+        })?;
         let actual = parse_identity(certificate)?;
         if actual != self.expected_server {
             let expected = &self.expected_server;
@@ -114,13 +127,35 @@ impl ClientCertVerifier for ClientVerifier {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        let verified =
-            self.state.material.load().client_verifier.verify_client_cert(certificate, intermediates, now)?;
-        parse_identity(certificate)?;
-        Ok(verified)
+        let verifier = &self.state.material.load().client_verifier;
+        let result = verifier.verify_client_cert(certificate, intermediates, now);
+        let expired_nodes = &self.state.expired_nodes;
+        match result.as_ref().map_err(find_expiry_time) {
+            Ok(_) => {
+                if let Identity::Node(name) = parse_identity(certificate)? {
+                    expired_nodes.record_success(&name);
+                }
+            }
+            // The expiry is checked before the signature, so only this shows that the name is authentic.
+            Err(Some(time)) if verifier.verify_client_cert(certificate, intermediates, time).is_ok() => {
+                if let Identity::Node(name) = parse_identity(certificate)? {
+                    expired_nodes.record_refusal(name, time.as_secs() * 1000);
+                }
+            }
+            Err(_) => {}
+        }
+        result
     }
 
     implement_signature_verification!();
+}
+
+/// Returns when the peer's certificate expired, if that is what `error` reports.
+fn find_expiry_time(error: &Error) -> Option<UnixTime> {
+    match error {
+        Error::InvalidCertificate(CertificateError::ExpiredContext { not_after, .. }) => Some(*not_after),
+        _ => None,
+    }
 }
 
 fn parse_identity(certificate: &CertificateDer<'_>) -> Result<Identity, Error> {

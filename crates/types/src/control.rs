@@ -4,6 +4,7 @@
 //! conditional on its leadership and began after it received `Hello`. The node then reports all its
 //! state, and from there both sides send only changes.
 
+mod credentials;
 mod schema;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+pub use self::credentials::{Authority, CredentialStatus};
 use crate::{
     Attachment, HostId, HostStatus, Member, NodeId, Position, ReplicaId, ReplicaStatus, RunId, StoreRevision,
     TargetStatus, VerifyReport, VolumeId, VolumeRecord,
@@ -161,6 +163,8 @@ pub enum NodeMessage {
     Report(Report),
     /// The process received SIGTERM: drain and retire this run, then send `ShutdownPermitted`.
     ShutdownRequested,
+    /// Sent by a node with TLS before its first report, and after each change of its files.
+    Credentials(CredentialStatus),
     VerifyFinished {
         request_id: u64,
         result: Result<VerifyReport, String>,

@@ -5,7 +5,7 @@ use serde_json::json;
 use voldrain_api::{Distribution, EventQuery};
 
 use crate::context::Context;
-use crate::output::{format_boolean, format_fields, format_list, format_section, format_size};
+use crate::output::{format_boolean, format_fields, format_list, format_section, format_size, format_time};
 
 const RECENT_EVENT_COUNT: usize = 10;
 
@@ -43,6 +43,7 @@ async fn describe_node(context: &Context, name: String) -> Result<()> {
             ("State", node.state.to_string()),
             ("Cordon labels", format_list(&node.cordon_labels)),
             ("Drain labels", format_list(&node.drain_labels)),
+            ("Retire labels", format_list(&node.retire_labels)),
             ("Evacuating", format_boolean(node.evacuating)),
             ("Failure domain", node.failure_domain),
             ("Targets", format!("{} ({} IOPS)", node.target_count, node.load_iops)),
@@ -52,6 +53,7 @@ async fn describe_node(context: &Context, name: String) -> Result<()> {
             ("Replication endpoint", node.replication_endpoint),
             ("NVMe endpoint", node.nvme_endpoint),
             ("Version", node.software_version),
+            ("Certificate expires", format_list(node.certificate_expires_at_ms.map(format_time))),
         ]) + &format_section("Blockers", &drain.map(|drain| drain.blockers).unwrap_or_default())
             + &format_section("Events", &events)
     })
@@ -87,7 +89,14 @@ async fn describe_volume(context: &Context, name: String) -> Result<()> {
 }
 
 pub async fn describe_cluster(context: &Context) -> Result<()> {
-    let summary = context.create_client()?.get_cluster().await?;
+    let client = context.create_client()?;
+    let (summary, controllers) = tokio::join!(client.get_cluster(), client.get_statuses());
+    let mut summary = summary?;
+    // The leader knows neither the standbys' certificates nor this client's.
+    summary.add_warnings(
+        controllers.into_iter().flat_map(|(_, status)| status).flat_map(|status| status.warnings),
+    );
+    summary.add_warnings(client.list_certificate_warnings());
     context.output.print(&summary, || {
         let counts = summary.volumes;
         let volumes = format!(

@@ -68,7 +68,7 @@ pub enum DrainCommand {
         #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = crate::context::parse_duration)]
         timeout: Duration,
     },
-    /// Exit with 0 if stopping all these nodes together leaves every volume available, or else with 3
+    /// Exit with 0 if stopping all these nodes together leaves every volume available and each could rejoin, or else with 3
     #[command(after_help = "Example:\n  voldrain ok-to-stop node-0 && ssh node-0 systemctl reboot")]
     OkToStop {
         #[arg(value_name = "NODE", required = true)]
@@ -249,12 +249,17 @@ async fn check_ok_to_stop(context: &Context, client: &Client, nodes: Vec<String>
     let answer = client.check_ok_to_stop(&OkToStopRequest { nodes }).await?;
     let nodes = format_list(&answer.nodes);
     context.output.print(&answer, || match (answer.ok, answer.pausing_volume_count) {
-        (false, _) => format_section("Volumes at risk", &answer.at_risk).trim_start().to_owned(),
+        (false, _) => {
+            (answer.rejoin_risks.join("\n") + &format_section("Volumes at risk", &answer.at_risk)).trim_start().to_owned()
+        }
         (true, 0) => format!("ok to stop {nodes}"),
         (true, count) => format!(
             "ok to stop {nodes}; volumes that would pause for a failover: {count} (`voldrain drain --retire` avoids that)"
         ),
     })?;
+    if let Some(risk) = answer.rejoin_risks.first() {
+        bail!(Incomplete(format!("not safe to stop {nodes}: {risk}")));
+    }
     ensure!(
         answer.ok,
         Incomplete(format!("not safe to stop {nodes}: volumes at risk: {}", answer.at_risk.len()))

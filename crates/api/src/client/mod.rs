@@ -16,9 +16,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 pub use voldrain_transport::TlsFiles;
-use voldrain_transport::{Credentials, Identity};
+use voldrain_transport::{Credentials, Identity, get_unix_time_ms};
 
-use crate::{ApiError, ControllerStatus, ErrorKind, limits};
+use crate::{ApiError, Certificate, CertificateKind, ControllerStatus, ErrorKind, limits};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -65,6 +65,7 @@ pub struct Client {
     http: reqwest::Client,
     endpoints: Arc<[Url]>,
     leader_index: Arc<AtomicUsize>,
+    credentials: Option<Credentials>,
 }
 
 /// The outcome of asking every endpoint for its status.
@@ -76,10 +77,10 @@ enum Probe {
 impl Client {
     pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
         let endpoints = config.parse_endpoints()?.into();
-        let tls_config = match &config.tls {
-            Some(files) => Credentials::load(files)
-                .map_err(|error| ClientError::Config(error.to_string()))?
-                .build_client_config(Identity::Controller),
+        let credentials = config.tls.as_ref().map(Credentials::load).transpose();
+        let credentials = credentials.map_err(|error| ClientError::Config(error.to_string()))?;
+        let tls_config = match &credentials {
+            Some(credentials) => credentials.build_client_config(Identity::Controller),
             None => build_unused_tls_config(),
         };
         let http = reqwest::Client::builder()
@@ -90,7 +91,24 @@ impl Client {
             .pool_idle_timeout(Duration::from_secs(5))
             .build()
             .map_err(|error| ClientError::Config(describe_error(&error)))?;
-        Ok(Self { http, endpoints, leader_index: Arc::default() })
+        Ok(Self { http, endpoints, leader_index: Arc::default(), credentials })
+    }
+
+    /// Returns a sentence for this client's own certificate, and one for its CA's, if they expire soon.
+    pub fn list_certificate_warnings(&self) -> Vec<String> {
+        let now_ms = get_unix_time_ms();
+        self.list_certificates().iter().filter_map(|certificate| certificate.build_warning(now_ms)).collect()
+    }
+
+    fn list_certificates(&self) -> Vec<Certificate> {
+        let Some(credentials) = &self.credentials else { return Vec::new() };
+        let name = credentials.get_identity().to_string();
+        Certificate::list_for_holder(CertificateKind::Client, &name, &credentials.get_status())
+    }
+
+    /// A server that refuses an expired certificate may close the connection without a readable cause.
+    fn describe_own_expiry(&self) -> Option<String> {
+        self.list_certificates().first()?.describe_expiry(get_unix_time_ms(), Duration::ZERO)
     }
 
     /// Returns each endpoint with its controller's status. Does not retry.
@@ -197,13 +215,15 @@ impl Client {
                 Ok(status) if status.is_leader => return Probe::Leader(index),
                 Ok(status) => {
                     has_standby = true;
-                    status.message.unwrap_or_else(|| "standby".to_owned())
+                    let message = status.message.unwrap_or_else(|| "standby".to_owned());
+                    [vec![message], status.warnings].concat().join("; ")
                 }
                 Err(ClientError::Unreachable(description)) => description,
                 Err(error) => error.to_string(),
             };
             descriptions[index] = format!("{}: {description}", format_endpoint(&self.endpoints[index]));
         }
+        descriptions.splice(0..0, self.describe_own_expiry());
         Probe::NoLeader { has_standby, description: descriptions.join("; ") }
     }
 

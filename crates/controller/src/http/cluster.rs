@@ -65,6 +65,8 @@ async fn get_status(State(state): State<ServerState>) -> Json<ControllerStatus> 
         is_leader: message.is_none(),
         message,
         software_version: SOFTWARE_VERSION.to_owned(),
+        certificates: state.certificates.list_certificates(),
+        warnings: state.certificates.list_warnings(),
     })
 }
 

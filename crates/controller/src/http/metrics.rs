@@ -15,7 +15,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use voldrain_api::{ClusterSummary, Distribution, Drain, NodeQuery, NodeState, RolloutState};
+use voldrain_api::{Certificate, ClusterSummary, Distribution, Drain, NodeQuery, NodeState, RolloutState};
 
 use super::ServerState;
 use crate::leader::{ClusterState, SOFTWARE_VERSION};
@@ -37,8 +37,9 @@ async fn get_metrics(State(state): State<ServerState>) -> impl IntoResponse {
     let is_ready =
         state.check_leadership().err().is_none_or(|error| error.kind == voldrain_api::ErrorKind::NotLeader);
     let store_usage = state.store_health.borrow().usage;
+    let certificates = state.certificates.list_certificates();
     let mut registry = Registry::with_prefix("voldrain");
-    registry.register_collector(Box::new(Metrics { is_ready, store_usage, cluster }));
+    registry.register_collector(Box::new(Metrics { is_ready, store_usage, certificates, cluster }));
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("writing to a string succeeds");
     ([(header::CONTENT_TYPE, CONTENT_TYPE)], body)
@@ -48,6 +49,7 @@ async fn get_metrics(State(state): State<ServerState>) -> impl IntoResponse {
 struct Metrics {
     is_ready: bool,
     store_usage: Option<Usage>,
+    certificates: Vec<Certificate>,
     cluster: Option<ClusterMetrics>,
 }
 
@@ -57,6 +59,7 @@ struct ClusterMetrics {
     node_states: Vec<NodeState>,
     rollout_states: Vec<RolloutState>,
     drains: Vec<Drain>,
+    node_certificates: Vec<Certificate>,
     pass_times: Distribution,
 }
 
@@ -66,6 +69,7 @@ impl ClusterMetrics {
             summary: state.build_summary(),
             node_states: state.reconciler.iter_nodes(&NodeQuery::default()).map(|node| node.state).collect(),
             rollout_states: state.reconciler.list_rollouts().iter().map(|rollout| rollout.state).collect(),
+            node_certificates: state.reconciler.list_node_certificates(),
             drains: state.reconciler.list_drains(),
             pass_times: state.pass_times.build_distribution(),
         }
@@ -135,12 +139,32 @@ fn count_equal<T: PartialEq>(values: &[T], expected: &T) -> u64 {
     values.iter().filter(|value| *value == expected).count() as u64
 }
 
+impl Metrics {
+    /// Returns the Unix time, in seconds, at which the first certificate of each kind expires.
+    fn find_first_expiry_times(&self) -> BTreeMap<&str, u64> {
+        let mut times = BTreeMap::new();
+        for certificate in
+            self.certificates.iter().chain(self.cluster.iter().flat_map(|cluster| &cluster.node_certificates))
+        {
+            let time = times.entry(certificate.kind.as_str()).or_insert(u64::MAX);
+            *time = (certificate.expires_at_ms / 1000).min(*time);
+        }
+        times
+    }
+}
+
 impl Collector for Metrics {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut writer = MetricWriter(encoder);
         writer.write_gauges("controller_build", "Always 1.", "version", [(SOFTWARE_VERSION, 1)])?;
         writer.write_gauge("controller_is_leader", "1 on the leader.", self.cluster.is_some().into())?;
         writer.write_gauge("controller_is_ready", "1 while it reaches the store.", self.is_ready.into())?;
+        writer.write_gauges(
+            "certificate_expiry_timestamp_seconds",
+            "When the first certificate of each kind expires.",
+            "kind",
+            self.find_first_expiry_times(),
+        )?;
         if let Some(Usage { size_bytes, quota_bytes }) = self.store_usage {
             writer.write_gauge("store_size_bytes", "The size of etcd's fullest member.", size_bytes)?;
             writer.write_gauge("store_quota_bytes", "The size at which it refuses writes.", quota_bytes)?;

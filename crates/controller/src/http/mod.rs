@@ -33,6 +33,7 @@ use voldrain_transport::{ClientAuthentication, Credentials, HANDSHAKE_TIMEOUT, g
 
 use self::access::Caller;
 use self::extract::HttpError;
+use crate::certificates::OwnCertificates;
 use crate::daemon::Role;
 use crate::listener::accept_connections;
 use crate::store::StoreHealth;
@@ -47,6 +48,7 @@ struct ServerState {
     name: Arc<str>,
     role: watch::Receiver<Role>,
     store_health: watch::Receiver<StoreHealth>,
+    certificates: Arc<OwnCertificates>,
 }
 
 #[derive(OpenApi)]
@@ -83,6 +85,7 @@ pub async fn serve(
     name: String,
     role: watch::Receiver<Role>,
     store_health: watch::Receiver<StoreHealth>,
+    certificates: Arc<OwnCertificates>,
 ) {
     let refuse_route = async |method: Method, uri: Uri| {
         HttpError(ApiError::new(ErrorKind::NotFound, format!("the API has no call {method} {}", uri.path())))
@@ -95,7 +98,7 @@ pub async fn serve(
         .method_not_allowed_fallback(refuse_route)
         .layer(DefaultBodyLimit::max(limits::MAX_BODY_BYTES))
         .layer(middleware::from_fn(access::guard_request))
-        .with_state(ServerState { name: name.into(), role, store_health });
+        .with_state(ServerState { name: name.into(), role, store_health, certificates });
     // The health endpoints need no certificate, so `access` authorizes each request.
     let acceptor = credentials.map(|credentials| {
         TlsAcceptor::from(Arc::new(credentials.build_server_config(ClientAuthentication::Optional)))

@@ -10,7 +10,7 @@ mod warm_up;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Context;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use voldrain_api::ClusterSummary;
 use voldrain_reconciler::{CommandId, Output, Reconciler, Record, StreamId, Transaction};
+use voldrain_transport::get_unix_time_ms;
 use voldrain_types::Timestamp;
 use voldrain_types::control::NodeMessage;
 
@@ -27,6 +28,7 @@ pub use self::handle::{EXPIRED_LEASE_MESSAGE, LeaderHandle, NodeEvent, NodeSende
 use self::handle::{ReplySender, Request};
 use self::warm_up::WarmUp;
 use crate::Config;
+use crate::certificates::OwnCertificates;
 use crate::store::{Leadership, Records, StoreError, StoreHealth, Write};
 
 pub const SOFTWARE_VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -36,6 +38,7 @@ const NODE_EVENT_QUEUE_LENGTH: usize = 4096;
 const MAX_JOINING_NODE_COUNT: usize = 128;
 const REQUEST_QUEUE_LENGTH: usize = 1024;
 const NODE_EVENT_TIME_PER_PASS: Duration = Duration::from_millis(10);
+const CREDENTIALS_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_TIME_PER_PASS: Duration = Duration::from_millis(1);
 
 /// What API requests read.
@@ -46,6 +49,7 @@ pub struct ClusterState {
     pub pass_times: DurationRecorder,
     leader_name: String,
     store_health: watch::Receiver<StoreHealth>,
+    certificates: Arc<OwnCertificates>,
     switchover_pauses: DurationRecorder,
     failover_pauses: DurationRecorder,
     store_latencies: DurationRecorder,
@@ -63,6 +67,7 @@ impl ClusterState {
         };
         summary.counters.store_transaction_count = summary.store_latency.count;
         summary.warnings.extend(self.store_health.borrow().describe_problem());
+        summary.add_warnings(self.certificates.list_warnings());
         summary
     }
 }
@@ -71,6 +76,8 @@ pub struct Leader {
     state: ClusterState,
     leadership: Arc<Leadership>,
     start_time: Instant,
+    /// When the reconciler is next told about the certificates.
+    credentials_due_at: Timestamp,
     node_events: mpsc::Receiver<(StreamId, NodeEvent)>,
     requests: mpsc::Receiver<Request>,
     changes: watch::Sender<u64>,
@@ -88,6 +95,7 @@ impl Leader {
         leadership: Arc<Leadership>,
         mut records: Records,
         store_health: watch::Receiver<StoreHealth>,
+        certificates: Arc<OwnCertificates>,
     ) -> anyhow::Result<(Self, LeaderHandle)> {
         let events = EventLog::extract_from(&mut records)?;
         let records = records
@@ -120,6 +128,7 @@ impl Leader {
             pass_times: DurationRecorder::default(),
             leader_name: config.name.clone(),
             store_health,
+            certificates,
             switchover_pauses: DurationRecorder::default(),
             failover_pauses: DurationRecorder::default(),
             store_latencies: DurationRecorder::default(),
@@ -128,6 +137,7 @@ impl Leader {
             state,
             leadership,
             start_time: Instant::now(),
+            credentials_due_at: Timestamp::ZERO,
             node_events,
             requests,
             changes,
@@ -234,6 +244,12 @@ impl Leader {
 
     fn advance_reconciler(&mut self) {
         let now = self.get_timestamp();
+        if now >= self.credentials_due_at
+            && let Some(credentials) = self.state.certificates.build_leader_credentials()
+        {
+            self.credentials_due_at = now + CREDENTIALS_INTERVAL;
+            self.state.reconciler.set_leader_credentials(credentials);
+        }
         self.state.reconciler.process(now);
         if let Some(transaction) = self.state.reconciler.poll_transaction(now) {
             self.start_commit(transaction);
@@ -295,8 +311,4 @@ impl Leader {
         self.state.events.commit_events();
         self.state.reconciler.handle_transaction_committed(self.get_timestamp());
     }
-}
-
-fn get_unix_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
 }

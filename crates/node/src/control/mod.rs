@@ -24,7 +24,7 @@ use tokio::task::{spawn_blocking, spawn_local};
 use uuid::Uuid;
 use voldrain_node_core::{Config, NodeCore, Output, Save, ShardCommand};
 use voldrain_transport::Credentials;
-use voldrain_types::control::{Peer, Update};
+use voldrain_types::control::{HEARTBEAT_INTERVAL, Peer, Update};
 use voldrain_types::{HostId, NodeId, RunId, Timestamp};
 
 pub(crate) use self::listeners::Listeners;
@@ -119,6 +119,7 @@ pub(crate) async fn serve(
     if let Some(listener) = listeners.metrics {
         spawn_local(accept_connections(node.clone(), listener, endpoint::serve_connection));
     }
+    spawn_local(report_credentials(node.clone()));
     service_manager::notify("READY=1\nSTATUS=Waiting for a controller");
     let result = tokio::select! {
         result = drive_core(&node) => result,
@@ -167,6 +168,13 @@ fn send_to_shards(node: &Node, command: ShardCommand) {
         }
     }
     node.shards.broadcast(|| ShardMessage::Command(command.clone()));
+}
+
+async fn report_credentials(node: Rc<Node>) {
+    while let Some(credentials) = &node.credentials {
+        node.core.borrow_mut().handle_credential_status(credentials.get_status());
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+    }
 }
 
 async fn run_save(node: Rc<Node>, save: Save) {

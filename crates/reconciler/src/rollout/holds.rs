@@ -6,7 +6,7 @@ use voldrain_api::{ApiError, ErrorKind, NodeState, RolloutState};
 use voldrain_types::NodeId;
 
 use super::timers::NodeCondition;
-use super::{RolloutEntry, RolloutRecord, RolloutStep, reject_action};
+use super::{RolloutRecord, RolloutStep, reject_action};
 use crate::Reconciler;
 
 /// A hazard keeps commands and waves from starting at once, and fails the rollout after this long. A shorter
@@ -14,10 +14,9 @@ use crate::Reconciler;
 const HAZARD_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Reconciler {
-    /// Returns why the rollout must not go on because of this node, until an operator has acted.
-    pub(super) fn find_hazard(&self, rollout: &RolloutRecord, entry: &RolloutEntry) -> Option<String> {
-        let _ = (rollout, entry);
-        None
+    /// Returns why the rollout must not go on because of node `id`, whichever its step, until an operator has acted.
+    pub(super) fn find_hazard(&self, id: NodeId) -> Option<String> {
+        self.describe_expired_node(id)
     }
 
     /// Returns whether any node has a hazard, and fails a running rollout whose hazard persists.
@@ -34,9 +33,17 @@ impl Reconciler {
     }
 
     fn iter_hazards<'a>(&'a self, rollout: &'a RolloutRecord) -> impl Iterator<Item = (NodeId, String)> {
-        (rollout.entries.iter())
-            .filter(|entry| entry.step != RolloutStep::Skipped && self.nodes.contains_key(&entry.node))
-            .filter_map(|entry| Some((entry.node, self.find_hazard(rollout, entry)?)))
+        let next_wave = rollout.find_next_wave();
+        rollout.entries.iter().filter(|entry| self.nodes.contains_key(&entry.node)).filter_map(move |entry| {
+            let is_due = match entry.step {
+                RolloutStep::Skipped => return None,
+                RolloutStep::Pending => Some(entry.wave) == next_wave,
+                RolloutStep::Draining | RolloutStep::Ready => true,
+                _ => false,
+            };
+            let rejoin_risk = is_due.then(|| self.describe_rejoin_risk(entry.node)).flatten();
+            Some((entry.node, rejoin_risk.or_else(|| self.find_hazard(entry.node))?))
+        })
     }
 
     /// Refuses the start of a command unless the node can be restarted now.

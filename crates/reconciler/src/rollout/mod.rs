@@ -256,7 +256,7 @@ impl Reconciler {
             self.rollout_progress.timers.measure_duration(rollout.entries[index].node, condition, self.now);
         // A skip would hide the hazard, and the next wave would meet it too.
         if rollout.late_node_timeout.is_none_or(|timeout| duration < timeout)
-            || self.find_hazard(rollout, &rollout.entries[index]).is_some()
+            || self.find_hazard(rollout.entries[index].node).is_some()
         {
             return;
         }

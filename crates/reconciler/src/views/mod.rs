@@ -97,7 +97,12 @@ impl Reconciler {
             pending_move_count: self.count_pending_moves(),
             counters: self.counters,
             store_rollback: self.describe_rollback(),
-            warnings: self.describe_attestation().into_iter().chain(self.describe_host_count()).collect(),
+            warnings: self
+                .describe_attestation()
+                .map(|wait| self.describe_expired_nodes().unwrap_or(wait))
+                .into_iter()
+                .chain(self.describe_host_count())
+                .collect(),
             ..Default::default()
         };
         for node in self.node_names.values().map(|id| &self.nodes[id]) {
@@ -115,6 +120,7 @@ impl Reconciler {
             }
         }
         summary.warnings.extend(self.describe_unresolved_starts());
+        summary.warnings.extend(self.list_certificate_warnings());
         summary.warnings.extend(self.list_host_warnings());
         if self.detector.is_mass_loss {
             summary
@@ -223,6 +229,10 @@ impl Reconciler {
             evacuating: record.is_evacuating,
             run_id: format!("{:016x}", record.run.0),
             software_version: record.software_version.clone(),
+            certificate_expires_at_ms: self
+                .certificates
+                .get_node_certificate(&record.name)
+                .map(|certificate| certificate.expires_at_ms),
             replication_endpoint: record.replication_endpoint.to_string(),
             nvme_endpoint: record.nvme_endpoint.to_string(),
             single_copy_write_count: node.statistics.single_copy_write_count,

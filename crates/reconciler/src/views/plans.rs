@@ -162,7 +162,8 @@ impl Reconciler {
             };
             result.at_risk.push(Blocker { volume: record.name.clone(), reason: reason.to_owned(), message });
         }
-        result.ok = result.at_risk.is_empty();
+        result.rejoin_risks = nodes.iter().filter_map(|&id| self.describe_rejoin_risk(id)).collect();
+        result.ok = result.at_risk.is_empty() && result.rejoin_risks.is_empty();
         Ok(result)
     }
 }

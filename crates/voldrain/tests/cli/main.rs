@@ -2,11 +2,13 @@
 
 mod access;
 mod bad_input;
+mod certificate_expiry;
 mod cluster;
 mod drain;
 mod faults;
 mod harness;
 mod listings;
+mod moves;
 mod packaging;
 mod rollout;
 mod tls;

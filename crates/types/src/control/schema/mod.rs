@@ -1,5 +1,6 @@
 //! The encoding of the control stream, one file for each subject. See [`voldrain_schema`] for the syntax.
 
+mod credentials;
 mod host;
 mod inventory;
 mod node;
@@ -9,6 +10,7 @@ mod volume;
 
 use voldrain_schema::{DecodeError, Schema, StreamMessage, define_schema};
 
+use self::credentials::CredentialStatus;
 use self::node::{Hello, NodeStatistics};
 use self::status::{Report, VerifyResult};
 use self::update::Update;
@@ -24,6 +26,7 @@ define_schema! {
             1 => request_id: u64,
             2 => result: VerifyResult,
         },
+        10 => Credentials(CredentialStatus),
     }
 
     oneof ControllerMessage for control::ControllerMessage {
