@@ -3,7 +3,8 @@
 #   VOLDRAIN_CONFIG=client.toml ansible-playbook -i inventory ansible-patch.yml
 #
 # Inventory names must be the voldrain node names. voldrain runs on the control machine, so the nodes
-# need no admin credentials. A failure ends the play and leaves the wave drained; run it again to go on.
+# need no admin credentials. A failure ends the play and leaves the wave retired, rebooted or not; run it
+# again to go on.
 - name: Patch the storage nodes
   hosts: voldrain_nodes
   serial: "{{ wave_size | default(10) }}"
@@ -25,7 +26,7 @@
         update_cache: true
         upgrade: safe
 
-    # Another node may have failed since the drain.
+    # Another node may have failed since the drain, or a certificate may keep a node from rejoining.
     - name: Check that the wave can stop
       ansible.builtin.command:
         argv: "{{ ['voldrain', 'ok-to-stop', '--'] + ansible_play_batch }}"
@@ -38,6 +39,7 @@
       become: true
       ansible.builtin.reboot:
 
+    # The label keeps the nodes retired across the reboot, so they catch up only from here on.
     - name: Uncordon the wave and wait for its catch-up
       ansible.builtin.command:
         argv: "{{ ['voldrain', 'uncordon', '--label', drain_label, '--wait', '--timeout', '2h', '--'] + ansible_play_batch }}"

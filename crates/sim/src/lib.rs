@@ -13,6 +13,7 @@ mod network;
 mod node;
 mod operator;
 mod process;
+mod retirement;
 mod scenario;
 mod settings;
 mod store_rollback;

@@ -220,6 +220,7 @@ impl World {
     ) -> Option<CommandId> {
         let id = self.submit_command(command)?;
         self.label_commands.extend(nodes.iter().map(|node| (*node, (id, is_labelled))));
+        self.retirements.retired_nodes.retain(|node| is_labelled || !nodes.contains(node));
         Some(id)
     }
 

@@ -16,6 +16,7 @@ use crate::monitor::Monitor;
 use crate::network::{Machine, Network, Packet, Socket};
 use crate::node::{NodeDisk, NodeProcess};
 use crate::process::{Environment, Process};
+use crate::retirement::RetirementCheck;
 use crate::{Coverage, Settings};
 
 /// More steps than this without time passing is a busy loop.
@@ -57,6 +58,7 @@ pub struct World {
     pub(crate) command_count: u64,
     /// For each node, the last command that set (`true`) or removed its label.
     pub(crate) label_commands: BTreeMap<usize, (CommandId, bool)>,
+    pub(crate) retirements: RetirementCheck,
     pub(crate) forced_detaches: Vec<ForcedDetach>,
     pub(crate) store_backup: Option<BTreeMap<RecordKey, Vec<u8>>>,
 }
@@ -85,6 +87,7 @@ impl World {
             schedules: BTreeMap::new(),
             command_count: 0,
             label_commands: BTreeMap::new(),
+            retirements: RetirementCheck::default(),
             forced_detaches: Vec::new(),
             store_backup: None,
         };
@@ -144,6 +147,7 @@ impl World {
                 Some((_, Some(machine))) => self.run_process(machine),
             }
             self.observe_forced_detaches();
+            self.observe_retirements();
             if let Some(violation) = self.environment.monitor.get_violation() {
                 return Err(self.build_failure(true, violation));
             } else if step_count > MAX_STEPS_PER_INSTANT {

@@ -1,5 +1,6 @@
 //! `voldrain rollout`. The operator's command is a script that restarts the node.
 
+use flate2::read::GzDecoder;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::process::Child;
@@ -277,4 +278,26 @@ async fn command_that_restarts_nothing_never_completes_a_node() {
     let outcome =
         workspace.run("rollout run --label patch --wave-size 1 --exec true --timeout 2s -o json").await;
     assert_eq!(count_nodes_in_phase(&outcome.expect_exit_code(3).parse_json(), "done"), 0);
+}
+
+/// `fixtures/write-rollout` wrote the archive.
+#[tokio::test]
+async fn rollout_that_release_0_1_left_in_mid_wave_finishes() {
+    let workspace = Workspace::with_cluster("--nodes 6").await;
+    workspace.run_ok("cluster down --dir cluster").await;
+    for daemon in workspace.open_cluster().get_daemons() {
+        std::fs::remove_dir_all(daemon.get_data_directory()).unwrap();
+    }
+    let archive = GzDecoder::new(&include_bytes!("fixtures/rollout-mid-wave-0.1.0.tar.gz")[..]);
+    tar::Archive::new(archive).unpack(workspace.get_path("cluster")).unwrap();
+    workspace.run_ok("cluster up --dir cluster --nodes 6").await;
+    workspace.write_file("restart.sh", RESTART_SCRIPT);
+
+    let outcome = wait_for_outcome(spawn_rollout(&workspace, "--wave-size 2")).await.expect_exit_code(0);
+    assert_eq!(count_nodes_in_phase(&outcome.parse_json(), "done"), 6);
+    // The commands of the interrupted wave had started, and its nodes have restarted since.
+    assert_eq!(list_started_nodes(&workspace), ["node-0", "node-2"]);
+    assert_no_labels(&workspace).await;
+    workspace.run_ok("wait").await;
+    workspace.run_ok("verify --all").await;
 }
