@@ -14,7 +14,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
@@ -150,6 +150,21 @@ impl Credentials {
     /// of the expiry in milliseconds.
     pub fn list_expired_nodes(&self) -> BTreeMap<String, u64> {
         self.0.expired_nodes.list_expiry_times()
+    }
+
+    /// Returns, with the reason, once a handshake with the client certificate `chain` would be refused:
+    /// it has expired, or its CA is no longer trusted. It never returns for an empty `chain`.
+    pub async fn wait_until_refused(&self, chain: &[CertificateDer<'_>]) -> rustls::Error {
+        let Some((certificate, intermediates)) = chain.split_first() else {
+            return std::future::pending().await;
+        };
+        loop {
+            tokio::time::sleep(RELOAD_INTERVAL).await;
+            let verifier = self.0.material.load().client_verifier.clone();
+            if let Err(error) = verifier.verify_client_cert(certificate, intermediates, UnixTime::now()) {
+                return error;
+            }
+        }
     }
 
     /// Accepts any client with a certificate from a trusted CA. The caller authorizes the result of

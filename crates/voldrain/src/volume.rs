@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use voldrain_api::{
-    ApplyRequest, AttachRequest, Client, Condition, DetachRequest, GrowRequest, MoveRequest,
+    ApplyRequest, AttachRequest, Client, Condition, DetachRequest, ErrorKind, GrowRequest, MoveRequest,
     SetVolumeRequest, Size, VolumeSpec,
 };
 
@@ -177,9 +177,16 @@ impl VolumeCommand {
             Self::Create(CreateCommand::Volume { spec, wait }) => {
                 let spec = VolumeSpec::from(spec);
                 // The API would grow an existing volume of that name, and attach the hosts to it.
-                let plan = client.apply(&ApplyRequest { volumes: vec![spec.clone()], dry_run: true }).await?;
+                let plan = client.apply(&ApplyRequest { volumes: vec![spec.clone()], dry_run: true }).await;
+                let differs = match plan {
+                    // It has another host.
+                    Err(error) if error.get_kind() == Some(ErrorKind::Unsafe) => {
+                        client.get_volume(&spec.name).await.map(|_| true).map_err(|_| error)?
+                    }
+                    plan => plan?.updated_count > 0,
+                };
                 ensure!(
-                    plan.updated_count == 0,
+                    !differs,
                     "volume {} exists with another size, other hosts or not shared; change it with `voldrain grow`, `voldrain attach` or `voldrain set volume`",
                     spec.name
                 );

@@ -100,11 +100,14 @@ pub async fn serve(
         .layer(middleware::from_fn(access::guard_request))
         .with_state(ServerState { name: name.into(), role, store_health, certificates });
     // The health endpoints need no certificate, so `access` authorizes each request.
-    let acceptor = credentials.map(|credentials| {
-        TlsAcceptor::from(Arc::new(credentials.build_server_config(ClientAuthentication::Optional)))
+    let tls = credentials.map(|credentials| {
+        (
+            TlsAcceptor::from(Arc::new(credentials.build_server_config(ClientAuthentication::Optional))),
+            credentials,
+        )
     });
     accept_connections(listener, MAX_CONNECTION_COUNT, |socket| {
-        let connection = serve_connection(socket, acceptor.clone(), router.clone());
+        let connection = serve_connection(socket, tls.clone(), router.clone());
         async {
             if let Err(error) = connection.await {
                 tracing::debug!(%error, "an HTTP connection failed");
@@ -116,13 +119,23 @@ pub async fn serve(
 
 async fn serve_connection(
     socket: TcpStream,
-    acceptor: Option<TlsAcceptor>,
+    tls: Option<(TlsAcceptor, Credentials)>,
     router: Router,
 ) -> anyhow::Result<()> {
-    let Some(acceptor) = acceptor else { return serve_requests(socket, Caller::Loopback, router).await };
+    let Some((acceptor, credentials)) = tls else {
+        return serve_requests(socket, Caller::Loopback, router).await;
+    };
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
     let caller = get_peer_identity(stream.get_ref().1).map_or(Caller::Anonymous, Caller::Certified);
-    serve_requests(stream, caller, router).await
+    // A client that keeps its connection busy must not keep the rights of an expired or revoked certificate.
+    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+    tokio::select! {
+        result = serve_requests(stream, caller.clone(), router) => result,
+        error = credentials.wait_until_refused(&chain) => {
+            tracing::warn!(%caller, %error, "closing an API connection whose certificate is no longer valid");
+            Ok(())
+        }
+    }
 }
 
 async fn serve_requests(

@@ -2,10 +2,11 @@
 
 use std::path::Path;
 
+use futures::StreamExt;
 use serde_json::json;
-use voldrain_api::{ClientConfig, TlsFiles};
+use voldrain_api::{Client, ClientConfig, TlsFiles};
 
-use crate::harness::{Workspace, select_field, wait_until};
+use crate::harness::{TIMEOUT, Workspace, select_field, wait_until};
 
 /// Writes a client configuration that presents the credentials in `tls_directory`.
 fn write_client_config(workspace: &Workspace, name: &str, tls_directory: &str) {
@@ -93,7 +94,12 @@ async fn authority_is_rotated_under_load_and_a_deleted_identity_loses_access() {
     write_client_config(&workspace, "former.toml", "former");
     workspace.run_ok("certificate rotate-ca --dir cluster/tls activate").await;
     workspace.run_ok("--config former.toml status").await;
+    let former_client =
+        Client::new(&ClientConfig::load(&workspace.get_path("former.toml")).unwrap()).unwrap();
+    let mut watch = former_client.watch(&Default::default()).await.unwrap();
     workspace.run_ok("certificate rotate-ca --dir cluster/tls finish").await;
+    let read_to_end = async { while let Some(Ok(_)) = watch.next().await {} };
+    tokio::time::timeout(TIMEOUT, read_to_end).await.expect("the established connection stays open");
     wait_until("the old certificate is refused", async || {
         workspace.run("--config former.toml status").await.exit_code == Some(1)
     })

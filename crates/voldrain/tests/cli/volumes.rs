@@ -202,8 +202,8 @@ async fn host_is_deleted_once_it_has_no_volume_and_with_its_secret_only_by_force
 #[tokio::test]
 async fn create_changes_no_existing_volume() {
     let workspace = Workspace::with_cluster("--nodes 3").await;
-    let expected = workspace.get_json("create volume a --size 1MiB").await;
-    for options in ["--size 2MiB", "--size 1MiB --host nqn.other"] {
+    let expected = workspace.get_json("create volume a --size 1MiB --host nqn.first").await;
+    for options in ["--size 2MiB", "--size 1MiB --shared", "--size 1MiB --host nqn.other"] {
         workspace.run(&format!("create volume a {options}")).await.expect_error("exists with another size");
     }
     let actual = workspace.get_json("create volume a --size 1MiB").await;
