@@ -1,9 +1,14 @@
 //! `voldrain rollout`. The operator's command is a script that restarts the node.
 
+use std::net::SocketAddr;
+
 use flate2::read::GzDecoder;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Child;
+use tokio::sync::watch;
 
 use crate::harness::{Workspace, select_field, wait_for_outcome, wait_until};
 
@@ -179,6 +184,59 @@ async fn frozen_runner_starts_nothing_after_its_claim_has_expired() {
 
     wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_exit_code(0);
     assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-2", "node-3"]);
+}
+
+/// Relays one HTTP connection. Holds the answer to `command-started` until `is_released` is true.
+async fn relay_connection(
+    mut client: TcpStream,
+    controller_address: SocketAddr,
+    mut is_released: watch::Receiver<bool>,
+) -> std::io::Result<()> {
+    let mut controller = TcpStream::connect(controller_address).await?;
+    let (mut request, mut response) = (Vec::new(), Vec::new());
+    loop {
+        tokio::select! {
+            byte_count = client.read_buf(&mut request) => {
+                let chunk_start = request.len() - byte_count?;
+                if chunk_start == request.len() {
+                    return Ok(());
+                }
+                controller.write_all(&request[chunk_start..]).await?;
+            }
+            byte_count = controller.read_buf(&mut response) => {
+                if byte_count? == 0 {
+                    return Ok(());
+                }
+                if String::from_utf8_lossy(&std::mem::take(&mut request)).contains("command-started") {
+                    is_released.wait_for(|is_released| *is_released).await.unwrap();
+                }
+                client.write_all(&std::mem::take(&mut response)).await?;
+            }
+        }
+    }
+}
+
+/// To the runner, this is a freeze between the commit of a start and its command.
+#[tokio::test]
+async fn permission_that_arrives_after_the_claim_has_expired_starts_nothing() {
+    let workspace = create_cluster(4).await;
+    let controller_address = workspace.open_cluster().get_daemon("controller-0").unwrap().get_http_address();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    workspace.write_file("relay.toml", format!("endpoints = ['http://{}']", listener.local_addr().unwrap()));
+    let (release, is_released) = watch::channel(false);
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(relay_connection(client, controller_address, is_released.clone()));
+        }
+    });
+    let runner = spawn_rollout(&workspace, "--wave-size 1 --claim-timeout 4s --config relay.toml");
+    wait_until("the rollout exists", async || workspace.get_json("rollout status").await != json!([])).await;
+    let node = wait_for_node_in_phase(&workspace, "unresolved").await;
+    release.send_replace(true);
+    wait_for_outcome(runner).await.expect_exit_code(3);
+    assert!(list_started_nodes(&workspace).is_empty());
+    // The runner has said that it ran nothing, so no operator needs to decide.
+    assert_eq!(wait_for_node_in_phase(&workspace, "ready").await, node);
 }
 
 #[tokio::test]
