@@ -1,17 +1,25 @@
 //! Stores written by earlier releases. Never regenerate one: add a directory for each new format.
 
-use std::path::Path;
-
 use tempfile::TempDir;
 use voldrain_api::*;
 
+use crate::store_migration::copy_fixture;
 use crate::support::*;
 
 #[tokio::test]
-async fn store_of_release_0_1_0_is_readable_and_writable() {
+async fn store_of_commit_c4f0ed0_is_readable_and_writable() {
+    check_store("0.1.0", &[]).await;
+}
+
+#[tokio::test]
+async fn store_of_commit_8422b84_is_readable_and_writable() {
+    check_store("8422b84", &["scratch-1"]).await;
+}
+
+/// `shared_volumes` are those with several hosts.
+async fn check_store(name: &str, shared_volumes: &[&str]) {
     let directory = TempDir::new().unwrap();
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/store-0.1.0/store.redb");
-    std::fs::copy(fixture, directory.path().join("store.redb")).unwrap();
+    copy_fixture(name, directory.path());
     let controller = TestController::start(build_settings(directory.path())).unwrap();
     let client = build_client(&[controller.api_address], None);
     wait_for_online_nodes(&client, 0).await;
@@ -22,6 +30,11 @@ async fn store_of_release_0_1_0_is_readable_and_writable() {
     assert_eq!(roles, [Role::Stale, Role::Stale, Role::InSync, Role::Delta]);
     assert_eq!((volume.attachments[0].host_nqn.as_str(), volume.attachments[0].nsid), (HOST_NQN, 1));
     assert!(client.list_hosts(&HostQuery::default()).await.unwrap()[0].has_secret);
+    let volumes = client.list_volumes(&VolumeQuery::default()).await.unwrap();
+    assert_eq!(
+        Vec::from_iter(volumes.iter().filter(|volume| volume.shared).map(|volume| &volume.name)),
+        shared_volumes
+    );
     let node = client.get_node("node-0").await.unwrap();
     assert_eq!(
         (node.cordon_labels, node.drain_labels),

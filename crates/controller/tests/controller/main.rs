@@ -6,6 +6,8 @@ mod failover;
 mod fixture;
 mod security;
 mod store_conformance;
+mod store_damage;
 mod store_etcd;
+mod store_migration;
 mod store_quota;
 mod support;

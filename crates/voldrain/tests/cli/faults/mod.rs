@@ -5,6 +5,7 @@ mod deltas;
 mod disks;
 mod hosts;
 mod network;
+mod newer_release;
 mod nodes;
 mod partitions;
 
