@@ -126,6 +126,8 @@ impl NodeCore {
             replication_endpoint,
             nvme_endpoint,
             software_version,
+            // The driver adds them.
+            secret_keys: Vec::new(),
             cluster: self.identity.get_cluster(),
             seen_revision: self.history.get_seen_revision(),
             last_heartbeat_ms: self.history.get_last_heartbeat_ms(),

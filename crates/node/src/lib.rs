@@ -8,6 +8,7 @@ mod config;
 mod control;
 mod data_directory;
 mod metrics;
+mod secret_keys;
 mod shard;
 mod socket;
 

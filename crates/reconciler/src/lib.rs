@@ -22,6 +22,7 @@ mod config;
 mod failover;
 mod host;
 mod host_access;
+mod host_secrets;
 mod index;
 mod liveness;
 mod load;

@@ -50,6 +50,7 @@ pub enum Message {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "nearly every packet has data")]
 pub enum Packet {
     Accept(Port),
     Connected,

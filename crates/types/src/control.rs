@@ -57,6 +57,8 @@ pub struct Hello {
     pub software_version: String,
     /// Sent after a refusal.
     pub inventory: Option<Box<Inventory>>,
+    /// The keys on the node's disk, the preferred one first.
+    pub secret_keys: Vec<SecretKey>,
 }
 
 /// The records that a node last received. They repair a store that was restored from a backup.
@@ -194,6 +196,16 @@ impl std::fmt::Debug for HostSecret {
     }
 }
 
+/// Encrypts the hosts' secrets in the control store. `Debug` does not print it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct SecretKey(pub [u8; 32]);
+
+impl std::fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("SecretKey(<redacted>)")
+    }
+}
+
 /// The secrets with which a host can authenticate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AcceptedSecrets {
@@ -242,6 +254,8 @@ pub struct Update {
     /// In a snapshot: replicas that keep their files although they are not assigned. They were created
     /// after the backup from which the store was restored, and may hold the only copy of their data.
     pub preserved_replicas: Option<RangeInclusive<ReplicaId>>,
+    /// The cluster's keys, unless the node has received them on this stream. The node keeps them on its disk.
+    pub secret_keys: Vec<SecretKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,6 +6,8 @@
 mod distribution;
 mod event_log;
 mod handle;
+mod keyring;
+mod secret_cipher;
 mod warm_up;
 
 use std::collections::HashMap;
@@ -16,16 +18,17 @@ use anyhow::Context;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
-use voldrain_api::ClusterSummary;
-use voldrain_reconciler::{CommandId, Output, Reconciler, Record, StreamId, Transaction};
+use voldrain_api::{ApiError, ClusterSummary, ErrorKind};
+use voldrain_reconciler::{Command, CommandId, Output, Reconciler, Record, StreamId, Transaction};
 use voldrain_transport::get_unix_time_ms;
 use voldrain_types::Timestamp;
-use voldrain_types::control::NodeMessage;
+use voldrain_types::control::{ControllerMessage, NodeMessage};
 
 use self::distribution::DurationRecorder;
 use self::event_log::EventLog;
 pub use self::handle::{EXPIRED_LEASE_MESSAGE, LeaderHandle, NodeEvent, NodeSender, QueuedMessage};
 use self::handle::{ReplySender, Request};
+use self::keyring::Keyring;
 use self::warm_up::WarmUp;
 use crate::Config;
 use crate::certificates::OwnCertificates;
@@ -48,6 +51,7 @@ pub struct ClusterState {
     /// The longest time that node messages may have waited for each pass of the event loop.
     pub pass_times: DurationRecorder,
     leader_name: String,
+    keyring: Keyring,
     store_health: watch::Receiver<StoreHealth>,
     certificates: Arc<OwnCertificates>,
     switchover_pauses: DurationRecorder,
@@ -68,6 +72,7 @@ impl ClusterState {
         summary.counters.store_transaction_count = summary.store_latency.count;
         summary.warnings.extend(self.store_health.borrow().describe_problem());
         summary.add_warnings(self.certificates.list_warnings());
+        summary.warnings.extend(self.keyring.describe_locked_hosts());
         summary
     }
 }
@@ -106,7 +111,8 @@ impl Leader {
                     .with_context(|| format!("cannot load the record {key:?}"))
                     .transpose()
             })
-            .collect::<anyhow::Result<_>>()?;
+            .collect::<anyhow::Result<Vec<_>>>()?;
+        let keyring = Keyring::new(&records);
         let policy = voldrain_reconciler::Config {
             unix_time_at_origin_ms: get_unix_time_ms(),
             ..config.policy.clone()
@@ -128,6 +134,7 @@ impl Leader {
             pass_times: DurationRecorder::default(),
             leader_name: config.name.clone(),
             store_health,
+            keyring,
             certificates,
             switchover_pauses: DurationRecorder::default(),
             failover_pauses: DurationRecorder::default(),
@@ -200,6 +207,7 @@ impl Leader {
         let now = self.get_timestamp();
         match event {
             NodeEvent::Opened(mut sender, hello) => {
+                self.state.keyring.handle_offer(stream, &hello.secret_keys, &mut self.state.reconciler);
                 self.state.reconciler.handle_node_message(now, stream, NodeMessage::Hello(hello));
                 // No snapshot frees a permit until more nodes have sent `Hello`, for which they need one.
                 sender.join_permit.take_if(|_| self.state.reconciler.is_attestation_pending());
@@ -214,6 +222,7 @@ impl Leader {
     }
 
     fn close_stream(&mut self, stream: StreamId) {
+        self.state.keyring.remove_stream(stream);
         if self.streams.remove(&stream).is_some() {
             self.state.reconciler.handle_stream_closed(self.get_timestamp(), stream);
         }
@@ -225,6 +234,12 @@ impl Leader {
         while let Some(request) = first_request.take().or_else(|| self.requests.try_recv().ok()) {
             match request {
                 Request::Read(read) => read(&self.state),
+                Request::Command { command: Command::SetHostSecret(request), reply_sender, .. }
+                    if request.secret.is_some() && !self.state.keyring.can_encrypt() =>
+                {
+                    let reason = "no node is connected, and the nodes keep the key that encrypts secrets: start a node";
+                    _ = reply_sender.send(Err(ApiError::new(ErrorKind::Unavailable, reason)));
+                }
                 Request::Command { actor, command, reply_sender } => {
                     let id = CommandId(self.next_command_id);
                     self.next_command_id += 1;
@@ -250,6 +265,7 @@ impl Leader {
             self.credentials_due_at = now + CREDENTIALS_INTERVAL;
             self.state.reconciler.set_leader_credentials(credentials);
         }
+        self.state.keyring.queue_clear_text_hosts(&mut self.state.reconciler);
         self.state.reconciler.process(now);
         if let Some(transaction) = self.state.reconciler.poll_transaction(now) {
             self.start_commit(transaction);
@@ -271,8 +287,13 @@ impl Leader {
 
     fn handle_output(&mut self, output: Output) {
         match output {
-            Output::Send { stream, message } => {
+            Output::Send { stream, mut message } => {
                 let Some(sender) = self.streams.get_mut(&stream) else { return };
+                if let ControllerMessage::Snapshot { update, .. } | ControllerMessage::Update(update) =
+                    &mut message
+                {
+                    self.state.keyring.complete_update(stream, update);
+                }
                 if let Err(error) = sender.queue.try_send((message, sender.join_permit.take())) {
                     if matches!(error, mpsc::error::TrySendError::Full(_)) {
                         tracing::warn!(stream = stream.0, "closing the stream of a node that does not read");
@@ -289,7 +310,8 @@ impl Leader {
         }
     }
 
-    fn start_commit(&mut self, transaction: Transaction) {
+    fn start_commit(&mut self, mut transaction: Transaction) {
+        self.state.keyring.encrypt_transaction(&mut transaction);
         let mut writes = self.state.events.stage_events(transaction.events, get_unix_time_ms());
         let leadership = self.leadership.clone();
         self.commits.spawn(async move {
@@ -309,6 +331,9 @@ impl Leader {
     fn finish_commit(&mut self, latency: Duration) {
         self.state.store_latencies.record(latency);
         self.state.events.commit_events();
+        if !self.state.keyring.has_clear_text() {
+            self.leadership.request_erasure();
+        }
         self.state.reconciler.handle_transaction_committed(self.get_timestamp());
     }
 }

@@ -101,6 +101,11 @@ pub trait Backend: Send + Sync {
         Ok(Heartbeat::default())
     }
 
+    /// Overwrites what deleted and replaced values have left in the database's file, if this process owns it.
+    async fn erase_free_space(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Returns `None` if the database has no quota.
     async fn measure_usage(&self) -> Result<Option<Usage>, StoreError> {
         Ok(None)

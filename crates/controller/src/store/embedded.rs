@@ -14,6 +14,8 @@ use super::backend::{Backend, Condition, StoreError, Write};
 
 const FILE_NAME: &str = "store.redb";
 const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("voldrain");
+const FILLER_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("filler");
+const PAGE_BYTES: usize = 4096;
 /// The records are read once and then live in the reconciler, so a large cache would only duplicate them.
 const CACHE_BYTES: usize = 16 << 20;
 
@@ -23,7 +25,7 @@ pub struct EmbeddedBackend {
 }
 
 impl EmbeddedBackend {
-    /// Opens or creates the database in `data_directory`. It holds host secrets, so only its owner can read it.
+    /// Opens or creates the database in `data_directory`. Only its owner can read it.
     pub fn open(data_directory: &Path) -> Result<Self, StoreError> {
         let path = data_directory.join(FILE_NAME);
         let open_database = || -> Result<Database, redb::Error> {
@@ -111,6 +113,25 @@ impl Backend for EmbeddedBackend {
                     Ok((key.value().to_owned(), Bytes::copy_from_slice(value.value())))
                 })
                 .collect()
+        })
+        .await
+    }
+
+    /// redb allocates every free page before it extends the file, so a table of the file's size overwrites them.
+    async fn erase_free_space(&self) -> Result<(), StoreError> {
+        let path = self.path.clone();
+        self.run_blocking(move |database| {
+            let page_count = path.metadata()?.len() / PAGE_BYTES as u64;
+            let transaction = database.begin_write()?;
+            let mut table = transaction.open_table(FILLER_TABLE)?;
+            for index in 0..page_count {
+                table.insert(index, &[0; PAGE_BYTES * 3 / 4][..])?;
+            }
+            drop(table);
+            transaction.commit()?;
+            let transaction = database.begin_write()?;
+            transaction.delete_table(FILLER_TABLE)?;
+            Ok(transaction.commit()?)
         })
         .await
     }

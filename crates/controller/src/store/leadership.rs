@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::backend::{Condition, StoreError, Write};
+use super::backend::{Condition, MAX_OPERATION_COUNT, StoreError, Write};
 use super::backlog::Backlog;
 use super::checksum::{ChecksummedStore, DigestTracker};
 use super::layout::*;
@@ -45,6 +45,7 @@ pub struct Leadership {
     /// Locked for the duration of a commit or a flush, which serializes them.
     log: Mutex<LogState>,
     has_committed: Notify,
+    erasure_requested: Notify,
     /// The last transaction that is known to be committed.
     committed_sequence: AtomicU64,
     /// The number of the next heartbeat.
@@ -81,6 +82,7 @@ impl Leadership {
             leader_timeout,
             log,
             has_committed: Notify::new(),
+            erasure_requested: Notify::new(),
             committed_sequence,
             heartbeat_number: AtomicU64::new(0),
             renewal_time,
@@ -119,6 +121,51 @@ impl Leadership {
     /// Copies the log to the records' keys until the leadership is lost, and returns the cause. Without
     /// it, commits do that work once the log is full.
     pub async fn flush_until_lost(&self) -> StoreError {
+        let erase_once = async {
+            self.erasure_requested.notified().await;
+            match self.erase_replaced_values().await {
+                Ok(()) => std::future::pending().await,
+                Err(error) => error,
+            }
+        };
+        tokio::select! {
+            error = self.flush_periodically() => error,
+            error = erase_once => error,
+        }
+    }
+
+    /// Reports that no committed record has a secret in clear text. If the store was migrated, the values
+    /// that had one are then erased.
+    pub fn request_erasure(&self) {
+        self.erasure_requested.notify_one();
+    }
+
+    async fn erase_replaced_values(&self) -> Result<(), StoreError> {
+        let marker = loop {
+            match self.store.read_keys(&[UNERASED_KEY.to_owned()]).await {
+                Err(StoreError::Unavailable(_)) => sleep(RETRY_INTERVAL).await,
+                result => break result?,
+            }
+        };
+        if marker == [None] {
+            return Ok(());
+        }
+        let mut log = self.log.lock().await;
+        let build_delete = |key| Write { key, value: None };
+        while log.backlog.count_entries() > 0 {
+            self.flush_backlog(&mut log).await?;
+        }
+        let deletes: Vec<_> = (0..LOG_LENGTH).map(get_log_key).map(build_delete).collect();
+        for writes in deletes.chunks(MAX_OPERATION_COUNT - 1) {
+            self.write_checkpoint(&mut log, writes.to_vec()).await?;
+        }
+        self.store.backend.erase_free_space().await?;
+        self.write_checkpoint(&mut log, vec![build_delete(UNERASED_KEY.to_owned())]).await?;
+        tracing::info!("the migrated store holds no secret in clear text");
+        Ok(())
+    }
+
+    async fn flush_periodically(&self) -> StoreError {
         loop {
             let mut log = self.log.lock().await;
             let (entry_count, due_time) = (log.backlog.count_entries(), log.commit_time + FLUSH_DELAY);
@@ -139,6 +186,10 @@ impl Leadership {
     /// Writes the oldest records of the backlog, in one transaction.
     async fn flush_backlog(&self, log: &mut LogState) -> Result<(), StoreError> {
         let writes = log.backlog.take_flush();
+        self.write_checkpoint(log, writes).await
+    }
+
+    async fn write_checkpoint(&self, log: &mut LogState, writes: Vec<Write>) -> Result<(), StoreError> {
         log.flush_count += 1;
         let sequence = log.head.sequence - log.backlog.count_entries();
         let checkpoint = encode_checkpoint(self.term, sequence, log.flush_count);

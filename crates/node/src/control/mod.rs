@@ -32,6 +32,7 @@ use self::listeners::accept_connections;
 use self::stream::StreamTask;
 use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
+use crate::secret_keys::SecretKeyFile;
 use crate::shard::{ShardEvent, ShardMessage, ShardSet};
 
 /// What the controller has said about the cluster, as far as connection set-up needs it.
@@ -62,6 +63,7 @@ struct Node {
     config: NodeConfig,
     credentials: Option<Credentials>,
     directory: Arc<DataDirectory>,
+    secret_keys: Arc<SecretKeyFile>,
     shards: ShardSet,
     view: watch::Sender<ClusterView>,
     core: RefCell<NodeCore>,
@@ -109,6 +111,7 @@ pub(crate) async fn serve(
         core: RefCell::new(core),
         core_changed: Notify::new(),
         origin: Instant::now(),
+        secret_keys: Arc::new(SecretKeyFile::open(&config.data_directory)?),
         directory,
         config,
         credentials,

@@ -51,11 +51,16 @@ async fn run_stream(
     let stream = voldrain_transport::connect(address, credentials, Identity::Controller).await?;
     let mut stream: MessageStream<ControllerMessage, NodeMessage> =
         voldrain_transport::open_control_stream(stream).await?;
-    stream.send(node.update_core(|core, _| core.handle_connected(id))).await?;
+    let mut hello = node.update_core(|core, _| core.handle_connected(id));
+    if let NodeMessage::Hello(hello) = &mut hello {
+        hello.secret_keys = node.secret_keys.list_keys();
+    }
+    stream.send(hello).await?;
     let (mut sink, mut source) = stream.split();
     let receive_messages = async {
         loop {
-            let message = source.next().await.context("the controller closed the stream")??;
+            let mut message = source.next().await.context("the controller closed the stream")??;
+            save_secret_keys(node, &mut message);
             node.update_core(|core, now| core.handle_message(now, id, message));
         }
     };
@@ -73,4 +78,20 @@ async fn run_stream(
         result = receive_messages => result,
         result = send_messages => result,
     }
+}
+
+/// Removes the cluster's keys from `message`, and saves them without delaying it.
+fn save_secret_keys(node: &Node, message: &mut ControllerMessage) {
+    let (ControllerMessage::Snapshot { update, .. } | ControllerMessage::Update(update)) = message else {
+        return;
+    };
+    if update.secret_keys.is_empty() {
+        return;
+    }
+    let (file, keys) = (node.secret_keys.clone(), std::mem::take(&mut update.secret_keys));
+    tokio::task::spawn_blocking(move || {
+        if let Err(error) = file.save_cluster_keys(keys) {
+            tracing::warn!(%error, "cannot save the key of the hosts' secrets; the next snapshot repeats it");
+        }
+    });
 }

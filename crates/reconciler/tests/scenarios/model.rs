@@ -380,6 +380,7 @@ impl Model {
             node.stream = Some(stream);
             node.report = None;
             let hello = Hello {
+                secret_keys: Vec::new(),
                 name: node.name.clone(),
                 run: node.run,
                 cluster: node.cluster,

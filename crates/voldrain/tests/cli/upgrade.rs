@@ -11,11 +11,12 @@ use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde_json::json;
-use voldrain_client::{Endpoint, Host, HostConfig, Volume};
+use voldrain_client::{Endpoint, Host, HostConfig, HostSecret, Volume};
 
 use crate::harness::{HOST_NQN, Workspace, wait_until};
 
 const CLUSTER_OPTIONS: &str = "--nodes 3";
+const SECRET: &str = "DHHC-1:00:6mL/OJrFlFT/Q+iIkfu6Dba0Z0wcnZ+6bHp7c7z3cfFRj+zo:";
 const BLOCK_SIZE: usize = 4096;
 /// The byte that fills each of the first blocks of the fixture's volume. Zero was never written.
 const BLOCK_VALUES: [u8; 4] = [1, 22, 0, 33];
@@ -29,7 +30,9 @@ async fn open_volume(workspace: &Workspace) -> (Host, Volume) {
     let attachment = client.get_volume("volume-0").await.unwrap().attachments.remove(0);
     let endpoints =
         attachment.paths.into_iter().map(|path| Endpoint { address: path.address, port: path.port });
-    let host = Host::start(HostConfig::new(HOST_NQN, endpoints.collect())).unwrap();
+    let mut config = HostConfig::new(HOST_NQN, endpoints.collect());
+    config.secret = Some(HostSecret(SECRET.to_owned()));
+    let host = Host::start(config).unwrap();
     let volume = host.open_volume(attachment.nsid).await.unwrap();
     (host, volume)
 }
@@ -39,6 +42,8 @@ async fn open_volume(workspace: &Workspace) -> (Host, Volume) {
 async fn write_fixture(path: &Path) {
     let workspace = Workspace::with_cluster(CLUSTER_OPTIONS).await;
     workspace.create_volumes(1).await;
+    workspace.write_file("secret", SECRET);
+    workspace.run_ok(&format!("host-secret set --host {HOST_NQN} --file secret")).await;
     let (_host, volume) = open_volume(&workspace).await;
     let write_block = async |block_index: usize, value: u8| {
         volume.write((block_index * BLOCK_SIZE) as u64, Bytes::from(vec![value; BLOCK_SIZE])).await.unwrap();
@@ -95,6 +100,11 @@ async fn check_fixture(path: &Path) {
     let expected: Vec<u8> = BLOCK_VALUES.iter().flat_map(|&value| [value; BLOCK_SIZE]).collect();
     assert!(volume.read(0, expected.len()).await.unwrap() == expected, "the volume's data differs");
     workspace.run_ok("verify --all").await;
+    let store_path = workspace.get_path("cluster/controller-0/data/store.redb");
+    wait_until("the store has no secret in clear text", async || {
+        !fs::read(&store_path).unwrap().windows(SECRET.len()).any(|window| window == SECRET.as_bytes())
+    })
+    .await;
 }
 
 #[tokio::test]

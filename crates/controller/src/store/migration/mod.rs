@@ -113,6 +113,7 @@ impl Migration<'_> {
         let head = Head { term: self.term, sequence, digest: Digest::from_records(&records) };
         self.commit_writes(vec![
             build_put(FORMAT_KEY, CLEANING_FORMAT.as_bytes()),
+            build_put(UNERASED_KEY, b"secrets"),
             build_put(HEAD_KEY, &head.format_text()),
             build_put(CHECKPOINT_KEY, &encode_checkpoint(self.term, sequence, 0)),
         ])

@@ -22,6 +22,7 @@ pub type ControlStream = MessageStream<ControllerMessage, NodeMessage>;
 pub fn build_hello(name: &str) -> Hello {
     let endpoint = Endpoint { address: "127.0.0.1".to_owned(), port: 4420 };
     Hello {
+        secret_keys: vec![SecretKey(rand::random())],
         last_heartbeat_ms: None,
         name: name.to_owned(),
         run: RunId(rand::random()),
@@ -132,6 +133,9 @@ impl NodeState {
 
     fn apply_update(&mut self, update: Update) -> Report {
         self.hello.seen_revision = update.revision;
+        if !update.secret_keys.is_empty() {
+            self.hello.secret_keys = update.secret_keys.clone();
+        }
         self.reported_hosts.retain(|host| !update.removed_hosts.contains(host));
         let new_hosts = update.hosts.iter().filter(|host| self.reported_hosts.insert(host.id));
         let mut report = Report {

@@ -1,9 +1,10 @@
 //! Hosts and their connections.
 
+use bytes::Bytes;
 use voldrain_schema::{DecodeError, Scalar, define_schema};
 
 use crate::HostId;
-use crate::control::{self, HostSecret};
+use crate::control::{self, HostSecret, SecretKey};
 
 define_schema! {
     message HostEntry for control::HostEntry {
@@ -40,5 +41,18 @@ impl Scalar for HostSecret {
 
     fn from_scalar(wire: String) -> Result<Self, DecodeError> {
         Ok(Self(wire))
+    }
+}
+
+impl Scalar for SecretKey {
+    type Wire = Bytes;
+
+    fn to_scalar(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.0)
+    }
+
+    fn from_scalar(wire: Bytes) -> Result<Self, DecodeError> {
+        let build_error = |_| DecodeError::InvalidValue(format!("a key of {} bytes", wire.len()));
+        wire[..].try_into().map(Self).map_err(build_error)
     }
 }

@@ -24,6 +24,7 @@ define_schema! {
         10 => nvme_endpoint: Endpoint,
         11 => software_version: String,
         12 => inventory: Option<Inventory>,
+        13 => secret_keys: Vec<Bytes>,
     }
 
     message NodeStatistics for control::NodeStatistics {

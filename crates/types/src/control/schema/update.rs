@@ -17,6 +17,7 @@ define_schema! {
         6 => removed_volumes: Vec<u64>,
         7 => removed_hosts: Vec<u32>,
         8 => preserved_replicas: Option<InclusiveRange>,
+        9 => secret_keys: Vec<Bytes>,
     }
 
     message Assignment for control::Assignment {
