@@ -80,6 +80,7 @@ impl MemoryCluster {
             attachments: vec![Attachment { host: self.host.id, nsid }],
             is_initialized: true,
             requires_full_comparison: false,
+            is_salvaging: false,
             is_shared: false,
         };
         self.volumes.insert(nsid, MemoryVolume { record, data: vec![0; VOLUME_SIZE_BYTES as usize] });
@@ -239,6 +240,7 @@ impl MemoryCluster {
                 name: format!("node-{node}"),
                 run: RunId(0),
                 is_online: true,
+                is_disk_lost: false,
                 shard_count: 1,
                 replication_endpoint: Endpoint::default(),
                 nvme_endpoint: endpoint.clone(),

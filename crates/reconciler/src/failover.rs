@@ -149,9 +149,13 @@ impl Reconciler {
         if let Some(best) = in_sync.min_by_key(|member| self.rank_target(volume, member)) {
             // A restarted replica cannot serve before it is compared with another. Waiting for that
             // one keeps the first node to return after a power loss from getting every target.
+            let can_be_compared = |member: &&Member| {
+                let node = &self.nodes[&member.node];
+                self.is_disk_lost(member.node) || (node.is_reachable() && !node.is_shutdown_permitted)
+            };
             let needs_comparison = record.is_initialized
                 && record.iter_required_members().count() > 1
-                && usable().filter(|member| member.role.is_required()).count() == 1
+                && record.iter_required_members().filter(can_be_compared).count() == 1
                 && volume
                     .find_replica_status(best)
                     .map_or(!self.nodes[&best.node].has_reported, |status| !status.is_verified);
@@ -185,6 +189,11 @@ impl Reconciler {
             .or((!retired_bases.is_empty()).then_some(TargetChoice::NewReplica))
     }
 
+    /// Whether the targets have been told that the disk of `node` is declared lost.
+    pub(crate) fn is_disk_lost(&self, node: voldrain_types::NodeId) -> bool {
+        self.publisher.get_peer(node).is_some_and(|peer| peer.is_disk_lost)
+    }
+
     fn is_replica_trusted(&self, volume: &Volume, member: &Member) -> bool {
         !volume.get_record().is_initialized
             || volume
@@ -195,10 +204,8 @@ impl Reconciler {
     /// Orders the candidates of a failover. A labelled node is a last resort.
     fn rank_target(&self, volume: &Volume, member: &Member) -> impl Ord + use<> {
         let node = &self.nodes[&member.node];
-        let lacks_blocks = volume.get_member_health(member) == MemberHealth::Behind
-            || volume
-                .find_replica_status(member)
-                .is_some_and(|status| status.is_empty || status.is_incomplete);
+        let lacks_blocks =
+            volume.get_member_health(member) == MemberHealth::Behind || volume.is_incomplete(member);
         (
             lacks_blocks && volume.get_record().is_initialized,
             !node.is_healthy(),

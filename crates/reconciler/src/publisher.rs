@@ -159,6 +159,7 @@ impl Publisher {
             name: node.name.clone(),
             run: node.run,
             is_online,
+            is_disk_lost: false,
             shard_count: node.shard_count,
             replication_endpoint: node.replication_endpoint.clone(),
             nvme_endpoint: node.nvme_endpoint.clone(),

@@ -153,6 +153,15 @@ impl Volume {
         self.find_replica_status(member).is_some_and(|status| status.is_failed)
     }
 
+    pub fn is_damaged(&self, member: &Member) -> bool {
+        self.find_replica_status(member).is_some_and(|status| status.is_damaged)
+    }
+
+    /// Whether the member's node reports that it is empty, has gaps or has lost a part of its log.
+    pub fn is_incomplete(&self, member: &Member) -> bool {
+        self.find_replica_status(member).is_some_and(|status| status.is_empty || status.is_incomplete)
+    }
+
     pub fn get_target_member(&self) -> &Member {
         let record = self.get_record();
         record.find_member(record.target_node).expect("the target node is a member")

@@ -77,7 +77,7 @@ impl CopyScheduler {
                 deferred_keys.push(key);
                 continue;
             }
-            match volume.catch_up.start_copy(context, &volume.record, &volume.replica, max_bytes) {
+            match volume.catch_up.start_copy(context, &volume.record, &mut volume.replica, max_bytes) {
                 Some(tag) => self.requested_tags.push(tag),
                 None => {
                     volume.replica.has_status_change = true;

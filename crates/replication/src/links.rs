@@ -49,6 +49,7 @@ struct Link {
 struct PeerState {
     run: RunId,
     is_online: bool,
+    is_disk_lost: bool,
     shard_count: u16,
 }
 
@@ -81,6 +82,10 @@ impl Links {
         self.peers.get(&node).is_some_and(|peer| peer.is_online)
     }
 
+    pub fn is_peer_disk_lost(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.is_disk_lost)
+    }
+
     pub fn is_up(&self, key: LinkKey) -> bool {
         self.links.get(&key).is_some_and(|link| link.state == LinkState::Up)
     }
@@ -97,7 +102,12 @@ impl Links {
     /// Records `peer`, and returns the links to close: all of an earlier run, and those that are
     /// backing off from a peer that has come online.
     pub fn update_peer(&mut self, peer: &Peer) -> Vec<LinkKey> {
-        let state = PeerState { run: peer.run, is_online: peer.is_online, shard_count: peer.shard_count };
+        let state = PeerState {
+            run: peer.run,
+            is_online: peer.is_online,
+            is_disk_lost: peer.is_disk_lost,
+            shard_count: peer.shard_count,
+        };
         let previous = self.peers.insert(peer.id, state);
         let is_new_run = previous.as_ref().is_none_or(|previous| previous.run != peer.run);
         let has_come_online = peer.is_online && previous.is_some_and(|previous| !previous.is_online);

@@ -102,6 +102,9 @@ pub struct ScanRequest {
     /// A committed position. Except for `ScanMode::Changes`, the source must have reached it.
     pub known_committed: Position,
     pub max_bytes: u32,
+    /// For a salvage: a source that has reached `known_committed` returns the `ScanMode::Changes` that it
+    /// has, although it may lack others.
+    pub accepts_holes: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -138,6 +141,9 @@ pub enum SessionReply {
     Revoked(Revocation),
     /// A large entry, or one of many, arrived while another volume of the replica's shard has light requests.
     Contended,
+    /// Answers `OpenMode::ReturnTail` for a replica whose storage has failed. No session starts, but the log
+    /// still shows whether another member's is old.
+    Failed(Box<LogSummary>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -215,23 +215,23 @@ impl Replica {
         mode: OpenMode,
     ) {
         let has_fencing = context.config.has_safeguard(Safeguard::Fencing);
-        let summary = match self.get_state(context) {
-            None => Err(Revocation::StorageFailed),
-            Some(state) if has_fencing && epoch < state.fenced_epoch => Err(Revocation::Fenced),
-            Some(_) if has_fencing && (epoch, id) <= self.newest_session => Err(Revocation::Superseded),
-            Some(state) => Ok(LogSummary {
-                committed: state.committed,
-                tail_positions: state.tail.iter().map(|entry| entry.position).collect(),
-                tail_entries: state.tail.iter().filter(|_| mode == OpenMode::ReturnTail).cloned().collect(),
-                has_gaps: !state.is_complete(),
-                is_verified: self.is_verified,
-                is_resumed: mode == OpenMode::ResumeAt(state.get_last_position()),
+        let result = match context.store.get_state(self.id) {
+            None => Err(SessionReply::Revoked(Revocation::StorageFailed)),
+            Some(state) if has_fencing && epoch < state.fenced_epoch => {
+                Err(SessionReply::Revoked(Revocation::Fenced))
+            }
+            Some(state) if self.is_failed => Err(match mode {
+                OpenMode::ReturnTail => SessionReply::Failed(Box::new(self.build_summary(state, mode))),
+                _ => SessionReply::Revoked(Revocation::StorageFailed),
             }),
+            Some(_) if has_fencing && (epoch, id) <= self.newest_session => {
+                Err(SessionReply::Revoked(Revocation::Superseded))
+            }
+            Some(state) => Ok(self.build_summary(state, mode)),
         };
-        let summary = match summary {
+        let summary = match result {
             Ok(summary) => summary,
-            Err(revocation) => {
-                let body = SessionReply::Revoked(revocation);
+            Err(body) => {
                 return context
                     .send_reply(connection, Reply::Session { volume: self.volume, session: id, body });
             }
@@ -252,6 +252,17 @@ impl Replica {
         });
         self.submit(context, Record::Fence(epoch));
         self.queue_reply(context, SessionReply::Opened(Box::new(summary)));
+    }
+
+    fn build_summary(&self, state: &ReplicaState, mode: OpenMode) -> LogSummary {
+        LogSummary {
+            committed: state.committed,
+            tail_positions: state.tail.iter().map(|entry| entry.position).collect(),
+            tail_entries: state.tail.iter().filter(|_| mode == OpenMode::ReturnTail).cloned().collect(),
+            has_gaps: !state.is_complete(),
+            is_verified: self.is_verified && !self.is_failed,
+            is_resumed: mode == OpenMode::ResumeAt(state.get_last_position()),
+        }
     }
 
     fn start_accepting(&mut self, context: &mut Context, last: SequenceNumber, verified_at: SequenceNumber) {
@@ -355,6 +366,13 @@ impl Replica {
         let mut covered_through =
             state.gaps.iter().map(|gap| gap.after).min().unwrap_or(state.committed.sequence);
         let is_covered = match scan.mode {
+            ScanMode::Changes { .. } if scan.accepts_holes => {
+                // Until the target has made it skip, its tail may hold writes that the scan would miss.
+                if state.committed.sequence < scan.known_committed.sequence {
+                    return false;
+                }
+                true
+            }
             ScanMode::Changes { through, .. } if !context.config.has_safeguard(Safeguard::SourceCoverage) => {
                 covered_through = through;
                 true

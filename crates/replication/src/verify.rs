@@ -64,6 +64,7 @@ impl Verification {
             blocks: self.next_block..get_block_count(record),
             mode: ScanMode::Checksums,
             known_committed: committed,
+            accepts_holes: false,
             max_bytes: context.config.copy_bytes as u32,
         };
         let request = |member| (context.request_scan(record.id, record.epoch, member, scan.clone()), None);

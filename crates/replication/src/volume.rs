@@ -274,7 +274,7 @@ impl Volume {
 
     pub fn report_replica_status(&mut self, context: &mut Context) {
         let state = self.replica.get_state(context);
-        let is_incomplete = state.is_some_and(|state| !state.gaps.is_empty());
+        let is_incomplete = state.is_some_and(|state| !state.is_complete());
         let status = ReplicaStatus {
             volume: self.record.id,
             replica: self.replica.id,
@@ -284,6 +284,7 @@ impl Volume {
             is_incomplete,
             has_no_source: is_incomplete && self.catch_up.has_no_source(),
             is_failed: state.is_none(),
+            is_damaged: context.store.is_damaged(self.replica.id),
         };
         let previous = self
             .reported_status

@@ -57,6 +57,7 @@ fn build_record(id: u64) -> VolumeRecord {
         attachments: vec![Attachment { host: HostId(1), nsid: 1 }],
         is_initialized: false,
         requires_full_comparison: false,
+        is_salvaging: false,
         is_shared: false,
     }
 }
@@ -68,6 +69,7 @@ impl Cluster {
             name: String::new(),
             run: RunId(1),
             is_online: true,
+            is_disk_lost: false,
             shard_count: 1,
             replication_endpoint: Default::default(),
             nvme_endpoint: Default::default(),
@@ -352,6 +354,7 @@ fn node_that_is_no_member_reads_no_block() {
             mode: ScanMode::Contents,
             known_committed: Position::default(),
             max_bytes: 4096,
+            accepts_holes: false,
         };
         let request = Request::Scan { address: build_address(1), tag: 1, scan };
         let reply = exchange_request(&mut Cluster::start(false, None), source, 1, request);

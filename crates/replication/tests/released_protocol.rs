@@ -48,7 +48,13 @@ fn build_requests() -> Vec<Request> {
     let scans = [changes, ScanMode::Contents, ScanMode::Checksums].map(|mode| Request::Scan {
         address: ADDRESS,
         tag: 21,
-        scan: ScanRequest { blocks: 22..u64::MAX, mode, known_committed: build_position(23), max_bytes: 24 },
+        scan: ScanRequest {
+            blocks: 22..u64::MAX,
+            mode,
+            known_committed: build_position(23),
+            max_bytes: 24,
+            accepts_holes: false,
+        },
     });
     (bodies.into_iter().map(|body| Request::Session { address: ADDRESS, session: SessionId(25), body }))
         .chain(scans)

@@ -2,6 +2,8 @@
 //!
 //! Only one node at a time has an unreliable disk, which is the protocol's assumption (I9).
 
+mod disk_loss;
+
 use std::ops::Range;
 use std::time::Duration;
 
@@ -37,6 +39,8 @@ enum Fault {
     FillDisk,
     FailSync,
     CorruptBlock,
+    DamageFile,
+    RecoverVolume,
     MoveVolume,
     DrainNodes,
     UncordonNode,
@@ -47,7 +51,7 @@ enum Fault {
 }
 
 /// Each fault with its usual weight. Those that end another fault come first.
-const WEIGHTS: [(Fault, u32); 30] = [
+const WEIGHTS: [(Fault, u32); 32] = [
     (Fault::StartNode, 16),
     (Fault::ResumeAll, 4),
     (Fault::HealNetwork, 5),
@@ -72,6 +76,8 @@ const WEIGHTS: [(Fault, u32); 30] = [
     (Fault::FillDisk, 1),
     (Fault::FailSync, 1),
     (Fault::CorruptBlock, 2),
+    (Fault::DamageFile, 3),
+    (Fault::RecoverVolume, 8),
     (Fault::MoveVolume, 6),
     (Fault::DrainNodes, 3),
     (Fault::CreateVolume, 3),
@@ -172,6 +178,15 @@ impl World {
             Fault::CorruptBlock => {
                 self.damage_disk(unreliable_node, |disk| _ = disk.corrupt_random_bit("replica"))
             }
+            Fault::DamageFile => {
+                self.damage_random_file(unreliable_node);
+                if is_variant {
+                    self.start_node(unreliable_node);
+                }
+            }
+            // After a store rollback the record may not list every replica.
+            Fault::RecoverVolume if self.store_backup.is_some() => {}
+            Fault::RecoverVolume => self.submit_lossless_recovery(),
             Fault::MoveVolume => self.submit_random_move(),
             Fault::DrainNodes => {
                 _ = self.submit_drain(&[node, other_node][..1 + usize::from(group_size > 2)], is_variant)

@@ -28,7 +28,8 @@ pub struct Coverage {
     pub deleted_volume_count: u64,
     pub forced_detach_count: u64,
     pub displaced_write_count: u64,
-    pub disk_repair_count: u64,
+    pub damaged_file_count: u64,
+    pub salvage_count: u64,
     pub converted_delta_count: u64,
 }
 
@@ -48,7 +49,8 @@ impl std::ops::AddAssign for Coverage {
         self.deleted_volume_count += other.deleted_volume_count;
         self.forced_detach_count += other.forced_detach_count;
         self.displaced_write_count += other.displaced_write_count;
-        self.disk_repair_count += other.disk_repair_count;
+        self.damaged_file_count += other.damaged_file_count;
+        self.salvage_count += other.salvage_count;
         self.converted_delta_count += other.converted_delta_count;
     }
 }
@@ -113,14 +115,16 @@ impl Monitor {
         });
         let required_count = record.iter_required_members().count();
         let has_full_member = record.iter_required_members().any(|member| member.is_full());
-        // An override starts from one member, and takes no I/O until the record is initialized again.
-        let min_required_count = if record.is_initialized { usize::from(record.min_copies) } else { 1 };
+        // A salvage may start from one member, and acknowledges nothing until enough are required.
+        let needs_min_copies = record.is_initialized && !record.is_salvaging;
+        let min_required_count = if needs_min_copies { usize::from(record.min_copies) } else { 1 };
         self.require(required_count >= min_required_count && has_full_member, || {
             format!("I3: too few required members in {record:?}")
         });
         let is_new_epoch = record.epoch > previous.epoch;
         self.coverage.switchover_count += u64::from(is_new_epoch && record.handoff_node.is_some());
         self.coverage.failover_count += u64::from(is_new_epoch && record.handoff_node.is_none());
+        self.coverage.salvage_count += u64::from(record.is_salvaging && !previous.is_salvaging);
         let deltas = previous.members.iter().filter(|member| member.is_backfilling());
         let converted = deltas.filter(|delta| {
             record.members.iter().any(|member| member.replica == delta.replica && member.is_full())

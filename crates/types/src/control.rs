@@ -180,6 +180,8 @@ pub struct Peer {
     pub name: String,
     pub run: RunId,
     pub is_online: bool,
+    /// An operator has declared its disk lost, and it has no other yet. Its replicas count as empty.
+    pub is_disk_lost: bool,
     pub shard_count: u16,
     pub replication_endpoint: Endpoint,
     pub nvme_endpoint: Endpoint,

@@ -95,8 +95,10 @@ pub struct ReplicaStatus {
     pub is_incomplete: bool,
     /// No member can supply blocks that it lacks.
     pub has_no_source: bool,
-    /// Its storage failed. It answers nothing until the node restarts.
+    /// Its storage failed. Until the node restarts it only describes its log.
     pub is_failed: bool,
+    /// It failed because its blocks are lost, so a restart does not help. Its node can hold a new replica.
+    pub is_damaged: bool,
 }
 
 /// A node's view of how a host connects to it.

@@ -112,6 +112,9 @@ pub struct VolumeRecord {
     /// Set after a store rollback, when the roles cannot be trusted: the target hears from every
     /// member, whatever its role, before it chooses a log.
     pub requires_full_comparison: bool,
+    /// Set with `requires_full_comparison` when an operator has given up the unreachable members. The
+    /// target merges the blocks of all that remain, and continues although writes may be missing.
+    pub is_salvaging: bool,
 }
 
 impl VolumeRecord {

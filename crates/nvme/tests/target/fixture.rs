@@ -38,6 +38,7 @@ pub fn create_peer(id: NodeId) -> Peer {
         name: format!("node-{id}"),
         run: RunId(1),
         is_online: true,
+        is_disk_lost: false,
         shard_count: 1,
         replication_endpoint: Endpoint::default(),
         nvme_endpoint: Endpoint { address: format!("192.0.2.{id}"), port: 4420 },
@@ -67,6 +68,7 @@ pub fn create_record(id: VolumeId, host: HostId, nsid: u32) -> VolumeRecord {
         attachments: vec![Attachment { host, nsid }],
         is_initialized: true,
         requires_full_comparison: false,
+        is_salvaging: false,
         is_shared: false,
     }
 }

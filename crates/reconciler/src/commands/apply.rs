@@ -316,6 +316,7 @@ impl Reconciler {
             attachments: Vec::new(),
             is_initialized: false,
             requires_full_comparison: false,
+            is_salvaging: false,
             is_shared: spec.shared.unwrap_or(false),
         };
         self.insert_volume(Volume::new(StoredVolume::new(record)));

@@ -2,14 +2,14 @@
 
 use uuid::Uuid;
 use voldrain_api::{self as api, ApiError, ErrorKind};
-use voldrain_types::{Member, Role, VolumeId};
+use voldrain_types::{Role, VolumeId};
 
-use super::{Accepted, PendingReply, accept_deletion, reject_argument, validate_host_nqn};
+use super::{Accepted, PendingReply, accept_deletion, validate_host_nqn};
 use crate::commit::Priority;
 use crate::moves::{MoveReason, MoveStage};
 use crate::{Reconciler, RecordKey};
 
-fn accept_volume(id: VolumeId, name: String) -> Result<Accepted, ApiError> {
+pub(super) fn accept_volume(id: VolumeId, name: String) -> Result<Accepted, ApiError> {
     Ok(Accepted { reply: PendingReply::Volume(name), keys: vec![RecordKey::Volume(id)] })
 }
 
@@ -165,78 +165,6 @@ impl Reconciler {
             ));
         }
         self.start_move(id, destination, MoveReason::Operator { actor: actor.into() });
-        accept_volume(id, name)
-    }
-
-    /// Continues from one replica. The others are rebuilt from it under new identifiers.
-    pub(super) fn recover_volume(
-        &mut self,
-        actor: &str,
-        name: String,
-        request: &api::RecoverRequest,
-    ) -> Result<Accepted, ApiError> {
-        let (id, source) = (self.find_volume(&name)?, self.find_node(&request.from_node)?);
-        let volume = &self.volumes[&id];
-        let record = volume.stored.record.clone();
-        let Some(&chosen) = record.find_member(source).filter(|member| member.is_full()) else {
-            return reject_argument(format!(
-                "volume {name} has no full replica on node {}",
-                request.from_node
-            ));
-        };
-        if !request.accept_data_loss {
-            let message =
-                "accept_data_loss must be true: acknowledged writes that this replica lacks are lost";
-            return Err(ApiError::new(ErrorKind::Unsafe, message));
-        }
-        if record.target_node == source
-            && volume.health != api::VolumeHealth::Unavailable
-            && !volume.is_quarantined()
-        {
-            return accept_volume(id, name);
-        }
-        if matches!(volume.health, api::VolumeHealth::Healthy | api::VolumeHealth::Degraded) {
-            return Err(ApiError::new(
-                ErrorKind::Unsafe,
-                format!("volume {name} is serving, so it needs no recovery"),
-            ));
-        }
-        if volume.has_served()
-            && self.is_target_running(volume)
-            && !self.nodes[&record.target_node].is_reachable()
-        {
-            let target = self.get_node_name(record.target_node);
-            let message = format!(
-                "volume {name} may still be serving on {target}; try again once that node is declared offline"
-            );
-            return Err(ApiError::new(ErrorKind::Unavailable, message));
-        }
-        if !self.nodes[&source].is_reachable() || volume.has_storage_failed(&chosen) {
-            let message = format!("the replica on node {} is offline or failed", request.from_node);
-            return Err(ApiError::new(ErrorKind::Conflict, message));
-        }
-        if self.is_retirement_final(source) {
-            let message =
-                format!("node {} is retired and may lose power; uncordon it first", request.from_node);
-            return Err(ApiError::new(ErrorKind::Unsafe, message));
-        }
-        // Reconciliation places the other replicas, on their old nodes if those are the best.
-        let members = vec![Member { role: Role::InSync, ..chosen }];
-        self.cancel_move(id);
-        self.update_volume(id, Priority::Urgent, |record| {
-            record.members = members;
-            record.target_node = source;
-            record.is_initialized = false;
-            record.requires_full_comparison = false;
-        });
-        self.start_epoch(id, source, None, Priority::Urgent);
-        self.log_event(
-            "recover",
-            Some(actor),
-            Some(source),
-            Some(id),
-            "continuing from this replica alone".into(),
-        );
         accept_volume(id, name)
     }
 }

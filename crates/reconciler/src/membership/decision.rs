@@ -242,6 +242,7 @@ impl<'a> Decision<'a> {
                 >= MAX_REBUILD_FAILURES
                 || (node.is_offline() && self.core.now >= node.liveness_since + REBUILD_OFFLINE_TIMEOUT));
         node.is_rebuild_due
+            || self.core.is_disk_lost(member.node)
             || node.record.is_evacuating
             || self.volume.has_storage_failed(member)
             || (is_abandoned_rebuild && member.role == Role::Stale)

@@ -1,6 +1,7 @@
 //! Applies the decisions about a volume's members: places new ones, and queues the record by urgency.
 
 mod decision;
+mod in_place;
 
 use voldrain_types::{Member, MemberKind, Role, TargetPhase, VolumeId};
 
@@ -86,6 +87,7 @@ impl Reconciler {
             record.membership_version = record.membership_version.next();
             record.is_initialized |= initializes;
             record.requires_full_comparison &= !ends_comparison;
+            record.is_salvaging &= !ends_comparison;
         });
     }
 
@@ -93,11 +95,14 @@ impl Reconciler {
         let before = (self.volumes[&id].lacks_node_for_replica, self.volumes[&id].lacks_node_for_delta);
         let lacks_node_for_replica = change.rebuild_reason.is_some_and(|reason| {
             !self.add_member(id, &mut change.members, MemberKind::Full, reason)
+                && !self.rebuild_in_place(id, &mut change.members, Member::is_full)
                 && !self.backfill_delta(id, &mut change.members, reason)
         });
         let reason = "fewer than min_copies replicas would remain";
-        let lacks_node_for_delta = !(0..change.missing_delta_count)
-            .all(|_| self.add_member(id, &mut change.members, MemberKind::Delta { start: None }, reason));
+        let lacks_node_for_delta = !(0..change.missing_delta_count).all(|_| {
+            self.add_member(id, &mut change.members, MemberKind::Delta { start: None }, reason)
+                || self.rebuild_in_place(id, &mut change.members, |member| !member.is_full())
+        });
         let volume = self.get_volume_mut(id);
         volume.lacks_node_for_replica = lacks_node_for_replica;
         volume.lacks_node_for_delta = lacks_node_for_delta;

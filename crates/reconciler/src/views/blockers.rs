@@ -223,33 +223,19 @@ impl Reconciler {
                 },
             });
         }
-        // A target that has ended leaves a report that no longer describes its members.
-        let is_report_current = self.is_target_running(volume)
-            && volume.get_epoch_status().is_some_and(|status| status.phase != TargetPhase::Stopped);
-        let is_absent = |member: &Member| {
-            !self.nodes[&member.node].is_reachable()
-                || volume.has_storage_failed(member)
-                || (is_report_current
-                    && matches!(volume.get_member_health(member), voldrain_types::MemberHealth::Failed(_)))
-        };
         let absent = list_nodes(&|member| {
-            is_absent(member)
+            self.is_absent(volume, member)
                 && (member.role.is_required() || volume.is_restoring() || record.requires_full_comparison)
         });
-        let failed = list_nodes(&|member| {
-            (member.role.is_required() || record.requires_full_comparison)
-                && volume.has_storage_failed(member)
-        });
+        let damaged = list_nodes(&|member| member.role.is_required() && volume.is_damaged(member));
         let target = self.get_node_name(record.target_node);
         let phase =
             volume.get_epoch_status().filter(|_| self.is_target_running(volume)).map(|status| status.phase);
-        let override_hint =
-            "run `voldrain recover volume` to continue from one replica and accept the loss of data";
         let has_no_source =
             volume.find_replica_status(volume.get_target_member()).is_some_and(|status| status.has_no_source);
-        // Without a chosen log a further node is of no use.
-        let has_log =
-            matches!(phase, Some(TargetPhase::Restoring | TargetPhase::Converging | TargetPhase::Serving));
+        // Without a chosen log and a source for its blocks, a further node is of no use.
+        let has_log = matches!(phase, Some(TargetPhase::Converging | TargetPhase::Serving))
+            || (phase == Some(TargetPhase::Restoring) && !has_no_source);
         let lacks_node = if has_log { volume.lacks_node_for_delta } else { volume.lacks_node_for_replica };
         if let Some(description) = lacks_node.then(|| self.describe_retired_replicas(volume)).flatten() {
             return Some(if absent.is_empty() {
@@ -259,7 +245,7 @@ impl Reconciler {
             });
         }
         Some(match phase {
-            _ if volume.is_quarantined() => self.describe_quarantine(override_hint),
+            _ if volume.is_quarantined() => self.describe_quarantine(&self.describe_last_resort(volume)),
             Some(TargetPhase::Serving) if !self.nodes[&record.target_node].is_reachable() => {
                 format!(
                     "the controller has lost contact with the target on {target}, which may still be serving"
@@ -269,9 +255,12 @@ impl Reconciler {
                 || (!record.is_initialized && volume.lacks_node_for_replica) =>
             {
                 format!(
-                    "fewer than {} copies are available, and no node can hold another; start, uncordon or add a node{}",
+                    "fewer than {} copies are available, and no node can hold another; uncordon or add a node{}",
                     record.min_copies,
-                    if absent.is_empty() { String::new() } else { format!(" (missing: {absent})") }
+                    match self.list_lossless_remedies(volume).join(", or ") {
+                        remedies if remedies.is_empty() => remedies,
+                        remedies => format!(", or {remedies}"),
+                    }
                 )
             }
             Some(TargetPhase::Restoring) if !has_no_source => {
@@ -280,20 +269,27 @@ impl Reconciler {
             Some(TargetPhase::Converging | TargetPhase::Serving) if !absent.is_empty() => {
                 format!("replacing the replica on {absent}")
             }
-            _ if !absent.is_empty() && !failed.is_empty() => format!(
-                "needs the replica on {absent}; the storage on {failed} has failed: repair it and restart the node, \
-                 restart the node with an empty data directory (which destroys all its replicas and trusts \
-                 the remaining disks), or {override_hint}"
-            ),
-            _ if !absent.is_empty() => {
-                format!("needs the replica on {absent}; start that node, or {override_hint}")
+            _ if !damaged.is_empty() && damaged == absent => {
+                format!("the replica on {damaged} is damaged; {}", self.describe_remedies(volume))
             }
-            Some(TargetPhase::Unverified) if record.iter_required_members().count() == 1 => format!(
-                "the only required replica, on {target}, has restarted, and no other can show that its disk is \
-                 current; if it is, run `voldrain recover volume` from that node, which then loses nothing"
-            ),
+            _ if !absent.is_empty() => {
+                format!("needs the replica on {absent}; {}", self.describe_remedies(volume))
+            }
+            Some(TargetPhase::Unverified)
+                if record.iter_required_members().count() == 1
+                    && !volume.is_incomplete(volume.get_target_member()) =>
+            {
+                format!(
+                    "the only required replica, on {target}, has restarted, and no other can show that its disk is \
+                     current; if it is, nothing is lost when you {}",
+                    self.describe_last_resort(volume)
+                )
+            }
             Some(TargetPhase::Unverified | TargetPhase::Restoring) => {
-                format!("no replica is known to hold every acknowledged write; {override_hint}")
+                format!(
+                    "no replica is known to hold every acknowledged write; {}",
+                    self.describe_remedies(volume)
+                )
             }
             _ => format!("waiting for the target on {target} to serve epoch {}", record.epoch),
         })

@@ -3,6 +3,7 @@
 mod blockers;
 mod conditions;
 mod plans;
+mod remedies;
 
 use std::ops::Bound;
 
@@ -173,7 +174,7 @@ impl Reconciler {
         let record = volume.get_record();
         let replicas = record.members.iter().map(|member| api::Replica {
             node: self.get_node_name(member.node).to_owned(),
-            role: member.role,
+            role: self.get_listed_role(volume, member),
             is_delta: !member.is_full(),
         });
         let attachments = record.attachments.iter().map(|attachment| {

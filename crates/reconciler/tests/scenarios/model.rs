@@ -422,6 +422,7 @@ impl Model {
                 is_incomplete: false,
                 has_no_source: false,
                 is_failed: node.has_failed_storage,
+                is_damaged: false,
             });
             if *should_prepare && self.frozen_host.is_none_or(|host| !record.is_attached(host)) {
                 report.prepared_volumes.push(volume);

@@ -4,6 +4,7 @@
 //! Only committed blocks are copied, and the store keeps whichever version has the higher stamp. So
 //! copies need no ordering with live writes, and any member that covers a gap can be the source.
 
+mod salvage;
 mod sources;
 mod task;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 use voldrain_storage::{ALL_BLOCKS, Extent, LogIndex, Record, ReplicaState};
 use voldrain_types::{Member, ReplicaId, Role, Timestamp, VolumeRecord};
 
+use self::salvage::Salvage;
 use self::sources::SourceHistory;
 use self::task::Task;
 use crate::context::Context;
@@ -37,6 +39,7 @@ struct PendingCopy {
 #[derive(Default)]
 pub(crate) struct CatchUp {
     copy: Option<PendingCopy>,
+    salvage: Option<Box<Salvage>>,
     /// Gaps are filled from this block on, so that a corrupt block does not delay the later ones.
     first_gap_block: u64,
     repairs: VecDeque<Range<u64>>,
@@ -74,11 +77,15 @@ impl CatchUp {
     }
 
     pub fn is_copying(&self) -> bool {
-        self.copy.is_some()
+        self.get_pending_tag().is_some()
     }
 
     pub fn is_awaiting(&self, tag: u64) -> bool {
-        self.copy.as_ref().is_some_and(|copy| copy.tag == tag)
+        self.get_pending_tag() == Some(tag)
+    }
+
+    fn get_pending_tag(&self) -> Option<u64> {
+        self.copy.as_ref().map(|copy| copy.tag).or_else(|| self.salvage.as_ref()?.pending_tag)
     }
 
     /// Whether several rounds over all members have made no progress.
@@ -99,10 +106,17 @@ impl CatchUp {
         &mut self,
         context: &mut Context,
         record: &VolumeRecord,
-        replica: &Replica,
+        replica: &mut Replica,
         max_bytes: usize,
     ) -> Option<u64> {
         let state = replica.get_state(context)?;
+        let is_salvaging =
+            record.is_salvaging && record.target_node == context.node && !state.gaps.is_empty();
+        self.salvage.take_if(|salvage| !is_salvaging || salvage.gap_end != state.gap_end);
+        if is_salvaging {
+            let salvage = self.salvage.get_or_insert_with(|| Box::new(Salvage::new(state.gap_end)));
+            return salvage.advance(context, record, replica, max_bytes);
+        }
         let (task, blocks) = self.select_task(state)?;
         let (first_block, epoch) = (blocks.start, record.epoch.max(state.fenced_epoch));
         if matches!(task, Task::Repair { .. })
@@ -164,6 +178,10 @@ impl CatchUp {
             }
         }
         self.sources.forget_failures();
+        self.delay_retry(now);
+    }
+
+    fn delay_retry(&mut self, now: Timestamp) {
         self.retry_delay = (self.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         self.retry_at = now + self.retry_delay;
     }
@@ -176,6 +194,16 @@ impl CatchUp {
         replica: &mut Replica,
         reply: Option<ScanReply>,
     ) -> Option<LogIndex> {
+        if let Some(salvage) = &mut self.salvage
+            && salvage.pending_tag.take().is_some()
+        {
+            let Some(reply) = reply else {
+                self.delay_retry(context.now);
+                return None;
+            };
+            self.retry_delay = Duration::ZERO;
+            return Some(salvage.install_result(context, replica, reply.result));
+        }
         let copy = self.copy.take()?;
         let Some((result, progress)) =
             reply.and_then(|reply| copy.accept_reply(&mut self.sources, record, reply))

@@ -42,7 +42,7 @@ impl Task {
                 (ScanMode::Changes { after: SequenceNumber(0), through: end.sequence }, end)
             }
         };
-        ScanRequest { blocks, mode, known_committed, max_bytes: max_bytes as u32 }
+        ScanRequest { blocks, mode, known_committed, max_bytes: max_bytes as u32, accepts_holes: false }
     }
 }
 

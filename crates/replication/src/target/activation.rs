@@ -3,11 +3,16 @@
 //!
 //! A verified required member holds every acknowledged write, and once it is fenced no older epoch
 //! can acknowledge another. Its log is therefore a safe choice without hearing from anyone else.
+//!
+//! A restarted member may be old, but only one disk of a volume is faulty at a time. So it is compared with
+//! a second required member. A member whose storage has failed can still be that one, and a disk that is
+//! declared lost is the faulty one, like a disk that returns empty.
 
 use voldrain_storage::Operation;
 use voldrain_types::TargetPhase;
 
 use super::log::Log;
+use super::salvage::plan_salvage;
 use super::session::{Session, SessionState};
 use super::{Scope, Stage, Target};
 use crate::message::{LogSummary, OpenMode};
@@ -44,21 +49,32 @@ impl Target {
 
     /// Chooses the most advanced log among the members that have answered, once they are enough.
     pub(super) fn try_choose_log(&mut self, scope: &mut Scope) {
-        let summaries: Vec<Option<&LogSummary>> = self
-            .iter_candidate_sessions()
-            .map(|session| match &session.state {
-                SessionState::Described(summary) => Some(&**summary),
-                _ => None,
-            })
-            .collect();
-        let have_all_answered = summaries.iter().all(Option::is_some);
-        let answers = summaries.iter().flatten();
+        let mut logs = Vec::new();
+        let (mut candidate_count, mut have_all_answered) = (0, true);
+        for session in self.iter_candidate_sessions() {
+            candidate_count += 1;
+            match (&session.state, &session.failed_log) {
+                (SessionState::Described(summary), _) | (_, Some(summary)) => {
+                    logs.push((&session.member, &**summary))
+                }
+                _ => have_all_answered &= scope.context.links.is_peer_disk_lost(session.member.node),
+            }
+        }
+        if self.record.is_salvaging {
+            if have_all_answered && !logs.is_empty() {
+                let start;
+                (start, self.salvaged_positions) = plan_salvage(&logs);
+                self.adopt_log(scope, Log::new(start, Default::default()));
+            }
+            return;
+        }
+        let answers = logs.iter().map(|(_, summary)| summary);
         let usable_logs =
             answers.clone().filter(|summary| !summary.has_gaps && summary.get_last_position().sequence.0 > 0);
         // At most one disk is old or empty, so one of any two members has every acknowledged write.
         // Only a single-replica volume trusts a restarted replica alone.
         let is_conclusive = if have_all_answered {
-            let is_comparable = summaries.len() >= 2 || self.record.replica_count == 1;
+            let is_comparable = candidate_count >= 2 || self.record.replica_count == 1;
             usable_logs.clone().any(|summary| is_comparable || summary.is_verified)
                 || !self.record.is_initialized
         } else {
@@ -71,7 +87,13 @@ impl Target {
         else {
             return;
         };
-        self.log = Log::new(source.committed, source.tail_entries.iter().cloned().collect());
+        let log = Log::new(source.committed, source.tail_entries.iter().cloned().collect());
+        self.adopt_log(scope, log);
+    }
+
+    fn adopt_log(&mut self, scope: &mut Scope, log: Log) {
+        self.log = log;
+        self.sessions.iter_mut().for_each(|session| session.failed_log = None);
         self.start_epoch(scope);
         for index in 0..self.sessions.len() {
             if let Some(Session { state: SessionState::Described(summary), .. }) = self.sessions.get(index) {
@@ -97,8 +119,9 @@ impl Target {
             scope.replica.has_status_change = true;
             return self.stop(scope);
         }
-        let delta_starts = self.record.iter_delta_starts().collect();
-        self.sessions[index].start_streaming(scope, summary, &self.log, delta_starts);
+        let known_committed =
+            self.record.iter_delta_starts().chain(self.salvaged_positions.iter().copied()).collect();
+        self.sessions[index].start_streaming(scope, summary, &self.log, known_committed);
     }
 
     /// Returns the members whose logs may be chosen.

@@ -92,6 +92,13 @@ impl Target {
                     }
                 }
             }
+            SessionReply::Failed(summary) => {
+                session.reset(now, Some(FailureReason::Refused));
+                if self.stage == Stage::Choosing {
+                    session.failed_log = Some(summary);
+                    self.try_choose_log(scope);
+                }
+            }
             SessionReply::Complete { delta_start } => session.handle_complete(delta_start),
             SessionReply::Revoked(Revocation::Fenced) => self.stop(scope),
             SessionReply::Revoked(revocation) => {

@@ -7,6 +7,7 @@ mod activation;
 mod host_io;
 mod log;
 mod membership;
+mod salvage;
 mod session;
 
 use std::sync::Arc;
@@ -45,6 +46,8 @@ pub(crate) struct Target {
     started_at: Timestamp,
     activation_time: Option<Duration>,
     log: Log,
+    /// The positions that a salvage has declared committed.
+    salvaged_positions: Vec<Position>,
     sessions: Vec<Session>,
     queues: HostQueues,
     /// A host request exceeded the hold limit, and the cause has not cleared.
@@ -75,6 +78,7 @@ impl Target {
             started_at: context.now,
             activation_time: None,
             log: Log::default(),
+            salvaged_positions: Vec::new(),
             sessions: Vec::new(),
             queues: HostQueues::default(),
             is_stalled: false,
@@ -323,7 +327,12 @@ impl Target {
                 return true;
             }
             Stage::AwaitingHandoff(_) => self.activate(scope),
-            Stage::Choosing | Stage::Running => self.open_sessions(scope),
+            Stage::Choosing => {
+                self.open_sessions(scope);
+                // The disk of a member that has not answered may have been declared lost.
+                self.try_choose_log(scope);
+            }
+            Stage::Running => self.open_sessions(scope),
         }
         let mut is_waiting = self.check_member_timeouts(scope);
         if let Some(arrived_at) = self.queues.get_oldest_arrival() {

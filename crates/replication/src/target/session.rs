@@ -44,6 +44,8 @@ pub(super) struct Session {
     pub link: Option<LinkKey>,
     pub state: SessionState,
     pub failure: Option<FailureReason>,
+    /// The log that the member described, in this epoch, after its storage had failed.
+    pub failed_log: Option<Box<LogSummary>>,
     /// I4: the newest version under which this member may have been reported ready without being
     /// required. A change that requires it may commit until a newer version exists.
     pub provisional_version: Option<MembershipVersion>,
@@ -79,6 +81,7 @@ impl Session {
             link: None,
             state: SessionState::Closed,
             failure: None,
+            failed_log: None,
             provisional_version: None,
             durable: SequenceNumber::default(),
             is_complete: false,
@@ -191,7 +194,7 @@ impl Session {
         scope: &mut Scope,
         summary: &LogSummary,
         log: &Log,
-        delta_starts: Vec<Position>,
+        known_committed: Vec<Position>,
     ) {
         self.state = SessionState::Streaming;
         self.was_behind = summary.has_gaps;
@@ -209,12 +212,7 @@ impl Session {
                 MemberKind::Full => None,
                 _ => Some(self.member.get_delta_start().unwrap_or(log.committed)),
             };
-            SessionRequest::Skip {
-                to: log.committed,
-                delta_start,
-                known_committed: delta_starts,
-                verified_at,
-            }
+            SessionRequest::Skip { to: log.committed, delta_start, known_committed, verified_at }
         };
         self.send(scope, request);
         let start = shared.unwrap_or(&log.committed).sequence;
@@ -267,6 +265,7 @@ impl Session {
         *self = Self {
             link: self.link,
             failure,
+            failed_log: self.failed_log.take(),
             provisional_version: self.provisional_version,
             retry_delay: (self.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
             ..Self::new(self.member, self.epoch, now)

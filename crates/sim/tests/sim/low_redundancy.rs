@@ -3,7 +3,6 @@
 use voldrain_api::{NodeState, Role};
 use voldrain_history::Operation;
 use voldrain_sim::{Failure, VolumeShape, World};
-use voldrain_storage::FileSystem;
 
 use crate::script::*;
 
@@ -191,82 +190,4 @@ fn an_override_continues_from_a_restarted_sole_replica_with_every_write() -> Out
         world.recover_volume(0)?;
         world.check_recovery()
     })
-}
-
-/// Restarts both nodes of the volume. The file of its target on node 0 no longer opens.
-fn restart_with_corrupt_header(world: &mut World) -> Outcome {
-    // Until a checkpoint lists the file, recovery writes it again from the log.
-    (0..8).try_for_each(|_| write_blocks(world, 0..BLOCK_COUNT))?;
-    corrupt_replica_file(world, 0, 0);
-    // With no node for a delta, the target reports node 1 as failed and cannot drop it.
-    world.drain(&[2, 3, 4, 5], false)?;
-    world.kill_node(1);
-    world.run_for(seconds(1))?;
-    world.kill_node(0);
-    (0..2).for_each(|node| world.start_node(node));
-    world.run_for(seconds(10))
-}
-
-#[test]
-fn a_volume_names_only_the_failed_replica_that_it_must_compare() {
-    check_volume_script(&[0, 1], |world| {
-        restart_with_corrupt_header(world)?;
-        let message = world.get_volume(0).unwrap().message.unwrap();
-        assert!(
-            message.starts_with("needs the replica on node-0; the storage on node-0 has failed"),
-            "{message}"
-        );
-        Ok(())
-    });
-}
-
-#[test]
-fn an_override_from_the_intact_replica_heals_beside_a_failed_one() {
-    check_volume_script(&[0, 1], |world| {
-        restart_with_corrupt_header(world)?;
-        world.uncordon(&[2, 3, 4, 5])?;
-        world.recover_volume(1)?;
-        world.wait_for_healthy_volumes()
-    });
-}
-
-#[test]
-fn a_volume_heals_when_its_missing_replica_file_is_put_back() {
-    check_volume_script(&[0, 1], |world| {
-        (0..8).try_for_each(|_| write_blocks(world, 0..BLOCK_COUNT))?;
-        world.drain(&[2, 3, 4, 5], false)?;
-        let mut moved_file = None;
-        world.damage_disk(0, |disk| {
-            let name =
-                disk.list_files().unwrap().into_iter().find(|name| name.starts_with("replica-")).unwrap();
-            disk.rename_file(&name, "moved").unwrap();
-            moved_file = Some(name);
-        });
-        (0..2).for_each(|node| world.kill_node(node));
-        (0..2).for_each(|node| world.start_node(node));
-        check_stall(world, 0, Operation::Read)?;
-        world.damage_disk(0, |disk| disk.rename_file("moved", &moved_file.unwrap()).unwrap());
-        world.kill_node(0);
-        world.start_node(0);
-        world.wait_for_healthy_volumes()
-    });
-}
-
-#[test]
-fn the_healing_check_repairs_no_disk_while_another_volume_is_stuck() -> Outcome {
-    let mut world = World::new(create_settings(0));
-    world.create_volumes(&[
-        create_shape(&[0, 1]),
-        VolumeShape { min_copies: Some(1), ..create_shape(&[2, 3]) },
-    ])?;
-    write_blocks(&mut world, 0..BLOCK_COUNT)?;
-    for node in [3, 2] {
-        world.kill_node(node);
-        world.run_for(seconds(5))?;
-    }
-    restart_with_corrupt_header(&mut world)?;
-    assert!(world.get_volume(0).unwrap().message.unwrap().contains("the storage on node-0 has failed"));
-    assert!(world.check_recovery().unwrap_err().message.contains("does not heal"));
-    assert_eq!(world.get_coverage().disk_repair_count, 0);
-    Ok(())
 }

@@ -1,6 +1,7 @@
 //! Simulator tests. They are one binary so that they link once.
 
 mod backfill;
+mod disk_loss;
 mod low_redundancy;
 mod random;
 mod safeguards;

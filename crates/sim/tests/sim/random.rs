@@ -27,6 +27,8 @@ fn every_promise_holds_under_random_faults_and_volumes_heal() {
         coverage.forced_detach_count,
         coverage.displaced_write_count,
         coverage.converted_delta_count,
+        coverage.damaged_file_count,
+        coverage.salvage_count,
     ];
     assert!(counts.iter().all(|count| *count >= 10), "{coverage:?}");
 }

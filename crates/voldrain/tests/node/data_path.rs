@@ -77,6 +77,7 @@ impl ScriptedCluster {
             attachments: vec![Attachment { host: HostId(6), nsid: 1 }],
             is_initialized: epoch > Epoch(1),
             requires_full_comparison: false,
+            is_salvaging: false,
             is_shared: false,
         };
         let update = Update {

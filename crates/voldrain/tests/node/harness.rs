@@ -145,6 +145,15 @@ impl NodeStream {
 
     pub fn build_peer(&self, id: NodeId) -> Peer {
         let Hello { name, run, shard_count, replication_endpoint, nvme_endpoint, .. } = self.hello.clone();
-        Peer { id, name, run, is_online: true, shard_count, replication_endpoint, nvme_endpoint }
+        Peer {
+            id,
+            name,
+            run,
+            is_online: true,
+            is_disk_lost: false,
+            shard_count,
+            replication_endpoint,
+            nvme_endpoint,
+        }
     }
 }

@@ -116,6 +116,7 @@ fn convert_volume(volume: v1::StoredVolume) -> StoredVolume {
         attachments: record.attachments.into_iter().map(|(host, nsid)| Attachment { host, nsid }).collect(),
         is_initialized: record.is_initialized,
         requires_full_comparison: record.requires_full_comparison,
+        is_salvaging: false,
     };
     StoredVolume {
         record: Arc::new(record),

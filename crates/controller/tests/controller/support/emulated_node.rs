@@ -155,6 +155,7 @@ impl NodeState {
                 is_incomplete: false,
                 has_no_source: false,
                 is_failed: false,
+                is_damaged: false,
             });
             report.prepared_volumes.extend(should_prepare.then_some(record.id));
             if record.target_node == self.id && record.target_run == self.hello.run {

@@ -11,6 +11,7 @@ define_schema! {
         2 => mode: ScanMode,
         3 => known_committed: Position,
         4 => max_bytes: u32,
+        5 => accepts_holes: bool,
     }
 
     message BlockRange for std::ops::Range<u64> {

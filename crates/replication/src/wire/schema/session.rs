@@ -39,6 +39,7 @@ define_schema! {
         3 => Complete { 1 => delta_start: Option<Position>, },
         4 => Revoked(enum Revocation),
         5 => Contended,
+        6 => Failed(LogSummary),
     }
 
     enum Revocation for message::Revocation {

@@ -47,5 +47,6 @@ define_schema! {
         5 => shard_count: u32,
         6 => replication_endpoint: Endpoint,
         7 => nvme_endpoint: Endpoint,
+        8 => is_disk_lost: bool,
     }
 }

@@ -66,6 +66,7 @@ define_schema! {
         6 => is_incomplete: bool,
         7 => has_no_source: bool,
         8 => is_failed: bool,
+        9 => is_damaged: bool,
     }
 
     message UnassignedReplica for control::UnassignedReplica {

@@ -21,6 +21,7 @@ define_schema! {
         15 => is_initialized: bool,
         16 => requires_full_comparison: bool,
         17 => is_shared: bool,
+        18 => is_salvaging: bool,
     }
 
     message Member for crate::Member {

@@ -1,0 +1,37 @@
+//! The log of a salvage, which continues a volume from members that may lack acknowledged writes.
+//!
+//! The new log starts far beyond every member's, so each member gets a gap. The target fills its own with
+//! whatever the others have (`catch_up::salvage`), and the others fill theirs from the target.
+
+use voldrain_types::{Member, Position, SequenceNumber};
+
+use crate::message::LogSummary;
+
+/// Exceeds the writes that a damaged log can lose. Their blocks may still be in a replica, and a copy finds
+/// only stamps up to the end of a gap.
+const SEQUENCE_JUMP: u64 = 1 << 32;
+
+/// Returns the position at which the new log starts, and the positions that count as committed.
+///
+/// A member learns of a commit late, so its tail may hold acknowledged writes. An entry there counts as
+/// committed unless a more advanced member has a say about its number.
+pub(super) fn plan_salvage(logs: &[(&Member, &LogSummary)]) -> (Position, Vec<Position>) {
+    let find_last_kept = |(_, summary): &(&Member, &LogSummary)| {
+        let advanced_logs =
+            logs.iter().filter(|(_, other)| other.get_last_position() > summary.get_last_position());
+        let limit =
+            advanced_logs.map(|(member, _)| member.get_delta_start().unwrap_or_default().sequence).min();
+        summary
+            .tail_positions
+            .iter()
+            .rfind(|position| limit.is_none_or(|limit| position.sequence <= limit))
+            .copied()
+    };
+    let last_positions = logs.iter().map(|(_, summary)| summary.get_last_position());
+    let last_sequence = last_positions.clone().map(|position| position.sequence).max().unwrap_or_default();
+    let start = Position {
+        epoch: last_positions.max().unwrap_or_default().epoch,
+        sequence: SequenceNumber(last_sequence.0 + SEQUENCE_JUMP),
+    };
+    (start, logs.iter().filter_map(find_last_kept).collect())
+}

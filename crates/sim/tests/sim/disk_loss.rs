@@ -1,0 +1,194 @@
+//! The loss of one disk or file: what resumes by itself, what a waiting volume advises, and `recover volume`.
+
+use voldrain_api::{NodeState, Role};
+use voldrain_history::Operation;
+use voldrain_sim::{Settings, World};
+use voldrain_storage::FileSystem;
+
+use crate::script::*;
+
+/// Runs `script` on a volume on `replica_nodes` whose files a checkpoint lists, and then requires it to heal.
+fn check_cluster_script(node_count: usize, replica_nodes: &[usize], script: impl Fn(&mut World) -> Outcome) {
+    voldrain_sim::init_logging();
+    for seed in 0..5 {
+        let run_seed = || {
+            let mut world = World::new(Settings { node_count, ..create_settings(seed) });
+            world.create_volumes(&[create_shape(replica_nodes)])?;
+            (0..8).try_for_each(|_| write_blocks(&mut world, 0..BLOCK_COUNT))?;
+            script(&mut world)?;
+            world.check_recovery()
+        };
+        run_seed().unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
+
+fn delete_replica_file(world: &mut World, node: usize) {
+    world.damage_disk(node, |disk| {
+        let name = disk.list_files().unwrap().into_iter().find(|name| name.starts_with("replica-")).unwrap();
+        disk.remove_file(&name).unwrap();
+    });
+}
+
+fn restart_nodes(world: &mut World, nodes: &[usize]) {
+    nodes.iter().for_each(|node| world.kill_node(*node));
+    nodes.iter().for_each(|node| world.start_node(*node));
+}
+
+fn get_message(world: &World) -> String {
+    world.get_volume(0).unwrap().message.unwrap()
+}
+
+#[test]
+fn damaged_replica_is_rebuilt_in_place_on_three_nodes() {
+    for node in [0, 1] {
+        check_cluster_script(3, &[0, 1, 2], |world| {
+            delete_replica_file(world, node);
+            restart_nodes(world, &[node]);
+            world.wait_for_healthy_volumes()
+        });
+    }
+}
+
+#[test]
+fn replica_whose_file_is_deleted_while_in_use_is_rebuilt_without_a_restart() {
+    check_cluster_script(3, &[0, 1, 2], |world| {
+        delete_replica_file(world, 1);
+        (0..8).try_for_each(|_| write_blocks(world, 0..BLOCK_COUNT))?;
+        world.wait_for_healthy_volumes()?;
+        world.damage_disk(1, |disk| assert!(disk.get_allocated_bytes("replica-") > 0));
+        Ok(())
+    });
+}
+
+#[test]
+fn volume_resumes_when_one_of_its_two_restarted_replicas_is_damaged() {
+    // With two nodes the damaged replica cannot be dropped, and is rebuilt while it is required.
+    for (node_count, damaged_node) in [(2, 0), (2, 1), (4, 0), (4, 1)] {
+        check_cluster_script(node_count, &[0, 1], |world| {
+            corrupt_replica_file(world, damaged_node, 0);
+            restart_nodes(world, &[0, 1]);
+            world.wait_for_healthy_volumes()
+        });
+    }
+}
+
+#[test]
+fn replica_on_a_failed_disk_is_kept_and_shows_that_the_other_is_old() {
+    check_cluster_script(2, &[0, 1], |world| {
+        world.copy_disk(1);
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        world.cut_power(1);
+        world.roll_back_disk(1);
+        world.damage_disk(0, |disk| disk.fail_next_sync());
+        restart_nodes(world, &[0, 1]);
+        check_stall(world, 1, Operation::Read)?;
+        let message = get_message(world);
+        assert!(message.contains("without loss, repair the storage of and restart node-0"), "{message}");
+        Ok(())
+    });
+}
+
+#[test]
+fn replica_on_a_failed_disk_is_not_rebuilt_in_place() {
+    check_cluster_script(3, &[0, 1, 2], |world| {
+        world.damage_disk(1, |disk| disk.fail_next_sync());
+        write_blocks(world, 0..2)?;
+        world.run_for(seconds(30))?;
+        restart_nodes(world, &[1]);
+        world.wait_for_healthy_volumes()?;
+        assert!(world.get_coverage().catch_up_bytes <= 2 * 4096, "{:?}", world.get_coverage());
+        Ok(())
+    });
+}
+
+/// Retires and stops nodes 0 and 1, and overwrites blocks 0 to 3 on node 2 and a delta on node 3.
+fn write_during_wave(world: &mut World) -> Outcome {
+    world.drain(&[0, 1], true)?;
+    world.wait_for_node_state(&[0, 1], NodeState::Retired)?;
+    (0..2).for_each(|node| world.cut_power(node));
+    write_blocks(world, 0..4)
+}
+
+/// Stops node 2 and restarts the delta's node, which leaves no verified replica, and ends the wave.
+fn lose_survivor(world: &mut World) -> Outcome {
+    let delta_node = find_delta_node(world);
+    world.cut_power(2);
+    restart_nodes(world, &[delta_node, 0, 1]);
+    world.uncordon(&[0, 1])?;
+    world.run_for(seconds(10))
+}
+
+#[test]
+fn waiting_volume_names_its_stale_replicas_before_the_recovery() {
+    check_cluster_script(4, &[0, 1, 2], |world| {
+        write_during_wave(world)?;
+        world.kill_node(2);
+        world.run_for(seconds(10))?;
+        let message = get_message(world);
+        let expected =
+            "needs the replica on node-2; to resume without loss, start node-2, or start node-0, node-1 ";
+        assert!(message.starts_with(expected), "{message}");
+        Ok(())
+    });
+}
+
+#[test]
+fn recovery_from_a_stale_replica_keeps_the_writes_of_the_delta() {
+    for node in [0, 1] {
+        check_cluster_script(4, &[0, 1, 2], |world| {
+            write_during_wave(world)?;
+            lose_survivor(world)?;
+            world.recover_volume(node)?;
+            world.wait_for_healthy_volumes()
+        });
+    }
+}
+
+#[test]
+fn recovery_keeps_the_writes_that_follow_a_lost_delta() {
+    check_cluster_script(6, &[0, 1, 2], |world| {
+        write_during_wave(world)?;
+        let first_delta_node = find_delta_node(world);
+        world.cut_power(first_delta_node);
+        wait_for_role(world, first_delta_node, Role::Stale)?;
+        // Hides the writes that are lost with the first delta from the check of the history.
+        write_blocks(world, 0..8)?;
+        lose_survivor(world)?;
+        world.recover_volume(0)?;
+        world.wait_for_healthy_volumes()
+    });
+}
+
+#[test]
+fn recovery_from_a_stale_replica_keeps_the_writes_of_a_restarted_one() {
+    check_cluster_script(3, &[0, 1, 2], |world| {
+        world.kill_node(2);
+        write_blocks(world, 0..4)?;
+        world.cut_power(0);
+        restart_nodes(world, &[1, 2]);
+        world.run_for(seconds(10))?;
+        world.recover_volume(2)?;
+        world.wait_for_volume(|volume| volume.ready)
+    });
+}
+
+#[test]
+fn recovery_keeps_an_acknowledged_write_that_a_stale_replica_has_only_in_its_tail() {
+    check_cluster_script(6, &[0, 1, 2], |world| {
+        // Node 1 never learns that block 31 is committed, and the delta starts in a later epoch.
+        world.cut_power(1);
+        wait_for_role(world, 1, Role::Stale)?;
+        world.move_volume(2)?;
+        write_blocks(world, 0..2)?;
+        world.cut_power(0);
+        write_blocks(world, 0..4)?;
+        let delta_node = find_delta_node(world);
+        world.cut_power(2);
+        world.kill_node(delta_node);
+        world.run_for(seconds(10))?;
+        restart_nodes(world, &[1, delta_node]);
+        world.run_for(seconds(10))?;
+        world.recover_volume(1)?;
+        world.wait_for_healthy_volumes()
+    });
+}
