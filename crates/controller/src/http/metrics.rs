@@ -165,10 +165,14 @@ impl Collector for Metrics {
             "kind",
             self.find_first_expiry_times(),
         )?;
-        if let Some(Usage { size_bytes, quota_bytes }) = self.store_usage {
-            writer.write_gauge("store_size_bytes", "The size of etcd's fullest member.", size_bytes)?;
-            writer.write_gauge("store_quota_bytes", "The size at which it refuses writes.", quota_bytes)?;
-        }
+        let (size_bytes, quota_bytes) =
+            self.store_usage.map(|usage| (usage.size_bytes, usage.quota_bytes)).unzip();
+        writer.write_optional_gauge("store_size_bytes", "The size of etcd's fullest member.", size_bytes)?;
+        writer.write_optional_gauge(
+            "store_quota_bytes",
+            "The size at which it refuses writes.",
+            quota_bytes,
+        )?;
         self.cluster.as_ref().map_or(Ok(()), |cluster| cluster.encode(&mut writer))
     }
 }
@@ -178,6 +182,12 @@ struct MetricWriter<'a>(DescriptorEncoder<'a>);
 impl MetricWriter<'_> {
     fn write_gauge(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
         self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    /// Without a value, the metric is declared and has no series.
+    fn write_optional_gauge(&mut self, name: &str, help: &str, value: Option<u64>) -> fmt::Result {
+        let mut encoder = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        value.map_or(Ok(()), |value| encoder.encode_gauge(&value))
     }
 
     /// The encoder does not escape label values, so they must be validated names or codes.

@@ -126,10 +126,13 @@ impl Keyring {
             *state = StreamKeys::Received(self.ciphers.len());
             update.secret_keys = self.ciphers.iter().map(|cipher| cipher.key).collect();
         }
-        for secret in update.hosts.iter_mut().flat_map(|host| &mut host.secret).flat_map(iter_secrets) {
-            if let Some(clear_text) = self.ciphers.iter().find_map(|cipher| cipher.decrypt(secret)) {
-                *secret = clear_text;
+        for secrets in update.hosts.iter_mut().flat_map(|host| &mut host.secret) {
+            for secret in iter_secrets(secrets) {
+                if let Some(clear_text) = self.ciphers.iter().find_map(|cipher| cipher.decrypt(secret)) {
+                    *secret = clear_text;
+                }
             }
+            secrets.previous.take_if(|previous| get_key_id(previous).is_some());
         }
     }
 

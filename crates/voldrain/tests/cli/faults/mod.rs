@@ -1,6 +1,7 @@
 //! Crashes, freezes, bad disks and restored stores, on real processes.
 
 mod control_plane;
+mod controller_files;
 mod deltas;
 mod disks;
 mod hosts;
@@ -8,6 +9,7 @@ mod network;
 mod newer_release;
 mod nodes;
 mod partitions;
+mod secrets;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
