@@ -25,7 +25,7 @@ The starting design compared the revision of each changed record. We compare two
 | An etcd lease and a watch | The usual recipe | Two streaming calls. A second implementation for redb. Expiry is etcd's to decide, also across its own elections |
 | A heartbeat key that standbys poll | Only reads and conditional writes, so one implementation and one test suite | 2.5 small writes a second. A takeover is up to two polls, 0.4 s, later than the timeout |
 
-We chose the heartbeat key. A standby counts only time in which its own reads succeed, and its takeover is conditional on the heartbeat that it saw, so an etcd election changes no leader. A restarted controller that finds its own name takes over at once, and SIGTERM deletes the key.
+We chose the heartbeat key, and later moved it out of etcd's history ([etcd-quota.md](etcd-quota.md)). A standby counts only time in which its own reads succeed, and its takeover is conditional on the heartbeat that it saw, so an etcd election changes no leader. A restarted controller that finds its own name takes over at once, and SIGTERM deletes the key.
 
 Fencing commits is not enough. A leader cut off from etcd would go on answering `ok-to-stop` from old state. It therefore answers only within `leader_timeout` of its last successful write, and after three timeouts closes its node streams so that the nodes find its successor.
 
