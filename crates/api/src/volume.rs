@@ -181,12 +181,12 @@ pub struct MoveRequest {
     pub to: String,
 }
 
-/// `POST /v1/volumes/{name}/recover`: continue from one replica and discard the others.
+/// `POST /v1/volumes/{name}/recover`: merge the reachable replicas on `from_node`, and give up the others.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RecoverRequest {
     pub from_node: String,
-    /// Must be true: acknowledged writes that this replica lacks are lost.
+    /// Must be true: acknowledged writes that no reachable replica holds are lost.
     #[serde(default)]
     pub accept_data_loss: bool,
 }

@@ -8,13 +8,14 @@ use crate::volume::print_ready_volume;
 
 #[derive(clap::Subcommand)]
 pub enum RecoverCommand {
-    /// Continue an unavailable volume from one replica, and discard the others
+    /// Continue an unavailable volume with the writes that its reachable replicas hold
     #[command(after_help = "Example:\n  voldrain recover volume db-1 --from-node node-2 --accept-data-loss")]
     Volume {
         name: String,
+        /// The node whose replica collects the writes of the others
         #[arg(long, value_name = "NODE")]
         from_node: String,
-        /// Confirm that acknowledged writes which this replica lacks are lost
+        /// Confirm that acknowledged writes which no reachable replica holds are lost
         #[arg(long)]
         accept_data_loss: bool,
         #[command(flatten)]

@@ -115,7 +115,7 @@ define_volume_route!(
 );
 define_volume_route!("Move the target", move_volume, "/v1/volumes/{name}/move", MoveRequest, Move);
 define_volume_route!(
-    "Continue from one replica, accepting data loss",
+    "Continue with the reachable replicas, accepting data loss",
     recover_volume,
     "/v1/volumes/{name}/recover",
     RecoverRequest,
