@@ -17,6 +17,6 @@ The nodes already receive secrets, never read the store, and are the one thing t
 
 **The reconciler does not know.** The driver encrypts host records as it commits them and decrypts updates as it sends them. A secret without its key travels in its encrypted form, which a node cannot parse, so it admits nobody. Sending no secret would open the host's volumes to the trusted networks. The first idea for a key that arrives late, to close the streams and resend snapshots, was wrong: a closed stream is a crash to the reconciler. The hosts are committed again instead.
 
-**Migrated secrets** are encrypted once two nodes have been sent the key. Replacing a record does not remove it from the file: redb leaves the old page, and the upgrade test finds the secret there unless the controller overwrites the free pages. It does so once, by writing and deleting a table of the file's size. A new file would be simpler, but would look like a restored copy. etcd's history and log are beyond the controller's reach, and older backups have the secrets anyway, so the upgrade steps say to rotate them.
+**Migrated secrets** are encrypted once two nodes have been sent the key. Replacing a record does not remove it from the file: redb leaves the old page until it reuses it. In the small store of the upgrade test that happens within seconds, so that test passed without any erasure, and one with 2,000 records was added. The controller overwrites the free pages once, by writing and deleting a table of the file's size. A new file would be simpler, but would look like a restored copy. etcd's history and log are beyond the controller's reach, and older backups have the secrets anyway, so the upgrade steps say to rotate them.
 
 **What it does not give.** One node's disk together with a backup reveals every secret. The key is not rotated.

@@ -149,6 +149,8 @@ fn encode_as_newer_release(messages: Vec<impl WireMessage>) -> Vec<u8> {
         let payload = message.encode(PROTOCOL_VERSION, &mut frame).unwrap().unwrap_or_default();
         stream.extend(build_frame(&[200, 1, 2], &[3; 100]));
         stream.extend(build_frame(&[&[0][..], &UNKNOWN_VARIANT].concat(), &[]));
+        // `Session`, whose body is field 3.
+        stream.extend(build_frame(&[&[0, 0x12, 5, 0x1a, 3][..], &UNKNOWN_VARIANT].concat(), &[]));
         stream.extend(build_frame(&[&frame[8..], &UNKNOWN_FIELD].concat(), &payload));
     }
     stream

@@ -12,6 +12,7 @@ use voldrain_reconciler::Record;
 
 use crate::store_conformance::{build_put, build_standby, connect_backend, win_election};
 use crate::support::etcd::EtcdCluster;
+use crate::support::wait_until;
 
 type Entries = Vec<(String, Bytes)>;
 
@@ -161,4 +162,30 @@ async fn old_store_with_a_changed_identifier_is_refused_and_stays_untouched() {
     let error = build_standby(&backend, "first").poll_election().await.err().expect("the election fails");
     assert!(error.to_string().contains(&format!("{key:?} is corrupt")), "{error}");
     assert!(backend.scan_keys().await.unwrap() == entries);
+}
+
+#[tokio::test]
+async fn replaced_secrets_are_erased_from_the_file_of_a_migrated_store() {
+    let directory = TempDir::new().unwrap();
+    copy_fixture("8422b84", directory.path());
+    let backend: Arc<dyn Backend> = Arc::new(EmbeddedBackend::open(directory.path()).unwrap());
+    let (leader, _) = win_election(&mut build_standby(&backend, "first")).await;
+    let count_secrets = || {
+        let bytes = std::fs::read(directory.path().join("store.redb")).unwrap();
+        bytes.windows(7).filter(|window| window == b"DHHC-1:").count()
+    };
+    for value in ["DHHC-1:".repeat(20), "encrypted".to_owned()] {
+        let puts = (1..=2000).map(|id| build_put(&format!("host/{id:010}"), &value));
+        leader.commit_writes(puts.collect()).await.unwrap();
+    }
+    assert!(count_secrets() > 2000);
+    leader.request_erasure();
+    let is_erased =
+        async || (backend.read_keys(&["unerased".to_owned()]).await.unwrap() == [None]).then_some(());
+    tokio::select! {
+        error = leader.flush_until_lost() => panic!("{error}"),
+        () = wait_until("the erasure", is_erased) => {}
+    }
+    assert_eq!(count_secrets(), 0);
+    assert_eq!(win_election(&mut build_standby(&backend, "second")).await.1["host/0000000001"], "encrypted");
 }

@@ -9,7 +9,7 @@ use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Vol
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{CodecError, TAGGED_KIND, WireMessage, schema, write_tagged_frame};
+use super::{CodecError, TAGGED_KIND, WireMessage, schema, skip_unknown_body, write_tagged_frame};
 use crate::message::{Address, Reply, Request, SessionId, SessionReply, SessionRequest};
 
 /// The barrier's number. A request and its reply.
@@ -101,7 +101,7 @@ impl WireMessage for Request {
     #[inline]
     fn read_header(kind: u8, header: &[u8]) -> Result<Option<Self>, CodecError> {
         Ok(match kind {
-            TAGGED_KIND => schema::Request::decode_known_value(header)?,
+            TAGGED_KIND => skip_unknown_body(schema::Request::decode_known_value(header))?,
             BARRIER_KIND => Some(Self::Barrier(read_fields::<1>(header)?[0])),
             WRITE_KIND => {
                 let [session_fields @ .., committed, epoch, sequence, first_block] =
@@ -154,7 +154,7 @@ impl WireMessage for Reply {
     #[inline]
     fn read_header(kind: u8, header: &[u8]) -> Result<Option<Self>, CodecError> {
         Ok(match kind {
-            TAGGED_KIND => schema::Reply::decode_known_value(header)?,
+            TAGGED_KIND => skip_unknown_body(schema::Reply::decode_known_value(header))?,
             BARRIER_KIND => Some(Self::Barrier(read_fields::<1>(header)?[0])),
             LEASED_BARRIER_KIND => Some(Self::LeasedBarrier(read_fields::<1>(header)?[0])),
             DURABLE_KIND => {

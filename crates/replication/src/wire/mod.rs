@@ -103,6 +103,14 @@ pub trait WireMessage: Sized {
     }
 }
 
+/// A new variant of a session's request or reply is a new kind of message too.
+fn skip_unknown_body<T>(result: Result<Option<T>, DecodeError>) -> Result<Option<T>, DecodeError> {
+    match result {
+        Err(DecodeError::UnknownVariant("SessionRequest" | "SessionReply")) => Ok(None),
+        result => result,
+    }
+}
+
 fn write_tagged_frame(message: &impl prost::Message, output: &mut BytesMut) {
     let header_length = 1 + message.encoded_len();
     output.reserve(PREFIX_BYTES + header_length);
