@@ -46,6 +46,7 @@ mod certificate;
 #[cfg(feature = "client")]
 mod client;
 mod cluster;
+mod disk;
 mod drain;
 mod error;
 pub mod limits;
@@ -58,6 +59,7 @@ pub use certificate::*;
 #[cfg(feature = "client")]
 pub use client::{Client, ClientConfig, ClientError, TlsFiles};
 pub use cluster::*;
+pub use disk::*;
 pub use drain::*;
 pub use error::*;
 pub use listing::*;

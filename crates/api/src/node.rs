@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
+use uuid::Uuid;
+
+use crate::{Disk, RefusedDisk};
 
 define_string_enum! {
     /// Derived from a node's labels, targets and replicas.
@@ -54,6 +57,14 @@ pub struct Node {
     pub single_copy_write_count: u64,
     /// NVMe associations accepted since the process started.
     pub accepted_association_count: u64,
+    /// Empty if its disk is declared lost.
+    pub disks: Vec<Disk>,
+    /// The ids of its latest former disks.
+    pub superseded_disks: Vec<Uuid>,
+    /// The processes that connect under its name and are kept out.
+    pub refused_disks: Vec<RefusedDisk>,
+    /// Replicas on its disks that no volume record names.
+    pub orphan_count: u64,
 }
 
 /// `POST /v1/cordon` and `POST /v1/uncordon`. Answered with the nodes.

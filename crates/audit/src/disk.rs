@@ -1,5 +1,6 @@
 //! A daemon's private file system: tmpfs, or ext4 on a loop device, which can lose unsynced writes.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::path::PathBuf;
 
@@ -13,11 +14,13 @@ const SIZE: u64 = 4 << 30;
 pub struct Disk {
     pub mount_point: String,
     is_ext4: bool,
+    /// Its data was erased or restored, and its daemon has not joined the cluster since.
+    pub is_swapped: Cell<bool>,
 }
 
 impl Disk {
     pub fn new(mount_point: String, is_ext4: bool) -> Self {
-        Self { mount_point, is_ext4 }
+        Self { mount_point, is_ext4, is_swapped: Cell::new(false) }
     }
 
     pub async fn create(&self) -> Result<()> {
@@ -74,6 +77,7 @@ impl Disk {
     }
 
     pub async fn erase_data(&self) -> Result<()> {
+        self.is_swapped.set(true);
         run_command(&["rm", "-rf", &self.get_data_directory()]).await
     }
 

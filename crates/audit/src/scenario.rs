@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::api::Api;
 use crate::cluster::{Cluster, Layout};
-use crate::faults::{Fault, inject_fault, replace_damaged_disk};
+use crate::faults::{Fault, accept_swapped_disks, inject_fault, replace_damaged_disk};
 use crate::load::Load;
 use crate::network::{Network, get_address, get_host_number};
 use crate::operator::Operator;
@@ -107,7 +107,10 @@ pub async fn check_local_cluster(options: &RunOptions, seed: u64) -> Result<()> 
     .await?;
     let load = Load::start(&api, seed, |host_index| get_address(get_host_number(host_index))).await?;
     let fixture = Fixture { api, cluster, network, load, operator: Operator::default(), faults };
-    let result = run_episodes(&fixture, options, seed).await;
+    let result = tokio::select! {
+        result = run_episodes(&fixture, options, seed) => result,
+        never = accept_swapped_disks(&fixture) => match never {},
+    };
     if result.is_err() || report::has_violations() {
         save_cluster_state(&fixture.api, directory).await?;
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use tokio::net::TcpStream;
-use voldrain_api::{Client, NodeQuery};
+use voldrain_api::{Client, Node, NodeQuery, RefusedDisk};
 
 use crate::Daemon;
 use crate::process::Process;
@@ -19,10 +19,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) type NodeRuns = HashMap<String, String>;
 
 /// Returns `None` if no leader answers promptly.
-async fn get_node_runs(client: &Client) -> Option<NodeRuns> {
-    let nodes =
-        tokio::time::timeout(PROBE_TIMEOUT, client.list_nodes(&NodeQuery::default())).await.ok()?.ok()?;
-    Some(nodes.into_iter().filter(|node| node.online).map(|node| (node.name, node.run_id)).collect())
+async fn list_nodes(client: &Client) -> Option<Vec<Node>> {
+    tokio::time::timeout(PROBE_TIMEOUT, client.list_nodes(&NodeQuery::default())).await.ok()?.ok()
 }
 
 pub(crate) async fn wait_until_listening(daemons: &[&Daemon]) -> Result<()> {
@@ -38,14 +36,19 @@ pub(crate) async fn wait_until_listening(daemons: &[&Daemon]) -> Result<()> {
 pub(crate) async fn wait_for_leader(client: &Client, daemons: &[&Daemon]) -> Result<NodeRuns> {
     let start = Instant::now();
     loop {
-        if let Some(runs) = get_node_runs(client).await {
-            return Ok(runs);
+        if let Some(nodes) = list_nodes(client).await {
+            return Ok(nodes
+                .into_iter()
+                .filter(|node| node.online)
+                .map(|node| (node.name, node.run_id))
+                .collect());
         }
         wait_before_retry(daemons, start, "a controller to become the leader").await?;
     }
 }
 
-/// Waits until the leader reports each node online in another run than the one in `previous_runs`.
+/// Waits until the leader reports each node online in another run than the one in `previous_runs`, or
+/// keeps it out because of its disk.
 pub(crate) async fn wait_until_online(
     client: &Client,
     nodes: &[&Daemon],
@@ -54,13 +57,30 @@ pub(crate) async fn wait_until_online(
     let start = Instant::now();
     let mut pending_nodes = nodes.to_vec();
     loop {
-        let runs = get_node_runs(client).await.unwrap_or_default();
-        pending_nodes
-            .retain(|node| runs.get(&node.name).is_none_or(|run| previous_runs.get(&node.name) == Some(run)));
+        for node in list_nodes(client).await.unwrap_or_default() {
+            let Some(index) = pending_nodes.iter().position(|daemon| daemon.name == node.name) else {
+                continue;
+            };
+            let is_own = |refused: &&RefusedDisk| has_logged(pending_nodes[index], &refused.message);
+            if node.online && previous_runs.get(&node.name) != Some(&node.run_id) {
+                pending_nodes.remove(index);
+            } else if let Some(refused) = node.refused_disks.iter().find(is_own) {
+                eprintln!("warning: {}", refused.message);
+                pending_nodes.remove(index);
+            }
+        }
         let Some(node) = pending_nodes.first() else { return Ok(()) };
         let condition = format!("{} to come online (see {})", node.name, node.get_log_path().display());
         wait_before_retry(&pending_nodes, start, &condition).await?;
     }
+}
+
+/// Whether the log of the daemon's latest run has `text`, which tells its refusal from that of an earlier
+/// run or of a clone.
+fn has_logged(daemon: &Daemon, text: &str) -> bool {
+    let log = fs::read(daemon.get_log_path()).unwrap_or_default();
+    let log = String::from_utf8_lossy(&log);
+    log.rsplit_once("node started").is_some_and(|(_, current_run)| current_run.contains(text))
 }
 
 async fn wait_before_retry(daemons: &[&Daemon], start: Instant, condition: &str) -> Result<()> {

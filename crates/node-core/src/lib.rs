@@ -16,14 +16,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use uuid::Uuid;
 use voldrain_types::control::{
     ControllerMessage, CredentialStatus, Endpoint, Hello, NodeMessage, NodeStatistics, Update,
 };
-use voldrain_types::{NodeId, RunId, StoreRevision, Timestamp, VolumeId};
+use voldrain_types::{DiskClaim, NodeId, RunId, StoreRevision, Timestamp, VolumeId};
 
 use self::identity::Identity;
-pub use self::identity::SavedIdentity;
 use self::outbox::Outbox;
 pub use self::reporter::{Reporter, ShardReport};
 use self::shutdown::Shutdown;
@@ -46,7 +47,8 @@ pub struct Config {
     pub controllers: Vec<Endpoint>,
     /// How long a shutdown waits for the controller's permission.
     pub shutdown_timeout: Duration,
-    /// Seeds the jitter of connection attempts.
+    pub has_ephemeral_disks: bool,
+    /// Seeds the generation tokens and the jitter of connection attempts. It must differ between runs.
     pub random_seed: u64,
 }
 
@@ -61,7 +63,7 @@ pub enum ShardCommand {
 /// A write to the data directory. Several may run at once, but never two on the same file.
 #[derive(Clone, Debug)]
 pub enum Save {
-    Identity(SavedIdentity),
+    Identity(Vec<DiskClaim>),
     History(HistorySave),
 }
 
@@ -80,8 +82,18 @@ pub enum Output {
     Save(Save),
     /// One line for the service manager.
     Status(String),
-    /// End the process. An error needs a restart.
-    Exit(Result<(), String>),
+    /// Stop the shards and end this run.
+    Exit(Exit),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Stop,
+    Failed(String),
+    /// Start a new run, which serves nothing until it is admitted.
+    Restart,
+    /// Move the data of another cluster out of the way, mark the disks as empty, and start a new run.
+    SetDataAside,
 }
 
 pub struct NodeCore {
@@ -99,12 +111,13 @@ pub struct NodeCore {
 }
 
 impl NodeCore {
-    pub fn new(config: Config, identity: SavedIdentity, history: SavedHistory) -> Self {
+    pub fn new(config: Config, disks: Vec<DiskClaim>, history: SavedHistory) -> Self {
+        let mut random = SmallRng::seed_from_u64(config.random_seed);
         Self {
-            streams: Streams::new(&config.controllers, config.random_seed),
+            streams: Streams::new(&config.controllers, random.random()),
             inbox: VecDeque::new(),
             outbox: Outbox::new(config.shard_count),
-            identity: Identity::new(identity),
+            identity: Identity::new(disks, random.random()),
             history: StoreHistory::new(history),
             shutdown: Shutdown::NotRequested,
             credentials: None,
@@ -129,6 +142,8 @@ impl NodeCore {
             // The driver adds them.
             secret_keys: Vec::new(),
             cluster: self.identity.get_cluster(),
+            disks: self.identity.get_claims().expect("no stream opens before the first save").to_vec(),
+            has_ephemeral_disks: self.config.has_ephemeral_disks,
             seen_revision: self.history.get_seen_revision(),
             last_heartbeat_ms: self.history.get_last_heartbeat_ms(),
             inventory: self.streams.take_refusal(stream).then(|| self.history.clone_inventory()).flatten(),
@@ -154,7 +169,10 @@ impl NodeCore {
 
     pub fn handle_save_result(&mut self, now: Timestamp, save: Save, result: Result<(), String>) {
         match save {
-            Save::Identity(saved) => self.identity.handle_save_result(saved, result, &mut self.outputs),
+            Save::Identity(disks) => {
+                self.identity.handle_save_result(disks, result, &mut self.outputs);
+                self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
+            }
             Save::History(save) => self.history.handle_save_result(now, save, result),
         }
     }
@@ -165,14 +183,17 @@ impl NodeCore {
             self.shutdown.request(now, self.config.shutdown_timeout);
             self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
         } else {
-            self.outputs.push_back(Output::Exit(Ok(())));
+            self.outputs.push_back(Output::Exit(Exit::Stop));
         }
     }
 
     /// Acts on the events since the last call, and on the deadlines that have passed.
     pub fn process(&mut self, now: Timestamp) {
         self.apply_inbox(now);
-        self.streams.process(now, &mut self.outputs);
+        self.identity.process(&mut self.outputs);
+        if self.identity.get_claims().is_some() {
+            self.streams.process(now, &mut self.outputs);
+        }
         self.history.process(now, &mut self.outputs);
         self.shutdown.process(now, &mut self.outputs);
     }
@@ -213,6 +234,7 @@ impl NodeCore {
             let volume_loads = self.outbox.take_volume_loads();
             messages.push(NodeMessage::Heartbeat(NodeStatistics { volume_loads, ..statistics }));
         }
+        messages.extend(self.identity.take_message());
         messages.extend(self.shutdown.take_request(stream));
         messages
     }
@@ -223,7 +245,7 @@ impl NodeCore {
 
     /// Whether this run has applied a snapshot. Until then the node answers neither hosts nor peers.
     pub fn has_snapshot(&self) -> bool {
-        self.identity.get_node().is_some()
+        self.identity.has_snapshot()
     }
 
     pub fn is_shutting_down(&self) -> bool {

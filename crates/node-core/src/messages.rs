@@ -5,7 +5,7 @@ use std::sync::Arc;
 use voldrain_types::Timestamp;
 use voldrain_types::control::ControllerMessage;
 
-use crate::{NodeCore, Output, ShardCommand, StreamId};
+use crate::{Exit, NodeCore, Output, ShardCommand, StreamId};
 
 impl NodeCore {
     pub fn handle_message(&mut self, now: Timestamp, stream: StreamId, message: ControllerMessage) {
@@ -22,6 +22,12 @@ impl NodeCore {
                 .identity
                 .check_cluster(*cluster)
                 .and_then(|()| self.history.check_revision(update.revision)),
+            ControllerMessage::DiskSuperseded => return self.stop_serving(),
+            // Only a run that has never served can move its data.
+            ControllerMessage::SetDataAside if self.has_snapshot() => return self.stop_serving(),
+            ControllerMessage::SetDataAside => {
+                return self.outputs.push_back(Output::Exit(Exit::SetDataAside));
+            }
             _ if is_followed => Ok(()),
             ControllerMessage::Heartbeat { .. } => return,
             _ => Err("the controller sent another message before the snapshot".to_owned()),
@@ -39,12 +45,24 @@ impl NodeCore {
         self.apply_inbox(now);
     }
 
+    /// Ends a run whose disks the cluster no longer trusts, because hosts could still read from it.
+    fn stop_serving(&mut self) {
+        if self.has_snapshot() {
+            tracing::error!("the cluster no longer trusts this node's disk: closing all connections");
+            self.outputs.push_back(Output::Exit(if self.is_shutting_down() {
+                Exit::Stop
+            } else {
+                Exit::Restart
+            }));
+        }
+    }
+
     /// Applies the followed controller's messages in order, up to one that must wait for a save.
     pub(crate) fn apply_inbox(&mut self, now: Timestamp) {
         let Some(stream) = self.streams.get_followed() else { return self.inbox.clear() };
         while let Some(message) = self.inbox.front() {
-            if let ControllerMessage::Snapshot { cluster, node, .. } = message
-                && !self.identity.prepare_for_snapshot(*cluster, *node, &mut self.outputs)
+            if let ControllerMessage::Snapshot { cluster, node, update } = message
+                && !self.identity.prepare_for_snapshot(*cluster, *node, update, &mut self.outputs)
             {
                 return;
             }
@@ -60,13 +78,13 @@ impl NodeCore {
         match message {
             ControllerMessage::Snapshot { cluster, node, update } => {
                 self.history.apply_snapshot(node, &update)?;
-                self.identity.set_node(node);
                 let (snapshot_number, update) = (self.outbox.start_snapshot(), Arc::new(update));
                 let command = ShardCommand::Snapshot { cluster, node, snapshot_number, update };
                 self.outputs.extend([Output::Shards(command), Output::Status("Serving".to_owned())]);
             }
             ControllerMessage::Update(update) => {
                 self.history.apply_update(&update)?;
+                self.identity.apply_update(&update);
                 self.outputs.push_back(Output::Shards(ShardCommand::Update(Arc::new(update))));
             }
             ControllerMessage::Verify { request_id, volume } => {
@@ -76,7 +94,10 @@ impl NodeCore {
                 self.history.apply_heartbeat(revision, time_ms)
             }
             ControllerMessage::ShutdownPermitted => self.shutdown.permit(&mut self.outputs),
-            ControllerMessage::Refused { .. } => unreachable!("a refusal closes the stream on arrival"),
+            ControllerMessage::AdvanceGeneration => self.identity.advance_generation(),
+            ControllerMessage::Refused { .. }
+            | ControllerMessage::DiskSuperseded
+            | ControllerMessage::SetDataAside => unreachable!("a refusal is handled on arrival"),
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use voldrain_types::control::{NodeMessage, Report, UnassignedReplica};
+use voldrain_types::control::{DeletionOrder, NodeMessage, Report, UnassignedReplica};
 use voldrain_types::{HostId, HostStatus, ReplicaStatus, StoreRevision, TargetStatus, VolumeId};
 
 use crate::ShardReport;
@@ -13,6 +13,7 @@ struct Changes {
     targets: BTreeMap<VolumeId, TargetStatus>,
     replicas: BTreeMap<VolumeId, ReplicaStatus>,
     unassigned_replicas: Vec<UnassignedReplica>,
+    deleted_replicas: Vec<DeletionOrder>,
     prepared_volumes: BTreeSet<VolumeId>,
     host_connections: BTreeMap<HostId, bool>,
     hosts: BTreeMap<HostId, HostStatus>,
@@ -57,6 +58,7 @@ impl Outbox {
         changes.targets.extend(report.targets.into_iter().map(|status| (status.volume, status)));
         changes.replicas.extend(report.replicas.into_iter().map(|status| (status.volume, status)));
         changes.unassigned_replicas.extend(report.unassigned_replicas);
+        changes.deleted_replicas.extend(report.deleted_replicas);
         changes.prepared_volumes.extend(report.prepared_volumes);
         changes.host_connections.extend(report.host_connections);
         changes.hosts.extend(report.hosts.into_iter().map(|status| (status.host, status)));
@@ -76,6 +78,7 @@ impl Outbox {
             targets: take(&mut changes.targets).into_values().collect(),
             replicas: take(&mut changes.replicas).into_values().collect(),
             unassigned_replicas: take(&mut changes.unassigned_replicas),
+            deleted_replicas: take(&mut changes.deleted_replicas),
             prepared_volumes: take(&mut changes.prepared_volumes).into_iter().collect(),
             host_connections: take(&mut changes.host_connections).into_iter().collect(),
             hosts: take(&mut changes.hosts).into_values().collect(),

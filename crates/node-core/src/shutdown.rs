@@ -6,7 +6,7 @@ use std::time::Duration;
 use voldrain_types::Timestamp;
 use voldrain_types::control::NodeMessage;
 
-use crate::{Output, StreamId};
+use crate::{Exit, Output, StreamId};
 
 pub(crate) enum Shutdown {
     NotRequested,
@@ -54,6 +54,6 @@ impl Shutdown {
 
     fn exit(&mut self, outputs: &mut VecDeque<Output>) {
         *self = Self::Exiting;
-        outputs.push_back(Output::Exit(Ok(())));
+        outputs.push_back(Output::Exit(Exit::Stop));
     }
 }

@@ -9,8 +9,11 @@ use bytesize::ByteSize;
 use ipnet::IpNet;
 use serde::Deserialize;
 use voldrain_storage::StoreConfig;
+use voldrain_transport::{Credentials, Identity, TlsFiles};
 use voldrain_types::control::Endpoint;
 use voldrain_types::{MAX_NAME_BYTES, check_name_characters};
+
+use crate::data_directory::read_node_name;
 
 const DEFAULT_REPLICATION_PORT: u16 = 7422;
 const DEFAULT_NVME_PORT: u16 = 4420;
@@ -30,13 +33,19 @@ pub struct NodeArgs {
     #[serde(skip)]
     pub config_file: Option<PathBuf>,
 
-    /// The node's name in the cluster [default: the host name]
+    /// The node's name in the cluster [default: the one in data_dir, or else the host name]
     #[arg(long)]
     pub name: Option<String>,
 
     /// The directory that holds the node's identity, logs and replicas
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
+
+    /// data_dir is lost at each reboot. An empty one is then accepted without `replace node`, while each
+    /// of the node's volumes serves with min_copies elsewhere [default: false]
+    // Off, because it cannot tell a disk that is lost from one that is not mounted. See journal/disk-identity.md.
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub ephemeral_disk: Option<bool>,
 
     /// The control-stream endpoints of all controllers
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
@@ -130,6 +139,7 @@ pub struct NodeArgs {
 pub(crate) struct NodeConfig {
     pub name: String,
     pub data_directory: PathBuf,
+    pub has_ephemeral_disk: bool,
     pub controllers: Vec<Endpoint>,
     pub failure_domain: String,
     pub capacity_bytes: Option<u64>,
@@ -194,8 +204,10 @@ impl NodeConfig {
             };
         }
         let make_loopback_address = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-        let name = get_setting!(name)
-            .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into_owned());
+        let data_directory = get_setting!(data_dir).context("data_dir is not set: pass --data-dir DIR")?;
+        let tls_directory = get_setting!(tls_dir);
+        let name =
+            get_setting!(name).unwrap_or_else(|| get_default_name(&data_directory, tls_directory.as_deref()));
         let advertised_address = get_setting!(advertise_address);
         let controllers = get_setting!(controllers).unwrap_or_default();
         let max_log_size =
@@ -210,7 +222,8 @@ impl NodeConfig {
                 is_log_direct: !get_setting!(buffered_log).unwrap_or(false),
                 ..StoreConfig::default()
             },
-            data_directory: get_setting!(data_dir).context("data_dir is not set: pass --data-dir DIR")?,
+            data_directory,
+            has_ephemeral_disk: get_setting!(ephemeral_disk).unwrap_or(false),
             controllers: (controllers.iter().map(|text| parse_endpoint(text)).collect::<Result<_>>())
                 .context("invalid controllers")?,
             failure_domain: get_setting!(failure_domain).unwrap_or_else(|| name.clone()),
@@ -230,7 +243,7 @@ impl NodeConfig {
                 advertised_address.as_ref(),
             )?,
             metrics_listen: get_setting!(metrics_listen),
-            tls_directory: get_setting!(tls_dir),
+            tls_directory,
             trusted_networks: get_setting!(trusted_networks).unwrap_or_default(),
             shutdown_timeout: get_setting!(shutdown_timeout).unwrap_or(DEFAULT_SHUTDOWN_TIMEOUT),
             busy_poll: get_setting!(busy_poll).unwrap_or_default(),
@@ -295,6 +308,18 @@ fn parse_endpoint(text: &str) -> Result<Endpoint> {
         Some(Endpoint { address: parse_host(host)?, port: port.parse().ok().filter(|port| *port != 0)? })
     });
     endpoint.with_context(|| format!("{text:?} is not of the form HOST:PORT"))
+}
+
+/// Returns the name in the data directory, so that a changed host name changes nothing. A disk whose name
+/// is not that of this machine's certificate connects under the host name, and the controller reports it.
+fn get_default_name(data_directory: &Path, tls_directory: Option<&Path>) -> String {
+    let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let has_credentials = |name: &String| {
+        let identity = Identity::Node(name.clone());
+        tls_directory
+            .is_none_or(|path| Credentials::load_for(&TlsFiles::in_directory(path), &identity).is_ok())
+    };
+    read_node_name(data_directory, &host_name).filter(has_credentials).unwrap_or(host_name)
 }
 
 /// Returns a host name or an IP address, without the brackets of an IPv6 address.

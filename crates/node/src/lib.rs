@@ -12,7 +12,8 @@ mod secret_keys;
 mod shard;
 mod socket;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use voldrain_node_core::Exit;
 use voldrain_transport::{Credentials, Identity, TlsFiles};
 use voldrain_types::RunId;
 
@@ -20,29 +21,58 @@ pub use config::NodeArgs;
 use config::NodeConfig;
 use data_directory::DataDirectory;
 
+/// How long the end of a run waits for its last writes to the data directory.
+const SAVE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
+
 /// Runs a node until SIGTERM or SIGINT, and then until the controller has retired it.
 pub fn run(arguments: NodeArgs) -> Result<()> {
     let config = NodeConfig::load(arguments)?;
+    loop {
+        match run_once(&config)? {
+            Exit::Stop => return Ok(()),
+            Exit::Failed(reason) => bail!(reason),
+            Exit::Restart | Exit::SetDataAside => {}
+        }
+    }
+}
+
+fn run_once(config: &NodeConfig) -> Result<Exit> {
     let credentials = config.tls_directory.as_deref().map(|directory| {
         Credentials::load_for(&TlsFiles::in_directory(directory), &Identity::Node(config.name.clone()))
     });
     let credentials = credentials.transpose().context("cannot load the credentials in tls_dir")?;
-    let directory = DataDirectory::open(&config.data_directory, &config.name, config.shard_count)
-        .with_context(|| format!("cannot use data directory {}", config.data_directory.display()))?;
+    let endpoint = config.replication.get_advertised_endpoint(config.replication.address.port()).to_string();
+    let directory =
+        DataDirectory::open(&config.data_directory, &config.name, config.shard_count, endpoint)
+            .with_context(|| format!("cannot use data directory {}", config.data_directory.display()))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let listeners = runtime.block_on(async { control::Listeners::bind(&config) })?;
+    let listeners = runtime.block_on(async { control::Listeners::bind(config) })?;
 
     let run = RunId(rand::random());
     let (event_sender, events) = tokio::sync::mpsc::unbounded_channel();
-    let (shards, threads) = shard::start_shards(&config, &directory, run, event_sender)?;
+    let (shards, threads) = shard::start_shards(config, &directory, run, event_sender)?;
     let directory = std::sync::Arc::new(directory);
-    let service =
-        control::serve(config, credentials, directory.clone(), listeners, run, shards.clone(), events);
+    let service = control::serve(
+        config.clone(),
+        credentials,
+        directory.clone(),
+        listeners,
+        run,
+        shards.clone(),
+        events,
+    );
     let tasks = tokio::task::LocalSet::new();
     let result = tasks.block_on(&runtime, service);
     let stop_result = shard::stop_shards(&shards, threads);
     drop(tasks);
-    runtime.shutdown_background();
+    runtime.shutdown_timeout(SAVE_TIMEOUT);
     tracing::info!("node stopped");
-    result.and(stop_result)
+    let exit = result?;
+    stop_result?;
+    if exit == Exit::SetDataAside {
+        directory.set_data_aside(&config.name).context("cannot set the data of another cluster aside")?;
+    } else if let Err(error) = directory.mark_closed() {
+        tracing::warn!(error = format!("{error:#}"), "cannot record the clean stop");
+    }
+    Ok(exit)
 }

@@ -240,7 +240,7 @@ impl MemoryCluster {
                 name: format!("node-{node}"),
                 run: RunId(0),
                 is_online: true,
-                is_disk_lost: false,
+                disks: Default::default(),
                 shard_count: 1,
                 replication_endpoint: Endpoint::default(),
                 nvme_endpoint: endpoint.clone(),

@@ -212,8 +212,7 @@ impl Reconciler {
         while let Some(key) = self.writes.peek() {
             let is_urgent = self.writes.pending[&key] <= Priority::Urgent;
             let limit = if is_urgent { MAX_TRANSACTION_OPERATIONS } else { self.get_batch_size() };
-            let mut keys = self.list_unwritten_hosts(key);
-            keys.push(key);
+            let keys = self.list_atomic_keys(key);
             if transaction.puts.len() + transaction.deletes.len() + keys.len() >= limit
                 || record_bytes > MAX_RECORD_BYTES
             {
@@ -245,13 +244,19 @@ impl Reconciler {
         }
     }
 
-    fn list_unwritten_hosts(&self, key: RecordKey) -> Vec<RecordKey> {
-        let RecordKey::Volume(id) = key else { return Vec::new() };
+    /// Returns `key` and the queued keys that must be in its transaction. A deletion order must neither
+    /// precede the record that stops naming the replica, nor be lost after it.
+    fn list_atomic_keys(&self, key: RecordKey) -> Vec<RecordKey> {
+        let (RecordKey::Volume(id) | RecordKey::Deletion(id)) = key else { return vec![key] };
+        if !self.writes.is_pending(RecordKey::Volume(id)) {
+            return vec![key];
+        }
         let attachments =
             self.volumes.get(&id).into_iter().flat_map(|volume| &volume.get_record().attachments);
         attachments
             .map(|attachment| RecordKey::Host(attachment.host))
-            .filter(|&host| self.writes.is_pending(host))
+            .chain([RecordKey::Volume(id), RecordKey::Deletion(id)])
+            .filter(|&key| self.writes.is_pending(key))
             .collect()
     }
 
@@ -265,6 +270,7 @@ impl Reconciler {
             }
             RecordKey::Node(id) => Record::Node(Box::new(self.nodes.get(&id)?.record.clone())),
             RecordKey::Host(id) => Record::Host(self.hosts.get(&id)?.record.clone()),
+            RecordKey::Deletion(id) => Record::Deletion(self.deletions.build_record(id)?),
             RecordKey::Rollout(id) => Record::Rollout(self.rollouts.get(&id)?.clone()),
             RecordKey::Volume(id) => {
                 let volume = self.volumes.get_mut(&id)?;

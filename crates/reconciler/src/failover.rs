@@ -191,7 +191,7 @@ impl Reconciler {
 
     /// Whether the targets have been told that the disk of `node` is declared lost.
     pub(crate) fn is_disk_lost(&self, node: voldrain_types::NodeId) -> bool {
-        self.publisher.get_peer(node).is_some_and(|peer| peer.is_disk_lost)
+        self.nodes[&node].record.disks.is_lost()
     }
 
     fn is_replica_trusted(&self, volume: &Volume, member: &Member) -> bool {

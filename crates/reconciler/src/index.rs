@@ -204,6 +204,7 @@ impl Reconciler {
 
     fn add_to_indexes(&mut self, record: &VolumeRecord, load_iops: u64) {
         self.adjust_counters(record, load_iops, |counter, amount| *counter += amount);
+        self.cancel_deletions(record);
         for member in &record.members {
             self.get_node_mut(member.node).volumes.insert(record.id);
         }

@@ -19,6 +19,8 @@ mod certificates;
 mod commands;
 mod commit;
 mod config;
+mod deletions;
+mod disks;
 mod failover;
 mod host;
 mod host_access;
@@ -106,6 +108,8 @@ pub struct Reconciler {
     volumes: FxHashMap<VolumeId, Box<volume::Volume>>,
     volume_names: BTreeMap<String, VolumeId>,
     rollouts: BTreeMap<u64, RolloutRecord>,
+    deletions: deletions::Deletions,
+    refusals: disks::Refusals,
 
     work: reconcile::WorkQueues,
     moves: moves::MoveQueues,

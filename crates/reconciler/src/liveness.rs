@@ -90,6 +90,7 @@ impl Reconciler {
             return;
         }
         self.log_pending_attestation();
+        self.run_disk_checks();
         self.check_heartbeats();
         self.check_suspects();
         self.check_failed_links();

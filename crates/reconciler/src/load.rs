@@ -57,6 +57,8 @@ impl Reconciler {
             volumes: Default::default(),
             volume_names: Default::default(),
             rollouts: Default::default(),
+            deletions: Default::default(),
+            refusals: Default::default(),
             work: Default::default(),
             moves: Default::default(),
             rebalances: Default::default(),
@@ -90,6 +92,7 @@ impl Reconciler {
                     core.check_references(&stored.record)?;
                     core.insert_volume(Volume::from_store(stored, core.cluster.revision));
                 }
+                Record::Deletion(record) => core.load_deletion_record(record),
                 Record::Rollout(rollout) => {
                     core.rollouts.insert(rollout.id, rollout);
                 }

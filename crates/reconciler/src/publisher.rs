@@ -3,12 +3,11 @@
 //! The publisher receives records only after their commit, so no node can see any other version.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use uuid::Uuid;
-use voldrain_types::control::{Assignment, ControllerMessage, HostEntry, Peer, Update};
+use voldrain_types::control::{Assignment, ControllerMessage, DeletionOrder, HostEntry, Peer, Update};
 use voldrain_types::{HostId, Member, NodeId, ReplicaId, StoreRevision, VolumeId, VolumeRecord};
 
 use crate::{HostRecord, NodeRecord, Output, Record, RecordKey, StreamId};
@@ -17,6 +16,7 @@ use crate::{HostRecord, NodeRecord, Output, Record, RecordKey, StreamId};
 struct Selection {
     volumes: BTreeSet<VolumeId>,
     hosts: BTreeSet<HostId>,
+    deletions: BTreeSet<DeletionOrder>,
 }
 
 #[derive(Default)]
@@ -62,10 +62,10 @@ pub(crate) struct Publisher {
     cluster: Uuid,
     has_standing_paths: bool,
     revision: StoreRevision,
-    preserved_replicas: Option<RangeInclusive<ReplicaId>>,
     peers: BTreeMap<NodeId, Peer>,
     hosts: FxHashMap<HostId, PublishedHost>,
     volumes: FxHashMap<VolumeId, Arc<VolumeRecord>>,
+    deletions: FxHashMap<VolumeId, BTreeMap<ReplicaId, NodeId>>,
     /// What each node's snapshot contains.
     contents: FxHashMap<NodeId, Selection>,
     /// The destination that prepares each volume. Needs no commit, because it grants nothing.
@@ -116,11 +116,7 @@ impl Publisher {
 
     pub fn apply_put(&mut self, record: &Record) {
         match record {
-            Record::Cluster(cluster) => {
-                self.revision = cluster.revision;
-                self.preserved_replicas =
-                    cluster.recovery.as_ref().map(|recovery| recovery.preserved_replicas.clone());
-            }
+            Record::Cluster(cluster) => self.revision = cluster.revision,
             Record::Node(node) => self.replace_peer(node),
             Record::Host(host) => {
                 let published = self.hosts.entry(host.id).or_default();
@@ -131,6 +127,7 @@ impl Publisher {
                 }
             }
             Record::Volume(stored) => self.replace_volume(stored.record.id, Some(&stored.record)),
+            Record::Deletion(record) => self.replace_deletions(record.volume, Some(&record.replicas)),
             Record::Rollout(_) => {}
         }
     }
@@ -147,7 +144,27 @@ impl Publisher {
                 self.hosts.remove(&id);
                 self.changed_hosts.remove(&id);
             }
+            RecordKey::Deletion(id) => self.replace_deletions(id, None),
             RecordKey::Cluster | RecordKey::Rollout(_) => {}
+        }
+    }
+
+    fn replace_deletions(&mut self, volume: VolumeId, replicas: Option<&BTreeMap<ReplicaId, NodeId>>) {
+        let previous = match replicas {
+            Some(replicas) => self.deletions.insert(volume, replicas.clone()),
+            None => self.deletions.remove(&volume),
+        };
+        for (&replica, node) in previous.iter().flatten() {
+            if let Some(contents) = self.contents.get_mut(node) {
+                contents.deletions.remove(&DeletionOrder { volume, replica });
+            }
+        }
+        for (&replica, &node) in replicas.into_iter().flatten() {
+            let order = DeletionOrder { volume, replica };
+            self.contents.entry(node).or_default().deletions.insert(order);
+            if previous.as_ref().is_none_or(|previous| !previous.contains_key(&replica)) {
+                self.changes.entry(node).or_default().deletions.insert(order);
+            }
         }
     }
 
@@ -159,7 +176,7 @@ impl Publisher {
             name: node.name.clone(),
             run: node.run,
             is_online,
-            is_disk_lost: false,
+            disks: node.disks.clone(),
             shard_count: node.shard_count,
             replication_endpoint: node.replication_endpoint.clone(),
             nvme_endpoint: node.nvme_endpoint.clone(),
@@ -241,8 +258,7 @@ impl Publisher {
     pub fn subscribe(&mut self, node: NodeId, stream: StreamId) -> Output {
         self.subscribers.insert(node, stream);
         self.contents.entry(node).or_default();
-        let mut update = self.build_update(node, &self.contents[&node], self.peers.keys());
-        update.preserved_replicas = self.preserved_replicas.clone();
+        let update = self.build_update(node, &self.contents[&node], self.peers.keys());
         Output::Send { stream, message: ControllerMessage::Snapshot { cluster: self.cluster, node, update } }
     }
 
@@ -279,7 +295,8 @@ impl Publisher {
         selection: &Selection,
         peers: impl Iterator<Item = &'a NodeId>,
     ) -> Update {
-        let mut update = Update { revision: self.revision, ..Update::default() };
+        let deletions = Vec::from_iter(selection.deletions.iter().copied());
+        let mut update = Update { revision: self.revision, deletions, ..Update::default() };
         for id in peers {
             match self.peers.get(id) {
                 Some(peer) => update.peers.push(peer.clone()),

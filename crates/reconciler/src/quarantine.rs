@@ -55,7 +55,7 @@ impl Reconciler {
     }
 
     pub(crate) fn handle_unassigned_replica(&mut self, node: NodeId, report: UnassignedReplica) {
-        let UnassignedReplica { volume: id, replica, delta_start } = report;
+        let UnassignedReplica { volume: id, replica, delta_start, .. } = report;
         let Some(candidates) = self.rollback.quarantined_volumes.get_mut(&id) else { return };
         let (role, kind) = match delta_start {
             None => (Role::InSync, MemberKind::Full),

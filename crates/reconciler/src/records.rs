@@ -11,7 +11,7 @@ use uuid::Uuid;
 use voldrain_schema::{DecodeError, Schema};
 use voldrain_types::control::{AcceptedSecrets, Endpoint, Hello};
 use voldrain_types::{
-    HostId, MembershipVersion, NodeId, ReplicaId, RunId, StoreRevision, VolumeId, VolumeRecord,
+    HostId, MembershipVersion, NodeDisks, NodeId, ReplicaId, RunId, StoreRevision, VolumeId, VolumeRecord,
 };
 
 pub use crate::retirement::DrainLabel;
@@ -81,10 +81,14 @@ pub struct NodeRecord {
     /// `run` received SIGTERM.
     pub is_shutdown_requested: bool,
     pub is_evacuating: bool,
+    pub disks: NodeDisks,
+    /// Its disks were replaced, and not all its replicas have been made identical to the others since.
+    pub has_unverified_disk: bool,
 }
 
 impl NodeRecord {
     pub(crate) fn apply_hello(&mut self, hello: Hello) {
+        self.disks.admit(&hello.disks);
         self.name = hello.name;
         self.run = hello.run;
         self.failure_domain = hello.failure_domain;
@@ -129,6 +133,13 @@ impl StoredVolume {
     }
 }
 
+/// The replicas of one volume that their nodes must delete. It outlives the volume's record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DeletionRecord {
+    pub volume: VolumeId,
+    pub replicas: BTreeMap<ReplicaId, NodeId>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
     Cluster(ClusterRecord),
@@ -136,6 +147,7 @@ pub enum Record {
     Host(HostRecord),
     Volume(StoredVolume),
     Rollout(RolloutRecord),
+    Deletion(DeletionRecord),
 }
 
 /// Its `Display` form is the key in the store.
@@ -146,6 +158,7 @@ pub enum RecordKey {
     Host(HostId),
     Volume(VolumeId),
     Rollout(u64),
+    Deletion(VolumeId),
 }
 
 impl fmt::Display for RecordKey {
@@ -155,6 +168,7 @@ impl fmt::Display for RecordKey {
             Self::Node(id) => write!(formatter, "node/{id:010}"),
             Self::Host(id) => write!(formatter, "host/{id:010}"),
             Self::Volume(id) => write!(formatter, "volume/{id:020}"),
+            Self::Deletion(id) => write!(formatter, "deletion/{id:020}"),
             Self::Rollout(id) => write!(formatter, "rollout/{id:010}"),
         }
     }
@@ -167,6 +181,7 @@ impl Record {
             Self::Node(node) => RecordKey::Node(node.id),
             Self::Host(host) => RecordKey::Host(host.id),
             Self::Volume(volume) => RecordKey::Volume(volume.record.id),
+            Self::Deletion(deletion) => RecordKey::Deletion(deletion.volume),
             Self::Rollout(rollout) => RecordKey::Rollout(rollout.id),
         }
     }

@@ -35,6 +35,7 @@ impl Reconciler {
                 self.certificates.record_report(&self.nodes[&node].record.name, status);
                 self.change_count += 1;
             }
+            NodeMessage::GenerationAdvanced { disks } => self.handle_advanced_generation(node, &disks),
             NodeMessage::ShutdownRequested => {
                 // A repeated request follows a lost stream, which may have lost the permission too.
                 self.get_node_mut(node).is_shutdown_permitted = false;
@@ -87,10 +88,11 @@ impl Reconciler {
         if hello.failure_domain.len() > limits::MAX_NAME_BYTES {
             return Err(format!("failure_domain is longer than {} bytes", limits::MAX_NAME_BYTES));
         }
-        let known_id = self.node_names.get(&hello.name).copied();
+        let known_id = self.identify_node(stream, &hello)?;
         self.check_node_history(known_id, &hello)?;
+        self.check_disks(stream, known_id, &hello)?;
         // A new node's record would overtake the deletion, and the store might then hold a name twice.
-        if known_id.is_none() && !self.list_pending_node_deletions().is_empty() {
+        if !self.node_names.contains_key(&hello.name) && !self.list_pending_node_deletions().is_empty() {
             return Err("the removal of a node is not committed yet; the node must connect again".into());
         }
         let id = known_id.unwrap_or_else(|| {
@@ -102,11 +104,15 @@ impl Reconciler {
         let node = &self.nodes[&id];
         let is_new_run = known_id.is_none() || node.record.run != hello.run;
         if is_new_run && node.liveness == Liveness::Online {
+            // If the connected process still runs, this one has a copy of its disks.
+            self.send_message(id, ControllerMessage::AdvanceGeneration);
             return Err(format!("another process is connected with the node name {}", hello.name));
         }
         if let Some(previous_stream) = node.connection.get_stream() {
             self.close_stream(previous_stream);
         }
+        self.forget_refusal(&hello);
+        self.rename_node(id, &hello.name);
         if is_new_run {
             self.forget_run(id);
             let message = format!("run {:016x} of version {} connected", hello.run.0, hello.software_version);
@@ -124,7 +130,7 @@ impl Reconciler {
     }
 
     /// Discards what was observed about a node's previous process.
-    fn forget_run(&mut self, id: NodeId) {
+    pub(crate) fn forget_run(&mut self, id: NodeId) {
         self.forget_host_connections(id);
         let node = self.nodes.get_mut(&id).expect("the node is registered");
         node.statistics = NodeStatistics::default();
@@ -199,6 +205,7 @@ impl Reconciler {
         if is_first_report {
             self.forget_host_connections(id);
         }
+        self.record_replica_files(id, &report, is_first_report);
         for &(host, is_connected) in &report.host_connections {
             self.set_host_connection(id, host, is_connected);
         }
@@ -213,7 +220,7 @@ impl Reconciler {
         for status in report.replicas {
             self.handle_replica_status(id, status);
         }
-        for replica in report.unassigned_replicas {
+        for replica in report.unassigned_replicas.into_iter().filter(|replica| replica.has_data) {
             self.handle_unassigned_replica(id, replica);
         }
         for status in report.targets {

@@ -105,7 +105,7 @@ impl Links {
         let state = PeerState {
             run: peer.run,
             is_online: peer.is_online,
-            is_disk_lost: peer.is_disk_lost,
+            is_disk_lost: peer.disks.is_lost(),
             shard_count: peer.shard_count,
         };
         let previous = self.peers.insert(peer.id, state);

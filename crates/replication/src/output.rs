@@ -1,6 +1,6 @@
 //! What the engine asks of the daemon that drives it.
 
-use voldrain_types::control::UnassignedReplica;
+use voldrain_types::control::{DeletionOrder, UnassignedReplica};
 use voldrain_types::{HostResponse, NodeId, PathState, ReplicaStatus, TargetStatus, VerifyReport, VolumeId};
 
 use crate::{Reply, Request};
@@ -51,8 +51,9 @@ pub enum Output {
     },
     TargetStatus(TargetStatus),
     ReplicaStatus(ReplicaStatus),
-    /// Produced by `handle_snapshot`.
     UnassignedReplica(UnassignedReplica),
+    /// The order is carried out, and that survives a power loss.
+    ReplicaDeleted(DeletionOrder),
     /// A switchover to this node held I/O for at most `hold_time`.
     SwitchoverFinished {
         volume: VolumeId,

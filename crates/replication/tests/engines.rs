@@ -69,7 +69,7 @@ impl Cluster {
             name: String::new(),
             run: RunId(1),
             is_online: true,
-            is_disk_lost: false,
+            disks: Default::default(),
             shard_count: 1,
             replication_endpoint: Default::default(),
             nvme_endpoint: Default::default(),
@@ -405,7 +405,7 @@ fn target_reads_a_write_that_was_committed_while_its_own_session_was_closed() {
 }
 
 #[test]
-fn unassigned_replica_is_offered_after_a_store_rollback_unless_its_file_is_gone() {
+fn unassigned_replica_is_kept_and_reported() {
     for has_file in [true, false] {
         let (disk, replica) = (Arc::new(MemoryFileSystem::new(1)), ReplicaId(1));
         let mut store = DiskStore::open(disk.clone(), StoreConfig::default()).unwrap();
@@ -426,11 +426,13 @@ fn unassigned_replica_is_offered_after_a_store_rollback_unless_its_file_is_gone(
 
         let store = DiskStore::open(disk, StoreConfig::default()).unwrap();
         let mut engine = Engine::new(EngineConfig::new(RunId(1), 0, 1), store);
-        let snapshot = Update { preserved_replicas: Some(replica..=replica), ..Default::default() };
+        let snapshot = Update::default();
         engine.handle_snapshot(Timestamp::ZERO, NodeId(0), &snapshot);
         let mut outputs = std::iter::from_fn(|| engine.poll_output());
-        assert_eq!(outputs.any(|output| matches!(output, Output::UnassignedReplica(_))), has_file);
-        assert_eq!(engine.get_store().get_state(replica).is_some(), has_file);
+        assert!(outputs.any(
+            |output| matches!(output, Output::UnassignedReplica(report) if report.has_data == has_file)
+        ));
+        assert!(engine.get_store().get_state(replica).is_some());
     }
 }
 

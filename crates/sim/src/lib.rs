@@ -4,6 +4,7 @@
 //! reconciler on simulated clocks, disks and TCP. A seed fixes everything, so it replays a failure.
 
 mod controller;
+mod disks;
 mod faults;
 mod healing;
 mod host;

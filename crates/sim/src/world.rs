@@ -53,7 +53,8 @@ pub struct World {
     /// The disks of the nodes that are not running.
     pub(crate) offline_disks: BTreeMap<usize, NodeDisk>,
     /// A copy of a node's disk from an earlier time.
-    disk_copies: BTreeMap<usize, NodeDisk>,
+    pub(crate) disk_copies: BTreeMap<usize, NodeDisk>,
+    pub(crate) next_disk_check: Timestamp,
     schedules: BTreeMap<Machine, Schedule>,
     pub(crate) command_count: u64,
     /// For each node, the last command that set (`true`) or removed its label.
@@ -84,6 +85,7 @@ impl World {
             hosts: BTreeMap::new(),
             offline_disks: BTreeMap::new(),
             disk_copies: BTreeMap::new(),
+            next_disk_check: Timestamp::ZERO,
             schedules: BTreeMap::new(),
             command_count: 0,
             label_commands: BTreeMap::new(),
@@ -93,7 +95,8 @@ impl World {
         };
         (0..settings.controller_count).for_each(|index| world.start_controller(index));
         for index in 0..settings.node_count {
-            world.erase_disk(index);
+            let disk = world.create_disk(index);
+            world.offline_disks.insert(index, disk);
             world.start_node(index);
         }
         for index in 0..settings.host_count {
@@ -148,6 +151,7 @@ impl World {
             }
             self.observe_forced_detaches();
             self.observe_retirements();
+            self.accept_approved_disks();
             if let Some(violation) = self.environment.monitor.get_violation() {
                 return Err(self.build_failure(true, violation));
             } else if step_count > MAX_STEPS_PER_INSTANT {
@@ -198,6 +202,12 @@ impl World {
             process.handle_packet(&mut self.environment, socket, packet);
         }
         schedule.deadline = process.run(&mut self.environment);
+        if let Machine::Node(index) = machine
+            && self.nodes[&index].should_restart
+        {
+            self.kill_node(index);
+            self.start_node(index);
+        }
     }
 
     pub fn start_controller(&mut self, index: usize) {
@@ -251,26 +261,6 @@ impl World {
             self.offline_disks.insert(index, node.crash(&mut self.environment, has_power));
             self.schedules.remove(&Machine::Node(index));
         }
-    }
-
-    /// Gives a node that is not running an empty disk.
-    pub fn erase_disk(&mut self, index: usize) {
-        assert!(!self.nodes.contains_key(&index), "node {index} is running");
-        self.offline_disks.insert(index, NodeDisk::new(self.environment.random.random()));
-    }
-
-    /// Remembers the disk of a node as it would be after a power loss now.
-    pub fn copy_disk(&mut self, index: usize) {
-        let disk = self.nodes.get(&index).map_or_else(|| &self.offline_disks[&index], |node| &node.disk);
-        let copy = NodeDisk { file_system: disk.file_system.clone_disk(), ..disk.clone() };
-        copy.file_system.lose_power();
-        self.disk_copies.insert(index, copy);
-    }
-
-    /// Gives a node that is not running the disk that `copy_disk` remembered, if any.
-    pub fn roll_back_disk(&mut self, index: usize) {
-        assert!(!self.nodes.contains_key(&index), "node {index} is running");
-        self.offline_disks.extend(self.disk_copies.remove_entry(&index));
     }
 
     pub fn set_paused(&mut self, machine: Machine, is_paused: bool) {

@@ -80,7 +80,8 @@ pub trait ReplicaStore {
     fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId);
 
     /// Deletes a replica and frees its space. Its outstanding reads and scans may never finish.
-    fn delete_replica(&mut self, replica: ReplicaId);
+    /// Returns the index at which that is durable, or `None` if nothing was logged.
+    fn delete_replica(&mut self, replica: ReplicaId) -> Option<LogIndex>;
 
     /// Applies and logs `record`. `Durable` follows without another call, except that
     /// `Record::Commit` alone causes a delayed write to the log but no sync.

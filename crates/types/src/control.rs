@@ -8,7 +8,6 @@ mod credentials;
 mod schema;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,8 +16,8 @@ use uuid::Uuid;
 
 pub use self::credentials::{Authority, CredentialStatus};
 use crate::{
-    Attachment, HostId, HostStatus, Member, NodeId, Position, ReplicaId, ReplicaStatus, RunId, StoreRevision,
-    TargetStatus, VerifyReport, VolumeId, VolumeRecord,
+    Attachment, DiskClaim, HostId, HostStatus, Member, NodeDisks, NodeId, Position, ReplicaId, ReplicaStatus,
+    RunId, StoreRevision, TargetStatus, VerifyReport, VolumeId, VolumeRecord,
 };
 
 /// The interval between a node's heartbeats.
@@ -59,10 +58,13 @@ pub struct Hello {
     pub inventory: Option<Box<Inventory>>,
     /// The keys on the node's disk, the preferred one first.
     pub secret_keys: Vec<SecretKey>,
+    pub disks: Vec<DiskClaim>,
+    /// Its disks are lost at each reboot, so empty ones may replace them without an operator.
+    pub has_ephemeral_disks: bool,
 }
 
 /// The records that a node last received. They repair a store that was restored from a backup.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inventory {
     pub node: NodeId,
     /// The revision of the last update that it includes.
@@ -118,13 +120,22 @@ impl Inventory {
     }
 }
 
-/// A non-empty replica in `Update::preserved_replicas` that the snapshot did not assign.
+/// Names a replica that its node must delete. Nothing else makes a node delete one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DeletionOrder {
+    pub volume: VolumeId,
+    pub replica: ReplicaId,
+}
+
+/// A replica that the node keeps although it is not assigned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UnassignedReplica {
     pub volume: VolumeId,
     pub replica: ReplicaId,
     /// `None` for a full replica.
     pub delta_start: Option<Position>,
+    /// It has logged an entry, and its file exists.
+    pub has_data: bool,
 }
 
 /// Changes in a node's observed state. The first report on a stream is complete.
@@ -132,7 +143,7 @@ pub struct UnassignedReplica {
 pub struct Report {
     pub targets: Vec<TargetStatus>,
     pub replicas: Vec<ReplicaStatus>,
-    /// Only in the first report on a stream.
+    /// All of them in the first report on a stream, and later those that an update has unassigned.
     pub unassigned_replicas: Vec<UnassignedReplica>,
     /// Volumes whose requested preparation is complete: the links are up, and every attached host
     /// that is connected here has read the non-optimized state.
@@ -143,6 +154,8 @@ pub struct Report {
     pub hosts: Vec<HostStatus>,
     /// Every update up to this revision is in effect in replication and in the NVMe target.
     pub applied_revision: StoreRevision,
+    /// The orders whose replicas are durably gone.
+    pub deleted_replicas: Vec<DeletionOrder>,
 }
 
 /// Counters since the process started, and current load.
@@ -171,20 +184,23 @@ pub enum NodeMessage {
         request_id: u64,
         result: Result<VerifyReport, String>,
     },
+    /// Answers `AdvanceGeneration` with new tokens, which are durable.
+    GenerationAdvanced {
+        disks: Vec<DiskClaim>,
+    },
 }
 
 /// How to reach a node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
     pub id: NodeId,
     pub name: String,
     pub run: RunId,
     pub is_online: bool,
-    /// An operator has declared its disk lost, and it has no other yet. Its replicas count as empty.
-    pub is_disk_lost: bool,
     pub shard_count: u16,
     pub replication_endpoint: Endpoint,
     pub nvme_endpoint: Endpoint,
+    pub disks: NodeDisks,
 }
 
 /// A DH-HMAC-CHAP secret in its `DHHC-1:` text form. `Debug` does not print it.
@@ -250,19 +266,18 @@ pub struct Update {
     /// Hosts that have a path to the receiving node.
     pub hosts: Vec<HostEntry>,
     pub assignments: Vec<Assignment>,
-    /// Volumes of which the node is no longer a member. Their replicas are deleted.
+    /// Volumes of which the node is no longer a member. Their replicas stay without a deletion order.
     pub removed_volumes: Vec<VolumeId>,
     pub removed_hosts: Vec<HostId>,
-    /// In a snapshot: replicas that keep their files although they are not assigned. They were created
-    /// after the backup from which the store was restored, and may hold the only copy of their data.
-    pub preserved_replicas: Option<RangeInclusive<ReplicaId>>,
     /// The cluster's keys, unless the node has received them on this stream. The node keeps them on its disk.
     pub secret_keys: Vec<SecretKey>,
+    /// Repeated in every snapshot until the node has confirmed them.
+    pub deletions: Vec<DeletionOrder>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ControllerMessage {
-    /// The node's complete state. Replicas that it does not assign are deleted.
+    /// The node's complete state. Replicas that it does not assign are kept and reported.
     Snapshot {
         cluster: Uuid,
         node: NodeId,
@@ -287,4 +302,11 @@ pub enum ControllerMessage {
         request_id: u64,
         volume: VolumeId,
     },
+    /// A copy of the node's disks has tried to connect. New tokens keep it out for good.
+    AdvanceGeneration,
+    /// Precedes a refusal: other disks have replaced the node's, so it must stop serving from them.
+    DiskSuperseded,
+    /// Precedes a refusal: an operator has accepted this disk of another cluster, whose data must be
+    /// moved out of the way first.
+    SetDataAside,
 }

@@ -49,6 +49,10 @@ define_integer_newtypes! {
     HostId(u32);
     /// Identifies one run of a node process. Chosen at random when the process starts.
     RunId(u64);
+    /// Increases whenever a node's disks are admitted with a new token, so at least with every start.
+    DiskGeneration(u64);
+    /// Tells copies of one disk apart. Chosen at random, and saved on the disk before the store has it.
+    GenerationToken(u64);
     /// The tenure of one target. The first epoch of a volume is 1.
     Epoch(u64);
     /// Increases with every change of a volume's members or their roles, across epochs.

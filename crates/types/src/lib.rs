@@ -1,12 +1,14 @@
 //! Identifiers, records and messages that more than one voldrain crate uses. No I/O and no policy.
 
 pub mod control;
+mod disk;
 mod host_io;
 mod ids;
 mod name;
 mod status;
 mod volume;
 
+pub use disk::*;
 pub use host_io::*;
 pub use ids::*;
 pub use name::*;

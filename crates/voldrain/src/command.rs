@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::output::{OutputFormat, write_stdout};
 use crate::{
     certificate, cluster, delete, describe, drain, get, host, host_secret, node_maintenance, recover,
-    rollout, volume,
+    replace, rollout, volume,
 };
 
 const OVERVIEW: &str = "\
@@ -90,7 +90,7 @@ enum NodeCommand {
 enum ClientCommand {
     /// Summarize the cluster's health
     Status,
-    /// List nodes, volumes, drains, events, hosts or controllers
+    /// List nodes, volumes, drains, events, hosts, orphans or controllers
     #[command(subcommand)]
     Get(get::GetCommand),
     /// Show one node or volume with its recent events
@@ -98,9 +98,12 @@ enum ClientCommand {
     Describe(describe::DescribeCommand),
     #[command(flatten)]
     Volume(volume::VolumeCommand),
-    /// Delete a volume or a host, or remove a node
+    /// Delete a volume, a host or an orphan replica, or remove a node
     #[command(subcommand)]
     Delete(delete::DeleteCommand),
+    /// Accept another disk under a known node name, or declare a disk lost
+    #[command(subcommand)]
+    Replace(replace::ReplaceCommand),
     /// Override a safety check after a disaster. Can lose data
     #[command(subcommand)]
     Recover(recover::RecoverCommand),
@@ -175,6 +178,7 @@ impl ClientCommand {
             Self::Describe(command) => command.run(context).await,
             Self::Volume(command) => command.run(context).await,
             Self::Delete(command) => command.run(context).await,
+            Self::Replace(command) => command.run(context).await,
             Self::Recover(command) => command.run(context).await,
             Self::Drain(command) => command.run(context).await,
             Self::Rollout(command) => command.run(context).await,

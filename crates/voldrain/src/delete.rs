@@ -1,8 +1,11 @@
-//! `delete`: volumes, hosts and nodes.
+//! `delete`: volumes, hosts, orphans and nodes.
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
-use voldrain_api::{Client, DeleteHostQuery, DeleteVolumeQuery, ErrorKind, Host, HostQuery, RemoveNodeQuery};
+use voldrain_api::{
+    Client, DeleteHostQuery, DeleteOrphanQuery, DeleteVolumeQuery, ErrorKind, Host, HostQuery,
+    RemoveNodeQuery,
+};
 
 use crate::context::Context;
 
@@ -30,6 +33,15 @@ pub enum DeleteCommand {
         #[arg(long, conflicts_with_all = ["nqn", "force"])]
         unused: bool,
     },
+    /// Delete a replica that no volume record names, and free its space
+    #[command(after_help = "Example:\n  voldrain get orphans\n  voldrain delete orphan node-3:17")]
+    Orphan {
+        #[arg(value_name = "NODE:REPLICA_ID")]
+        name: String,
+        /// Also delete an orphan whose volume exists and is not healthy
+        #[arg(long)]
+        force: bool,
+    },
     /// Forget a node that has been evacuated and stopped
     #[command(
         after_help = "Example:\n  voldrain evacuate node-3\n  ssh node-3 systemctl disable --now voldrain-node\n  voldrain delete node node-3"
@@ -53,6 +65,9 @@ impl DeleteCommand {
                 ("host", client.delete_host(&nqn, &DeleteHostQuery { force }).await?, nqn)
             }
             Self::Host { nqn: None, .. } => return delete_unused_hosts(context, &client).await,
+            Self::Orphan { name, force } => {
+                ("orphan", client.delete_orphan(&name, &DeleteOrphanQuery { force }).await?, name)
+            }
             Self::Node { name, force } => {
                 ("node", client.remove_node(&name, &RemoveNodeQuery { force }).await?, name)
             }

@@ -35,6 +35,10 @@ async fn describe_node(context: &Context, name: String) -> Result<()> {
     let query = EventQuery { node: Some(name), last: Some(RECENT_EVENT_COUNT), ..EventQuery::default() };
     let events = client.list_events(&query).await?;
     context.output.print(&json!({ "node": node, "drain": drain, "events": events }), || {
+        let disks = Vec::from_iter(
+            node.disks.iter().map(|disk| format!("{} (generation {})", disk.id, disk.generation)),
+        );
+        let refusals = Vec::from_iter(node.refused_disks.into_iter().map(|refused| refused.message));
         let allocation =
             format!("{} of {}", format_size(node.allocated_bytes), format_size(node.capacity_bytes));
         format_fields([
@@ -49,6 +53,9 @@ async fn describe_node(context: &Context, name: String) -> Result<()> {
             ("Targets", format!("{} ({} IOPS)", node.target_count, node.load_iops)),
             ("Replicas", format!("{} ({} out of sync)", node.replica_count, node.out_of_sync_replica_count)),
             ("Allocated", allocation),
+            ("Disks", format_list(&disks)),
+            ("Kept out", format_list(&refusals)),
+            ("Orphans", node.orphan_count.to_string()),
             ("Catch-up received", format_size(node.catch_up_bytes)),
             ("Replication endpoint", node.replication_endpoint),
             ("NVMe endpoint", node.nvme_endpoint),

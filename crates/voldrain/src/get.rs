@@ -7,7 +7,8 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
 use voldrain_api::{
-    Client, ClientError, Event, EventQuery, HostQuery, NodeQuery, NodeState, VolumeHealth, VolumeQuery,
+    Client, ClientError, Event, EventQuery, HostQuery, NodeQuery, NodeState, Orphan, OrphanQuery,
+    VolumeHealth, VolumeQuery,
 };
 
 use crate::context::Context;
@@ -97,6 +98,9 @@ pub enum GetCommand {
     /// Hosts by NQN, with their paths
     #[command(alias = "host")]
     Hosts(ListOptions),
+    /// Replicas that no volume record names, which nodes keep. Each NAME is an orphan or a node
+    #[command(alias = "orphan")]
+    Orphans(ListOptions),
     /// Each endpoint of the client configuration, and which one leads
     #[command(alias = "controller")]
     Controllers,
@@ -117,6 +121,14 @@ define_table!(ControllerRow, |controller| {
     "LEADER" => format_boolean(controller.is_leader),
     "VERSION" => format_list(&controller.software_version),
     "MESSAGE" => format_list(&controller.message),
+});
+
+define_table!(Orphan, |orphan| {
+    "NAME" => orphan.name,
+    "VOLUME-ID" => orphan.volume_id,
+    "VOLUME" => format_list(&orphan.volume),
+    "DELTA" => format_boolean(orphan.is_delta),
+    "DATA" => format_boolean(orphan.has_data),
 });
 
 impl GetCommand {
@@ -169,6 +181,21 @@ impl GetCommand {
                     Ok(hosts)
                 };
                 options.print_listing(output, list_rows).await
+            }
+            Self::Orphans(options) => {
+                let is_selected = |orphan: &Orphan| {
+                    options.names.is_empty()
+                        || options.names.iter().any(|name| [&orphan.name, &orphan.node].contains(&name))
+                };
+                let list_rows = async || {
+                    Ok(client
+                        .list_orphans(&OrphanQuery::default())
+                        .await?
+                        .into_iter()
+                        .filter(is_selected)
+                        .collect())
+                };
+                options.print_listing::<Orphan>(output, list_rows).await
             }
             Self::Controllers => output.print_rows(&list_controllers(&client).await),
         }

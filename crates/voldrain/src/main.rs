@@ -18,6 +18,7 @@ mod moves;
 mod node_maintenance;
 mod output;
 mod recover;
+mod replace;
 mod rollout;
 mod rollout_claim;
 mod rollout_runner;

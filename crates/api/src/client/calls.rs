@@ -204,6 +204,24 @@ impl Client {
         self.call_route(Method::DELETE, &["nodes", name], |request| request.query(query)).await
     }
 
+    pub async fn replace_node(&self, name: &str, request: &ReplaceNodeRequest) -> Result<NodeReplacement> {
+        self.post_json(&["nodes", name, "replace"], request).await
+    }
+
+    pub async fn list_orphans(&self, query: &OrphanQuery) -> Result<Vec<Orphan>> {
+        let limit = query.limit.or(Some(limits::MAX_PAGE_SIZE));
+        self.list_all_pages("orphans", |after| OrphanQuery {
+            after: after.or(query.after.clone()),
+            limit,
+            ..query.clone()
+        })
+        .await
+    }
+
+    pub async fn delete_orphan(&self, name: &str, query: &DeleteOrphanQuery) -> Result<Deletion> {
+        self.call_route(Method::DELETE, &["orphans", name], |request| request.query(query)).await
+    }
+
     pub async fn recover_store(&self, request: &RecoverStoreRequest) -> Result<ClusterSummary> {
         self.post_json(&["recover-store"], request).await
     }

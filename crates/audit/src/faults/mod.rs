@@ -18,6 +18,7 @@ pub use self::corruption::replace_damaged_disk;
 use self::corruption::{corrupt_replicas, damage_files, revert_blocks};
 use self::partition::*;
 use self::process::*;
+pub use self::storage::accept_swapped_disks;
 use self::storage::*;
 use crate::api::get_text;
 use crate::cluster::Layout;

@@ -1,18 +1,22 @@
 //! Disks that are old, empty, full, slow or failing, and power loss.
 
+use std::convert::Infallible;
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rustix::process::Signal;
+use serde_json::json;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use tokio::time::sleep;
 
 use super::process::restart_unlocked_daemons;
+use crate::api::get_items;
 use crate::daemon::{Daemon, kill_daemons};
 use crate::report;
+use crate::scenario::Fixture;
 
 pub const SYNC_CALLS: &str = "fsync,fdatasync";
 pub const WRITE_AND_SYNC_CALLS: &str = "pwrite64,pwritev,pwritev2,fsync,fdatasync";
@@ -46,6 +50,33 @@ pub async fn erase_disk(node: &Daemon, downtime: Duration) -> Result<()> {
     node.disk.erase_data().await?;
     sleep(downtime).await;
     node.start()
+}
+
+/// Runs `replace node` whenever a disk that the check has swapped is kept out. No other refusal gets a
+/// remedy, so it ends as a cluster that does not recover.
+pub async fn accept_swapped_disks(fixture: &Fixture) -> Infallible {
+    loop {
+        sleep(Duration::from_millis(100)).await;
+        for node in
+            fixture.cluster.nodes.iter().filter(|node| node.disk.is_swapped.get() && node.is_running())
+        {
+            let started_at = node.started_at.get();
+            let path = format!("/v1/nodes/{}", node.name);
+            if node.fetch_metric("voldrain_node_controller_connected").await.is_ok_and(|value| value > 0.0) {
+                node.disk.is_swapped.set(!node.is_running() || node.started_at.get() != started_at);
+            } else if fixture
+                .api
+                .get(&path)
+                .await
+                .is_ok_and(|view| !get_items(&view["refused_disks"]).is_empty())
+            {
+                // Faults hide other replicas from the controller, and the history shows any loss.
+                let result =
+                    fixture.api.post(&format!("{path}/replace"), json!({"accept_data_loss": true})).await;
+                report::add_count("replaced_disks", u64::from(result.is_ok()));
+            }
+        }
+    }
 }
 
 /// Ends with the documented remedy: free some space and restart the node.

@@ -2,6 +2,7 @@
 
 mod access;
 mod cluster;
+mod disks;
 mod extract;
 mod metrics;
 mod nodes;
@@ -62,6 +63,7 @@ fn build_api() -> (Router<ServerState>, utoipa::openapi::OpenApi) {
     let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .merge(cluster::build_router())
         .merge(nodes::build_router())
+        .merge(disks::build_router())
         .merge(volumes::build_router())
         .merge(metrics::build_router())
         .split_for_parts();

@@ -197,7 +197,7 @@ mod tests {
             name: "b".into(),
             run: RunId(1),
             is_online: true,
-            is_disk_lost: false,
+            disks: Default::default(),
             shard_count: 1,
             replication_endpoint: Default::default(),
             nvme_endpoint: Default::default(),

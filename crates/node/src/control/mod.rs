@@ -16,13 +16,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use rustc_hash::FxHashMap;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{spawn_blocking, spawn_local};
 use uuid::Uuid;
-use voldrain_node_core::{Config, NodeCore, Output, Save, ShardCommand};
+use voldrain_node_core::{Config, Exit, NodeCore, Output, Save, ShardCommand};
 use voldrain_transport::Credentials;
 use voldrain_types::control::{HEARTBEAT_INTERVAL, Peer, Update};
 use voldrain_types::{HostId, NodeId, RunId, Timestamp};
@@ -88,7 +88,7 @@ pub(crate) async fn serve(
     run: RunId,
     shards: ShardSet,
     events: mpsc::UnboundedReceiver<ShardEvent>,
-) -> Result<()> {
+) -> Result<Exit> {
     let core_config = Config {
         name: config.name.clone(),
         run,
@@ -102,10 +102,11 @@ pub(crate) async fn serve(
         software_version: env!("CARGO_PKG_VERSION").to_owned(),
         controllers: config.controllers.clone(),
         shutdown_timeout: config.shutdown_timeout,
+        has_ephemeral_disks: config.has_ephemeral_disk,
         random_seed: rand::random(),
     };
     tracing::info!(name = config.name, %run, shard_count = core_config.shard_count, "node started");
-    let core = NodeCore::new(core_config, directory.get_initial_identity(), directory.load_history()?);
+    let core = NodeCore::new(core_config, vec![directory.get_claim()], directory.load_history()?);
     let node = Rc::new(Node {
         view: watch::Sender::default(),
         core: RefCell::new(core),
@@ -125,16 +126,18 @@ pub(crate) async fn serve(
     spawn_local(report_credentials(node.clone()));
     service_manager::notify("READY=1\nSTATUS=Waiting for a controller");
     let result = tokio::select! {
-        result = drive_core(&node) => result,
+        exit = drive_core(&node) => Ok(exit),
         result = handle_shard_events(&node, events) => result,
         result = handle_signals(&node) => result,
     };
     let saved = node.directory.save_final_revision(node.core.borrow().get_seen_revision());
-    result.and(saved.context("cannot save the seen revision"))
+    let exit = result?;
+    saved.context("cannot save the seen revision")?;
+    Ok(exit)
 }
 
 /// Carries out the core's outputs until it exits.
-async fn drive_core(node: &Rc<Node>) -> Result<()> {
+async fn drive_core(node: &Rc<Node>) -> Exit {
     let mut streams = BTreeMap::new();
     loop {
         node.core.borrow_mut().process(node.origin.elapsed());
@@ -148,7 +151,7 @@ async fn drive_core(node: &Rc<Node>) -> Result<()> {
                 Output::Shards(command) => send_to_shards(node, command),
                 Output::Save(save) => drop(spawn_local(run_save(node.clone(), save))),
                 Output::Status(status) => service_manager::notify(&format!("STATUS={status}")),
-                Output::Exit(result) => return result.map_err(|reason| anyhow!(reason)),
+                Output::Exit(exit) => return exit,
             }
         }
         let deadline = node.core.borrow().get_next_deadline().unwrap_or(Timestamp::MAX);
@@ -190,7 +193,7 @@ async fn run_save(node: Rc<Node>, save: Save) {
 }
 
 /// Requests a shutdown at the first signal, and returns at a SIGINT after it.
-async fn handle_signals(node: &Node) -> Result<()> {
+async fn handle_signals(node: &Node) -> Result<Exit> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     tokio::select! {
         _ = terminate.recv() => {}
@@ -200,16 +203,19 @@ async fn handle_signals(node: &Node) -> Result<()> {
     node.update_core(NodeCore::request_shutdown);
     interrupt.recv().await;
     tracing::warn!("interrupted: this exit counts as a crash");
-    Ok(())
+    Ok(Exit::Stop)
 }
 
-async fn handle_shard_events(node: &Rc<Node>, mut events: mpsc::UnboundedReceiver<ShardEvent>) -> Result<()> {
+async fn handle_shard_events(
+    node: &Rc<Node>,
+    mut events: mpsc::UnboundedReceiver<ShardEvent>,
+) -> Result<Exit> {
     while let Some(event) = events.recv().await {
         match event {
             ShardEvent::Connect(request) => {
                 spawn_local(links::connect_link(node.clone(), request));
             }
-            ShardEvent::Report(report) => node.update_core(|core, _| core.handle_shard_report(report)),
+            ShardEvent::Report(report) => node.update_core(|core, _| core.handle_shard_report(*report)),
             ShardEvent::Exited => break,
         }
     }

@@ -1,95 +1,287 @@
-//! The file `identity.json`.
+//! The identity of a data directory, kept in two checksummed copies.
+//!
+//! The copies are overwritten in place, one after the other, so one survives a crash and a save needs no
+//! free space. Opening the directory repairs a copy that is damaged, missing or older than the other.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::Path;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use uuid::Uuid;
-use voldrain_node_core::SavedIdentity;
+use voldrain_types::{DiskClaim, DiskGeneration, DiskId, DiskOrigin, GenerationToken};
 
-use super::replace_file;
+use super::{count_shard_directories, sync_directory};
 use crate::config::MAX_SHARD_COUNT;
 
-const FORMAT_VERSION: u32 = 1;
-const IDENTITY_FILE_NAME: &str = "identity.json";
+const FORMAT_VERSION: u32 = 2;
+/// In the order of writing. Release 0.1.0 has only the last, which so stays intact until the other exists.
+pub(super) const FILE_NAMES: [&str; 2] = ["identity.copy.json", "identity.json"];
+/// Each copy is padded with spaces to a multiple of this size.
+const FILE_BLOCK_BYTES: usize = 4096;
 const CORES_PER_DEFAULT_SHARD: usize = 8;
 const MAX_DEFAULT_SHARD_COUNT: usize = 8;
 
-#[derive(Deserialize)]
-struct FormatHeader {
-    format_version: u32,
+/// Where a process has the directory open. It tells a copy of a directory in use from a crashed original.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Location {
+    inode: u64,
+    created_at: Option<SystemTime>,
+    replication_endpoint: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Identity {
+impl Location {
+    fn new(path: &Path, replication_endpoint: String) -> Result<Self> {
+        let metadata = fs::metadata(path)?;
+        Ok(Self { inode: metadata.ino(), created_at: metadata.created().ok(), replication_endpoint })
+    }
+
+    /// A disk that moves to another machine keeps its inodes, and files that are restored keep the address.
+    fn is_copied_to(&self, other: &Self) -> bool {
+        (self.inode, self.created_at) != (other.inode, other.created_at)
+            && self.replication_endpoint != other.replication_endpoint
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Origin {
+    Empty,
+    Unidentified,
+    Joined { cluster: Uuid, generation: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Contents {
+    format_version: u32,
+    /// Of two intact copies, the one with the higher count is the later.
+    save_count: u64,
+    disk_id: Uuid,
+    node_name: String,
+    shard_count: u16,
+    origin: Origin,
+    /// In hexadecimal, because many JSON tools round integers above 2^53.
+    tokens: Vec<String>,
+    /// `None` after a clean stop.
+    open_at: Option<Location>,
+}
+
+/// The identity file of release 0.1.0, which has no checksum.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ContentsVersion1 {
     format_version: u32,
     node_name: String,
-    pub cluster: Option<Uuid>,
-    pub shard_count: u16,
+    cluster: Option<Uuid>,
+    shard_count: u16,
 }
 
-impl Identity {
-    /// Reads the identity of the directory of `node_name`, and creates it if the directory is new.
-    pub fn load(path: &Path, node_name: &str, shard_count: Option<u16>) -> Result<Self> {
-        let identity = match fs::read_to_string(path.join(IDENTITY_FILE_NAME)) {
-            Ok(text) => parse_identity(&text)?,
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                format_directory(path, node_name, shard_count)?
+/// The checksum covers every other field, in the canonical form of `serde_json`.
+fn compute_checksum(fields: &Value) -> u32 {
+    let mut fields = fields.clone();
+    fields.sort_all_objects();
+    crc_fast::crc32_iscsi(fields.to_string().as_bytes())
+}
+
+impl Contents {
+    fn new(node_name: &str, shard_count: u16, origin: Origin) -> Self {
+        Self {
+            format_version: FORMAT_VERSION,
+            save_count: 0,
+            disk_id: Uuid::new_v4(),
+            node_name: node_name.to_owned(),
+            shard_count,
+            origin,
+            tokens: Vec::new(),
+            open_at: None,
+        }
+    }
+
+    fn encode(&self) -> Result<Vec<u8>> {
+        let mut fields = serde_json::to_value(self)?;
+        fields["checksum"] = compute_checksum(&fields).into();
+        let mut bytes = serde_json::to_vec_pretty(&fields)?;
+        bytes.resize(bytes.len().next_multiple_of(FILE_BLOCK_BYTES), b' ');
+        Ok(bytes)
+    }
+
+    /// Returns `None` if `bytes` is damaged or of release 0.1.0.
+    fn decode(bytes: &[u8]) -> Result<Option<Self>> {
+        let Ok(mut fields) = serde_json::from_slice::<Value>(bytes) else { return Ok(None) };
+        let checksum = fields.as_object_mut().and_then(|fields| fields.remove("checksum"));
+        if checksum != Some(compute_checksum(&fields).into()) {
+            return Ok(None);
+        }
+        match &fields["format_version"] {
+            version if *version == FORMAT_VERSION => Ok(Some(serde_json::from_value(fields)?)),
+            version => {
+                bail!(
+                    "it has format version {version}, and this release supports only version {FORMAT_VERSION}"
+                )
             }
-            Err(error) => return Err(error).context(format!("cannot read {IDENTITY_FILE_NAME}")),
-        };
-        ensure!(
-            identity.node_name == node_name,
-            "it belongs to node {:?}, and this node is {node_name:?}",
-            identity.node_name
-        );
-        if let Some(count) = shard_count.filter(|count| *count != identity.shard_count) {
+        }
+    }
+
+    /// The shard directories outrank the file's `shard_count`, which has no checksum.
+    fn migrate(bytes: &[u8], directory_count: Option<u16>) -> Option<Self> {
+        let old =
+            serde_json::from_slice::<ContentsVersion1>(bytes).ok().filter(|old| old.format_version == 1)?;
+        let origin = old.cluster.map_or(Origin::Empty, |cluster| Origin::Joined { cluster, generation: 0 });
+        let shard_count = directory_count.unwrap_or(old.shard_count);
+        (1..=MAX_SHARD_COUNT).contains(&shard_count).then(|| Self::new(&old.node_name, shard_count, origin))
+    }
+}
+
+/// Returns the bytes of each copy. Those of a missing or unreadable one are empty.
+fn read_copies(path: &Path) -> Result<Vec<Vec<u8>>> {
+    let read_copy = |name| match fs::read(path.join(name)) {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            Err(error).context(format!("cannot read {name}"))
+        }
+        result => Ok(result.unwrap_or_default()),
+    };
+    FILE_NAMES.into_iter().map(read_copy).collect()
+}
+
+/// Returns the best copy. Only a copy from another directory can name another node, so `node_name` decides.
+fn choose_copy(path: &Path, copies: &[Vec<u8>], node_name: &str) -> Result<Option<Contents>> {
+    let intact = copies.iter().filter_map(|bytes| Contents::decode(bytes).transpose());
+    let best = (intact.collect::<Result<Vec<_>>>()?.into_iter())
+        .max_by_key(|contents| (contents.node_name == node_name, contents.save_count));
+    let directory_count = count_shard_directories(path);
+    Ok(best.or_else(|| copies.iter().find_map(|bytes| Contents::migrate(bytes, directory_count))))
+}
+
+/// Returns the name under which the directory at `path` has joined a cluster.
+pub(crate) fn read_node_name(path: &Path, host_name: &str) -> Option<String> {
+    let contents = choose_copy(path, &read_copies(path).ok()?, host_name).ok()??;
+    matches!(contents.origin, Origin::Joined { .. }).then_some(contents.node_name)
+}
+
+fn get_default_shard_count() -> u16 {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    (core_count / CORES_PER_DEFAULT_SHARD).clamp(1, MAX_DEFAULT_SHARD_COUNT) as u16
+}
+
+#[derive(Debug)]
+pub(super) struct IdentityFiles {
+    path: PathBuf,
+    location: Location,
+    contents: Contents,
+}
+
+impl IdentityFiles {
+    /// Reads and repairs the identity, or creates it with `shard_count` if the directory is new.
+    pub fn open(
+        path: &Path,
+        node_name: &str,
+        shard_count: Option<u16>,
+        replication_endpoint: String,
+    ) -> Result<Self> {
+        let copies = read_copies(path)?;
+        let contents =
+            choose_copy(path, &copies, node_name)?.unwrap_or_else(|| match count_shard_directories(path) {
+                Some(count) => {
+                    tracing::error!(
+                        "every copy of the identity is lost: the data is kept, and the disk gets a new id"
+                    );
+                    Contents::new(node_name, count, Origin::Unidentified)
+                }
+                None => Contents::new(
+                    node_name,
+                    shard_count.unwrap_or_else(get_default_shard_count),
+                    Origin::Empty,
+                ),
+            });
+        if let Some(count) = shard_count.filter(|count| *count != contents.shard_count) {
             bail!(
                 "it was formatted with shards = {}, and cannot be changed to {count}",
-                identity.shard_count
+                contents.shard_count
             );
         }
-        Ok(identity)
+        let location = Location::new(path, replication_endpoint)?;
+        let mut files = Self { path: path.to_owned(), location, contents };
+        let expected = files.contents.encode()?;
+        for (name, bytes) in FILE_NAMES.into_iter().zip(&copies).filter(|(_, bytes)| **bytes != expected) {
+            if files.contents.save_count > 0 {
+                tracing::warn!(
+                    name,
+                    size_bytes = bytes.len(),
+                    "repairing a copy of the identity from the other"
+                );
+            }
+            files.write_copy(name, &expected)?;
+            sync_directory(path)?;
+        }
+        let contents = &mut files.contents;
+        if contents.origin == Origin::Empty && contents.node_name != node_name {
+            // Machines that are installed from one image must not share an id.
+            let save_count = contents.save_count;
+            *contents =
+                Contents { save_count, ..Contents::new(node_name, contents.shard_count, Origin::Empty) };
+        } else if contents.open_at.as_ref().is_some_and(|previous| previous.is_copied_to(&files.location)) {
+            tracing::warn!("the data directory was copied while it was in use, so it may lack later writes");
+            contents.tokens.clear();
+        }
+        Ok(files)
     }
 
-    pub fn save(&self, path: &Path, saved: &SavedIdentity) -> Result<()> {
-        write_identity(path, &Self { cluster: saved.cluster, ..self.clone() })
+    pub fn get_shard_count(&self) -> u16 {
+        self.contents.shard_count
     }
-}
 
-fn parse_identity(text: &str) -> Result<Identity> {
-    let describe_error = || format!("{IDENTITY_FILE_NAME} is corrupt");
-    let FormatHeader { format_version } = serde_json::from_str(text).with_context(describe_error)?;
-    ensure!(
-        format_version == FORMAT_VERSION,
-        "it has format version {format_version}, and this release supports only version {FORMAT_VERSION}"
-    );
-    let identity: Identity = serde_json::from_str(text).with_context(describe_error)?;
-    ensure!((1..=MAX_SHARD_COUNT).contains(&identity.shard_count), describe_error());
-    Ok(identity)
-}
+    pub fn get_claim(&self) -> DiskClaim {
+        let Contents { disk_id, node_name, origin, tokens, .. } = &self.contents;
+        let origin = match *origin {
+            Origin::Empty => DiskOrigin::Empty,
+            Origin::Unidentified => DiskOrigin::Unidentified,
+            Origin::Joined { cluster, generation } => {
+                DiskOrigin::Joined { cluster, generation: DiskGeneration(generation) }
+            }
+        };
+        let tokens =
+            tokens.iter().filter_map(|token| u64::from_str_radix(token, 16).ok()).map(GenerationToken);
+        DiskClaim { id: DiskId(*disk_id), node_name: node_name.clone(), origin, tokens: tokens.collect() }
+    }
 
-fn format_directory(path: &Path, node_name: &str, shard_count: Option<u16>) -> Result<Identity> {
-    ensure!(
-        !path.join("shard-0").exists(),
-        "it holds shard directories but no {IDENTITY_FILE_NAME}: restore that file, or empty the directory \
-         to have its replicas rebuilt"
-    );
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let default_count = (core_count / CORES_PER_DEFAULT_SHARD).clamp(1, MAX_DEFAULT_SHARD_COUNT) as u16;
-    let identity = Identity {
-        format_version: FORMAT_VERSION,
-        node_name: node_name.to_owned(),
-        cluster: None,
-        shard_count: shard_count.unwrap_or(default_count),
-    };
-    write_identity(path, &identity)?;
-    Ok(identity)
-}
+    pub fn save_claim(&mut self, claim: &DiskClaim) -> Result<()> {
+        assert_eq!(claim.id.0, self.contents.disk_id, "the claim is that of another disk");
+        self.contents.node_name = claim.node_name.clone();
+        self.contents.origin = match claim.origin {
+            DiskOrigin::Empty => Origin::Empty,
+            DiskOrigin::Unidentified => Origin::Unidentified,
+            DiskOrigin::Joined { cluster, generation } => {
+                Origin::Joined { cluster, generation: generation.0 }
+            }
+        };
+        self.contents.tokens = claim.tokens.iter().map(|token| format!("{:016x}", token.0)).collect();
+        self.contents.open_at = Some(self.location.clone());
+        self.write_copies()
+    }
 
-fn write_identity(directory: &Path, identity: &Identity) -> Result<()> {
-    let text = format!("{}\n", serde_json::to_string_pretty(identity)?);
-    replace_file(directory, IDENTITY_FILE_NAME, text.as_bytes())
+    /// Records that no process writes to the directory, so that a copy of it is complete.
+    pub fn mark_closed(&mut self) -> Result<()> {
+        self.contents.open_at = None;
+        self.write_copies()
+    }
+
+    fn write_copies(&mut self) -> Result<()> {
+        self.contents.save_count += 1;
+        let bytes = self.contents.encode()?;
+        FILE_NAMES.into_iter().try_for_each(|name| self.write_copy(name, &bytes))
+    }
+
+    fn write_copy(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let write = || {
+            let file = File::options().write(true).create(true).truncate(false).open(self.path.join(name))?;
+            file.write_all_at(bytes, 0)?;
+            file.set_len(bytes.len() as u64)?;
+            file.sync_data()
+        };
+        write().with_context(|| format!("cannot write {name}"))
+    }
 }

@@ -1,4 +1,5 @@
-//! The data directory: `identity.json`, `seen-revision`, `inventory` and one `shard-N` directory for each shard.
+//! The data directory: its identity, what it has heard from the control store, and one `shard-N`
+//! directory for each shard.
 //!
 //! The identity is written before any shard directory exists, and names its cluster before any replica
 //! exists. One process at a time holds a lock on the directory.
@@ -12,45 +13,54 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use voldrain_node_core::{HistorySave, Save, SavedHistory, SavedIdentity};
-use voldrain_types::StoreRevision;
+use parking_lot::Mutex;
+use voldrain_node_core::{HistorySave, Save, SavedHistory};
+use voldrain_types::{DiskClaim, DiskOrigin, StoreRevision};
 
 use self::history::HistoryFiles;
-use self::identity::Identity;
+use self::identity::IdentityFiles;
+pub(crate) use self::identity::read_node_name;
+use crate::config::MAX_SHARD_COUNT;
+
+const SET_ASIDE_PREFIX: &str = "set-aside-";
 
 #[derive(Debug)]
 pub(crate) struct DataDirectory {
     path: PathBuf,
-    identity: Identity,
+    identity: Mutex<IdentityFiles>,
     history: HistoryFiles,
     locked_directory: File,
 }
 
 impl DataDirectory {
     /// Opens the directory of `node_name`, and formats it if it is new.
-    pub fn open(path: &Path, node_name: &str, shard_count: Option<u16>) -> Result<Self> {
+    pub fn open(
+        path: &Path,
+        node_name: &str,
+        shard_count: Option<u16>,
+        replication_endpoint: String,
+    ) -> Result<Self> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let locked_directory = File::open(path)?;
         match locked_directory.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another node process is using it"),
             result => result?,
         }
-        let identity = Identity::load(path, node_name, shard_count)?;
+        let identity = Mutex::new(IdentityFiles::open(path, node_name, shard_count, replication_endpoint)?);
         let history = HistoryFiles::open(path)?;
         Ok(Self { path: path.to_owned(), identity, history, locked_directory })
     }
 
     pub fn get_shard_count(&self) -> u16 {
-        self.identity.shard_count
+        self.identity.lock().get_shard_count()
     }
 
     pub fn get_shard_path(&self, shard_index: u16) -> PathBuf {
-        self.path.join(format!("shard-{shard_index}"))
+        get_shard_path(&self.path, shard_index)
     }
 
-    /// Returns the identity that the directory had when it was opened.
-    pub fn get_initial_identity(&self) -> SavedIdentity {
-        SavedIdentity { cluster: self.identity.cluster }
+    pub fn get_claim(&self) -> DiskClaim {
+        self.identity.lock().get_claim()
     }
 
     pub fn load_history(&self) -> Result<SavedHistory> {
@@ -64,9 +74,40 @@ impl DataDirectory {
 
     pub fn save(&self, save: &Save) -> Result<()> {
         match save {
-            Save::Identity(saved) => self.identity.save(&self.path, saved),
+            Save::Identity(disks) => {
+                disks.iter().try_for_each(|claim| self.identity.lock().save_claim(claim))
+            }
             Save::History(save) => self.history.save(save),
         }
+    }
+
+    /// Records that the shards have closed their stores.
+    pub fn mark_closed(&self) -> Result<()> {
+        self.identity.lock().mark_closed()
+    }
+
+    /// Moves the data of another cluster into a subdirectory, and makes this an empty disk of `node_name`.
+    /// After a crash the identity still names that cluster, so the controller orders this again.
+    pub fn set_data_aside(&self, node_name: &str) -> Result<()> {
+        let destination = self.path.join(format!("{SET_ASIDE_PREFIX}{}", uuid::Uuid::new_v4()));
+        tracing::warn!(destination = %destination.display(), "moving the data of another cluster");
+        fs::create_dir(&destination)?;
+        for entry in fs::read_dir(&self.path)?.collect::<Result<Vec<_>, _>>()? {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if identity::FILE_NAMES.contains(&name.as_str()) {
+                replace_file(&destination, &name, &fs::read(entry.path())?)?;
+            } else if ["shard-", "inventory", "seen-revision", "secret-keys"]
+                .iter()
+                .any(|prefix| name.starts_with(prefix))
+            {
+                fs::rename(entry.path(), destination.join(name))?;
+            }
+        }
+        sync_directory(&destination)?;
+        sync_directory(&self.path)?;
+        let claim =
+            DiskClaim { node_name: node_name.to_owned(), origin: DiskOrigin::Empty, ..self.get_claim() };
+        self.identity.lock().save_claim(&claim)
     }
 
     pub fn save_final_revision(&self, revision: StoreRevision) -> Result<()> {
@@ -81,65 +122,21 @@ fn replace_file(directory: &Path, name: &str, contents: &[u8]) -> Result<()> {
     file.write_all(contents)?;
     file.sync_all()?;
     fs::rename(temporary_path, directory.join(name))?;
-    Ok(File::open(directory)?.sync_all()?)
+    sync_directory(directory)
+}
+
+fn sync_directory(path: &Path) -> Result<()> {
+    Ok(File::open(path)?.sync_all()?)
+}
+
+fn get_shard_path(path: &Path, shard_index: u16) -> PathBuf {
+    path.join(format!("shard-{shard_index}"))
+}
+
+/// Returns the shard count that the directories imply, if there are any.
+fn count_shard_directories(path: &Path) -> Option<u16> {
+    (0..MAX_SHARD_COUNT).rfind(|index| get_shard_path(path, *index).exists()).map(|index| index + 1)
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn create_directory() -> tempfile::TempDir {
-        let root = tempfile::tempdir().unwrap();
-        DataDirectory::open(root.path(), "a", Some(3)).unwrap();
-        root
-    }
-
-    fn assert_refused(path: &Path, node_name: &str, shard_count: Option<u16>, expected: &str) {
-        let error = format!("{:#}", DataDirectory::open(path, node_name, shard_count).unwrap_err());
-        assert!(error.contains(expected), "{error}");
-    }
-
-    #[test]
-    fn identity_and_revision_survive_a_restart() {
-        let (root, saved) = (create_directory(), SavedIdentity { cluster: Some(uuid::Uuid::new_v4()) });
-        let directory = DataDirectory::open(root.path(), "a", None).unwrap();
-        directory.save(&Save::Identity(saved.clone())).unwrap();
-        directory.save_final_revision(StoreRevision(42)).unwrap();
-        drop(directory);
-        let directory = DataDirectory::open(root.path(), "a", None).unwrap();
-        assert_eq!(directory.get_initial_identity(), saved);
-        assert_eq!(directory.load_history().unwrap().seen_revision, StoreRevision(42));
-        assert_eq!(directory.get_shard_count(), 3);
-    }
-
-    #[test]
-    fn directory_of_another_node_is_refused() {
-        assert_refused(create_directory().path(), "b", None, "belongs to node \"a\"");
-    }
-
-    #[test]
-    fn changed_shard_count_is_refused() {
-        assert_refused(create_directory().path(), "a", Some(2), "shards = 3");
-    }
-
-    #[test]
-    fn second_process_is_refused() {
-        let root = create_directory();
-        let _first = DataDirectory::open(root.path(), "a", None).unwrap();
-        assert_refused(root.path(), "a", None, "another node process");
-    }
-
-    #[test]
-    fn unknown_format_version_is_refused() {
-        let root = create_directory();
-        fs::write(root.path().join("identity.json"), r#"{"format_version": 2}"#).unwrap();
-        assert_refused(root.path(), "a", None, "format version 2");
-    }
-
-    #[test]
-    fn replicas_without_an_identity_are_not_adopted() {
-        let root = tempfile::tempdir().unwrap();
-        fs::create_dir(root.path().join("shard-0")).unwrap();
-        assert_refused(root.path(), "a", None, "no identity.json");
-    }
-}
+mod tests;

@@ -85,7 +85,7 @@ pub(crate) struct ConnectRequest {
 /// From a shard to the control thread. Their number follows controller updates and link failures, not I/O.
 pub(crate) enum ShardEvent {
     Connect(ConnectRequest),
-    Report(ShardReport),
+    Report(Box<ShardReport>),
     Exited,
 }
 

@@ -58,6 +58,9 @@ impl Shard {
                 Output::UnassignedReplica(replica) => {
                     self.reporter.get_pending().report.unassigned_replicas.push(replica)
                 }
+                Output::ReplicaDeleted(order) => {
+                    self.reporter.get_pending().report.deleted_replicas.push(order)
+                }
                 Output::SwitchoverFinished { volume, hold_time } => {
                     self.shards.get_metrics().switchover_hold_seconds.observe(hold_time.as_secs_f64());
                     tracing::debug!(%volume, hold_microseconds = hold_time.as_micros(), "switchover finished");
@@ -142,7 +145,7 @@ impl Shard {
             metrics.failed_stores.inc();
         }
         if let Some(report) = self.reporter.take_report() {
-            self.send_event(ShardEvent::Report(report));
+            self.send_event(ShardEvent::Report(Box::new(report)));
         }
     }
 }

@@ -38,7 +38,7 @@ pub fn create_peer(id: NodeId) -> Peer {
         name: format!("node-{id}"),
         run: RunId(1),
         is_online: true,
-        is_disk_lost: false,
+        disks: Default::default(),
         shard_count: 1,
         replication_endpoint: Endpoint::default(),
         nvme_endpoint: Endpoint { address: format!("192.0.2.{id}"), port: 4420 },

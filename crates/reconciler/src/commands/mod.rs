@@ -12,7 +12,7 @@ mod writers;
 use std::collections::BTreeMap;
 
 use voldrain_api::{self as api, ApiError, ErrorKind};
-use voldrain_types::{NodeId, Timestamp};
+use voldrain_types::{NodeId, ReplicaId, Timestamp};
 
 use crate::rebalance::Requester;
 use crate::{CommandId, Output, Reconciler, RecordKey};
@@ -70,6 +70,16 @@ pub enum Command {
         node: String,
         force: bool,
     },
+    ReplaceNode {
+        node: String,
+        request: api::ReplaceNodeRequest,
+    },
+    /// With `force`, also if its volume is not healthy.
+    DeleteOrphan {
+        node: String,
+        replica: ReplicaId,
+        force: bool,
+    },
     Rebalance(api::RebalanceRequest),
     RecoverStore(api::RecoverStoreRequest),
     StartRollout(api::RolloutRequest),
@@ -89,6 +99,7 @@ pub enum Reply {
     Nodes(Vec<api::Node>),
     Drains(Vec<api::Drain>),
     Plan(api::DrainPlan),
+    Replaced(api::NodeReplacement),
     Rollout(api::Rollout),
     Done,
 }
@@ -177,6 +188,10 @@ impl Reconciler {
             Command::Drain(request) => self.drain_nodes(actor, &request),
             Command::Evacuate(request) => self.evacuate_nodes(actor, &request),
             Command::RemoveNode { node, force } => self.remove_node(actor, &node, force),
+            Command::ReplaceNode { node, request } => self.replace_node(actor, node, request),
+            Command::DeleteOrphan { node, replica, force } => {
+                self.delete_orphan(actor, &node, replica, force)
+            }
             Command::Rebalance(request) => {
                 self.check_nodes_decided()?;
                 let requester = Requester::Command { id, actor: actor.to_owned(), dry_run: request.dry_run };

@@ -141,6 +141,7 @@ impl Reconciler {
                 }
             }
             self.log_event("remove-node", Some(actor), Some(id), None, "removed".into());
+            self.forget_replica_files(id);
             self.nodes.remove(&id);
             self.cluster.unheard_nodes.remove(&id);
             self.node_ids.retain(|&other| other != id);

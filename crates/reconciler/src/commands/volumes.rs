@@ -34,7 +34,9 @@ impl Reconciler {
                 format!("deleted while attached to {hosts}")
             };
             self.log_event("delete", Some(actor), None, Some(id), message);
+            let record = self.volumes[&id].stored.record.clone();
             self.remove_volume(id);
+            self.delete_former_members(&record);
         }
         let is_deleted = |key| matches!(key, RecordKey::Volume(id) if !self.volumes.contains_key(&id));
         Ok(accept_deletion(id.is_some(), self.writes.list_pending(is_deleted)))

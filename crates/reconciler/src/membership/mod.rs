@@ -89,6 +89,7 @@ impl Reconciler {
             record.requires_full_comparison &= !ends_comparison;
             record.is_salvaging &= !ends_comparison;
         });
+        self.delete_former_members(&record);
     }
 
     fn add_new_members(&mut self, id: VolumeId, change: &mut Change) {

@@ -16,7 +16,7 @@ const HAZARD_TIMEOUT: Duration = Duration::from_secs(3);
 impl Reconciler {
     /// Returns why the rollout must not go on because of node `id`, whichever its step, until an operator has acted.
     pub(super) fn find_hazard(&self, id: NodeId) -> Option<String> {
-        self.describe_expired_node(id)
+        self.describe_refused_disk(id).or_else(|| self.describe_expired_node(id))
     }
 
     /// Returns whether any node has a hazard, and fails a running rollout whose hazard persists.

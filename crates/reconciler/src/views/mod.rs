@@ -123,6 +123,7 @@ impl Reconciler {
         summary.warnings.extend(self.describe_unresolved_starts());
         summary.warnings.extend(self.list_certificate_warnings());
         summary.warnings.extend(self.list_host_warnings());
+        summary.warnings.extend(self.list_disk_warnings().into_iter().chain(self.describe_orphans()));
         if self.detector.is_mass_loss {
             summary
                 .warnings
@@ -212,6 +213,7 @@ impl Reconciler {
 
     pub(crate) fn build_node_view(&self, node: &Node) -> api::Node {
         let record = &node.record;
+        let disks = record.disks.current.iter();
         api::Node {
             name: record.name.clone(),
             online: node.is_reachable(),
@@ -228,6 +230,10 @@ impl Reconciler {
             allocated_bytes: node.allocated_bytes,
             load_iops: node.load_iops,
             evacuating: record.is_evacuating,
+            disks: disks.map(|disk| api::Disk { id: disk.id.0, generation: disk.generation.0 }).collect(),
+            superseded_disks: record.disks.superseded.iter().map(|id| id.0).collect(),
+            refused_disks: self.list_refused_disks(record.id),
+            orphan_count: self.count_orphans(record.id),
             run_id: format!("{:016x}", record.run.0),
             software_version: record.software_version.clone(),
             certificate_expires_at_ms: self

@@ -6,7 +6,7 @@ use voldrain_reconciler::{Command, RecordKey, Reply};
 use voldrain_types::VerifyReport;
 use voldrain_types::control::NodeMessage;
 
-use crate::model::{Model, NODE_CAPACITY};
+use crate::model::{Model, NODE_CAPACITY, build_disk};
 use crate::operator::*;
 
 #[test]
@@ -229,6 +229,7 @@ fn second_process_with_the_name_of_a_live_node_is_refused() {
     let mut model = Model::new(2, 2);
     model.kill_node(1);
     model.nodes[1].name = get_name(0);
+    model.nodes[1].disk = Some(build_disk(0, model.nodes[0].cluster));
     model.start_node(1);
     model.run_for(Duration::from_secs(2));
     assert!(model.nodes[1].refusal.as_ref().unwrap().contains("another process"));

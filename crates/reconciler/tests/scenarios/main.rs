@@ -2,6 +2,8 @@
 
 mod access;
 mod commands;
+mod deletions;
+mod disks;
 mod drain;
 mod failover_cost;
 mod failures;

@@ -37,7 +37,13 @@ pub struct ModelNode {
     pub refusal: Option<String>,
     pub cluster: Option<Uuid>,
     pub assignments: BTreeMap<VolumeId, Assignment>,
-    pub preserved_replicas: Option<std::ops::RangeInclusive<ReplicaId>>,
+    /// Replaces the disk that the node's index and `cluster` imply.
+    pub disk: Option<DiskClaim>,
+    pub has_ephemeral_disks: bool,
+    /// The replicas on its disk.
+    pub replicas: BTreeMap<ReplicaId, VolumeId>,
+    /// The messages about its disk that it has received.
+    pub disk_messages: Vec<ControllerMessage>,
     pub inventory: Option<Box<Inventory>>,
     last_heartbeat_ms: Option<u64>,
     run: RunId,
@@ -49,6 +55,17 @@ pub struct ModelNode {
     reported: BTreeMap<VolumeId, TargetStatus>,
     dirty_volumes: BTreeSet<VolumeId>,
     report: Option<Report>,
+}
+
+/// Returns the usual disk of node `index`. It keeps its token, so every start has the same generation.
+pub fn build_disk(index: usize, cluster: Option<Uuid>) -> DiskClaim {
+    let generation = DiskGeneration(1);
+    DiskClaim {
+        id: DiskId(Uuid::from_u128(index as u128)),
+        node_name: format!("node-{index}"),
+        origin: cluster.map_or(DiskOrigin::Empty, |cluster| DiskOrigin::Joined { cluster, generation }),
+        tokens: vec![GenerationToken(1)],
+    }
 }
 
 pub struct Model {
@@ -288,6 +305,7 @@ impl Model {
     fn deliver(&mut self, stream: StreamId, message: ControllerMessage) {
         let Some(&index) = self.streams.get(&stream) else { return };
         let node = &mut self.nodes[index];
+        let is_snapshot = matches!(message, ControllerMessage::Snapshot { .. });
         let update = match message {
             ControllerMessage::Snapshot { cluster, node: id, update } => {
                 self.indexes.extend(
@@ -295,7 +313,6 @@ impl Model {
                 );
                 (node.cluster, node.id, node.refusal) = (Some(cluster), Some(id), None);
                 node.inventory = Some(Box::new(Inventory::new(id)));
-                node.preserved_replicas = update.preserved_replicas.clone();
                 node.assignments.clear();
                 node.reported.clear();
                 node.hosts.clear();
@@ -308,6 +325,9 @@ impl Model {
                 update
             }
             ControllerMessage::Refused { reason } => return node.refusal = Some(reason),
+            ControllerMessage::AdvanceGeneration
+            | ControllerMessage::DiskSuperseded
+            | ControllerMessage::SetDataAside => return node.disk_messages.push(message),
             ControllerMessage::ShutdownPermitted => return node.is_shutdown_permitted = true,
             ControllerMessage::Verify { request_id, .. } => {
                 return self.verify_requests.push((stream, request_id));
@@ -348,12 +368,36 @@ impl Model {
                         .all(|attachment| node.hosts.contains(&attachment.host))
                     || !assignment.record.find_member(node.id.unwrap()).unwrap().is_full()
             );
+            let member = assignment.record.find_member(node.id.unwrap()).unwrap();
+            node.replicas.insert(member.replica, assignment.record.id);
             node.dirty_volumes.insert(assignment.record.id);
             node.assignments.insert(assignment.record.id, assignment);
         }
+        let may_have_orphans = is_snapshot || !update.removed_volumes.is_empty();
         for id in update.removed_volumes {
             node.assignments.remove(&id);
         }
+        let is_assigned = |replica: ReplicaId, volume| {
+            let assignment = node.assignments.get(&volume);
+            assignment.is_some_and(|assignment| {
+                assignment.record.members.iter().any(|member| member.replica == replica)
+            })
+        };
+        for order in update.deletions {
+            assert!(!is_assigned(order.replica, order.volume), "{order:?} names an assigned replica");
+            node.replicas.remove(&order.replica);
+            report.deleted_replicas.push(order);
+        }
+        if !may_have_orphans {
+            return;
+        }
+        let unassigned = node.replicas.iter().filter(|(replica, volume)| !is_assigned(**replica, **volume));
+        report.unassigned_replicas.extend(unassigned.map(|(&replica, &volume)| UnassignedReplica {
+            volume,
+            replica,
+            delta_start: None,
+            has_data: false,
+        }));
     }
 
     pub fn set_hosts_blocked(&mut self, index: usize, is_blocked: bool) {
@@ -392,6 +436,8 @@ impl Model {
                 replication_endpoint: Endpoint::default(),
                 nvme_endpoint: Endpoint::default(),
                 software_version: "model".into(),
+                disks: vec![node.disk.clone().unwrap_or_else(|| build_disk(index, node.cluster))],
+                has_ephemeral_disks: node.has_ephemeral_disks,
                 inventory: node.inventory.clone().filter(|_| node.refusal.is_some()),
             };
             return self.send_message(index, NodeMessage::Hello(hello));

@@ -118,7 +118,7 @@ fn assert_store_loads(model: &Model) {
             Record::Node(node) => &node.name,
             Record::Host(host) => &host.host_nqn,
             Record::Volume(stored) => &stored.record.name,
-            Record::Cluster(_) | Record::Rollout(_) => continue,
+            Record::Cluster(_) | Record::Rollout(_) | Record::Deletion(_) => continue,
         };
         assert!(names.insert(name), "two records are named {name}");
     }

@@ -131,9 +131,9 @@ fn recovery_preserves_the_replicas_that_no_node_can_describe() {
     model.run_for(Duration::from_secs(3));
     model.execute(build_recovery(true)).unwrap();
     model.wait_until("the node has a snapshot", |model| model.nodes[3].refusal.is_none());
-    let preserved = model.nodes[3].preserved_replicas.clone().unwrap();
-    let mut members = assignments.values().flat_map(|assignment| &assignment.record.members);
-    assert!(assignments.len() == 3 && members.all(|member| preserved.contains(&member.replica)));
+    model.run_for(Duration::from_secs(1));
+    let kept = Vec::from_iter(model.nodes[3].replicas.values());
+    assert!(assignments.len() == 3 && assignments.keys().all(|volume| kept.contains(&volume)));
 }
 
 /// Recovers the store after all nodes have restarted, except `dead_node`.

@@ -4,65 +4,32 @@ use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashSet;
 use voldrain_storage::ReplicaStore;
-use voldrain_types::control::{Assignment, UnassignedReplica, Update};
-use voldrain_types::{NodeId, ReplicaId, Timestamp, VolumeId};
+use voldrain_types::control::{Assignment, Update};
+use voldrain_types::{NodeId, Timestamp, VolumeId};
 
 use super::Engine;
 use crate::EngineConfig;
-use crate::Output;
 use crate::message::Revocation;
 use crate::volume::Volume;
 
 impl<Store: ReplicaStore + 'static> Engine<Store> {
     /// Applies the node's complete state, and reports every status again. Replicas of this shard that
-    /// `update` does not assign are deleted. Volumes of other shards are ignored.
+    /// `update` neither assigns nor deletes are kept. Volumes of other shards are ignored.
     pub fn handle_snapshot(&mut self, now: Timestamp, node: NodeId, update: &Update) {
-        self.context.node = node;
+        (self.context.node, self.context.now) = (node, now);
         self.process_store_events();
-        self.preserved_replicas = update.preserved_replicas.clone();
-        self.handle_update(now, update);
         let assigned_volumes: FxHashSet<VolumeId> =
             update.assignments.iter().map(|assignment| assignment.record.id).collect();
         for id in self.volumes.keys().copied().collect::<Vec<_>>() {
-            if assigned_volumes.contains(&id) {
-                self.with_volume(id, |volume, _| volume.forget_reported_status());
-            } else {
+            if !assigned_volumes.contains(&id) {
                 self.remove_volume(id);
             }
         }
-        let assigned_replicas: FxHashSet<ReplicaId> =
-            self.volumes.values().map(|volume| volume.replica.id).collect();
-        for replica in self.context.store.list_replicas() {
-            if !assigned_replicas.contains(&replica) {
-                self.report_unassigned_replica(replica);
-                self.delete_replica(replica);
-            }
+        self.handle_update(now, update);
+        for id in self.volumes.keys().copied().collect::<Vec<_>>() {
+            self.with_volume(id, |volume, _| volume.forget_reported_status());
         }
-        self.preserved_replicas = None;
-    }
-
-    /// A replica without a file has nothing to preserve, and a volume that adopted it would wait for it.
-    fn is_preserved(&self, replica: ReplicaId) -> bool {
-        self.preserved_replicas.as_ref().is_some_and(|range| range.contains(&replica))
-            && !self.context.store.is_file_missing(replica)
-    }
-
-    fn report_unassigned_replica(&mut self, replica: ReplicaId) {
-        if self.is_preserved(replica)
-            && let Some(state) = self.context.store.get_state(replica)
-            && state.get_last_position().sequence.0 > 0
-        {
-            let report = UnassignedReplica { volume: state.volume, replica, delta_start: state.delta_start };
-            self.context.outputs.push_back(Output::UnassignedReplica(report));
-        }
-    }
-
-    fn delete_replica(&mut self, replica: ReplicaId) {
-        if self.is_preserved(replica) {
-            tracing::warn!(%replica, "keeping an unassigned replica that is newer than the store's backup");
-        } else {
-            self.context.store.delete_replica(replica);
-        }
+        self.report_unassigned_replicas(self.context.store.list_replicas());
     }
 
     /// Applies committed changes. Volumes of other shards are ignored.
@@ -79,6 +46,9 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             self.are_links_outdated = true;
         }
         let EngineConfig { shard_index, shard_count, .. } = self.context.config;
+        let assigned_volumes = update.assignments.iter().map(|assignment| &assignment.record.id);
+        let volumes = assigned_volumes.chain(&update.removed_volumes).filter_map(|id| self.volumes.get(id));
+        let previous_replicas = Vec::from_iter(volumes.map(|volume| volume.replica.id));
         for assignment in &update.assignments {
             if assignment.record.id.get_shard_index(shard_count) == shard_index {
                 self.apply_assignment(assignment);
@@ -87,6 +57,8 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         for id in &update.removed_volumes {
             self.remove_volume(*id);
         }
+        update.deletions.iter().for_each(|order| self.apply_deletion_order(*order));
+        self.report_unassigned_replicas(previous_replicas);
     }
 
     fn apply_assignment(&mut self, assignment: &Assignment) {
@@ -138,8 +110,10 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
     fn remove_volume(&mut self, id: VolumeId) {
         self.index_volume(id, Vec::new());
         if let Some(mut volume) = self.volumes.remove(&id) {
+            if volume.replica.is_failed {
+                self.failed_replicas.insert(volume.replica.id);
+            }
             volume.shut_down(&mut self.context, Revocation::UnknownReplica);
-            self.delete_replica(volume.replica.id);
         }
     }
 }

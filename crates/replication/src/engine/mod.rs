@@ -2,11 +2,13 @@
 
 mod access;
 mod assignments;
+mod deletions;
 mod process;
 mod routing;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use voldrain_storage::ReplicaStore;
+use voldrain_storage::{LogIndex, ReplicaStore};
+use voldrain_types::control::DeletionOrder;
 use voldrain_types::{NodeId, ReplicaId, Role, Timestamp, VolumeId};
 
 use crate::context::Context;
@@ -35,8 +37,8 @@ pub struct Engine<Store> {
     connection_sources: FxHashMap<ConnectionId, NodeId>,
     /// Replicas that failed before they were assigned.
     failed_replicas: FxHashSet<ReplicaId>,
-    /// Set while a snapshot is applied. See `Update::preserved_replicas`.
-    preserved_replicas: Option<std::ops::RangeInclusive<ReplicaId>>,
+    /// Orders that are carried out and not durable yet. After a store failure they have no index.
+    pending_deletions: Vec<(DeletionOrder, Option<LogIndex>)>,
     /// Whether the set of live links may have to change, at the next tick.
     are_links_outdated: bool,
     context: Context<Store>,
@@ -54,7 +56,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             copy_scheduler: CopyScheduler::default(),
             connection_sources: FxHashMap::default(),
             failed_replicas: FxHashSet::default(),
-            preserved_replicas: None,
+            pending_deletions: Vec::new(),
             are_links_outdated: false,
             context: Context::new(config, store),
         }

@@ -115,6 +115,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             match event {
                 StoreEvent::Durable(durable) => {
                     self.context.durable_index = durable;
+                    self.confirm_durable_deletions();
                     self.copy_scheduler.handle_durable(durable);
                     while let Some((_, id)) =
                         self.context.durability_waiters.pop_front_if(|(index, _)| *index <= durable)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use voldrain_node_core::{Config, NodeCore, Output, ShardCommand};
+use voldrain_node_core::{Config, Exit, NodeCore, Output, ShardCommand};
 use voldrain_nvme::target as nvme;
 use voldrain_replication::Safeguard;
 use voldrain_types::RunId;
@@ -33,9 +33,10 @@ pub(super) fn create_core(
         controllers: controllers.collect(),
         // A scenario ends a shutdown that takes too long by killing the node.
         shutdown_timeout: Duration::MAX,
+        has_ephemeral_disks: false,
         random_seed: environment.random.random(),
     };
-    NodeCore::new(config, disk.identity.clone(), disk.load_history())
+    NodeCore::new(config, vec![disk.identity.clone()], disk.load_history())
 }
 
 impl NodeProcess {
@@ -76,9 +77,13 @@ impl NodeProcess {
                 }
                 Output::Save(save) => self.start_save(environment, save),
                 Output::Status(_) => {}
-                Output::Exit(result) => {
-                    tracing::info!(?result, "the node exits");
-                    self.is_shutdown_permitted = true;
+                Output::Exit(exit) => {
+                    tracing::info!(?exit, "the run ends");
+                    match exit {
+                        Exit::Stop => self.is_shutdown_permitted = true,
+                        Exit::Failed(_) | Exit::Restart => self.should_restart = true,
+                        Exit::SetDataAside => unreachable!("a simulation has one cluster"),
+                    }
                     return has_command;
                 }
             }
@@ -89,6 +94,7 @@ impl NodeProcess {
         let now = environment.now;
         match command {
             ShardCommand::Snapshot { node, snapshot_number, update, .. } => {
+                self.disk.is_approved = false;
                 self.drain_engine(environment);
                 self.reporter.start_snapshot(snapshot_number);
                 let config = nvme::TargetConfig { node, random_seed: [0; 32] };

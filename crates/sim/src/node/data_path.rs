@@ -101,6 +101,9 @@ impl NodeProcess {
                     environment.monitor.coverage.unassigned_replica_count += 1;
                     self.reporter.get_pending().report.unassigned_replicas.push(replica);
                 }
+                Output::ReplicaDeleted(order) => {
+                    self.reporter.get_pending().report.deleted_replicas.push(order)
+                }
                 Output::SwitchoverFinished { .. } => {}
                 Output::VerifyFinished { request_id, result } => {
                     let message = NodeMessage::VerifyFinished { request_id, result };

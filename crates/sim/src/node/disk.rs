@@ -1,9 +1,9 @@
 //! A simulated node's disk, and the delayed execution of its store's jobs.
 
-use voldrain_node_core::{HistorySave, Save, SavedHistory, SavedIdentity};
+use voldrain_node_core::{HistorySave, Save, SavedHistory};
 use voldrain_storage::{Job, JobResult, MemoryFileSystem};
-use voldrain_types::StoreRevision;
 use voldrain_types::control::Inventory;
+use voldrain_types::{DiskClaim, DiskId, DiskOrigin, StoreRevision};
 
 use super::NodeProcess;
 use crate::process::Environment;
@@ -12,7 +12,9 @@ use crate::process::Environment;
 #[derive(Clone)]
 pub struct NodeDisk {
     pub file_system: MemoryFileSystem,
-    pub identity: SavedIdentity,
+    pub identity: DiskClaim,
+    /// The operator accepts it with `replace node`, if it is kept out.
+    pub is_approved: bool,
     pub seen_revision: StoreRevision,
     pub inventory: Option<Inventory>,
     /// A fault has corrupted it or failed its writes, so it may not open again.
@@ -20,14 +22,22 @@ pub struct NodeDisk {
 }
 
 impl NodeDisk {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(node_name: String, seed: u64) -> Self {
+        let id = DiskId(uuid::Uuid::from_u128(seed.into()));
         Self {
             file_system: MemoryFileSystem::new(seed),
-            identity: SavedIdentity::default(),
+            identity: DiskClaim { id, node_name, origin: DiskOrigin::Empty, tokens: Vec::new() },
+            is_approved: false,
             seen_revision: StoreRevision::default(),
             inventory: None,
             is_damaged: false,
         }
+    }
+
+    pub fn clone_after_power_loss(&self) -> Self {
+        let copy = Self { file_system: self.file_system.clone_disk(), ..self.clone() };
+        copy.file_system.lose_power();
+        copy
     }
 
     pub(super) fn load_history(&self) -> SavedHistory {
@@ -36,7 +46,7 @@ impl NodeDisk {
 
     fn apply_save(&mut self, save: Save) {
         match save {
-            Save::Identity(identity) => self.identity = identity,
+            Save::Identity(mut disks) => self.identity = disks.remove(0),
             Save::History(HistorySave::WriteRevision(revision)) => self.seen_revision = revision,
             Save::History(HistorySave::SyncRevision) => {}
             Save::History(HistorySave::Inventory(inventory)) => self.inventory = Some(*inventory),
@@ -47,12 +57,17 @@ impl NodeDisk {
 pub(super) enum DiskWork {
     Queued(Job),
     Finished(JobResult),
+    QueuedSave(Save),
+    FinishedSave(Save),
 }
 
 impl NodeProcess {
     pub(super) fn start_save(&mut self, environment: &mut Environment, save: Save) {
-        self.disk.apply_save(save.clone());
-        self.core.handle_save_result(environment.now, save, Ok(()));
+        if matches!(save, Save::History(_)) {
+            self.disk.apply_save(save.clone());
+            return self.core.handle_save_result(environment.now, save, Ok(()));
+        }
+        self.queue_disk_work(environment, DiskWork::QueuedSave(save));
     }
 
     pub(super) fn run_disk_work(&mut self, environment: &mut Environment) {
@@ -60,6 +75,11 @@ impl NodeProcess {
         {
             match entry.remove() {
                 DiskWork::Queued(job) => self.queue_disk_work(environment, DiskWork::Finished(job.run())),
+                DiskWork::QueuedSave(save) => {
+                    self.disk.apply_save(save.clone());
+                    self.queue_disk_work(environment, DiskWork::FinishedSave(save));
+                }
+                DiskWork::FinishedSave(save) => self.core.handle_save_result(environment.now, save, Ok(())),
                 DiskWork::Finished(result) => self.engine.get_store_mut().handle_job_result(result),
             }
         }

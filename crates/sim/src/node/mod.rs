@@ -49,6 +49,7 @@ pub struct NodeProcess {
     control_sockets: BTreeMap<StreamId, Socket>,
     pub is_shutdown_requested: bool,
     pub is_shutdown_permitted: bool,
+    pub should_restart: bool,
     /// The latest status of each replica in this run.
     pub replica_statuses: BTreeMap<ReplicaId, ReplicaStatus>,
     /// For the monitor: the volume of each write in progress, and the address of each session.
@@ -89,6 +90,7 @@ impl NodeProcess {
             control_sockets: BTreeMap::new(),
             is_shutdown_requested: false,
             is_shutdown_permitted: false,
+            should_restart: false,
             replica_statuses: BTreeMap::new(),
             write_volumes: BTreeMap::new(),
             session_addresses: BTreeMap::new(),

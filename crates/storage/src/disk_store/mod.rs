@@ -258,12 +258,12 @@ impl ReplicaStore for DiskStore {
         }
     }
 
-    fn delete_replica(&mut self, replica: ReplicaId) {
-        if self.replicas.contains_key(&replica) {
-            self.reads.retain(|request| request.replica != replica);
-            self.scans.retain(|(request, ..)| request.replica != replica);
-            self.submit_log_record(LogRecord::Delete { replica }, true);
-        }
+    fn delete_replica(&mut self, replica: ReplicaId) -> Option<LogIndex> {
+        self.replicas.get(&replica)?;
+        self.reads.retain(|request| request.replica != replica);
+        self.scans.retain(|(request, ..)| request.replica != replica);
+        let index = self.submit_log_record(LogRecord::Delete { replica }, true);
+        self.failure.is_none().then_some(index)
     }
 
     fn submit_record(&mut self, replica: ReplicaId, mut record: Record) -> LogIndex {

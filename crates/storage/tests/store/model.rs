@@ -350,7 +350,7 @@ impl Simulation {
 
         self.store = open_store(&self.disk);
         if !failed_replicas.is_empty() {
-            failed_replicas.iter().for_each(|replica| self.store.delete_replica(*replica));
+            failed_replicas.iter().for_each(|replica| _ = self.store.delete_replica(*replica));
             run_until_idle(&mut self.store);
         }
         self.history = vec![recovered; 1 + failed_replicas.len()];

@@ -150,7 +150,7 @@ impl NodeStream {
             name,
             run,
             is_online: true,
-            is_disk_lost: false,
+            disks: Default::default(),
             shard_count,
             replication_endpoint,
             nvme_endpoint,

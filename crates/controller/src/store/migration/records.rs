@@ -83,6 +83,8 @@ fn convert_node(node: v1::NodeRecord) -> NodeRecord {
             .collect(),
         is_shutdown_requested: node.is_shutdown_requested,
         is_evacuating: node.is_evacuating,
+        disks: Default::default(),
+        has_unverified_disk: false,
     }
 }
 

@@ -21,8 +21,16 @@ pub type ControlStream = MessageStream<ControllerMessage, NodeMessage>;
 
 pub fn build_hello(name: &str) -> Hello {
     let endpoint = Endpoint { address: "127.0.0.1".to_owned(), port: 4420 };
+    let disk = DiskClaim {
+        id: DiskId(uuid::Uuid::from_u128(crc_fast::crc32_iscsi(name.as_bytes()).into())),
+        node_name: name.to_owned(),
+        origin: DiskOrigin::Empty,
+        tokens: vec![GenerationToken(1)],
+    };
     Hello {
         secret_keys: vec![SecretKey(rand::random())],
+        disks: vec![disk],
+        has_ephemeral_disks: false,
         last_heartbeat_ms: None,
         name: name.to_owned(),
         run: RunId(rand::random()),

@@ -1,6 +1,7 @@
 //! The encoding of store records, one file for each subject. See [`voldrain_schema`] for the syntax.
 
 mod cluster;
+mod disk;
 mod host;
 mod node;
 mod rollout;
@@ -9,6 +10,7 @@ mod volume;
 use voldrain_schema::define_schema;
 
 use self::cluster::ClusterRecord;
+use self::disk::DeletionRecord;
 use self::host::HostRecord;
 use self::node::NodeRecord;
 use self::rollout::RolloutRecord;
@@ -21,5 +23,6 @@ define_schema! {
         3 => Host(HostRecord),
         4 => Volume(StoredVolume),
         5 => Rollout(RolloutRecord),
+        6 => Deletion(DeletionRecord),
     }
 }

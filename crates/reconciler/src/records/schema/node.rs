@@ -3,6 +3,8 @@
 use voldrain_schema::define_schema;
 use voldrain_types::control;
 
+use super::disk::NodeDisks;
+
 define_schema! {
     message NodeRecord for crate::NodeRecord {
         1 => id: u32,
@@ -18,6 +20,8 @@ define_schema! {
         11 => drain_labels: Vec<DrainLabelEntry>,
         13 => is_shutdown_requested: bool,
         14 => is_evacuating: bool,
+        15 => disks: NodeDisks,
+        16 => has_unverified_disk: bool,
     }
 
     entry DrainLabelEntry for (String, crate::DrainLabel) {

@@ -1,6 +1,7 @@
 //! The encoding of the control stream, one file for each subject. See [`voldrain_schema`] for the syntax.
 
 mod credentials;
+mod disk;
 mod host;
 mod inventory;
 mod node;
@@ -11,6 +12,7 @@ mod volume;
 use voldrain_schema::{DecodeError, Schema, StreamMessage, define_schema};
 
 use self::credentials::CredentialStatus;
+use self::disk::DiskClaim;
 use self::node::{Hello, NodeStatistics};
 use self::status::{Report, VerifyResult};
 use self::update::Update;
@@ -27,6 +29,7 @@ define_schema! {
             2 => result: VerifyResult,
         },
         10 => Credentials(CredentialStatus),
+        6 => GenerationAdvanced { 1 => disks: Vec<DiskClaim>, },
     }
 
     oneof ControllerMessage for control::ControllerMessage {
@@ -48,6 +51,9 @@ define_schema! {
             1 => request_id: u64,
             2 => volume: u64,
         },
+        7 => AdvanceGeneration,
+        8 => DiskSuperseded,
+        9 => SetDataAside,
     }
 }
 

@@ -2,6 +2,7 @@
 
 use voldrain_schema::define_schema;
 
+use super::disk::{DiskClaim, NodeDisks};
 use super::inventory::Inventory;
 use crate::{VolumeId, control};
 
@@ -25,6 +26,8 @@ define_schema! {
         11 => software_version: String,
         12 => inventory: Option<Inventory>,
         13 => secret_keys: Vec<Bytes>,
+        15 => disks: Vec<DiskClaim>,
+        14 => has_ephemeral_disks: bool,
     }
 
     message NodeStatistics for control::NodeStatistics {
@@ -47,6 +50,6 @@ define_schema! {
         5 => shard_count: u32,
         6 => replication_endpoint: Endpoint,
         7 => nvme_endpoint: Endpoint,
-        8 => is_disk_lost: bool,
+        8 => disks: NodeDisks,
     }
 }

@@ -2,6 +2,7 @@
 
 use voldrain_schema::define_schema;
 
+use super::disk::DeletionOrder;
 use super::host::{HostConnection, HostStatus};
 use super::volume::Position;
 use crate::control;
@@ -15,6 +16,7 @@ define_schema! {
         5 => host_connections: Vec<HostConnection>,
         6 => applied_revision: u64,
         7 => hosts: Vec<HostStatus>,
+        8 => deleted_replicas: Vec<DeletionOrder>,
     }
 
     message TargetStatus for crate::TargetStatus {
@@ -73,6 +75,7 @@ define_schema! {
         1 => volume: u64,
         2 => replica: u64,
         3 => delta_start: Option<Position>,
+        4 => has_data: bool,
     }
 
     oneof VerifyResult for Result<crate::VerifyReport, String> {

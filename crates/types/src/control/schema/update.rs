@@ -1,7 +1,8 @@
 //! The committed changes that the controller sends to a node.
 
-use voldrain_schema::{InclusiveRange, define_schema};
+use voldrain_schema::define_schema;
 
+use super::disk::DeletionOrder;
 use super::host::HostEntry;
 use super::node::Peer;
 use super::volume::VolumeRecord;
@@ -16,8 +17,8 @@ define_schema! {
         5 => assignments: Vec<Assignment>,
         6 => removed_volumes: Vec<u64>,
         7 => removed_hosts: Vec<u32>,
-        8 => preserved_replicas: Option<InclusiveRange>,
         9 => secret_keys: Vec<Bytes>,
+        8 => deletions: Vec<DeletionOrder>,
     }
 
     message Assignment for control::Assignment {

@@ -58,7 +58,7 @@ async fn every_write_returns_after_the_survivor_is_wiped() {
     fixture.host.write(50..150).await;
     fixture.control("kill", "node-0").await;
     fixture.erase_disk("node-0");
-    fixture.control("start", "node-0").await;
+    fixture.start_replaced_node("node-0").await;
     fixture.restart_wave().await;
     // The writes between the two deltas' starts are only on the first one.
     fixture.host.check_stall().await;

@@ -28,7 +28,7 @@ async fn empty_disk_is_rebuilt() {
     let mut fixture = Fixture::new("--nodes 4").await;
     fixture.control("kill", "node-0").await;
     fixture.erase_disk("node-0");
-    fixture.control("start", "node-0").await;
+    fixture.start_replaced_node("node-0").await;
     fixture.host.write(5..6).await;
     fixture.check_recovery().await;
     fixture.workspace.run_ok("move v --to node-0").await;
@@ -44,6 +44,14 @@ async fn old_disk_that_starts_first_is_not_served() {
     fixture.host.write(0..300).await;
     fixture.check_recovery().await;
     fixture.control("kill", "controller-0 node-0 node-1 node-2").await;
+    // With the current identity, only the comparison of the replicas exposes the old data.
+    for name in ["identity.json", "identity.copy.json"] {
+        std::fs::copy(
+            fixture.get_data_directory("node-0").join(name),
+            fixture.workspace.get_path("saved").join(name),
+        )
+        .unwrap();
+    }
     fixture.restore_disk("node-0");
     fixture.control("start", "controller-0 node-0").await;
     fixture.host.check_stall().await;
@@ -106,7 +114,7 @@ async fn full_disk_takes_its_replica_out_and_loses_nothing() {
         .arg(&mount.0)
         .status();
     assert!(status.unwrap().success());
-    fixture.control("start", "node-0").await;
+    fixture.start_replaced_node("node-0").await;
     fixture.host.write(0..1).await;
     fixture.check_recovery().await;
     fixture.workspace.run_ok("move v --to node-0").await;

@@ -5,9 +5,11 @@ mod controller_files;
 mod deltas;
 mod disks;
 mod hosts;
+mod identity;
 mod network;
 mod newer_release;
 mod nodes;
+mod orphans;
 mod partitions;
 mod secrets;
 
@@ -130,6 +132,12 @@ impl Fixture {
 
     fn erase_disk(&self, name: &str) {
         std::fs::remove_dir_all(self.get_data_directory(name)).unwrap();
+    }
+
+    /// Starts a node on another disk than its recorded one, and accepts that disk.
+    async fn start_replaced_node(&self, name: &str) {
+        self.control("start", name).await;
+        assert_eq!(self.workspace.get_json(&format!("replace node {name}")).await["outcome"], "accepted");
     }
 
     fn save_disk(&self, name: &str) {

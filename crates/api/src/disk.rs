@@ -1,0 +1,109 @@
+//! The disks of nodes, their replacement, and the orphan replicas on them.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use uuid::Uuid;
+
+use crate::{ApiError, ErrorKind};
+
+/// A disk that the cluster trusts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Disk {
+    pub id: Uuid,
+    /// Increases with every start of the node.
+    pub generation: u64,
+}
+
+define_string_enum! {
+    RefusalReason {
+        Empty = "empty",
+        /// Another copy of the disk has been in use since this one was.
+        Cloned = "cloned",
+        Superseded = "superseded",
+        /// It belongs to another node or cluster, or its identity is lost.
+        Foreign = "foreign",
+    }
+}
+
+/// A process that is kept out because of its disks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RefusedDisk {
+    pub ids: Vec<Uuid>,
+    pub reason: RefusalReason,
+    /// The process's `address:port`.
+    pub replication_endpoint: String,
+    pub message: String,
+}
+
+/// `POST /v1/nodes/{name}/replace`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReplaceNodeRequest {
+    /// Proceeds although the recorded disk may hold the only current copy of some volume.
+    #[serde(default)]
+    pub accept_data_loss: bool,
+}
+
+define_string_enum! {
+    ReplacementOutcome {
+        /// The disk that was kept out is accepted, and its node is about to join.
+        Accepted = "accepted",
+        /// The recorded disk is lost. The next empty disk under this name is accepted.
+        DeclaredLost = "declared-lost",
+        /// The node is connected with its recorded disk.
+        Unchanged = "unchanged",
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeReplacement {
+    pub node: String,
+    pub outcome: ReplacementOutcome,
+}
+
+/// A replica on a node's disk that no volume record names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Orphan {
+    /// `node:replica_id`.
+    pub name: String,
+    pub node: String,
+    pub replica_id: u64,
+    pub volume_id: u64,
+    /// The name of its volume, if that has a record.
+    pub volume: Option<String>,
+    pub is_delta: bool,
+    /// False if it was never written or its file is missing.
+    pub has_data: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct OrphanQuery {
+    pub node: Option<String>,
+    /// Starts after this name.
+    pub after: Option<String>,
+    pub limit: Option<usize>,
+}
+
+/// The parameters of `DELETE /v1/orphans/{name}`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteOrphanQuery {
+    /// Also deletes an orphan whose volume exists and is not healthy.
+    #[serde(default)]
+    pub force: bool,
+}
+
+/// Splits `Orphan::name` into the node and the replica id.
+pub fn parse_orphan_name(name: &str) -> Result<(String, u64), ApiError> {
+    let parts =
+        name.rsplit_once(':').and_then(|(node, replica)| Some((node.to_owned(), replica.parse().ok()?)));
+    parts.ok_or_else(|| {
+        ApiError::new(
+            ErrorKind::InvalidArgument,
+            format!("orphan name {name:?} is not of the form NODE:REPLICA_ID"),
+        )
+    })
+}

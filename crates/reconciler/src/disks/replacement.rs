@@ -1,0 +1,219 @@
+//! Supersedes a node's disks, at an operator's order or because they are ephemeral.
+//!
+//! A replacement deletes nothing and changes no volume record. The successor opens the same replicas,
+//! empty or old, and they catch up. That is safe while each volume has a current copy elsewhere and at
+//! most one of its required members is old, so anything else needs `accept_data_loss`.
+
+use voldrain_api::{self as api, ApiError, ErrorKind, ReplacementOutcome, VolumeHealth};
+use voldrain_types::control::Hello;
+use voldrain_types::{DiskOrigin, Member, NodeId, Role};
+
+use crate::commands::{Accepted, PendingReply};
+use crate::node::{Connection, Liveness, Node};
+use crate::volume::Volume;
+use crate::{Reconciler, RecordKey, Reply};
+
+const MAX_LISTED_VOLUMES: usize = 10;
+
+fn is_connected(node: &Node) -> bool {
+    node.is_reachable() || matches!(node.connection, Connection::Joining { .. })
+}
+
+impl Reconciler {
+    pub(crate) fn replace_node(
+        &mut self,
+        actor: &str,
+        name: String,
+        request: api::ReplaceNodeRequest,
+    ) -> Result<Accepted, ApiError> {
+        let id = self.find_node(&name)?;
+        let outcome = self.apply_replacement(actor, id, request)?;
+        let reply = Reply::Replaced(api::NodeReplacement { node: name, outcome });
+        Ok(Accepted { reply: PendingReply::Fixed(reply), keys: vec![RecordKey::Node(id)] })
+    }
+
+    fn apply_replacement(
+        &mut self,
+        actor: &str,
+        id: NodeId,
+        request: api::ReplaceNodeRequest,
+    ) -> Result<ReplacementOutcome, ApiError> {
+        let node = &self.nodes[&id];
+        let candidate = self.find_candidate(node)?;
+        let outcome = match &candidate {
+            Some(hello) if self.is_accepted(id, hello) => return Ok(ReplacementOutcome::Accepted),
+            Some(_) => ReplacementOutcome::Accepted,
+            None if is_connected(node) => return Ok(ReplacementOutcome::Unchanged),
+            None => ReplacementOutcome::DeclaredLost,
+        };
+        if candidate.is_none() && node.record.disks.is_lost() {
+            return Ok(outcome);
+        }
+        if outcome == ReplacementOutcome::DeclaredLost
+            && node.liveness == Liveness::Suspect
+            && self.now < node.liveness_since + self.config.election_grace
+        {
+            let message = format!("node {} may be about to reconnect; try again", node.record.name);
+            return Err(ApiError::new(ErrorKind::Unavailable, message));
+        }
+        if !request.accept_data_loss {
+            let mut claims = candidate.iter().flat_map(|hello| &hello.disks);
+            self.check_other_copies(id, claims.any(|claim| claim.origin != DiskOrigin::Empty))?;
+        }
+        self.supersede_disks(Some(actor), id, candidate.as_ref());
+        Ok(outcome)
+    }
+
+    /// Returns the `Hello` of the process that is kept out under the node's name, if it may be accepted.
+    fn find_candidate(&self, node: &Node) -> Result<Option<Hello>, ApiError> {
+        let name = &node.record.name;
+        let refusals = Vec::from_iter(self.refusals.iter_for_name(name));
+        let hello = match refusals[..] {
+            [] => return Ok(None),
+            [refusal] => &refusal.hello,
+            _ => {
+                let endpoints = refusals.iter().map(|refusal| refusal.hello.replication_endpoint.to_string());
+                let endpoints = Vec::from_iter(endpoints).join(" and ");
+                let message = format!("processes at {endpoints} connect as node {name}; stop all but one");
+                return Err(ApiError::new(ErrorKind::Conflict, message));
+            }
+        };
+        if let Some(owner) = self.find_disk_owner(&hello.disks).filter(|owner| *owner != node.record.id) {
+            let owner = self.get_node_name(owner);
+            let message = format!(
+                "the disk that connects as node {name} is the current disk of node {owner}; start it under that \
+                 name, or replace or delete {owner} first"
+            );
+            return Err(ApiError::new(ErrorKind::Conflict, message));
+        }
+        if is_connected(node) && !self.is_accepted(node.record.id, hello) {
+            let endpoint = &node.record.replication_endpoint;
+            // A process at the same endpoint has ended, and its silence is about to be noticed.
+            let kind = if *endpoint == hello.replication_endpoint {
+                ErrorKind::Unavailable
+            } else {
+                ErrorKind::Conflict
+            };
+            let message =
+                format!("node {name} is online at {endpoint} with its recorded disk; stop it first");
+            return Err(ApiError::new(kind, message));
+        }
+        Ok(Some(hello.clone()))
+    }
+
+    /// Whether `member` is on a successor disk and has not been made identical to the others yet.
+    fn is_unverified_successor(&self, volume: &Volume, member: &Member) -> bool {
+        self.nodes[&member.node].record.has_unverified_disk
+            && !volume.find_replica_status(member).is_some_and(|status| status.is_verified)
+    }
+
+    /// Whether nothing suggests that `member` lacks the data that its role promises.
+    fn is_intact(&self, volume: &Volume, member: &Member) -> bool {
+        let node = &self.nodes[&member.node];
+        let is_kept_out =
+            !node.is_reachable() && self.refusals.iter_for_name(&node.record.name).next().is_some();
+        let is_defective = volume
+            .find_replica_status(member)
+            .is_some_and(|status| status.is_empty || status.is_incomplete || status.is_failed);
+        !(is_kept_out
+            || is_defective
+            || node.record.disks.is_lost()
+            || self.is_unverified_successor(volume, member)
+            || volume.stored.unfinished_replicas.contains(&member.replica))
+    }
+
+    fn has_current_copy_elsewhere(&self, volume: &Volume, id: NodeId, has_old_successor: bool) -> bool {
+        let record = volume.get_record();
+        if !record.is_initialized && volume.replicas.iter().all(|status| status.is_empty) {
+            return true;
+        }
+        let others = || record.members.iter().filter(|member| member.node != id);
+        let intact = || others().filter(|member| self.is_intact(volume, member));
+        // Two old members would outvote an absent current one.
+        let has_two_old_members = has_old_successor
+            && record.iter_required_members().any(|member| member.node == id)
+            && others()
+                .any(|member| member.role.is_required() && self.is_unverified_successor(volume, member));
+        let has_copy = intact().any(|member| member.role == Role::InSync)
+            || (intact().any(|member| member.role == Role::Delta) && intact().any(Member::is_full));
+        has_copy && !has_two_old_members
+    }
+
+    fn check_other_copies(&self, id: NodeId, has_old_successor: bool) -> Result<(), ApiError> {
+        let node = &self.nodes[&id];
+        let volumes = node.volumes.iter().map(|volume| &*self.volumes[volume]);
+        let endangered =
+            volumes.filter(|volume| !self.has_current_copy_elsewhere(volume, id, has_old_successor));
+        let names = Vec::from_iter(endangered.map(|volume| volume.get_record().name.as_str()));
+        if names.is_empty() {
+            return Ok(());
+        }
+        let listed = names[..names.len().min(MAX_LISTED_VOLUMES)].join(", ");
+        let ellipsis = if names.len() > MAX_LISTED_VOLUMES { ", ..." } else { "" };
+        let message = format!(
+            "no other node is known to hold a current copy of {} volumes of node {} ({listed}{ellipsis}); start \
+             this node or their other nodes with the recorded disks, or pass --accept-data-loss",
+            names.len(),
+            node.record.name
+        );
+        Err(ApiError::new(ErrorKind::Unsafe, message))
+    }
+
+    /// Declares the node's disks lost if each of its volumes serves with `min_copies` elsewhere.
+    pub(super) fn replace_ephemeral_disks(&mut self, id: NodeId, hello: &Hello) -> bool {
+        let serves_elsewhere = |volume: &Volume| {
+            let record = volume.get_record();
+            let is_ready_elsewhere = |member: &&Member| {
+                member.node != id && self.nodes[&member.node].is_reachable() && volume.is_member_ready(member)
+            };
+            matches!(volume.health, VolumeHealth::Healthy | VolumeHealth::Degraded)
+                && record.iter_required_members().filter(is_ready_elsewhere).count()
+                    >= usize::from(record.min_copies)
+        };
+        let node = &self.nodes[&id];
+        let is_safe = !is_connected(node)
+            && hello.disks.iter().all(|claim| claim.origin == DiskOrigin::Empty)
+            && node.volumes.iter().all(|volume| serves_elsewhere(&self.volumes[volume]));
+        if is_safe {
+            self.supersede_disks(None, id, None);
+        }
+        is_safe
+    }
+
+    fn supersede_disks(&mut self, actor: Option<&str>, id: NodeId, successor: Option<&Hello>) {
+        if let Some(stream) = self.nodes[&id].connection.get_stream() {
+            self.refuse_stream(stream, "the node's disks were superseded".to_owned());
+        }
+        self.forget_run(id);
+        self.set_liveness(id, Liveness::Offline);
+        self.update_node(id, |record| {
+            let claims = successor.map_or(&[][..], |hello| &hello.disks);
+            record.disks.replace(claims);
+            record.shard_count = successor.map_or(record.shard_count, |hello| hello.shard_count);
+            record.has_unverified_disk = true;
+        });
+        let message = match successor {
+            Some(hello) => {
+                format!("accepted the disk at {} in place of the recorded one", hello.replication_endpoint)
+            }
+            None => "superseded the recorded disk; an empty disk may join".to_owned(),
+        };
+        self.log_event("disk-replaced", actor, Some(id), None, message);
+    }
+
+    /// Clears `has_unverified_disk` of each node whose replicas have all been verified.
+    pub(super) fn finish_replacements(&mut self) {
+        let is_finished = |node: &&Node| {
+            let is_verified = |volume: &Volume| {
+                let member = volume.get_record().find_member(node.record.id);
+                member.is_none_or(|member| !self.is_unverified_successor(volume, member))
+            };
+            node.record.has_unverified_disk
+                && node.is_reachable()
+                && node.volumes.iter().all(|volume| is_verified(&self.volumes[volume]))
+        };
+        for id in Vec::from_iter(self.nodes.values().filter(is_finished).map(|node| node.record.id)) {
+            self.update_node(id, |record| record.has_unverified_disk = false);
+        }
+    }
+}

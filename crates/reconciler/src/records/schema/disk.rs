@@ -1,0 +1,29 @@
+//! A node's disks, and the orders to delete replicas from them.
+
+use voldrain_schema::define_schema;
+use voldrain_types::{NodeId, ReplicaId};
+
+define_schema! {
+    message NodeDisks for voldrain_types::NodeDisks {
+        1 => current: Vec<DiskRecord>,
+        2 => superseded: Vec<Bytes>,
+        3 => replacement_count: u64,
+        4 => last_generation: u64,
+    }
+
+    message DiskRecord for voldrain_types::DiskRecord {
+        1 => id: Bytes,
+        2 => generation: u64,
+        3 => token: u64,
+    }
+
+    message DeletionRecord for crate::DeletionRecord {
+        1 => volume: u64,
+        2 => replicas: Vec<ReplicaNode>,
+    }
+
+    entry ReplicaNode for (ReplicaId, NodeId) {
+        1 => replica: u64,
+        2 => node: u32,
+    }
+}

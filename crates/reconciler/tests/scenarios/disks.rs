@@ -1,0 +1,150 @@
+//! Admission by disk identity, and `replace node`.
+
+use std::time::Duration;
+
+use uuid::Uuid;
+use voldrain_api::{self as api, ErrorKind, RefusalReason, ReplacementOutcome};
+use voldrain_reconciler::{Command, Record, RecordKey, Reply};
+use voldrain_types::{DiskClaim, DiskGeneration, DiskId, DiskOrigin, GenerationToken, NodeId};
+
+use crate::model::{Model, build_disk};
+use crate::operator::*;
+
+impl Model {
+    /// Restarts the node on `disk`, and returns why it is kept out.
+    fn restart_with_disk(&mut self, index: usize, disk: DiskClaim) -> Option<RefusalReason> {
+        self.kill_node(index);
+        self.nodes[index].disk = Some(disk);
+        self.start_node(index);
+        self.run_for(Duration::from_secs(4));
+        let node = self.get_node(index);
+        assert_eq!(node.online, node.refused_disks.is_empty(), "{node:?}");
+        node.refused_disks.first().map(|refused| refused.reason)
+    }
+
+    fn build_own_disk(&self, index: usize, generation: u64, tokens: &[u64]) -> DiskClaim {
+        let cluster = self.core.get_summary().cluster_id;
+        DiskClaim {
+            origin: DiskOrigin::Joined { cluster, generation: DiskGeneration(generation) },
+            tokens: tokens.iter().copied().map(GenerationToken).collect(),
+            ..build_disk(index, None)
+        }
+    }
+
+    fn replace_node(
+        &mut self,
+        index: usize,
+        accept_data_loss: bool,
+    ) -> Result<ReplacementOutcome, ErrorKind> {
+        let request = api::ReplaceNodeRequest { accept_data_loss };
+        match self.execute(Command::ReplaceNode { node: get_name(index), request }) {
+            Ok(Reply::Replaced(replacement)) => Ok(replacement.outcome),
+            result => Err(result.unwrap_err().kind),
+        }
+    }
+}
+
+fn build_empty_disk(index: usize, id: u128) -> DiskClaim {
+    DiskClaim { id: DiskId(Uuid::from_u128(id)), ..build_disk(index, None) }
+}
+
+#[test]
+fn disk_is_admitted_after_starts_that_it_never_saw_confirmed_and_its_copies_are_not() {
+    let mut model = Model::new(2, 2);
+    assert_eq!(model.restart_with_disk(0, model.build_own_disk(0, 1, &[1, 2])), None);
+    assert_eq!(model.restart_with_disk(0, model.build_own_disk(0, 1, &[1, 2, 3, 4])), None);
+    assert_eq!(model.get_node(0).disks[0].generation, 3);
+    for tokens in [&[1, 9][..], &[1, 2, 3, 9]] {
+        assert_eq!(
+            model.restart_with_disk(0, model.build_own_disk(0, 1, tokens)),
+            Some(RefusalReason::Cloned)
+        );
+    }
+    assert_eq!(model.restart_with_disk(0, model.build_own_disk(0, 3, &[4, 5])), None);
+}
+
+#[test]
+fn disk_whose_generation_is_ahead_of_the_store_is_admitted() {
+    let mut model = Model::new(2, 2);
+    assert_eq!(model.restart_with_disk(0, model.build_own_disk(0, 7, &[70, 80])), None);
+    assert_eq!(model.get_node(0).disks[0].generation, 8);
+}
+
+#[test]
+fn later_copy_is_not_ahead_after_an_earlier_one_was_accepted() {
+    let mut model = Model::new(2, 2);
+    model.restart_with_disk(0, model.build_own_disk(0, 7, &[70, 80]));
+    model.restart_with_disk(0, build_empty_disk(0, 100));
+    assert_eq!(model.replace_node(0, false), Ok(ReplacementOutcome::Accepted));
+    assert_eq!(
+        model.restart_with_disk(0, model.build_own_disk(0, 1, &[1, 2])),
+        Some(RefusalReason::Superseded)
+    );
+    assert_eq!(model.replace_node(0, false), Ok(ReplacementOutcome::Accepted));
+    assert_eq!(
+        model.restart_with_disk(0, model.build_own_disk(0, 8, &[80, 90])),
+        Some(RefusalReason::Cloned)
+    );
+}
+
+#[test]
+fn repeated_replacement_keeps_the_accepted_disk() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0, 1, 2]);
+    assert_eq!(model.restart_with_disk(0, build_empty_disk(0, 100)), Some(RefusalReason::Empty));
+    for _ in 0..20 {
+        assert_ne!(model.replace_node(0, false).unwrap(), ReplacementOutcome::DeclaredLost);
+        model.run_for(Duration::from_millis(10));
+    }
+    model.restart_controller();
+    assert_ne!(model.replace_node(0, false), Ok(ReplacementOutcome::DeclaredLost));
+    model.wait_until_healthy();
+    assert_eq!(model.get_node(0).disks[0].id, Uuid::from_u128(100));
+}
+
+#[test]
+fn last_current_copy_is_not_declared_lost_without_consent() {
+    let mut model = Model::new(4, 4);
+    model.create_volume(&[0, 1, 2]);
+    (0..3).for_each(|index| model.kill_node(index));
+    model.run_for(Duration::from_secs(40));
+    assert_eq!(model.replace_node(0, false), Ok(ReplacementOutcome::DeclaredLost));
+    assert_eq!(model.replace_node(1, false), Ok(ReplacementOutcome::DeclaredLost));
+    assert_eq!(model.replace_node(2, false), Err(ErrorKind::Unsafe));
+    assert_eq!(model.replace_node(2, true), Ok(ReplacementOutcome::DeclaredLost));
+    assert!(
+        model.core.get_summary().warnings.iter().any(|warning| warning.contains("node-2 is declared lost"))
+    );
+}
+
+#[test]
+fn second_old_disk_among_the_required_members_needs_consent() {
+    let mut model = Model::new(4, 4);
+    model.create_volume(&[0, 1, 2]);
+    (0..3).for_each(|index| model.kill_node(index));
+    assert_eq!(model.restart_with_disk(0, model.build_own_disk(0, 1, &[9])), Some(RefusalReason::Cloned));
+    // It stops before it is compared with another replica.
+    model.kill_node(0);
+    assert_eq!(model.replace_node(0, false), Ok(ReplacementOutcome::Accepted));
+    assert_eq!(model.restart_with_disk(1, model.build_own_disk(1, 1, &[9])), Some(RefusalReason::Cloned));
+    assert_eq!(model.replace_node(1, false), Err(ErrorKind::Unsafe));
+}
+
+#[test]
+fn node_of_release_0_1_0_is_admitted_with_its_data_and_not_with_an_empty_disk() {
+    let mut model = Model::new(2, 2);
+    let key = RecordKey::Node(NodeId(1));
+    let Ok(Record::Node(mut record)) = Record::decode(&model.store[&key]) else {
+        panic!("node 1 has no record")
+    };
+    let index = record.name["node-".len()..].parse().unwrap();
+    record.disks = Default::default();
+    model.store.insert(key, Record::Node(record).encode());
+    model.kill_node(index);
+    model.nodes.iter_mut().for_each(|node| node.inventory = None);
+    model.restart_controller();
+    assert_eq!(model.restart_with_disk(index, build_empty_disk(index, 100)), Some(RefusalReason::Empty));
+    assert_eq!(model.restart_with_disk(index, model.build_own_disk(index, 0, &[5])), None);
+    let copy = DiskClaim { id: DiskId(Uuid::from_u128(101)), ..model.build_own_disk(index, 0, &[6]) };
+    assert_eq!(model.restart_with_disk(index, copy), Some(RefusalReason::Foreign));
+}

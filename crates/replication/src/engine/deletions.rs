@@ -1,0 +1,53 @@
+//! Deletes replicas on the controller's order, and reports those that it neither assigns nor deletes.
+//!
+//! Nothing else deletes a replica. An order is confirmed once the deletion is durable, and the
+//! controller repeats it in every snapshot until then.
+
+use voldrain_storage::ReplicaStore;
+use voldrain_types::ReplicaId;
+use voldrain_types::control::{DeletionOrder, UnassignedReplica};
+
+use super::Engine;
+use crate::{EngineConfig, Output};
+
+impl<Store: ReplicaStore + 'static> Engine<Store> {
+    pub(super) fn apply_deletion_order(&mut self, order: DeletionOrder) {
+        let DeletionOrder { volume, replica } = order;
+        let stored_volume = self.context.store.get_state(replica).map(|state| state.volume);
+        if self.volumes.get(&volume).is_some_and(|volume| volume.replica.id == replica) {
+            return tracing::error!(%replica, %volume, "ignoring the order to delete an assigned replica");
+        }
+        let EngineConfig { shard_index, shard_count, .. } = self.context.config;
+        if stored_volume == Some(volume) {
+            self.failed_replicas.remove(&replica);
+            self.pending_deletions.push((order, self.context.store.delete_replica(replica)));
+        } else if volume.get_shard_index(shard_count) == shard_index
+            && self.pending_deletions.iter().all(|(pending, _)| *pending != order)
+        {
+            self.context.outputs.push_back(Output::ReplicaDeleted(order));
+        }
+    }
+
+    pub(super) fn confirm_durable_deletions(&mut self) {
+        let durable_index = self.context.durable_index;
+        let durable = self
+            .pending_deletions
+            .extract_if(.., |(_, index)| index.is_some_and(|index| index <= durable_index));
+        self.context.outputs.extend(durable.map(|(order, _)| Output::ReplicaDeleted(order)));
+    }
+
+    /// Reports each of `replicas` that is in the store and not assigned.
+    pub(super) fn report_unassigned_replicas(&mut self, replicas: Vec<ReplicaId>) {
+        for replica in replicas {
+            let Some(state) = self.context.store.get_state(replica) else { continue };
+            if self.volumes.get(&state.volume).is_some_and(|volume| volume.replica.id == replica) {
+                continue;
+            }
+            let has_data =
+                state.get_last_position().sequence.0 > 0 && !self.context.store.is_file_missing(replica);
+            let report =
+                UnassignedReplica { volume: state.volume, replica, delta_start: state.delta_start, has_data };
+            self.context.outputs.push_back(Output::UnassignedReplica(report));
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Swaps the disks of nodes, and accepts the new ones as an operator would.
+
+use std::time::Duration;
+
+use rand::Rng;
+use voldrain_api as api;
+use voldrain_reconciler::Command;
+
+use crate::World;
+use crate::node::NodeDisk;
+use crate::process::get_node_name;
+
+const OPERATOR_INTERVAL: Duration = Duration::from_millis(100);
+
+impl World {
+    pub(crate) fn create_disk(&mut self, index: usize) -> NodeDisk {
+        NodeDisk::new(get_node_name(index), self.environment.random.random())
+    }
+
+    fn get_disk(&self, index: usize) -> &NodeDisk {
+        self.nodes.get(&index).map_or_else(|| &self.offline_disks[&index], |node| &node.disk)
+    }
+
+    /// Gives a node that is not running an empty disk. The operator accepts it whatever is lost by that.
+    pub fn erase_disk(&mut self, index: usize) {
+        assert!(!self.nodes.contains_key(&index), "node {index} is running");
+        let disk = NodeDisk { is_approved: true, ..self.create_disk(index) };
+        self.offline_disks.insert(index, disk);
+    }
+
+    /// Remembers the disk of a node as it would be after a power loss now.
+    pub fn copy_disk(&mut self, index: usize) {
+        self.disk_copies.insert(index, self.get_disk(index).clone_after_power_loss());
+    }
+
+    /// Returns the data of a node that is not running to what `copy_disk` remembered, if anything. Its
+    /// identity stays current, so only the replication protocol can find out.
+    pub fn roll_back_disk(&mut self, index: usize) {
+        assert!(!self.nodes.contains_key(&index), "node {index} is running");
+        if let Some(copy) = self.disk_copies.remove(&index) {
+            let NodeDisk { identity, is_approved, .. } = self.get_disk(index).clone();
+            self.offline_disks.insert(index, NodeDisk { identity, is_approved, ..copy });
+        }
+    }
+
+    /// Runs `voldrain replace node` for each approved disk that is kept out.
+    pub(crate) fn accept_approved_disks(&mut self) {
+        if self.environment.now < self.next_disk_check {
+            return;
+        }
+        self.next_disk_check = self.environment.now + OPERATOR_INTERVAL;
+        let approved = self.nodes.iter().filter(|(_, node)| node.disk.is_approved);
+        for (name, id) in
+            Vec::from_iter(approved.map(|(index, node)| (get_node_name(*index), node.disk.identity.id)))
+        {
+            let node = self.get_reconciler().and_then(|reconciler| reconciler.get_node(&name).ok());
+            if node.is_some_and(|node| node.refused_disks.iter().any(|refused| refused.ids == [id.0])) {
+                let request = api::ReplaceNodeRequest { accept_data_loss: true };
+                self.submit_command(Command::ReplaceNode { node: name, request });
+            }
+        }
+    }
+}

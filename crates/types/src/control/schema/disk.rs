@@ -1,0 +1,38 @@
+//! The identity of disks, and the orders to delete replicas from them.
+
+use voldrain_schema::define_schema;
+
+use crate::control;
+
+define_schema! {
+    message DiskClaim for crate::DiskClaim {
+        1 => id: Bytes,
+        2 => node_name: String,
+        3 => origin: DiskOrigin,
+        4 => tokens: Vec<u64>,
+    }
+
+    oneof DiskOrigin for crate::DiskOrigin {
+        1 => Empty,
+        2 => Unidentified,
+        3 => Joined { 1 => cluster: Bytes, 2 => generation: u64, },
+    }
+
+    message NodeDisks for crate::NodeDisks {
+        1 => current: Vec<DiskRecord>,
+        2 => superseded: Vec<Bytes>,
+        3 => replacement_count: u64,
+        4 => last_generation: u64,
+    }
+
+    message DiskRecord for crate::DiskRecord {
+        1 => id: Bytes,
+        2 => generation: u64,
+        3 => token: u64,
+    }
+
+    message DeletionOrder for control::DeletionOrder {
+        1 => volume: u64,
+        2 => replica: u64,
+    }
+}

@@ -1,0 +1,133 @@
+//! The identity of disks: what a disk says about itself, and what the cluster has recorded about it.
+
+use uuid::Uuid;
+use voldrain_schema::{DecodeError, Scalar};
+
+use crate::{DiskGeneration, GenerationToken};
+
+/// Bounds `NodeDisks::superseded`. A disk that has left the list is unknown, and so still refused.
+const MAX_SUPERSEDED_COUNT: usize = 8;
+
+/// Identifies a data directory. Chosen at random when it is formatted, so its copies share it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct DiskId(pub Uuid);
+
+impl Scalar for DiskId {
+    type Wire = <Uuid as Scalar>::Wire;
+
+    fn to_scalar(&self) -> Self::Wire {
+        self.0.to_scalar()
+    }
+
+    fn from_scalar(wire: Self::Wire) -> Result<Self, DecodeError> {
+        Uuid::from_scalar(wire).map(Self)
+    }
+}
+
+impl std::fmt::Display for DiskId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskOrigin {
+    /// It has never joined a cluster, so it holds no replica.
+    Empty,
+    /// It holds data, but every copy of its identity was lost and it has a new id.
+    Unidentified,
+    /// `generation` is the last one that the cluster has confirmed to it.
+    Joined { cluster: Uuid, generation: DiskGeneration },
+}
+
+/// What a disk says about itself. It is durable on the disk before a controller hears it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DiskClaim {
+    pub id: DiskId,
+    /// The name under which it was formatted or last admitted.
+    pub node_name: String,
+    pub origin: DiskOrigin,
+    /// The token of the last confirmed generation and those proposed since, oldest first. The store
+    /// holds one of them, unless a copy of this disk has been admitted.
+    pub tokens: Vec<GenerationToken>,
+}
+
+/// A disk that the cluster trusts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskRecord {
+    pub id: DiskId,
+    pub generation: DiskGeneration,
+    pub token: GenerationToken,
+}
+
+/// The disks of one node. A node that release 0.1.0 registered has none until it next connects.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct NodeDisks {
+    pub current: Vec<DiskRecord>,
+    /// Oldest first.
+    pub superseded: Vec<DiskId>,
+    /// How often the node's disks were replaced or declared lost.
+    pub replacement_count: u64,
+    /// The highest generation of any of its disks. It outlasts a replacement, so no earlier copy is ahead.
+    pub last_generation: DiskGeneration,
+}
+
+impl DiskClaim {
+    pub fn get_cluster(&self) -> Option<Uuid> {
+        match self.origin {
+            DiskOrigin::Joined { cluster, .. } => Some(cluster),
+            DiskOrigin::Empty | DiskOrigin::Unidentified => None,
+        }
+    }
+
+    pub fn get_generation(&self) -> Option<DiskGeneration> {
+        match self.origin {
+            DiskOrigin::Joined { generation, .. } => Some(generation),
+            DiskOrigin::Empty | DiskOrigin::Unidentified => None,
+        }
+    }
+}
+
+impl NodeDisks {
+    /// Whether the node's disks were superseded, and no successor has been admitted.
+    pub fn is_lost(&self) -> bool {
+        self.current.is_empty() && self.replacement_count > 0
+    }
+
+    /// Whether no disk has ever been recorded for the node.
+    pub fn is_unrecorded(&self) -> bool {
+        self.current.is_empty() && self.replacement_count == 0
+    }
+
+    pub fn find_current(&self, id: DiskId) -> Option<&DiskRecord> {
+        self.current.iter().find(|disk| disk.id == id)
+    }
+
+    /// Whether `self` was recorded later than `other`, for the same node.
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        (self.replacement_count, self.last_generation) > (other.replacement_count, other.last_generation)
+    }
+
+    /// Makes `claims` the current disks. Each new token starts a generation above all earlier ones.
+    pub fn admit(&mut self, claims: &[DiskClaim]) {
+        let latest = claims.iter().filter_map(DiskClaim::get_generation).fold(self.last_generation, Ord::max);
+        let generation = DiskGeneration(latest.0.saturating_add(1));
+        let build_record = |claim: &DiskClaim| {
+            let token = *claim.tokens.last().expect("an admitted disk has a token");
+            let unchanged = self.find_current(claim.id).filter(|disk| disk.token == token);
+            unchanged.copied().unwrap_or(DiskRecord { id: claim.id, generation, token })
+        };
+        self.current = claims.iter().map(build_record).collect();
+        self.last_generation =
+            self.current.iter().map(|disk| disk.generation).fold(self.last_generation, Ord::max);
+    }
+
+    /// Supersedes the current disks by `successors`. Without any, the node's disks are lost.
+    pub fn replace(&mut self, successors: &[DiskClaim]) {
+        self.superseded.extend(self.current.drain(..).map(|disk| disk.id));
+        self.admit(successors);
+        self.superseded.retain(|id| self.current.iter().all(|disk| disk.id != *id));
+        self.superseded.drain(..self.superseded.len().saturating_sub(MAX_SUPERSEDED_COUNT));
+        self.replacement_count += 1;
+    }
+}

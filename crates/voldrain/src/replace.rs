@@ -1,0 +1,59 @@
+//! `replace`: accepts another disk under a known node name.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use voldrain_api::{Client, ReplaceNodeRequest, ReplacementOutcome};
+
+use crate::Incomplete;
+use crate::context::{Context, WaitOptions};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Subcommand)]
+pub enum ReplaceCommand {
+    /// Accept the empty or different disk that is kept out under a node's name. If the node is offline,
+    /// declare its disk lost. The superseded disk is not erased, and is never trusted again by itself
+    #[command(after_help = "Example:\n  voldrain replace node node-3")]
+    Node {
+        name: String,
+        /// Proceed although the recorded disk may hold the only current copy of some volume
+        #[arg(long)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+}
+
+impl ReplaceCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let Self::Node { name, accept_data_loss, wait } = self;
+        let client = context.create_client()?;
+        let replacement = client.replace_node(&name, &ReplaceNodeRequest { accept_data_loss }).await?;
+        if replacement.outcome == ReplacementOutcome::Accepted && !wait.no_wait {
+            wait_until_online(&client, &name, wait.timeout).await?;
+        }
+        context.output.print(&replacement, || match replacement.outcome {
+            ReplacementOutcome::Accepted => format!("the disk of node {name:?} is accepted"),
+            ReplacementOutcome::DeclaredLost => {
+                format!("the disk of node {name:?} is declared lost; the node may join with an empty disk")
+            }
+            ReplacementOutcome::Unchanged => format!("node {name:?} is online with its recorded disk"),
+        })
+    }
+}
+
+async fn wait_until_online(client: &Client, name: &str, timeout: Duration) -> Result<()> {
+    let start = Instant::now();
+    while !client.get_node(name).await?.online {
+        ensure!(
+            start.elapsed() < timeout,
+            Incomplete(format!(
+                "timed out after {} waiting for node {name} to join with the accepted disk",
+                humantime::format_duration(timeout)
+            ))
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
