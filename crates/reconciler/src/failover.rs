@@ -189,7 +189,7 @@ impl Reconciler {
             .or((!retired_bases.is_empty()).then_some(TargetChoice::NewReplica))
     }
 
-    /// Whether the targets have been told that the disk of `node` is declared lost.
+    /// Whether the disk of `node` is declared lost.
     pub(crate) fn is_disk_lost(&self, node: voldrain_types::NodeId) -> bool {
         self.nodes[&node].record.disks.is_lost()
     }

@@ -57,6 +57,8 @@ pub(crate) struct Node {
     /// This leader has sent it a snapshot, so it may have seen this leader's revisions.
     pub has_snapshot: bool,
     pub has_reported: bool,
+    /// A quarantine may adopt replicas from its first report, so it is not retired before that.
+    pub is_awaited_by_quarantine: bool,
     pub is_shutdown_permitted: bool,
     pub is_rebuild_due: bool,
     pub applied_revision: StoreRevision,
@@ -149,7 +151,8 @@ impl Node {
             if self.is_cordoned() { NodeState::Cordoned } else { NodeState::Schedulable }
         } else if !self.pending_moves.is_empty() {
             NodeState::Draining
-        } else if self.is_retiring() && self.pending_retirements.is_empty() {
+        } else if self.is_retiring() && self.pending_retirements.is_empty() && !self.is_awaited_by_quarantine
+        {
             NodeState::Retired
         } else {
             NodeState::Drained

@@ -50,6 +50,9 @@ impl Reconciler {
 
     pub(crate) fn index_quarantine(&mut self, id: VolumeId) {
         if self.volumes[&id].is_quarantined() {
+            if self.rollback.quarantined_volumes.is_empty() {
+                self.nodes.values_mut().for_each(|node| node.is_awaited_by_quarantine = !node.has_reported);
+            }
             self.rollback.quarantined_volumes.entry(id).or_default();
         }
     }

@@ -202,6 +202,7 @@ impl Reconciler {
         let node = self.get_node_mut(id);
         node.applied_revision = node.applied_revision.max(report.applied_revision);
         let is_first_report = !std::mem::replace(&mut node.has_reported, true);
+        node.is_awaited_by_quarantine = false;
         if is_first_report {
             self.forget_host_connections(id);
         }
