@@ -15,6 +15,8 @@ async fn overwrite_after_failover(fixture: &Fixture) -> TestHost {
         volume["target_node"] != "node-0" && volume["ready"] == true
     })
     .await;
+    // The isolated host stays attached, so that only the failover fences it.
+    fixture.workspace.run_ok("set volume v --shared").await;
     let mut host = TestHost::start(&fixture.workspace, OTHER_HOST_NQN).await;
     host.write_count = fixture.host.write_count;
     host.write(0..BLOCK_COUNT).await;
