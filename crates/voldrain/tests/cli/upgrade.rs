@@ -81,7 +81,8 @@ async fn write_fixture(path: &Path) {
     archive.into_inner().unwrap().finish().unwrap();
 }
 
-async fn check_fixture(path: &Path) {
+/// Returns a stopped cluster with the files of the fixture at `path`.
+async fn unpack_fixture(path: &Path) -> Workspace {
     eprintln!("starting from {}", path.display());
     let workspace = Workspace::with_cluster(CLUSTER_OPTIONS).await;
     workspace.run_ok("cluster down --dir cluster").await;
@@ -91,12 +92,16 @@ async fn check_fixture(path: &Path) {
     tar::Archive::new(GzDecoder::new(File::open(path).unwrap()))
         .unpack(workspace.get_path("cluster"))
         .unwrap();
+    workspace
+}
+
+async fn check_cluster(workspace: &Workspace) {
     workspace.run_ok(&format!("cluster up --dir cluster {CLUSTER_OPTIONS}")).await;
     assert_eq!(workspace.get_node("node-2").await["retire_labels"], json!(["patch"]));
     workspace.run_ok("uncordon node-2 --label patch").await;
     workspace.run_ok("wait --timeout 2m").await;
 
-    let (_host, volume) = open_volume(&workspace).await;
+    let (_host, volume) = open_volume(workspace).await;
     let expected: Vec<u8> = BLOCK_VALUES.iter().flat_map(|&value| [value; BLOCK_SIZE]).collect();
     assert!(volume.read(0, expected.len()).await.unwrap() == expected, "the volume's data differs");
     workspace.run_ok("verify --all").await;
@@ -117,6 +122,19 @@ async fn cluster_resumes_from_the_files_of_each_release() {
         get_fixture_directory().read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!paths.is_empty());
     for path in paths {
-        check_fixture(&path).await;
+        check_cluster(&unpack_fixture(&path).await).await;
     }
+}
+
+#[tokio::test]
+async fn empty_mount_point_at_the_first_start_after_the_upgrade_is_kept_out() {
+    let workspace = unpack_fixture(&get_fixture_directory().join("cluster-8422b84.tar.gz")).await;
+    let (mount_point, disk) = (workspace.get_path("cluster/node-1/data"), workspace.get_path("disk"));
+    fs::rename(&mount_point, &disk).unwrap();
+    workspace.run_ok(&format!("cluster up --dir cluster {CLUSTER_OPTIONS}")).await;
+    assert_eq!(workspace.get_node("node-1").await["refused_disks"][0]["reason"], "empty");
+    workspace.run_ok("cluster kill --dir cluster node-1").await;
+    fs::remove_dir_all(&mount_point).unwrap();
+    fs::rename(disk, mount_point).unwrap();
+    check_cluster(&workspace).await;
 }
