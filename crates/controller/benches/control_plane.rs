@@ -238,11 +238,12 @@ async fn run_wave(fleet: &mut Fleet, rng: &mut StdRng) -> anyhow::Result<()> {
             fleet.nodes[index] =
                 Some(EmulatedNode::start(&format_node_name(index), &fleet.node_addresses, None));
         }
-        assert_condition(&client, Condition::NodesInSync { nodes: nodes.clone() }).await;
+        wait_for_online_nodes(&client, fleet.nodes.len()).await;
+        client.uncordon(&LabelRequest { nodes: nodes.clone(), label: request.label }).await.unwrap();
+        assert_condition(&client, Condition::NodesInSync { nodes }).await;
         assert_condition(&client, Condition::VolumesHealthy).await;
     })
     .await;
-    client.uncordon(&LabelRequest { nodes, label: request.label }).await?;
     Ok(())
 }
 
