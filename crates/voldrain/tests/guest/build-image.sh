@@ -4,7 +4,10 @@
 # Needs Debian 12 on x86-64 with current package lists (apt-get update).
 set -euo pipefail
 PATH=$PATH:/usr/sbin:/sbin
-script_hash=$(sha256sum <"$0")
+functions=$(dirname "$0")/../../../../packaging/image-functions.sh
+# shellcheck source=packaging/image-functions.sh
+. "$functions"
+script_hash=$(cat "$0" "$functions" | sha256sum)
 mkdir -p "$1"
 cd "$1"
 exec 9>lock
@@ -12,25 +15,6 @@ flock 9
 if [ "$(cat script-hash 2>/dev/null)" = "$script_hash" ]; then
     exit 0
 fi
-
-# Unpacks packages and all their dependencies into a directory, whatever is installed on this machine.
-unpack_with_dependencies() {
-    local directory=$1
-    shift
-    # shellcheck disable=SC2046
-    unpack_packages "$directory" $(apt-get --simulate --no-install-recommends -o Dir::State::status=/dev/null \
-        -o Dir::Cache::pkgcache= install "$@" | awk '$1 == "Inst" { print $2 }')
-}
-
-unpack_packages() {
-    local directory=$1
-    shift
-    (cd packages && apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$@")
-    mkdir -p "$directory"
-    # This runs outside packages/, since apt omits the files that are already in the working directory.
-    apt-get --print-uris download "$@" | awk '{ print "packages/" $2 }' |
-        xargs -P "$(nproc)" -I '{}' dpkg-deb --extract '{}' "$directory"
-}
 
 # Builds the kernel and an initramfs that loads every module and starts /guest-init from the root disk.
 build_kernel() {
@@ -42,8 +26,8 @@ build_kernel() {
     local initramfs=build/initramfs-$version
     mkdir -p "$initramfs"/{dev,root,lib/modules/"$release"}
     cp build/busybox/bin/busybox "$initramfs"
-    local patterns=(crypto lib block 'net/(9p|core|tls|handshake)' 'fs/(9p|ext4|jbd2|netfs|fscache|configfs|mbcache)'
-        'drivers/(nvme|virtio|block/brd|block/virtio_blk|net/virtio_net|net/net_failover)')
+    local patterns=(crypto lib block 'net/(9p|core|tls|handshake)' 'fs/(9p|ext4|xfs|overlayfs|jbd2|netfs|fscache|configfs|mbcache)'
+        'drivers/(nvme|virtio|block/brd|block/loop|block/virtio_blk|net/virtio_net|net/net_failover)')
     find "$modules" -type f -regextype posix-extended -regex ".*/kernel/($(IFS='|' && echo "${patterns[*]}"))[/.].*" \
         -exec cp -t "$initramfs/lib/modules/$release" '{}' +
     find "$initramfs" -name '*.ko.xz' -exec build/busybox/bin/busybox unxz '{}' +
@@ -52,7 +36,7 @@ build_kernel() {
     {
         echo '#!/busybox sh'
         for module in crc32c_generic sha256_generic sha512_generic virtio_pci virtio_blk virtio_net \
-            9pnet_virtio 9p ext4 brd nvme-tcp nvmet-tcp; do
+            9pnet_virtio 9p ext4 xfs overlay loop brd nvme-tcp nvmet-tcp; do
             echo "/busybox modprobe $module"
         done
         echo '/busybox mount -t devtmpfs devtmpfs /dev'
@@ -86,9 +70,18 @@ INIT
 }
 
 rm -rf script-hash build packages qemu
-mkdir packages
 unpack_packages build/busybox busybox-static
 unpack_with_dependencies qemu qemu-system-x86
+cat >run-qemu <<'SCRIPT'
+#!/bin/sh
+# Starts a guest from this directory, with the libraries that were unpacked beside QEMU.
+QEMU_MODULE_DIR=qemu/usr/lib/x86_64-linux-gnu/qemu exec qemu/lib/x86_64-linux-gnu/ld-linux-x86-64.so.2 \
+    --library-path qemu/lib/x86_64-linux-gnu:qemu/usr/lib/x86_64-linux-gnu \
+    qemu/usr/bin/qemu-system-x86_64 -L qemu/usr/share/qemu -L qemu/usr/share/seabios \
+    -accel tcg,thread=multi -cpu max,la57=off -smp 2 -nodefaults -display none -no-reboot \
+    -drive file=root.img,format=raw,if=virtio,snapshot=on "$@"
+SCRIPT
+chmod +x run-qemu
 build_kernel 6.1 linux-image-amd64
 build_kernel 6.12 linux-image-6.12-amd64
 build_root_disk

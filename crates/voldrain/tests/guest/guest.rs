@@ -75,22 +75,9 @@ impl Guest {
         let format_export = |tag: &str, path: &Path| {
             format!("local,mount_tag={tag},security_model=none,path={}", path.display())
         };
-        // QEMU runs with the libraries that were unpacked beside it.
-        let mut qemu = Command::new(image.join("qemu/lib/x86_64-linux-gnu/ld-linux-x86-64.so.2"))
+        let mut qemu = Command::new(image.join("run-qemu"))
             .current_dir(image)
-            .env("QEMU_MODULE_DIR", "qemu/usr/lib/x86_64-linux-gnu/qemu")
-            .args(["--library-path", "qemu/lib/x86_64-linux-gnu:qemu/usr/lib/x86_64-linux-gnu"])
-            .args([
-                "qemu/usr/bin/qemu-system-x86_64",
-                "-L",
-                "qemu/usr/share/qemu",
-                "-L",
-                "qemu/usr/share/seabios",
-            ])
-            .args(
-                "-accel tcg,thread=multi -cpu max,la57=off -smp 2 -m 1024 -nodefaults -display none -no-reboot"
-                    .split(' '),
-            )
+            .args(["-m", "1024"])
             .args([
                 "-serial",
                 "stdio",
@@ -103,7 +90,6 @@ impl Guest {
                 "-append",
                 "console=ttyS0 loglevel=3 panic=-1 mitigations=off tsc=reliable no_timer_check",
             ])
-            .args(["-drive", "file=root.img,format=raw,if=virtio,snapshot=on"])
             .args(["-virtfs", &format_export("share", share.path())])
             .args([
                 "-virtfs",

@@ -1,0 +1,275 @@
+//! The CSI Controller service. It keeps no state: every call reads and changes the cluster through its API.
+
+mod capacity;
+mod parameters;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tonic::{Code, Request, Response, Status};
+use voldrain_api::{self as api, Client, ClientConfig, ClientError, Condition, ErrorKind};
+use voldrain_types::control::Endpoint;
+
+use self::parameters::{SizeRange, has_settings, parse_parameters};
+use crate::csi::controller_service_capability::{Rpc, rpc};
+use crate::csi::*;
+use crate::enrollment::HOST_NQN_PREFIX;
+
+/// Shorter than the timeout that the chart gives the sidecars, so that the claim's event names the blocker.
+const READY_TIMEOUT: Duration = Duration::from_secs(20);
+const DEFAULT_REPLICA_COUNT: u8 = 3;
+
+/// Serve the CSI Controller service
+#[derive(clap::Args)]
+pub struct Args {
+    /// The Unix socket to serve at
+    #[arg(long, value_name = "FILE")]
+    socket: PathBuf,
+    /// The client configuration of the voldrain cluster
+    #[arg(long, value_name = "FILE", env = "VOLDRAIN_CONFIG")]
+    config: PathBuf,
+    /// Attach volumes to hosts that have no secret
+    #[arg(long)]
+    allow_unauthenticated_hosts: bool,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let client = Client::new(&ClientConfig::load(&args.config)?)?;
+    let service =
+        ControllerService { client, allows_unauthenticated_hosts: args.allow_unauthenticated_hosts };
+    let server = tonic::transport::Server::builder()
+        .add_service(identity_server::IdentityServer::new(IdentityService))
+        .add_service(controller_server::ControllerServer::new(service));
+    Ok(server.serve_with_incoming(bind_socket(&args.socket)?).await?)
+}
+
+fn convert_error(error: ClientError) -> Status {
+    let code = match error.get_kind() {
+        _ if error.is_transient() => Code::Unavailable,
+        Some(ErrorKind::InvalidArgument) => Code::InvalidArgument,
+        Some(ErrorKind::NotFound) => Code::NotFound,
+        Some(ErrorKind::Conflict | ErrorKind::Unsafe) => Code::FailedPrecondition,
+        Some(ErrorKind::InsufficientCapacity | ErrorKind::LimitExceeded) => Code::ResourceExhausted,
+        Some(ErrorKind::PermissionDenied) => Code::PermissionDenied,
+        Some(ErrorKind::Timeout) => Code::DeadlineExceeded,
+        _ => Code::Internal,
+    };
+    Status::new(code, error.to_string())
+}
+
+/// Turns the error of an object that does not exist into `None`.
+fn ignore_missing<T>(result: Result<T, Status>) -> Result<Option<T>, Status> {
+    match result {
+        Err(status) if status.code() == Code::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn parse_capabilities(capabilities: &[VolumeCapability]) -> Result<Vec<Access>, Status> {
+    if capabilities.is_empty() {
+        return Err(Status::invalid_argument("volume_capabilities is missing"));
+    }
+    capabilities.iter().map(|capability| Access::parse(Some(capability))).collect()
+}
+
+struct ControllerService {
+    client: Client,
+    allows_unauthenticated_hosts: bool,
+}
+
+impl ControllerService {
+    async fn get_volume(&self, volume_id: &str) -> Result<api::Volume, Status> {
+        self.client.get_volume(&VolumeHandle::parse(volume_id)?.reference).await.map_err(convert_error)
+    }
+
+    async fn wait_until_ready(&self, volume: &api::Volume) -> Result<(), Status> {
+        let condition = Condition::VolumesReady { volumes: vec![volume.name.clone()] };
+        let result = self.client.wait_until(&condition, READY_TIMEOUT).await.map_err(convert_error)?;
+        if result.satisfied {
+            return Ok(());
+        }
+        let causes: String = result.blockers.iter().map(|blocker| format!(": {}", blocker.message)).collect();
+        Err(Status::deadline_exceeded(format!(
+            "volume {} is not ready after {READY_TIMEOUT:?}{causes}",
+            volume.name
+        )))
+    }
+
+    /// Refuses an NQN that no node plugin has registered, and one that anybody could claim.
+    async fn check_host(&self, host_nqn: &str) -> Result<(), Status> {
+        if !host_nqn.starts_with(HOST_NQN_PREFIX) {
+            return Err(Status::not_found(format!("{host_nqn:?} is not the identifier of a node plugin")));
+        }
+        let query = api::HostQuery { host: Some(host_nqn.to_owned()), ..Default::default() };
+        if self.allows_unauthenticated_hosts
+            || self.client.list_hosts(&query).await.map_err(convert_error)?.iter().any(|host| host.has_secret)
+        {
+            return Ok(());
+        }
+        Err(Status::not_found(format!("the node plugin of {host_nqn} has not registered a secret")))
+    }
+
+    /// Returns once no detached host can write, so that another node may attach the volume.
+    async fn detach_volume(&self, request: ControllerUnpublishVolumeRequest) -> Result<(), Status> {
+        let volume = self.get_volume(&request.volume_id).await?;
+        let hosts = volume.attachments.iter().map(|attachment| attachment.host_nqn.clone());
+        // An empty node_id means every node.
+        for host_nqn in hosts.filter(|host_nqn| request.node_id.is_empty() || *host_nqn == request.node_id) {
+            let detach_request = api::DetachRequest { host_nqn, force: true, ..Default::default() };
+            self.client.detach(&request.volume_id, &detach_request).await.map_err(convert_error)?;
+        }
+        self.wait_until_ready(&volume).await
+    }
+}
+
+#[tonic::async_trait]
+impl controller_server::Controller for ControllerService {
+    async fn controller_get_capabilities(
+        &self,
+        _: Request<Empty>,
+    ) -> Reply<ControllerGetCapabilitiesResponse> {
+        use rpc::Type::*;
+        let capabilities =
+            [CreateDeleteVolume, PublishUnpublishVolume, GetCapacity, ExpandVolume, SingleNodeMultiWriter]
+                .map(|kind| ControllerServiceCapability { rpc: Some(Rpc { r#type: kind.into() }) });
+        Ok(Response::new(ControllerGetCapabilitiesResponse { capabilities: capabilities.into() }))
+    }
+
+    async fn create_volume(&self, request: Request<CreateVolumeRequest>) -> Reply<CreateVolumeResponse> {
+        let request = request.into_inner();
+        let name = convert_to_volume_name(require_field("name", &request.name)?);
+        let accesses = parse_capabilities(&request.volume_capabilities)?;
+        if request.volume_content_source.is_some() || !request.mutable_parameters.is_empty() {
+            return Err(Status::invalid_argument(
+                "snapshots, clones and VolumeAttributesClasses are not supported",
+            ));
+        }
+        let floors = accesses.iter().filter_map(|access| match access.kind {
+            AccessType::Mount { file_system, .. } => Some(file_system.get_min_size_bytes()),
+            AccessType::Block | AccessType::SharedBlock => None,
+        });
+        let sizes =
+            SizeRange::parse(request.capacity_range.unwrap_or_default(), floors.max().unwrap_or_default())?;
+        let spec = api::VolumeSpec {
+            name,
+            size: api::Size(sizes.preferred_bytes),
+            shared: Some(accesses.iter().any(Access::is_shared)),
+            ..parse_parameters(&request.parameters)?
+        };
+        let volume = match ignore_missing(self.client.get_volume(&spec.name).await.map_err(convert_error))? {
+            Some(volume) if sizes.contains(volume.size_bytes) && has_settings(&volume, &spec) => volume,
+            Some(_) => {
+                return Err(Status::already_exists(format!(
+                    "volume {} has another size or other settings",
+                    spec.name
+                )));
+            }
+            None => self.client.create_volume(&spec).await.map_err(convert_error)?,
+        };
+        self.wait_until_ready(&volume).await?;
+        let volume_id = VolumeHandle::new(&volume.name, volume.uuid).reference;
+        Ok(Response::new(CreateVolumeResponse {
+            volume: Some(Volume { capacity_bytes: volume.size_bytes as i64, volume_id }),
+        }))
+    }
+
+    async fn delete_volume(&self, request: Request<DeleteVolumeRequest>) -> Reply<Empty> {
+        if let Some(handle) = ignore_missing(VolumeHandle::parse(&request.get_ref().volume_id))? {
+            self.client.delete_volume(&handle.reference, &Default::default()).await.map_err(convert_error)?;
+        }
+        Ok(Response::new(Empty {}))
+    }
+
+    async fn controller_publish_volume(
+        &self,
+        request: Request<ControllerPublishVolumeRequest>,
+    ) -> Reply<ControllerPublishVolumeResponse> {
+        let request = request.into_inner();
+        let host_nqn = require_field("node_id", &request.node_id)?.to_owned();
+        let access = Access::parse(request.volume_capability.as_ref())?;
+        let volume = self.get_volume(&request.volume_id).await?;
+        self.check_host(&host_nqn).await?;
+        if volume.shared && !access.is_shared() {
+            let message = format!("volume {} is shared, so it cannot guarantee a single writer", volume.name);
+            return Err(Status::failed_precondition(message));
+        }
+        let attach_request = api::AttachRequest { host_nqn, ..Default::default() };
+        let volume = self.client.attach(&request.volume_id, &attach_request).await.map_err(convert_error)?;
+        self.wait_until_ready(&volume).await?;
+        let attachments =
+            volume.attachments.into_iter().filter(|attachment| attachment.host_nqn == request.node_id);
+        let paths = attachments.flat_map(|attachment| attachment.paths);
+        let endpoints: Vec<_> =
+            paths.map(|path| Endpoint { address: path.address, port: path.port }).collect();
+        let endpoints =
+            serde_json::to_string(&endpoints).map_err(|error| Status::internal(error.to_string()))?;
+        Ok(Response::new(ControllerPublishVolumeResponse {
+            publish_context: [(ENDPOINTS_KEY.into(), endpoints)].into(),
+        }))
+    }
+
+    async fn controller_unpublish_volume(
+        &self,
+        request: Request<ControllerUnpublishVolumeRequest>,
+    ) -> Reply<Empty> {
+        ignore_missing(self.detach_volume(request.into_inner()).await)?;
+        Ok(Response::new(Empty {}))
+    }
+
+    async fn controller_expand_volume(
+        &self,
+        request: Request<ControllerExpandVolumeRequest>,
+    ) -> Reply<ControllerExpandVolumeResponse> {
+        let request = request.into_inner();
+        let range =
+            request.capacity_range.ok_or_else(|| Status::invalid_argument("capacity_range is missing"))?;
+        let sizes = SizeRange::parse(range, 0)?;
+        let mut volume = self.get_volume(&request.volume_id).await?;
+        if volume.size_bytes < sizes.min_bytes {
+            let grow_request = api::GrowRequest { size: api::Size(sizes.min_bytes) };
+            volume =
+                self.client.grow_volume(&request.volume_id, &grow_request).await.map_err(convert_error)?;
+        }
+        self.wait_until_ready(&volume).await?;
+        // For raw block too, so that the claim shows the new size only once the host has seen it.
+        let capacity_bytes = volume.size_bytes as i64;
+        Ok(Response::new(ControllerExpandVolumeResponse { capacity_bytes, node_expansion_required: true }))
+    }
+
+    async fn validate_volume_capabilities(
+        &self,
+        request: Request<ValidateVolumeCapabilitiesRequest>,
+    ) -> Reply<ValidateVolumeCapabilitiesResponse> {
+        let ValidateVolumeCapabilitiesRequest { volume_id, volume_capabilities } = request.into_inner();
+        if volume_capabilities.is_empty() {
+            return Err(Status::invalid_argument("volume_capabilities is missing"));
+        }
+        let volume = self.get_volume(&volume_id).await?;
+        let refuse = |message: &str| ValidateVolumeCapabilitiesResponse {
+            confirmed: None,
+            message: message.to_owned(),
+        };
+        Ok(Response::new(match parse_capabilities(&volume_capabilities) {
+            Err(status) => refuse(status.message()),
+            Ok(accesses) if accesses.iter().any(Access::is_shared) != volume.shared => {
+                refuse("a shared volume needs ReadWriteMany, and no other volume allows it")
+            }
+            Ok(_) => ValidateVolumeCapabilitiesResponse {
+                confirmed: Some(validate_volume_capabilities_response::Confirmed { volume_capabilities }),
+                message: String::new(),
+            },
+        }))
+    }
+
+    async fn get_capacity(&self, request: Request<GetCapacityRequest>) -> Reply<GetCapacityResponse> {
+        let replica_count =
+            parse_parameters(&request.get_ref().parameters)?.replicas.unwrap_or(DEFAULT_REPLICA_COUNT);
+        let nodes = self.client.list_nodes(&Default::default()).await.map_err(convert_error)?;
+        let capacity = capacity::compute_capacity(&nodes, replica_count.into());
+        let max_volume_bytes = capacity.max_volume_bytes.min(api::limits::MAX_VOLUME_SIZE_BYTES);
+        Ok(Response::new(GetCapacityResponse {
+            available_capacity: capacity.available_bytes.try_into().unwrap_or(i64::MAX),
+            maximum_volume_size: Some(Int64Value { value: max_volume_bytes as i64 }),
+        }))
+    }
+}

@@ -1,0 +1,242 @@
+//! This machine as an NVMe host: its identity, its secret, and the agent that connects it.
+//!
+//! The kernel owns the connections and the state directory owns the identity, so a restart of the plugin
+//! changes neither, and needs no operator.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use tokio::sync::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+use uuid::Uuid;
+use voldrain_host_agent::{Agent, LinuxKernel, RunArgs, Settings, Sysfs, VolumeDevice, list_devices};
+use voldrain_nvme::auth::Secret;
+use voldrain_transport::write_file_atomically;
+use voldrain_types::control::{Endpoint, HostSecret};
+
+use crate::enrollment::{HOST_PATH, HostRequest, HostResponse, OperatorClient};
+
+const MACHINE_ID_FILE: &str = "machine-id";
+/// Not `hostnqn`, which the agent pairs with a `hostid` file.
+const NQN_FILE: &str = "host-nqn";
+const SECRET_FILE: &str = "secret";
+/// Holds a new secret until the cluster has it.
+const NEXT_SECRET_FILE: &str = "secret.next";
+/// Registering again restores a host record that was deleted.
+const REGISTRATION_INTERVAL: Duration = Duration::from_secs(3600);
+/// Shorter than the kubelet's timeout of two minutes.
+const DEVICE_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the agent may go without finding a device before discovery starts again from other nodes.
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_AGENT_LIFETIME: Duration = Duration::from_secs(10);
+
+#[derive(Clone, clap::Args)]
+pub struct HostArgs {
+    #[command(flatten)]
+    operator: OperatorClient,
+    /// Keeps the machine's identity and secret across restarts
+    #[arg(long, value_name = "DIR")]
+    state_dir: PathBuf,
+    /// Connect without DH-HMAC-CHAP, for a kernel that lacks it
+    #[arg(long)]
+    no_authentication: bool,
+    /// The age at which the secret is replaced
+    #[arg(long, value_name = "DURATION", default_value = "30days", value_parser = humantime::parse_duration)]
+    secret_lifetime: Duration,
+}
+
+/// Gives the agent's flags their defaults and the values of their environment variables.
+#[derive(Parser)]
+struct AgentCommand {
+    #[command(flatten)]
+    args: RunArgs,
+}
+
+fn read_file(path: &Path) -> Result<String> {
+    Ok(fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?.trim().to_owned())
+}
+
+fn write_file(path: &Path, text: &str) -> Result<()> {
+    write_file_atomically(path, text.as_bytes(), 0o600)
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn read_or_create_file(path: &Path, create_text: impl FnOnce() -> String) -> Result<String> {
+    if !path.try_exists()? {
+        write_file(path, &create_text())?;
+    }
+    read_file(path)
+}
+
+impl HostArgs {
+    fn build_request(&self, secret: Option<String>) -> Result<HostRequest> {
+        let path = self.state_dir.join(MACHINE_ID_FILE);
+        let text = read_or_create_file(&path, || Uuid::new_v4().to_string())?;
+        let machine_id = text.parse().with_context(|| format!("{} is not a UUID", path.display()))?;
+        Ok(HostRequest { machine_id, secret: secret.map(HostSecret) })
+    }
+
+    fn is_registered(&self) -> bool {
+        self.state_dir.join(NQN_FILE).exists()
+            && (self.no_authentication || self.state_dir.join(SECRET_FILE).exists())
+    }
+
+    /// Registers the host, with a new secret if one is due. Returns whether the secret changed.
+    async fn register_host(&self) -> Result<bool> {
+        let (path, next_path) = (self.state_dir.join(SECRET_FILE), self.state_dir.join(NEXT_SECRET_FILE));
+        let age = fs::metadata(&path)
+            .and_then(|metadata| metadata.modified())
+            .ok()
+            .map(|time| time.elapsed().unwrap_or_default());
+        let is_due = !self.no_authentication
+            && (age.is_none_or(|age| age >= self.secret_lifetime) || next_path.exists());
+        let secret = match is_due {
+            true => Some(read_or_create_file(&next_path, || Secret::from_key(rand::random()).to_text())?),
+            false => (!self.no_authentication).then(|| read_file(&path)).transpose()?,
+        };
+        let response: HostResponse =
+            self.operator.retry_request(HOST_PATH, &self.build_request(secret)?).await?;
+        let saved_nqn = read_or_create_file(&self.state_dir.join(NQN_FILE), || response.host_nqn.clone())?;
+        ensure!(
+            saved_nqn == response.host_nqn,
+            "{} belongs to {saved_nqn}, but this node is {}: remove the directory if it was copied from another \
+             machine or cluster",
+            self.state_dir.display(),
+            response.host_nqn
+        );
+        if is_due {
+            // After a power loss that undoes this, the next start registers the same secret again.
+            fs::rename(&next_path, &path)?;
+        }
+        Ok(is_due)
+    }
+}
+
+struct RunningAgent {
+    task: JoinHandle<()>,
+    started_at: Instant,
+    endpoints: Vec<Endpoint>,
+}
+
+pub struct Host {
+    args: HostArgs,
+    pub host_nqn: String,
+    sysfs: Sysfs,
+    agent: Mutex<Option<RunningAgent>>,
+}
+
+impl Host {
+    /// Waits for the operator only at the machine's first start.
+    pub async fn start(args: HostArgs) -> Result<Self> {
+        let sysfs = Sysfs::default();
+        sysfs.check_multipath()?;
+        if !args.is_registered() {
+            args.register_host().await?;
+        }
+        let host = Self {
+            host_nqn: read_file(&args.state_dir.join(NQN_FILE))?,
+            args,
+            sysfs,
+            agent: Mutex::default(),
+        };
+        if !list_devices(&host.sysfs)?.is_empty() {
+            // The agent adds the nodes that the kernel is connected to.
+            host.restart_agent(&mut *host.agent.lock().await, Vec::new())?;
+        }
+        Ok(host)
+    }
+
+    pub async fn renew_registration(&self) -> Result<()> {
+        loop {
+            if self.args.register_host().await? {
+                tracing::info!("replaced the host's secret");
+                let agent = &mut *self.agent.lock().await;
+                if let Some(endpoints) = agent.as_ref().map(|agent| agent.endpoints.clone()) {
+                    self.restart_agent(agent, endpoints)?;
+                }
+            }
+            sleep(REGISTRATION_INTERVAL.min(self.args.secret_lifetime)).await;
+        }
+    }
+
+    fn restart_agent(
+        &self,
+        running_agent: &mut Option<RunningAgent>,
+        endpoints: Vec<Endpoint>,
+    ) -> Result<()> {
+        let args = RunArgs {
+            discovery: endpoints.clone(),
+            host_nqn: Some(self.host_nqn.clone()),
+            nvme_dir: self.args.state_dir.clone(),
+            secret_file: (!self.args.no_authentication).then(|| self.args.state_dir.join(SECRET_FILE)),
+            ..AgentCommand::try_parse_from(["agent", "--discovery", "localhost"])?.args
+        };
+        let agent = Agent::new(Settings::load(args)?, self.sysfs.clone(), LinuxKernel)?;
+        let task = tokio::spawn(async {
+            if let Err(error) = agent.run().await {
+                // Without the agent, volumes lose their paths one by one. The kubelet restarts the plugin.
+                tracing::error!("the host agent stopped: {error:#}");
+                std::process::exit(1);
+            }
+        });
+        if let Some(previous) =
+            running_agent.replace(RunningAgent { task, started_at: Instant::now(), endpoints })
+        {
+            previous.task.abort();
+        }
+        Ok(())
+    }
+
+    /// Starts discovery at `endpoints`, which may be as old as the attachment, and at the current ones.
+    async fn rediscover_paths(&self, endpoints: &[Endpoint], waited_time: Duration) -> Result<()> {
+        let agent = &mut *self.agent.lock().await;
+        let Some(started_at) = agent.as_ref().map(|agent| agent.started_at) else {
+            return self.restart_agent(agent, endpoints.to_vec());
+        };
+        if waited_time < DISCOVERY_TIMEOUT || started_at.elapsed() < MIN_AGENT_LIFETIME {
+            return Ok(());
+        }
+        let request = self.args.build_request(None)?;
+        let response =
+            timeout(DISCOVERY_TIMEOUT, self.args.operator.send_request::<HostResponse>(HOST_PATH, &request))
+                .await;
+        let current_endpoints = response.ok().and_then(Result::ok).map(|response| response.endpoints);
+        self.restart_agent(agent, [endpoints, &current_endpoints.unwrap_or_default()].concat())
+    }
+
+    pub fn find_device(&self, uuid: Uuid) -> Result<Option<VolumeDevice>> {
+        Ok(list_devices(&self.sysfs)?.into_iter().find(|device| device.uuid == uuid.to_string()))
+    }
+
+    /// Returns the device of the volume `uuid` once it can take I/O and has at least `min_size_bytes`.
+    pub async fn wait_for_device(
+        &self,
+        uuid: Uuid,
+        min_size_bytes: u64,
+        endpoints: &[Endpoint],
+    ) -> Result<VolumeDevice> {
+        let start_time = Instant::now();
+        loop {
+            let is_usable = |device: &VolumeDevice| {
+                device.size_bytes >= min_size_bytes
+                    && device.paths.iter().any(|path| path.is_live() && path.ana_state == "optimized")
+                    && Path::new(&device.device).exists()
+            };
+            if let Some(device) = self.find_device(uuid)?.filter(is_usable) {
+                return Ok(device);
+            }
+            ensure!(
+                start_time.elapsed() < DEVICE_TIMEOUT,
+                "the volume has no usable device of at least {min_size_bytes} bytes after {DEVICE_TIMEOUT:?}: see the \
+                 log of the node plugin. On a kernel without DH-HMAC-CHAP, set hosts.authentication to false"
+            );
+            self.rediscover_paths(endpoints, start_time.elapsed()).await?;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}

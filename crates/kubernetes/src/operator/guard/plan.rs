@@ -1,0 +1,131 @@
+//! Decides which guard pods a storage node needs, and when its drain labels may be removed.
+//!
+//! Invariant: a node has a guard that blocks `kubectl drain`, or it is retired under one of our labels.
+//!
+//! Each guard has a drain label of its own, which the first attempt to evict it adds. That makes the guard
+//! *used*. A label is removed only after an unused guard is in place and the node is then seen uncordoned.
+//! Any later drain meets that guard and adds its label, so no release can race with a new drain.
+
+use uuid::Uuid;
+
+pub const DRAIN_LABEL_PREFIX: &str = "kubectl-drain-";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GuardPhase {
+    /// A disruption budget does not hold such a pod.
+    Pending,
+    Running,
+    Exited,
+}
+
+/// A guard pod that is not being deleted.
+#[derive(Clone, Debug)]
+pub struct GuardState {
+    pub id: String,
+    pub phase: GuardPhase,
+    pub has_budget: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct NodeState {
+    pub uid: String,
+    pub is_cordoned: bool,
+    pub guards: Vec<GuardState>,
+    /// The guards whose labels the node has. Empty if voldrain does not answer.
+    pub used_ids: Vec<String>,
+    pub is_retired: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    CreateGuard(String),
+    CreateBudget(String),
+    DeleteGuard(String),
+    /// Confirms with the API server that the node is uncordoned, and then removes each guard and its label.
+    Release(Vec<String>),
+}
+
+/// The same state gives the same identifier, so that a lagging cache creates no second guard.
+fn derive_guard_id(node: &NodeState) -> String {
+    let text = format!("{} {}", node.uid, node.used_ids.join(" "));
+    format!("{:.12}", Uuid::new_v5(&Uuid::NAMESPACE_OID, text.as_bytes()).simple().to_string())
+}
+
+pub fn plan_actions(node: &NodeState) -> Vec<Action> {
+    let is_used = |guard: &GuardState| node.used_ids.contains(&guard.id);
+    let is_drained = node.is_cordoned && node.is_retired && !node.used_ids.is_empty();
+    let (exited, guards): (Vec<_>, Vec<_>) =
+        node.guards.iter().partition(|guard| guard.phase == GuardPhase::Exited);
+    let mut actions: Vec<_> = exited.iter().map(|guard| Action::DeleteGuard(guard.id.clone())).collect();
+    let unprotected = guards.iter().filter(|guard| !(guard.has_budget || is_drained && is_used(guard)));
+    actions.extend(unprotected.map(|guard| Action::CreateBudget(guard.id.clone())));
+    let unused_guard = guards.iter().find(|guard| !is_used(guard));
+    let needs_guard =
+        if node.is_cordoned { guards.is_empty() && !is_drained } else { unused_guard.is_none() };
+    if needs_guard {
+        actions.push(Action::CreateGuard(derive_guard_id(node)));
+    }
+    let is_guarded = unused_guard.is_some_and(|guard| guard.phase == GuardPhase::Running && guard.has_budget);
+    if is_guarded && !node.is_cordoned && !node.used_ids.is_empty() {
+        actions.push(Action::Release(node.used_ids.clone()));
+    }
+    actions
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_guard(id: &str, phase: GuardPhase, has_budget: bool) -> GuardState {
+        GuardState { id: id.to_owned(), phase, has_budget }
+    }
+
+    fn build_drained_node() -> NodeState {
+        NodeState {
+            is_cordoned: true,
+            used_ids: vec!["old".into()],
+            is_retired: true,
+            ..NodeState::default()
+        }
+    }
+
+    #[test]
+    fn a_drained_node_keeps_its_label_and_gets_no_guard() {
+        assert_eq!(plan_actions(&build_drained_node()), []);
+        let guards = vec![build_guard("old", GuardPhase::Running, false)];
+        assert_eq!(plan_actions(&NodeState { guards, ..build_drained_node() }), []);
+    }
+
+    #[test]
+    fn a_cordoned_node_is_guarded_unless_our_label_retires_it() {
+        for node in [
+            NodeState { is_retired: false, ..build_drained_node() },
+            NodeState { used_ids: Vec::new(), ..build_drained_node() },
+        ] {
+            assert!(matches!(plan_actions(&node)[..], [Action::CreateGuard(_)]));
+        }
+    }
+
+    #[test]
+    fn a_label_is_released_only_behind_a_new_running_guard_with_a_budget() {
+        let mut node = NodeState { is_cordoned: false, ..build_drained_node() };
+        node.guards = vec![build_guard("old", GuardPhase::Running, true)];
+        let [Action::CreateGuard(id)] = &plan_actions(&node)[..] else { panic!("expected a new guard") };
+        assert_ne!(id, "old");
+        node.guards.push(build_guard(id, GuardPhase::Running, false));
+        assert_eq!(plan_actions(&node), [Action::CreateBudget(id.clone())]);
+        node.guards[1] = build_guard(id, GuardPhase::Pending, true);
+        assert_eq!(plan_actions(&node), []);
+        node.guards[1].phase = GuardPhase::Running;
+        assert_eq!(plan_actions(&node), [Action::Release(vec!["old".into()])]);
+        node.is_cordoned = true;
+        assert_eq!(plan_actions(&node), []);
+    }
+
+    #[test]
+    fn a_guard_that_exited_is_replaced() {
+        let node =
+            NodeState { guards: vec![build_guard("old", GuardPhase::Exited, true)], ..NodeState::default() };
+        assert!(matches!(plan_actions(&node)[..], [Action::DeleteGuard(_), Action::CreateGuard(_)]));
+    }
+}

@@ -1,0 +1,123 @@
+//! Answers the API server about each eviction in the release's namespace.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use k8s_openapi::api::policy::v1::Eviction;
+use kube::ResourceExt;
+use kube::core::DynamicObject;
+use kube::core::admission::{AdmissionRequest, AdmissionResponse, AdmissionReview};
+use voldrain_api::{Blocker, Condition, DrainRequest, ErrorKind};
+
+use super::plan::DRAIN_LABEL_PREFIX;
+use super::{Guard, ID_LABEL, get_node_name, ignore_repetition, is_cordoned};
+
+/// Most drains finish within this, which saves them kubectl's retry delay of 5 s.
+const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Shorter than the webhook's timeout in the chart, after which the budget answers without a reason.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(9);
+
+enum Decision {
+    Allow,
+    /// The client prints the reason and tries again.
+    Wait(String),
+}
+
+fn describe_wait(node: &str, subject: &str, remaining_count: u64, blockers: &[Blocker]) -> Decision {
+    let blocker =
+        blockers.first().map(|blocker| format!("; volume {} blocks it: {}", blocker.volume, blocker.message));
+    Decision::Wait(format!(
+        "voldrain is {subject} {node}, {remaining_count} remaining{}",
+        blocker.unwrap_or_default()
+    ))
+}
+
+impl Guard {
+    async fn decide_eviction(&self, pod_name: &str, is_dry_run: bool) -> Result<Decision> {
+        let Some(pod) = self.pod_api.get_opt(pod_name).await? else { return Ok(Decision::Allow) };
+        let (Some(id), Some(name)) = (pod.labels().get(ID_LABEL), get_node_name(&pod)) else {
+            return Ok(Decision::Allow);
+        };
+        let node = self.node_api.get(name).await?;
+        // Anyone may call the webhook, so it acts only on what the API server confirms. A dry run cordons
+        // nothing, and then meets the budget.
+        if is_dry_run {
+            return Ok(Decision::Allow);
+        }
+        if !is_cordoned(&node) {
+            return Ok(Decision::Wait(format!(
+                "the storage node {name} is retired only while it is cordoned"
+            )));
+        }
+        let (voldrain, nodes) = (&self.operator.voldrain, vec![name.to_owned()]);
+        let request =
+            DrainRequest { nodes: nodes.clone(), label: format!("{DRAIN_LABEL_PREFIX}{id}"), retire: true };
+        match voldrain.get_node(name).await {
+            // It never joined, so it has no data.
+            Err(error) if error.get_kind() == Some(ErrorKind::NotFound) => {}
+            Err(error) => return Err(error.into()),
+            Ok(storage_node) => {
+                // Its replicas stay in use until they are replaced, so redundancy never falls.
+                if self.is_leaving(&node) && storage_node.replica_count > 0 {
+                    let result =
+                        voldrain.wait_until(&Condition::NodesEvacuated { nodes }, Duration::ZERO).await?;
+                    return Ok(describe_wait(
+                        name,
+                        "evacuating",
+                        storage_node.replica_count,
+                        &result.blockers,
+                    ));
+                }
+                voldrain.drain(&request).await?;
+                let result = voldrain
+                    .wait_until(&Condition::NodesDrained { nodes, retire: true }, RETIREMENT_TIMEOUT)
+                    .await?;
+                if !result.satisfied {
+                    return Ok(describe_wait(name, "retiring", result.remaining_count, &result.blockers));
+                }
+            }
+        }
+        ignore_repetition(self.budget_api.delete(pod_name, &Default::default()).await)?;
+        tracing::info!(node = name, label = request.label, "allowed the drain of a retired node");
+        Ok(Decision::Allow)
+    }
+}
+
+/// `kubectl drain --dry-run=server` sets only the eviction's own option.
+fn is_dry_run(request: &AdmissionRequest<Eviction>) -> bool {
+    let options = request.object.as_ref().and_then(|eviction| eviction.delete_options.as_ref());
+    request.dry_run
+        || options.and_then(|options| options.dry_run.as_ref()).is_some_and(|stages| !stages.is_empty())
+}
+
+async fn review_eviction(
+    State(guard): State<Arc<Guard>>,
+    Json(review): Json<AdmissionReview<Eviction>>,
+) -> Json<AdmissionReview<DynamicObject>> {
+    let request: AdmissionRequest<Eviction> = match review.try_into() {
+        Ok(request) => request,
+        Err(error) => return Json(AdmissionResponse::invalid(error).into_review()),
+    };
+    let decision =
+        tokio::time::timeout(DECISION_TIMEOUT, guard.decide_eviction(&request.name, is_dry_run(&request)))
+            .await;
+    let mut response = AdmissionResponse::from(&request);
+    let reason = match decision.map_err(anyhow::Error::from).flatten() {
+        Ok(Decision::Allow) => return Json(response.into_review()),
+        Ok(Decision::Wait(reason)) => reason,
+        Err(error) => format!("voldrain cannot confirm that the node is retired: {error:#}"),
+    };
+    response = response.deny(reason);
+    // The only status after which kubectl tries again.
+    response.result.code = StatusCode::TOO_MANY_REQUESTS.as_u16();
+    Json(response.into_review())
+}
+
+pub fn build_router(guard: Arc<Guard>) -> Router {
+    Router::new().route("/v1/eviction", post(review_eviction)).with_state(guard)
+}

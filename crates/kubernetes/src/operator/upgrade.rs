@@ -1,0 +1,113 @@
+//! Restarts outdated storage pods through a rollout. Their DaemonSet never restarts one by itself.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use k8s_openapi::api::apps::v1::ControllerRevision;
+use k8s_openapi::api::core::v1::Pod;
+use kube::api::{DeleteParams, ListParams, Preconditions};
+use kube::{Api, ResourceExt};
+use voldrain_api::RolloutState;
+
+use super::{ClusterSettings, Operator, format_selector, repeat_pass};
+
+const PASS_INTERVAL: Duration = Duration::from_secs(10);
+const LABEL_PREFIX: &str = "helm-upgrade-";
+const HASH_LABEL: &str = "controller-revision-hash";
+
+/// Delete a node's storage pod, as the command of a rollout
+#[derive(clap::Args)]
+pub struct RestartArgs {
+    #[arg(long)]
+    release: String,
+    node: String,
+}
+
+fn select_storage_objects(release: &str) -> ListParams {
+    ListParams::default().labels(&format_selector(release, "storage"))
+}
+
+async fn delete_pod(pods: &Api<Pod>, pod: &Pod) -> Result<()> {
+    let parameters =
+        DeleteParams::default().preconditions(Preconditions { uid: pod.uid(), resource_version: None });
+    pods.delete(&pod.name_any(), &parameters).await?;
+    Ok(())
+}
+
+pub async fn restart_storage_pod(args: RestartArgs) -> Result<()> {
+    let pods = Api::<Pod>::default_namespaced(kube::Client::try_default().await?);
+    let parameters = select_storage_objects(&args.release).fields(&format!("spec.nodeName={}", args.node));
+    let pod = pods
+        .list(&parameters)
+        .await?
+        .items
+        .pop()
+        .with_context(|| format!("{} has no storage pod", args.node))?;
+    delete_pod(&pods, &pod).await
+}
+
+pub async fn upgrade_forever(operator: &Operator, cluster: &ClusterSettings) {
+    repeat_pass("upgrade the storage pods", PASS_INTERVAL, async || {
+        upgrade_storage_pods(operator, cluster).await
+    })
+    .await;
+}
+
+async fn upgrade_storage_pods(operator: &Operator, cluster: &ClusterSettings) -> Result<()> {
+    let release = &operator.settings.release;
+    let (pods, parameters) =
+        (Api::<Pod>::default_namespaced(operator.kubernetes.clone()), select_storage_objects(release));
+    // Pods are listed first, so that none is newer than the newest revision.
+    let mut outdated_pods = pods.list(&parameters).await?.items;
+    let revisions =
+        Api::<ControllerRevision>::default_namespaced(operator.kubernetes.clone()).list(&parameters).await?;
+    let Some(newest) = revisions.into_iter().max_by_key(|revision| revision.revision) else { return Ok(()) };
+    let hash = newest.labels().get(HASH_LABEL).context("the DaemonSet's revision has no hash")?;
+    outdated_pods.retain(|pod| {
+        pod.labels().get(HASH_LABEL) != Some(hash) && pod.metadata.deletion_timestamp.is_none()
+    });
+
+    let nodes = operator.voldrain.list_nodes(&Default::default()).await?;
+    let mut node_names = Vec::new();
+    for pod in &outdated_pods {
+        let name = pod.spec.as_ref().and_then(|spec| spec.node_name.as_ref());
+        let mut statuses = pod.status.iter().flat_map(|status| status.container_statuses.iter().flatten());
+        let is_running =
+            statuses.any(|status| status.state.as_ref().is_some_and(|state| state.running.is_some()));
+        match nodes.iter().find(|node| Some(&node.name) == name && node.online) {
+            Some(node) => node_names.push(node.name.clone()),
+            // It serves nothing, and a rollback must replace a pod that cannot start.
+            None if !is_running => delete_pod(&pods, pod).await?,
+            None => {}
+        }
+    }
+
+    let label = format!("{LABEL_PREFIX}{}-{hash}", newest.revision);
+    let rollouts = operator.voldrain.list_rollouts().await?;
+    let mut own_rollouts = rollouts.iter().filter(|rollout| rollout.label.starts_with(LABEL_PREFIX));
+    match own_rollouts
+        .clone()
+        .find(|rollout| !matches!(rollout.state, RolloutState::Completed | RolloutState::Aborted))
+    {
+        // An unfinished rollout restarts its pods with the newest template too.
+        Some(rollout) if matches!(rollout.state, RolloutState::Running | RolloutState::Rebalancing) => {
+            let node_names: Vec<_> = rollout.nodes.iter().map(|node| node.name.clone()).collect();
+            run_rollout(release, &rollout.label, rollout.wave_size, &node_names).await
+        }
+        // Whoever paused or aborted a rollout, or must look into its failure, also continues it.
+        Some(_) => Ok(()),
+        None if node_names.is_empty() || own_rollouts.any(|rollout| rollout.label == label) => Ok(()),
+        None => run_rollout(release, &label, cluster.upgrade_wave_size, &node_names).await,
+    }
+}
+
+async fn run_rollout(release: &str, label: &str, wave_size: u32, nodes: &[String]) -> Result<()> {
+    tracing::info!(label, node_count = nodes.len(), "restarting storage pods");
+    let mut command = tokio::process::Command::new("voldrain");
+    command.args(["rollout", "run", "--label", label, "--wave-size", &wave_size.to_string(), "--exec"]);
+    // The name of a release needs no quoting.
+    command.arg(format!("voldrain-kubernetes restart-storage-pod --release {release} {{node}}")).args(nodes);
+    let status = command.kill_on_drop(true).status().await.context("cannot run voldrain")?;
+    ensure!(status.success(), "the runner of rollout {label} ended with {status}");
+    Ok(())
+}

@@ -1,0 +1,45 @@
+# Kubernetes
+
+**Problem.** `kubectl drain` skips the pods of a DaemonSet, so it returned with the storage node still serving. In a
+trial with a throw-away driver, a power-off after it paused a pod for 6 to 7 s.
+
+## Releasing a node without a race
+
+The trial's guard used one drain label, `kubernetes`, and removed it when it saw the node uncordoned. On paper that has
+a race: the operator reads "uncordoned", a second `kubectl drain` finds the node still retired and returns, and the
+operator then removes the label from a machine that is being powered off. Tools that drain again at once hit exactly
+that order.
+
+| Option | Outcome |
+|---|---|
+| A mutex around the webhook and the release | Correct in one process only. A replaced operator that still runs breaks it. Rejected |
+| Leader election | A lease does not fence a request that is already on its way. Rejected |
+| A label for each guard pod. A label is removed only once a newer guard runs and the node is then read as uncordoned | **Chosen.** A later drain meets the newer guard and adds another label, so no lock is needed |
+
+A guard's name is derived from the node and its labels, so a lagging cache repeats a creation instead of adding a pod.
+The budget asks for two pods of a selector that matches one. With `minAvailable: 1` two guards could not overlap.
+
+## Credentials
+
+| Option | Outcome |
+|---|---|
+| Helm's `genCA` | One Secret for a whole DaemonSet, so every node could act as every other. Rejected |
+| cert-manager's CSI driver | Another product to install. Rejected |
+| CertificateSigningRequests | They carry the node's name and need no server, but cannot deliver a host's secret. Not built |
+| A pod-bound token, reviewed by the operator, whose HTTPS server the webhook needs anyway | **Chosen**, for certificates and host secrets |
+
+An NQN holds the node's name, which the API server vouches for, and a random identifier that the machine keeps. The
+name stops one machine from setting another's secret, and the identifier separates a replaced machine from its successor.
+
+## Smaller decisions
+
+| Decision | Reason |
+|---|---|
+| A binary of its own | `kube` and `tonic` stay out of the daemons, which need no Kubernetes |
+| The plugin registers itself with the kubelet | One sidecar less on every node. It must rewrite `:authority`, which the HTTP/2 library refuses |
+| `NAME=UUID` wherever the API takes a volume's name | A separate check and call would race with a reused name |
+| Stale paths are cured by asking the operator | A publish context is as old as its attachment, and every replica may have moved since |
+| The single controller's pod has `nodeName` and tolerates everything | Evicted from a cordoned node, it would stay pending, and that node's drain would wait for it for ever |
+| A node's configuration is a pod annotation | A changed ConfigMap would reach pods ahead of the rollout, and a renamed one would be gone when an old pod restarts |
+| The operator runs `voldrain rollout run` | The claim, the retries and the gate exist once |
+| The first MiB is read before blkid decides | blkid reports an unreadable device like an empty one, which would be formatted |

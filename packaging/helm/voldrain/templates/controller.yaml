@@ -1,0 +1,110 @@
+{{- define "voldrain.controllerConfiguration" -}}
+tls_dir = "/tls"
+api_listen = "{{ .Values.listenAddress }}:7400"
+node_listen = "{{ .Values.listenAddress }}:7401"
+{{- with .Values.controller.etcd }}
+{{- if .endpoints }}
+store = "etcd"
+etcd_endpoints = {{ toJson .endpoints }}
+etcd_ca_file = "/etcd-tls/ca.crt"
+etcd_cert_file = "/etcd-tls/tls.crt"
+etcd_key_file = "/etcd-tls/tls.key"
+{{- else }}
+data_dir = "/data"
+{{- end }}
+{{- end }}
+{{ .Values.controller.configuration }}
+{{- end }}
+
+{{- if not .Values.external.endpoints }}
+{{- $component := list . "controller" }}
+{{- $configuration := append $component (dict "controller.toml" (include "voldrain.controllerConfiguration" .)) }}
+{{- $hasEtcd := not (empty .Values.controller.etcd.endpoints) }}
+{{ include "voldrain.serviceAccount" $component }}
+---
+{{ include "voldrain.configuration" $configuration }}
+---
+apiVersion: v1
+kind: Service
+{{ include "voldrain.metadata" $component }}
+spec:
+  # Clients find the leader among the controllers.
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {{- include "voldrain.labels" $component | nindent 4 }}
+  ports:
+    - {name: api, port: 7400}
+    - {name: nodes, port: 7401}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+{{ include "voldrain.metadata" $component }}
+spec:
+  serviceName: {{ include "voldrain.name" $component }}
+  replicas: {{ include "voldrain.controllerHosts" . | fromJsonArray | len }}
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {{- include "voldrain.labels" $component | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "voldrain.labels" $component | nindent 8 }}
+    spec:
+      {{- include "voldrain.podBasics" (append $component .Values.hostNetwork) | nindent 6 }}
+      automountServiceAccountToken: false
+      priorityClassName: system-cluster-critical
+      {{- if $hasEtcd }}
+      nodeSelector: {{ toJson .Values.controller.nodeSelector }}
+      tolerations: {{ toJson .Values.controller.tolerations }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- include "voldrain.labels" $component | nindent 18 }}
+      {{- else }}
+      # No scheduler is involved, so the pod returns at once to a node that is being drained, whose
+      # retirement needs it.
+      nodeName: {{ required "set controller.nodeName to the node that keeps the control store, or set controller.etcd" .Values.controller.nodeName | quote }}
+      tolerations: [{operator: Exists}]
+      {{- end }}
+      initContainers: {{- include "voldrain.credentialsContainer" (list . "voldrain.confinedRoot") | nindent 8 }}
+      containers:
+        - name: controller
+          {{- include "voldrain.image" . | nindent 10 }}
+          {{- include "voldrain.confinedRoot" . | nindent 10 }}
+          command: [voldrain, controller, run, --config-file=/configuration/controller.toml, --name=$(POD_NAME)]
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          ports:
+            - {name: api, containerPort: 7400}
+            - {name: nodes, containerPort: 7401}
+          readinessProbe:
+            httpGet: {path: /healthz, port: api, scheme: HTTPS}
+            periodSeconds: 2
+          resources: {{ toJson .Values.controller.resources }}
+          volumeMounts:
+            - {name: store, mountPath: {{ ternary "/etcd-tls" "/data" $hasEtcd }}}
+            - {name: tls, mountPath: /tls, readOnly: true}
+            - {name: configuration, mountPath: /configuration}
+      volumes:
+        - name: store
+          {{- if $hasEtcd }}
+          secret: {secretName: {{ required "set controller.etcd.secret" .Values.controller.etcd.secret | quote }}}
+          {{- else }}
+          hostPath: {path: {{ .Values.controller.dataDirectory | quote }}, type: DirectoryOrCreate}
+          {{- end }}
+        - {name: tls, emptyDir: {medium: Memory}}
+        - {name: configuration, configMap: {name: {{ include "voldrain.configurationName" $configuration }}}}
+        {{- include "voldrain.enrollmentVolume" . | nindent 8 }}
+{{- if $hasEtcd }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+{{ include "voldrain.metadata" $component }}
+spec:
+  minAvailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels: {{- include "voldrain.labels" $component | nindent 6 }}
+{{- end }}
+{{- end }}

@@ -1,0 +1,23 @@
+apiVersion: storage.k8s.io/v1
+kind: CSIDriver
+metadata:
+  name: csi.voldrain.io
+spec:
+  attachRequired: true
+  fsGroupPolicy: File
+{{- range .Values.storageClasses }}
+---
+apiVersion: storage.k8s.io/v1
+kind: StorageClass
+metadata:
+  name: {{ .name | quote }}
+  annotations:
+    storageclass.kubernetes.io/is-default-class: {{ .isDefault | default false | quote }}
+provisioner: csi.voldrain.io
+allowVolumeExpansion: true
+reclaimPolicy: {{ .reclaimPolicy | default "Delete" }}
+parameters:
+  {{- range $key, $value := .parameters }}
+  {{ $key | quote }}: {{ $value | quote }}
+  {{- end }}
+{{- end }}

@@ -1,0 +1,80 @@
+{{- define "voldrain.nodeConfiguration" -}}
+data_dir = "/data"
+tls_dir = "/tls"
+controllers = {{ include "voldrain.controllerAddresses" (list . "%s:7401") }}
+replication_listen = "{{ .Values.listenAddress }}:7422"
+nvme_listen = "{{ .Values.listenAddress }}:4420"
+metrics_listen = "{{ .Values.listenAddress }}:7423"
+trusted_networks = {{ toJson .Values.hosts.trustedNetworks }}
+{{ .Values.storage.configuration }}
+{{- end }}
+
+{{- if not .Values.external.endpoints }}
+{{- if not (or .Values.hosts.authentication .Values.hosts.trustedNetworks) }}
+{{- fail "hosts.authentication is false, so hosts.trustedNetworks must list the networks of the machines" }}
+{{- end }}
+{{- $component := list . "storage" }}
+{{ include "voldrain.serviceAccount" $component }}
+---
+apiVersion: apps/v1
+kind: DaemonSet
+{{ include "voldrain.metadata" $component }}
+spec:
+  selector:
+    matchLabels: {{- include "voldrain.labels" $component | nindent 6 }}
+  # The operator restarts the pods through a rollout.
+  updateStrategy: {type: OnDelete}
+  template:
+    metadata:
+      labels: {{- include "voldrain.labels" $component | nindent 8 }}
+      annotations:
+        # Not a ConfigMap, so that a pod keeps its own version until the rollout reaches it.
+        voldrain.io/configuration: {{ include "voldrain.nodeConfiguration" . | toJson }}
+    spec:
+      {{- include "voldrain.podBasics" (list . "storage" true) | nindent 6 }}
+      automountServiceAccountToken: false
+      priorityClassName: system-node-critical
+      nodeSelector: {{ toJson .Values.storage.nodeSelector }}
+      # A taint must never take a replica away.
+      tolerations: {{ concat .Values.storage.tolerations (list (dict "operator" "Exists" "effect" "NoExecute")) | toJson }}
+      # Longer than the node's shutdown_timeout.
+      terminationGracePeriodSeconds: 90
+      initContainers: {{- include "voldrain.credentialsContainer" (list . "voldrain.confinedRoot") | nindent 8 }}
+      containers:
+        - name: node
+          {{- include "voldrain.image" . | nindent 10 }}
+          {{- include "voldrain.confinedRoot" . | nindent 10 }}
+          command:
+            - sh
+            - -ec
+            - >-
+              read -r domain </tls/failure-domain;
+              exec voldrain node run --config-file /configuration/node.toml
+              --name "$NODE_NAME" --advertise-address "$HOST_IP" --failure-domain "$domain"
+          env:
+            - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+          ports:
+            - {name: nvme, containerPort: 4420}
+            - {name: replication, containerPort: 7422}
+            - {name: metrics, containerPort: 7423}
+          readinessProbe:
+            httpGet: {path: /readyz, port: metrics}
+            periodSeconds: 2
+          resources: {{ toJson .Values.storage.resources }}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: tls, mountPath: /tls, readOnly: true}
+            - {name: configuration, mountPath: /configuration}
+      volumes:
+        - name: data
+          hostPath: {path: {{ .Values.storage.dataDirectory | quote }}, type: Directory}
+        # On the machine, so that a node starts while the operator is down.
+        - name: tls
+          hostPath: {path: /var/lib/voldrain/node-tls, type: DirectoryOrCreate}
+        - name: configuration
+          downwardAPI:
+            items:
+              - {path: node.toml, fieldRef: {fieldPath: "metadata.annotations['voldrain.io/configuration']"}}
+        {{- include "voldrain.enrollmentVolume" . | nindent 8 }}
+{{- end }}

@@ -1,0 +1,87 @@
+image:
+  # Where you pushed the image that packaging/build-image built. Required.
+  repository: ""
+  # Default: the chart's appVersion.
+  tag: ""
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+# Runs the controllers, the operator and the CSI controller on the machines' network. Storage nodes and
+# node plugins always do.
+hostNetwork: false
+# Use "[::]" in an IPv6 cluster.
+listenAddress: 0.0.0.0
+
+# Set endpoints to use a voldrain cluster that runs elsewhere. The chart then installs only the CSI driver
+# and the operator.
+external:
+  # Such as https://192.0.2.1:7400
+  endpoints: []
+  # Secrets with ca.crt, tls.crt and tls.key: of an admin identity, which sets the hosts' secrets, and of a
+  # volumes identity.
+  operatorSecret: ""
+  driverSecret: ""
+
+controller:
+  # Without etcd there is one controller, whose store is in dataDirectory on this node. Required then.
+  nodeName: ""
+  dataDirectory: /var/lib/voldrain/controller
+  etcd:
+    # The client URLs of all members. With these, standby controllers take over from one that is rebooted.
+    endpoints: []
+    # A Secret with ca.crt, tls.crt and tls.key.
+    secret: ""
+    controllerCount: 3
+  # Lines for the controller's configuration file.
+  configuration: ""
+  nodeSelector: {}
+  tolerations: []
+  resources:
+    requests: {cpu: 100m, memory: 256Mi}
+
+storage:
+  # The nodes that store replicas.
+  nodeSelector:
+    voldrain.io/storage: "true"
+  tolerations: []
+  # Must exist on each node, so that a disk that is not mounted is not replaced by an empty directory.
+  dataDirectory: /var/lib/voldrain/node
+  # Nodes with the same value of this label can fail together. A node without it is its own failure domain.
+  failureDomainLabel: topology.kubernetes.io/zone
+  # The storage pods that an upgrade of the chart restarts at a time.
+  upgradeWaveSize: 1
+  # Lines for each node's configuration file.
+  configuration: ""
+  resources:
+    requests: {cpu: "1", memory: 1Gi}
+
+hosts:
+  # Hosts prove their identity with DH-HMAC-CHAP, which needs CONFIG_NVME_HOST_AUTH. Without it, any process
+  # in trustedNetworks can reach any attached volume.
+  authentication: true
+  trustedNetworks: []
+  secretLifetime: 30days
+  # The nodes whose pods may use volumes.
+  nodeSelector: {}
+  kubeletDirectory: /var/lib/kubelet
+
+operator:
+  # The version of Cluster API's Machines in this cluster, such as v1beta2, to evacuate those that are deleted.
+  machineApiVersion: ""
+  certificateRenewalInterval: 1day
+  # For the CSI controller too.
+  nodeSelector: {}
+  tolerations: []
+
+sidecars:
+  provisioner: registry.k8s.io/sig-storage/csi-provisioner:v6.4.1
+  attacher: registry.k8s.io/sig-storage/csi-attacher:v4.13.1
+  resizer: registry.k8s.io/sig-storage/csi-resizer:v2.3.1
+
+storageClasses:
+  - name: voldrain
+    isDefault: false
+    reclaimPolicy: Delete
+    parameters:
+      replicas: "3"
+      csi.storage.k8s.io/fstype: ext4
