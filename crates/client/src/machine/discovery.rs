@@ -96,7 +96,14 @@ impl HostMachine {
             .collect();
         if log.is_empty() {
             let source = self.peers[peer_index].endpoint.clone();
-            self.update_listed_peers(|endpoint, was_listed| was_listed && *endpoint != source);
+            // A new member may not have its record yet. The node that lists it sends no second notice.
+            let is_listed_elsewhere = self.peers.iter().any(|(index, peer)| {
+                index != peer_index
+                    && matches!(&peer.kind, PeerKind::Discovery { log } if log.contains(&source))
+            });
+            self.update_listed_peers(|endpoint, was_listed| {
+                was_listed && (*endpoint != source || is_listed_elsewhere)
+            });
             return Err(Failure::Broken("the discovery log lists no path for this host".into()));
         }
         let mut known: FxHashSet<Endpoint> =

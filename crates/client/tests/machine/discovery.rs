@@ -43,6 +43,18 @@ fn volume_is_followed_to_nodes_that_the_host_never_knew() {
 }
 
 #[test]
+fn node_that_gets_its_first_record_late_is_connected() {
+    let mut network = Network::new(2, 1, |_, cluster| cluster.add_volume(1, &[0], 4096));
+    network.exchange_messages();
+    network.cluster.isolated_nodes.insert(1);
+    network.cluster.set_replicas(1, &[0, 1]);
+    network.run_for(Duration::from_secs(1));
+    network.cluster.isolated_nodes.clear();
+    network.cluster.grow_volume(1, 8 << 20);
+    network.run_until(|network| network.get_path_nodes(1) == [0, 1]);
+}
+
+#[test]
 fn discovery_fails_over_from_dead_nodes_and_drops_them_once_they_are_unlisted() {
     for survivor in 0..3 {
         let mut network = Network::start();
