@@ -78,7 +78,7 @@ pub struct ClusterSummary {
     /// How long failovers took from the new epoch until service.
     pub failover_pauses: Distribution,
     pub store_latency: Distribution,
-    /// Set while the store is older than what nodes have seen. Says what to do next.
+    /// Set while volumes wait for nodes after a restore of the store. Says what to do next.
     pub store_rollback: Option<String>,
     /// Conditions that need an operator's attention.
     pub warnings: Vec<String>,
@@ -116,10 +116,10 @@ pub struct ControllerStatus {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RecoverStoreRequest {
-    /// The store is a backup. Changes after it that no node knows of are lost.
+    /// The store is a backup, so each volume waits until its members confirm its record.
     #[serde(default)]
     pub accept_rollback: bool,
-    /// The store is not a backup, so the controller need not wait for more nodes to attest it.
+    /// The store was only moved or copied, so no volume need wait for a missing member.
     #[serde(default)]
     pub assume_current: bool,
 }

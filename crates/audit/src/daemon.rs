@@ -94,8 +94,8 @@ impl Daemon {
     /// Runs the daemon's command line with `verb` instead of `run`, until it exits.
     pub async fn run_other_verb(&self, verb: &str) -> Result<()> {
         let program = self.program.borrow().to_string_lossy().into_owned();
-        let arguments = self.arguments.split_whitespace().map(|word| if word == "run" { verb } else { word });
-        run_command(&[&*program].into_iter().chain(arguments).collect::<Vec<_>>()).await
+        let arguments = self.arguments.replacen(" run ", &format!(" {verb} "), 1);
+        run_command(&[&*program].into_iter().chain(arguments.split_whitespace()).collect::<Vec<_>>()).await
     }
 
     pub fn send_signal(&self, signal: Signal) -> Result<()> {

@@ -59,7 +59,8 @@ pub struct Settings {
     /// Where the cluster's state is kept [default: embedded]
     #[arg(long)]
     pub store: Option<StoreKind>,
-    /// The directory of the embedded store
+    /// The directory of the embedded store, and of the file that exposes a restored store [default with
+    /// etcd: $STATE_DIRECTORY, which systemd sets]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
     /// The client URLs of the etcd members
@@ -117,6 +118,7 @@ pub struct Config {
     pub node_listen: SocketAddr,
     pub tls_directory: Option<PathBuf>,
     pub store: StoreConfig,
+    pub data_directory: Option<PathBuf>,
     /// Zero disables compaction.
     pub compaction_interval: Duration,
     pub leader_timeout: Duration,
@@ -193,6 +195,9 @@ impl Settings {
             node_listen,
             tls_directory: self.tls_dir,
             store,
+            data_directory: self
+                .data_dir
+                .or_else(|| std::env::split_paths(&std::env::var_os("STATE_DIRECTORY")?).next()),
             compaction_interval: self.etcd_compaction_interval.unwrap_or(DEFAULT_COMPACTION_INTERVAL),
             leader_timeout,
             policy,

@@ -16,6 +16,7 @@ use voldrain_transport::{Credentials, Identity, TlsFiles};
 use crate::certificates::OwnCertificates;
 use crate::leader::{Leader, LeaderHandle};
 use crate::listener::accept_connections;
+use crate::restore::RestoreDetector;
 use crate::store::{Backend, Election, Leadership, Maintenance, Records, Standby, StoreError};
 use crate::{Config, RunArgs, http, node_stream};
 
@@ -79,6 +80,8 @@ impl Controller {
         let node_listener = bind_listener(&control_runtime, config.node_listen)?;
         let (api_address, node_address) = (api_listener.local_addr()?, node_listener.local_addr()?);
         let backend = config.store.open_backend()?;
+        let detector = Arc::new(RestoreDetector::open(config.data_directory.as_deref())?);
+        control_runtime.spawn(detector.save_watermarks());
         tracing::info!(name = config.name, %api_address, %node_address, tls = credentials.is_some(), "listening");
 
         let (role_sender, role) = watch::channel(Role::Unready { reason: "starting".to_owned() });
@@ -114,6 +117,7 @@ impl Controller {
         let supervisor = Supervisor {
             config: Arc::new(config),
             backend,
+            detector,
             maintenance,
             certificates,
             role: role_sender,
@@ -165,6 +169,7 @@ struct Supervisor {
     backend: Arc<dyn Backend>,
     maintenance: Arc<Maintenance>,
     certificates: Arc<OwnCertificates>,
+    detector: Arc<RestoreDetector>,
     role: watch::Sender<Role>,
     stop: watch::Receiver<bool>,
 }
@@ -212,7 +217,10 @@ impl Supervisor {
         loop {
             match standby.poll_election().await {
                 Ok(Election::Won(leadership, records)) => return Ok((leadership, records)),
-                Ok(Election::Following { leader_name }) => self.set_role(Role::Standby { leader_name }),
+                Ok(Election::Following { leader_name }) => {
+                    standby.get_records().inspect(|records| self.detector.observe_records(records));
+                    self.set_role(Role::Standby { leader_name });
+                }
                 Err(error @ StoreError::Fatal(_)) => return Err(error),
                 Err(error) => self.set_role(Role::Unready { reason: error.to_string() }),
             }
@@ -225,10 +233,12 @@ impl Supervisor {
         let (_stop_guard, stop) = oneshot::channel();
         let (handle_sender, handle) = oneshot::channel();
         let (config, record_count) = (self.config.clone(), records.len());
+        let (detector, position) = (self.detector.clone(), self.backend.read_log_position().await?);
         let (store_health, certificates) = (self.maintenance.subscribe(), self.certificates.clone());
         let event_loop = spawn_blocking(move || {
-            let (leader, handle) = Leader::load(&config, leadership, records, store_health, certificates)
-                .map_err(|error| StoreError::Fatal(format!("{error:#}")))?;
+            let (leader, handle) =
+                Leader::load(&config, leadership, records, store_health, certificates, detector, position)
+                    .map_err(|error| StoreError::Fatal(format!("{error:#}")))?;
             _ = handle_sender.send(handle);
             Handle::current().block_on(leader.run(stop))
         });

@@ -15,4 +15,4 @@ pub mod store;
 
 pub use config::{Config, RunArgs, Settings, StoreConfig, StoreKind};
 pub use daemon::{Controller, run};
-pub use restore::mark_store_restored;
+pub use restore::{Backup, BackupSummary, mark_store_restored, restore_store};

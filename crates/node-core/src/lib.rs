@@ -5,11 +5,11 @@
 //! A driver passes events to the `handle_*` methods, then calls `process`, and carries out each `Output`.
 
 mod identity;
+mod inventory;
 mod messages;
 mod outbox;
 mod reporter;
 mod shutdown;
-mod store_history;
 mod streams;
 
 use std::collections::VecDeque;
@@ -20,16 +20,15 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use uuid::Uuid;
 use voldrain_types::control::{
-    ControllerMessage, CredentialStatus, Endpoint, Hello, NodeMessage, NodeStatistics, Update,
+    ControllerMessage, CredentialStatus, Endpoint, Hello, Inventory, NodeMessage, NodeStatistics, Update,
 };
-use voldrain_types::{DiskClaim, NodeId, RunId, StoreRevision, Timestamp, VolumeId};
+use voldrain_types::{DiskClaim, NodeId, RunId, Timestamp, VolumeId};
 
 use self::identity::Identity;
+use self::inventory::InventoryKeeper;
 use self::outbox::Outbox;
 pub use self::reporter::{Reporter, ShardReport};
 use self::shutdown::Shutdown;
-use self::store_history::StoreHistory;
-pub use self::store_history::{HistorySave, SavedHistory};
 pub use self::streams::StreamId;
 use self::streams::Streams;
 
@@ -64,7 +63,7 @@ pub enum ShardCommand {
 #[derive(Clone, Debug)]
 pub enum Save {
     Identity(Vec<DiskClaim>),
-    History(HistorySave),
+    Inventory(Box<Inventory>),
 }
 
 #[derive(Debug)]
@@ -99,11 +98,11 @@ pub enum Exit {
 pub struct NodeCore {
     config: Config,
     streams: Streams,
-    /// Messages of the followed controller. They wait here while a save must precede them.
+    /// Messages of the followed controller. They wait here while the identity is saved.
     inbox: VecDeque<ControllerMessage>,
     outbox: Outbox,
     identity: Identity,
-    history: StoreHistory,
+    inventory: InventoryKeeper,
     shutdown: Shutdown,
     /// With the stream on which it was last sent. `None` without TLS.
     credentials: Option<(CredentialStatus, Option<StreamId>)>,
@@ -111,14 +110,14 @@ pub struct NodeCore {
 }
 
 impl NodeCore {
-    pub fn new(config: Config, disks: Vec<DiskClaim>, history: SavedHistory) -> Self {
+    pub fn new(config: Config, disks: Vec<DiskClaim>, inventory: Inventory) -> Self {
         let mut random = SmallRng::seed_from_u64(config.random_seed);
         Self {
             streams: Streams::new(&config.controllers, random.random()),
             inbox: VecDeque::new(),
             outbox: Outbox::new(config.shard_count),
             identity: Identity::new(disks, random.random()),
-            history: StoreHistory::new(history),
+            inventory: InventoryKeeper::new(inventory),
             shutdown: Shutdown::NotRequested,
             credentials: None,
             outputs: VecDeque::new(),
@@ -144,9 +143,11 @@ impl NodeCore {
             cluster: self.identity.get_cluster(),
             disks: self.identity.get_claims().expect("no stream opens before the first save").to_vec(),
             has_ephemeral_disks: self.config.has_ephemeral_disks,
-            seen_revision: self.history.get_seen_revision(),
-            last_heartbeat_ms: self.history.get_last_heartbeat_ms(),
-            inventory: self.streams.take_refusal(stream).then(|| self.history.clone_inventory()).flatten(),
+            seen_revision: self.inventory.get_seen_revision(),
+            inventory: self
+                .streams
+                .take_refusal(stream)
+                .then(|| self.inventory.get_inventory().clone().into()),
         })
     }
 
@@ -173,7 +174,7 @@ impl NodeCore {
                 self.identity.handle_save_result(disks, result, &mut self.outputs);
                 self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
             }
-            Save::History(save) => self.history.handle_save_result(now, save, result),
+            Save::Inventory(_) => self.inventory.handle_save_result(now, result),
         }
     }
 
@@ -190,11 +191,12 @@ impl NodeCore {
     /// Acts on the events since the last call, and on the deadlines that have passed.
     pub fn process(&mut self, now: Timestamp) {
         self.apply_inbox(now);
+        self.release_messages();
         self.identity.process(&mut self.outputs);
         if self.identity.get_claims().is_some() {
             self.streams.process(now, &mut self.outputs);
         }
-        self.history.process(now, &mut self.outputs);
+        self.inventory.process(now, &mut self.outputs);
         self.shutdown.process(now, &mut self.outputs);
     }
 
@@ -205,7 +207,7 @@ impl NodeCore {
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
         let deadlines = [
             self.streams.get_next_deadline(),
-            self.history.get_next_deadline(),
+            self.inventory.get_next_deadline(),
             self.shutdown.get_deadline(),
         ];
         deadlines.into_iter().flatten().min()
@@ -232,7 +234,12 @@ impl NodeCore {
         messages.extend(self.outbox.take_messages());
         if let Some(statistics) = self.streams.take_due_heartbeat().then(get_statistics).flatten() {
             let volume_loads = self.outbox.take_volume_loads();
-            messages.push(NodeMessage::Heartbeat(NodeStatistics { volume_loads, ..statistics }));
+            let is_inventory_stalled = self.inventory.is_stalled();
+            messages.push(NodeMessage::Heartbeat(NodeStatistics {
+                volume_loads,
+                is_inventory_stalled,
+                ..statistics
+            }));
         }
         messages.extend(self.identity.take_message());
         messages.extend(self.shutdown.take_request(stream));
@@ -250,9 +257,5 @@ impl NodeCore {
 
     pub fn is_shutting_down(&self) -> bool {
         !matches!(self.shutdown, Shutdown::NotRequested)
-    }
-
-    pub fn get_seen_revision(&self) -> StoreRevision {
-        self.history.get_seen_revision()
     }
 }

@@ -21,7 +21,7 @@ impl NodeCore {
             ControllerMessage::Snapshot { cluster, update, .. } => self
                 .identity
                 .check_cluster(*cluster)
-                .and_then(|()| self.history.check_revision(update.revision)),
+                .and_then(|()| self.inventory.check_revision(update.revision)),
             ControllerMessage::DiskSuperseded => return self.stop_serving(),
             // Only a run that has never served can move its data.
             ControllerMessage::SetDataAside if self.has_snapshot() => return self.stop_serving(),
@@ -35,9 +35,13 @@ impl NodeCore {
         if let Err(reason) = result {
             return self.streams.close(now, stream, &reason, &mut self.outputs);
         }
-        if !is_followed {
+        if is_followed {
+            // Closes the other streams at once: their `Hello` lacks the records of this message.
+            self.streams.process(now, &mut self.outputs);
+        } else {
             self.streams.follow(now, stream, &mut self.outputs);
             self.inbox.clear();
+            self.inventory.discard_messages();
             // The first report on a stream must be complete, so it follows the snapshot.
             self.outbox.start_snapshot();
         }
@@ -57,7 +61,7 @@ impl NodeCore {
         }
     }
 
-    /// Applies the followed controller's messages in order, up to one that must wait for a save.
+    /// Accepts the followed controller's messages in order, up to one that must wait for the identity.
     pub(crate) fn apply_inbox(&mut self, now: Timestamp) {
         let Some(stream) = self.streams.get_followed() else { return self.inbox.clear() };
         while let Some(message) = self.inbox.front() {
@@ -67,38 +71,42 @@ impl NodeCore {
                 return;
             }
             let message = self.inbox.pop_front().expect("the inbox has a first message");
-            if let Err(reason) = self.apply_message(message) {
+            if let Err(reason) = self.accept_message(message) {
                 self.inbox.clear();
                 self.streams.close(now, stream, &reason, &mut self.outputs);
             }
         }
     }
 
-    fn apply_message(&mut self, message: ControllerMessage) -> Result<(), String> {
+    fn accept_message(&mut self, message: ControllerMessage) -> Result<(), String> {
+        if let ControllerMessage::Update(update) = &message {
+            self.identity.apply_update(update);
+        }
         match message {
-            ControllerMessage::Snapshot { cluster, node, update } => {
-                self.history.apply_snapshot(node, &update)?;
-                let (snapshot_number, update) = (self.outbox.start_snapshot(), Arc::new(update));
-                let command = ShardCommand::Snapshot { cluster, node, snapshot_number, update };
-                self.outputs.extend([Output::Shards(command), Output::Status("Serving".to_owned())]);
-            }
-            ControllerMessage::Update(update) => {
-                self.history.apply_update(&update)?;
-                self.identity.apply_update(&update);
-                self.outputs.push_back(Output::Shards(ShardCommand::Update(Arc::new(update))));
-            }
-            ControllerMessage::Verify { request_id, volume } => {
-                self.outputs.push_back(Output::Shards(ShardCommand::Verify { request_id, volume }));
-            }
-            ControllerMessage::Heartbeat { revision, time_ms } => {
-                self.history.apply_heartbeat(revision, time_ms)
-            }
+            ControllerMessage::Heartbeat { revision } => self.inventory.raise_seen_revision(revision),
             ControllerMessage::ShutdownPermitted => self.shutdown.permit(&mut self.outputs),
             ControllerMessage::AdvanceGeneration => self.identity.advance_generation(),
-            ControllerMessage::Refused { .. }
-            | ControllerMessage::DiskSuperseded
-            | ControllerMessage::SetDataAside => unreachable!("a refusal is handled on arrival"),
+            message => self.inventory.enqueue_message(message)?,
         }
         Ok(())
+    }
+
+    /// Passes the messages whose records are durable to the shards.
+    pub(crate) fn release_messages(&mut self) {
+        while let Some(message) = self.inventory.poll_message() {
+            let command = match message {
+                ControllerMessage::Snapshot { cluster, node, update } => {
+                    self.outputs.push_back(Output::Status("Serving".to_owned()));
+                    let (snapshot_number, update) = (self.outbox.start_snapshot(), Arc::new(update));
+                    ShardCommand::Snapshot { cluster, node, snapshot_number, update }
+                }
+                ControllerMessage::Update(update) => ShardCommand::Update(Arc::new(update)),
+                ControllerMessage::Verify { request_id, volume } => {
+                    ShardCommand::Verify { request_id, volume }
+                }
+                message => unreachable!("{message:?} is not for the shards"),
+            };
+            self.outputs.push_back(Output::Shards(command));
+        }
     }
 }

@@ -58,6 +58,7 @@ impl Metrics {
 
     pub fn get_statistics(&self) -> NodeStatistics {
         NodeStatistics {
+            is_inventory_stalled: false,
             catch_up_bytes: self.catch_up_bytes.get(),
             single_copy_write_count: self.single_copy_writes.get(),
             accepted_association_count: self.accepted_associations.get(),

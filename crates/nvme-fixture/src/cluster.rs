@@ -81,6 +81,8 @@ impl MemoryCluster {
             is_initialized: true,
             requires_full_comparison: false,
             is_salvaging: false,
+            uncompared_replicas: Vec::new(),
+            revision: Default::default(),
             is_shared: false,
         };
         self.volumes.insert(nsid, MemoryVolume { record, data: vec![0; VOLUME_SIZE_BYTES as usize] });

@@ -25,7 +25,7 @@ const MAX_TRANSACTION_EVENTS: usize = 256;
 pub struct Transaction {
     /// Equal to the previous revision if the transaction only confirms leadership.
     pub revision: StoreRevision,
-    /// Always includes the cluster record.
+    /// Ends with the cluster record.
     pub puts: Vec<Record>,
     pub deletes: Vec<RecordKey>,
     /// The driver fills in `sequence` and `time_ms`, and stores them in the same transaction.
@@ -149,19 +149,16 @@ impl Reconciler {
             return None;
         }
         self.process(now);
-        let is_writable = self.is_store_trusted();
         let is_batch_due = self.now >= self.writes.next_batch_at || !self.config.mechanisms.batching;
-        if is_writable {
-            // Moves join any transaction that starts anyway, or a stream of commands would starve them.
-            let has_other_work = self.writes.is_confirmation_requested
-                || self.writes.pending.len() > self.writes.count_pending(Priority::Planned);
-            self.commit_prepared_moves(is_batch_due || has_other_work);
-        }
+        // Moves join any transaction that starts anyway, or a stream of commands would starve them.
+        let has_other_work = self.writes.is_confirmation_requested
+            || self.writes.pending.len() > self.writes.count_pending(Priority::Planned);
+        self.commit_prepared_moves(is_batch_due || has_other_work);
         let planned_count = self.writes.count_pending(Priority::Planned);
         let has_due_writes = self.writes.pending.len() > planned_count
             || planned_count >= self.get_batch_size() - 1
             || (is_batch_due && planned_count + self.writes.events.len() > 0);
-        if !(std::mem::take(&mut self.writes.is_confirmation_requested) || is_writable && has_due_writes) {
+        if !(std::mem::take(&mut self.writes.is_confirmation_requested) || has_due_writes) {
             return None;
         }
         let mut transaction = Transaction {
@@ -170,7 +167,7 @@ impl Reconciler {
             deletes: Vec::new(),
             events: Vec::new(),
         };
-        if is_writable && !(self.writes.pending.is_empty() && self.writes.events.is_empty()) {
+        if !(self.writes.pending.is_empty() && self.writes.events.is_empty()) {
             self.cluster.revision = self.cluster.revision.next();
             transaction.revision = self.cluster.revision;
             self.fill_transaction(&mut transaction);
@@ -202,6 +199,7 @@ impl Reconciler {
             self.publisher.apply_delete(key);
         }
         self.record_committed_keys();
+        self.rollback.forget_committed_keys(|key| self.writes.is_pending(key));
         self.admit_joining_nodes();
         self.process(now);
         self.finish_committed_commands();
@@ -262,12 +260,9 @@ impl Reconciler {
 
     /// Returns the record to put under `key`, or `None` if it was deleted.
     fn take_record(&mut self, key: RecordKey) -> Option<Record> {
+        self.stamp_revision(key);
         Some(match key {
-            RecordKey::Cluster => {
-                // Only a recovery queues this key, behind all its other records.
-                self.cluster.recovery.iter_mut().for_each(|recovery| recovery.is_complete = true);
-                Record::Cluster(self.cluster.clone())
-            }
+            RecordKey::Cluster => Record::Cluster(self.cluster.clone()),
             RecordKey::Node(id) => Record::Node(Box::new(self.nodes.get(&id)?.record.clone())),
             RecordKey::Host(id) => Record::Host(self.hosts.get(&id)?.record.clone()),
             RecordKey::Deletion(id) => Record::Deletion(self.deletions.build_record(id)?),

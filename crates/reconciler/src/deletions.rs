@@ -122,6 +122,14 @@ impl Reconciler {
         })
     }
 
+    /// Returns the unassigned replicas that hold data and have no order, members included.
+    pub(crate) fn iter_kept_replicas(&self) -> impl Iterator<Item = (NodeId, &UnassignedReplica)> {
+        let reported = self.deletions.unassigned_replicas.iter();
+        reported
+            .flat_map(|(node, replicas)| replicas.values().map(|replica| (*node, replica)))
+            .filter(|(_, kept)| kept.has_data && !self.has_deletion_order(kept.volume, kept.replica))
+    }
+
     pub(crate) fn count_orphans(&self, node: NodeId) -> u64 {
         self.iter_node_orphans(node).count() as u64
     }

@@ -18,6 +18,8 @@ enum TargetFault {
     Restarted,
     Stopped,
     StorageFailed,
+    /// Its node cannot save the current record, and so does not act on it.
+    InventoryStalled,
     /// The target runs, but its node's links fail.
     Impaired,
     /// The target runs, but its own replica is not ready.
@@ -37,6 +39,7 @@ impl TargetFault {
             Self::Restarted => "its node restarted",
             Self::Stopped => "it stopped",
             Self::StorageFailed => "its storage failed",
+            Self::InventoryStalled => "its node cannot save its records",
             Self::Impaired => "its replication links fail",
             Self::ReplicaNotReady => "its own replica is behind or failed",
         }
@@ -116,6 +119,8 @@ impl Reconciler {
             Some(TargetFault::StorageFailed)
         } else if phase == Some(TargetPhase::Stopped) {
             Some(TargetFault::Stopped)
+        } else if node.statistics.is_inventory_stalled && volume.get_current_status().is_none() {
+            Some(TargetFault::InventoryStalled)
         } else if node.is_impaired() {
             Some(TargetFault::Impaired)
         } else if phase == Some(TargetPhase::Restoring)
@@ -131,7 +136,10 @@ impl Reconciler {
         let record = volume.get_record();
         let is_usable = |member: &&Member| {
             let node = &self.nodes[&member.node];
-            node.is_reachable() && !node.is_shutdown_permitted && !volume.has_storage_failed(member)
+            node.is_reachable()
+                && !node.is_shutdown_permitted
+                && !node.statistics.is_inventory_stalled
+                && !volume.has_storage_failed(member)
         };
         let usable = || record.members.iter().filter(is_usable);
         let is_improvement = |member: &&Member| match fault {

@@ -10,7 +10,7 @@ use crate::HostRecord;
 pub(crate) const MAX_VOLUMES_PER_HOST: usize = voldrain_nvme::target::MAX_NAMESPACE_COUNT;
 
 /// Linux steps through unused identifiers when it scans, so they stay small.
-const MAX_NSID: u32 = 1 << 16;
+pub(crate) const MAX_NSID: u32 = 1 << 16;
 
 pub(crate) struct Host {
     pub record: HostRecord,

@@ -89,15 +89,15 @@ impl Reconciler {
         self.volume_counts.total += 1;
         *get_health_counter(&mut self.volume_counts, volume.health) += 1;
         self.volume_names.insert(record.name.clone(), record.id);
+        self.rollback.index_volume(&volume, &self.cluster.history);
         self.volumes.insert(record.id, Box::new(volume));
         self.add_to_indexes(&record, 0);
-        self.index_quarantine(record.id);
         self.mark_dirty(record.id);
     }
 
     pub(crate) fn remove_volume(&mut self, id: VolumeId) {
         self.cancel_move(id);
-        self.rollback.quarantined_volumes.remove(&id);
+        self.rollback.forget_volume(id);
         let volume = self.volumes.remove(&id).expect("the caller found the volume");
         let record = volume.get_record();
         self.volume_counts.total -= 1;
@@ -177,7 +177,7 @@ impl Reconciler {
         priority: Priority,
     ) {
         let run: RunId = self.nodes[&target].record.run;
-        self.rollback.quarantined_volumes.remove(&id);
+        assert!(!self.rollback.is_unconfirmed(id), "volume {id} gets an epoch from an unconfirmed record");
         let is_reusable = std::mem::replace(&mut self.get_volume_mut(id).is_epoch_unwritten, true);
         self.update_volume(id, priority, |record| {
             if !is_reusable {

@@ -13,8 +13,6 @@
 //! - A change of roles follows from a report for the working epoch and membership version.
 //! - Work follows changes: only volumes in the dirty queue are reconciled.
 
-mod adoption;
-mod attestation;
 mod certificates;
 mod commands;
 mod commit;
@@ -35,7 +33,6 @@ mod pacing;
 mod placement;
 pub mod planner;
 mod publisher;
-mod quarantine;
 mod rebalance;
 mod reconcile;
 mod records;
@@ -56,12 +53,12 @@ use voldrain_api::{self as api, ApiError};
 use voldrain_types::control::ControllerMessage;
 use voldrain_types::{HostId, NodeId, Timestamp, VolumeId};
 
-pub use attestation::RECENT_CONTACT_DURATION;
 pub use certificates::LeaderCredentials;
 pub use commands::{Command, Reply};
 pub use commit::{MAX_TRANSACTION_OPERATIONS, Transaction};
 pub use config::{Config, Mechanisms, PacingConfig};
 pub use records::*;
+pub use rollback::{SkippedRange, StoreHistory, StoreOrigin, StoreRecovery};
 
 /// Identifies a connection from a node. Chosen by the driver and never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -118,8 +115,7 @@ pub struct Reconciler {
     certificates: certificates::CertificateMonitor,
     detector: liveness::FailureDetector,
     rollout_progress: rollout::RolloutProgress,
-    rollback: rollback::RollbackState,
-    pending_attestation: Option<attestation::PendingAttestation>,
+    rollback: rollback::RollbackGuard,
     writes: commit::WriteQueue,
     publisher: publisher::Publisher,
     streams: FxHashMap<StreamId, NodeId>,
@@ -152,11 +148,15 @@ impl Reconciler {
     /// Whether `process` has left snapshots or dirty volumes to its next call, which is due at once.
     /// Until then views may describe those volumes as they were before a node failed or joined.
     pub fn has_unfinished_work(&self) -> bool {
-        self.has_waiting_snapshots || (self.work.is_stepwise() && !self.rollback.is_detected())
+        self.has_waiting_snapshots || self.work.is_stepwise()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        let mut output = self.outputs.pop_front()?;
+        if let Output::Send { stream, message } = &mut output {
+            self.withhold_assignments(*stream, message);
+        }
+        Some(output)
     }
 
     /// Returns the latest time at which to call `process` and `poll_transaction` again.

@@ -70,15 +70,19 @@ impl Reconciler {
         }
     }
 
-    pub(crate) fn send_heartbeat(&mut self, node: NodeId) {
-        let (revision, time_ms) = (self.publisher.get_revision(), self.get_unix_time_ms());
-        self.send_message(node, ControllerMessage::Heartbeat { revision, time_ms });
+    pub(crate) fn get_unix_time_ms(&self) -> u64 {
+        self.config.unix_time_at_origin_ms + self.now.as_millis() as u64
+    }
+
+    fn send_heartbeat(&mut self, node: NodeId) {
+        self.send_message(node, ControllerMessage::Heartbeat { revision: self.publisher.get_revision() });
     }
 
     pub(crate) fn run_periodic_checks(&mut self) {
         if self.now < self.detector.next_check_at {
             return;
         }
+        self.advance_recovery();
         self.detector.next_check_at = self.now + CHECK_INTERVAL;
         if self.now >= self.detector.next_heartbeat_at {
             self.detector.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL;
@@ -86,10 +90,9 @@ impl Reconciler {
                 self.send_heartbeat(self.node_ids[index]);
             }
         }
-        if self.rollback.is_detected() {
+        if self.rollback.is_collecting() {
             return;
         }
-        self.log_pending_attestation();
         self.run_disk_checks();
         self.check_heartbeats();
         self.check_suspects();

@@ -8,7 +8,7 @@ use voldrain_types::{Timestamp, VolumeRecord};
 use crate::liveness::FailureDetector;
 use crate::pacing::Pacer;
 use crate::publisher::Publisher;
-use crate::rollback::RollbackState;
+use crate::rollback::RollbackGuard;
 use crate::volume::Volume;
 use crate::{ClusterRecord, Config, LoadError, Reconciler, Record};
 
@@ -32,18 +32,11 @@ impl Reconciler {
         records.sort_unstable_by_key(Record::get_key);
         let cluster = match records.first() {
             Some(Record::Cluster(cluster)) => cluster.clone(),
-            Some(_) => return Err(LoadError::Inconsistent("the cluster record is missing".into())),
-            None => ClusterRecord {
-                id: generate_uuid(&mut rng),
-                revision: Default::default(),
-                last_node: Default::default(),
-                last_host: Default::default(),
-                last_volume: Default::default(),
-                last_replica: Default::default(),
-                last_rollout: 0,
-                recovery: None,
-                unheard_nodes: Default::default(),
-            },
+            Some(_) => return Err(LoadError::Inconsistent(
+                "the cluster record is missing; if `voldrain controller restore` was interrupted, repeat it"
+                    .into(),
+            )),
+            None => ClusterRecord::new(generate_uuid(&mut rng)),
         };
         let mut core = Self {
             now,
@@ -66,8 +59,7 @@ impl Reconciler {
             detector: FailureDetector::new(now, config.election_grace),
             certificates: Default::default(),
             rollout_progress: Default::default(),
-            rollback: RollbackState::new(&cluster),
-            pending_attestation: None,
+            rollback: RollbackGuard::new(),
             writes: Default::default(),
             publisher: Publisher::new(cluster.id, config.mechanisms.standing_paths),
             streams: Default::default(),
@@ -98,9 +90,7 @@ impl Reconciler {
                 }
             }
         }
-        core.mark_nodes_unheard();
-        core.start_attestation();
-        core.check_interrupted_recovery();
+        core.start_tenure();
         core.index_rollout_waves();
         core.process(now);
         Ok(core)

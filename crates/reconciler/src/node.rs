@@ -57,8 +57,8 @@ pub(crate) struct Node {
     /// This leader has sent it a snapshot, so it may have seen this leader's revisions.
     pub has_snapshot: bool,
     pub has_reported: bool,
-    /// A quarantine may adopt replicas from its first report, so it is not retired before that.
-    pub is_awaited_by_quarantine: bool,
+    /// The recovery from a rollback may adopt its records, so it is not retired before its first report.
+    pub is_awaited_by_recovery: bool,
     pub is_shutdown_permitted: bool,
     pub is_rebuild_due: bool,
     pub applied_revision: StoreRevision,
@@ -109,7 +109,7 @@ impl Node {
     }
 
     pub fn is_healthy(&self) -> bool {
-        self.liveness == Liveness::Online && !self.is_impaired()
+        self.liveness == Liveness::Online && !self.is_impaired() && !self.statistics.is_inventory_stalled
     }
 
     pub fn is_retiring(&self) -> bool {
@@ -151,8 +151,7 @@ impl Node {
             if self.is_cordoned() { NodeState::Cordoned } else { NodeState::Schedulable }
         } else if !self.pending_moves.is_empty() {
             NodeState::Draining
-        } else if self.is_retiring() && self.pending_retirements.is_empty() && !self.is_awaited_by_quarantine
-        {
+        } else if self.is_retiring() && self.pending_retirements.is_empty() && !self.is_awaited_by_recovery {
             NodeState::Retired
         } else {
             NodeState::Drained

@@ -93,10 +93,6 @@ impl Publisher {
         self.revision
     }
 
-    pub fn get_peer(&self, node: NodeId) -> Option<&Peer> {
-        self.peers.get(&node)
-    }
-
     pub fn list_volumes(&self, node: NodeId) -> Vec<VolumeId> {
         self.contents.get(&node).into_iter().flat_map(|contents| contents.volumes.iter().copied()).collect()
     }

@@ -69,15 +69,6 @@ impl RebalanceQueue {
         self.jobs.push_back((requester, Stage::Queued));
         Ok(())
     }
-
-    /// Drops all jobs, and returns the commands that waited for them.
-    pub fn cancel_jobs(&mut self) -> Vec<CommandId> {
-        let get_command = |(requester, _)| match requester {
-            Requester::Command { id, .. } => Some(id),
-            Requester::Rollout { .. } => None,
-        };
-        self.jobs.drain(..).filter_map(get_command).collect()
-    }
 }
 
 impl Reconciler {

@@ -120,16 +120,12 @@ impl Reconciler {
                 self.work.changed_nodes.insert(id);
             }
         }
-        self.release_quarantined_volumes();
         self.expire_verifications();
         self.finish_secret_rotations();
         self.rollout_progress.is_dirty = true;
     }
 
     pub(crate) fn reconcile_all(&mut self) {
-        if self.rollback.is_detected() {
-            return;
-        }
         while let Some(&(time, id)) = self.work.timers.first()
             && time <= self.now
         {
@@ -201,7 +197,8 @@ impl Reconciler {
 
     fn reconcile_volume(&mut self, id: VolumeId) {
         self.change_count += 1;
-        if self.volumes[&id].is_in_store && !self.volumes[&id].is_quarantined() {
+        self.confirm_volume_by_members(id);
+        if self.volumes[&id].is_in_store && !self.is_volume_frozen(&self.volumes[&id]) {
             self.record_member_failures(id);
             self.reconcile_target(id);
             self.reconcile_move(id);

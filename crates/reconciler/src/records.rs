@@ -4,7 +4,6 @@ mod schema;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use uuid::Uuid;
@@ -21,6 +20,8 @@ pub use crate::rollout::{RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
 /// release must not load, because it would ignore their new fields and drop them when it rewrites them.
 const FORMAT_VERSION: u8 = 2;
 
+use crate::StoreHistory;
+
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
     #[error("store record has format version {0}, but this controller reads only version {FORMAT_VERSION}")]
@@ -32,7 +33,7 @@ pub enum LoadError {
 }
 
 /// Part of every transaction.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClusterRecord {
     pub id: Uuid,
     pub revision: StoreRevision,
@@ -41,28 +42,13 @@ pub struct ClusterRecord {
     pub last_volume: VolumeId,
     pub last_replica: ReplicaId,
     pub last_rollout: u64,
-    pub recovery: Option<StoreRecovery>,
-    /// The nodes that have not connected since an election, with the store's position at that election.
-    /// Later transactions would otherwise hide a rollback of which such a node is the only evidence.
-    pub unheard_nodes: BTreeMap<NodeId, StorePosition>,
+    pub history: StoreHistory,
 }
 
-/// A point in the store's history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct StorePosition {
-    pub revision: StoreRevision,
-    pub last_replica: ReplicaId,
-}
-
-/// The latest recovery from a store rollback.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct StoreRecovery {
-    pub backup_revision: StoreRevision,
-    /// The identifiers that may have been allocated in lost transactions.
-    pub preserved_replicas: RangeInclusive<ReplicaId>,
-    /// False until every volume is committed with its new epoch. A leader that loads an incomplete
-    /// recovery treats the store as rolled back again.
-    pub is_complete: bool,
+impl ClusterRecord {
+    pub fn new(id: Uuid) -> Self {
+        Self { id, ..Self::default() }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -120,6 +106,8 @@ pub struct StoredVolume {
     pub stale_since: Vec<(ReplicaId, MembershipVersion)>,
     /// Full replicas that have never been in sync.
     pub unfinished_replicas: Vec<ReplicaId>,
+    /// The record is unconfirmed after a rollback, and its members do not suffice to confirm it.
+    pub needs_all_nodes: bool,
 }
 
 impl StoredVolume {
@@ -129,6 +117,7 @@ impl StoredVolume {
             previous_targets: Vec::new(),
             stale_since: Vec::new(),
             unfinished_replicas: Vec::new(),
+            needs_all_nodes: false,
         }
     }
 }

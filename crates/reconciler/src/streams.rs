@@ -88,8 +88,15 @@ impl Reconciler {
         if hello.failure_domain.len() > limits::MAX_NAME_BYTES {
             return Err(format!("failure_domain is longer than {} bytes", limits::MAX_NAME_BYTES));
         }
+        let has_seen_lost_revision = self.check_node_history(&hello)?;
         let known_id = self.identify_node(stream, &hello)?;
-        self.check_node_history(known_id, &hello)?;
+        if known_id.is_none() && hello.cluster.is_some() && !has_seen_lost_revision {
+            return Err(format!(
+                "the data directory belongs to this cluster, but no node is named {}; start it with an empty \
+                 data directory if the node was removed",
+                hello.name
+            ));
+        }
         self.check_disks(stream, known_id, &hello)?;
         // A new node's record would overtake the deletion, and the store might then hold a name twice.
         if !self.node_names.contains_key(&hello.name) && !self.list_pending_node_deletions().is_empty() {
@@ -118,7 +125,10 @@ impl Reconciler {
             let message = format!("run {:016x} of version {} connected", hello.run.0, hello.software_version);
             self.log_node_event("node-started", id, message);
         }
+        self.accept_inventory(id, hello.inventory.as_deref());
+        let counter_floor = self.cluster.history.get_counter_floor();
         self.update_node(id, |record| {
+            record.disks.last_generation.0 = record.disks.last_generation.0.max(counter_floor);
             record.is_shutdown_requested &= !is_new_run;
             record.apply_hello(hello);
         });
@@ -146,8 +156,7 @@ impl Reconciler {
     /// Sends snapshots to the nodes for which a transaction has confirmed leadership (I9).
     pub(crate) fn admit_joining_nodes(&mut self) {
         self.has_waiting_snapshots = false;
-        if !self.is_store_trusted() || self.writes.is_pending(RecordKey::Cluster) {
-            // A snapshot might contain epochs from a backup.
+        if !self.rollback.may_send_snapshots() {
             return;
         }
         let mut admitted = Vec::new();
@@ -175,8 +184,6 @@ impl Reconciler {
         self.publisher.flush(&mut self.outputs);
         for (id, stream) in admitted {
             self.outputs.push_back(self.publisher.subscribe(id, stream));
-            // Lets the node attest the store if this leader fails before its next heartbeat.
-            self.send_heartbeat(id);
         }
     }
 
@@ -192,9 +199,21 @@ impl Reconciler {
         }
         let now = self.now;
         let node = self.get_node_mut(id);
+        let has_stall_changed = node.statistics.is_inventory_stalled != statistics.is_inventory_stalled;
         node.statistics = statistics;
         node.last_heartbeat_at = now;
+        if has_stall_changed {
+            self.handle_inventory_stall(id);
+        }
         self.set_liveness(id, Liveness::Online);
+    }
+
+    fn handle_inventory_stall(&mut self, id: NodeId) {
+        self.mark_node_dirty(id);
+        if self.nodes[&id].statistics.is_inventory_stalled {
+            let message = "it cannot save its records, so it starts no epoch; check its disk".to_owned();
+            self.log_node_event("node-impaired", id, message);
+        }
     }
 
     fn handle_report(&mut self, id: NodeId, report: Report) {
@@ -202,7 +221,7 @@ impl Reconciler {
         let node = self.get_node_mut(id);
         node.applied_revision = node.applied_revision.max(report.applied_revision);
         let is_first_report = !std::mem::replace(&mut node.has_reported, true);
-        node.is_awaited_by_quarantine = false;
+        node.is_awaited_by_recovery = false;
         if is_first_report {
             self.forget_host_connections(id);
         }
@@ -220,9 +239,6 @@ impl Reconciler {
         }
         for status in report.replicas {
             self.handle_replica_status(id, status);
-        }
-        for replica in report.unassigned_replicas.into_iter().filter(|replica| replica.has_data) {
-            self.handle_unassigned_replica(id, replica);
         }
         for status in report.targets {
             self.handle_target_status(id, status);
@@ -248,12 +264,11 @@ impl Reconciler {
     }
 
     fn handle_replica_status(&mut self, node: NodeId, status: ReplicaStatus) {
-        let Some(volume) = self.volumes.get_mut(&status.volume) else { return };
-        let record = volume.get_record();
-        if status.fenced_epoch > record.epoch {
-            return self.handle_epoch_ahead(node, status.volume, status.fenced_epoch);
+        if self.check_reported_epoch(node, status.volume, status.fenced_epoch) {
+            return;
         }
-        if record.find_member(node).is_some_and(|member| member.replica == status.replica) {
+        let Some(volume) = self.volumes.get_mut(&status.volume) else { return };
+        if volume.get_record().find_member(node).is_some_and(|member| member.replica == status.replica) {
             volume.replicas.retain(|other| other.replica != status.replica);
             volume.replicas.push(status);
             self.mark_dirty(status.volume);
@@ -262,11 +277,12 @@ impl Reconciler {
 
     fn handle_target_status(&mut self, node: NodeId, status: TargetStatus) {
         let id = status.volume;
+        // No decision may follow from a report on an unconfirmed record.
+        if self.check_reported_epoch(node, id, status.epoch) || self.rollback.is_unconfirmed(id) {
+            return;
+        }
         let Some(volume) = self.volumes.get_mut(&id) else { return };
         let record = volume.get_record();
-        if status.epoch > record.epoch {
-            return self.handle_epoch_ahead(node, id, status.epoch);
-        }
         if (status.epoch, node, self.nodes[&node].record.run)
             != (record.epoch, record.target_node, record.target_run)
         {

@@ -87,6 +87,10 @@ impl Replica {
         context.store.get_state(self.id).filter(|_| !self.is_failed)
     }
 
+    pub fn has_session(&self) -> bool {
+        self.session.is_some()
+    }
+
     pub fn submit(&mut self, context: &mut Context, record: Record) -> LogIndex {
         if !self.is_failed {
             self.block_limit.include_record(&record);

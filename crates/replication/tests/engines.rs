@@ -58,6 +58,8 @@ fn build_record(id: u64) -> VolumeRecord {
         is_initialized: false,
         requires_full_comparison: false,
         is_salvaging: false,
+        uncompared_replicas: Vec::new(),
+        revision: Default::default(),
         is_shared: false,
     }
 }

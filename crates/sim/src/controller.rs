@@ -12,6 +12,7 @@ use crate::process::{Environment, Process};
 
 const LEASE_DURATION: Duration = Duration::from_secs(2);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+const UNIX_TIME_AT_START_MS: u64 = 1_800_000_000_000;
 
 #[derive(Default)]
 pub struct Store {
@@ -85,8 +86,11 @@ impl ControllerProcess {
             self.term = store.term;
             let records =
                 store.records.values().map(|bytes| Record::decode(bytes).expect("a stored record decodes"));
-            let config =
-                Config { rebuild_timeout: environment.settings.rebuild_timeout, ..Config::default() };
+            let config = Config {
+                rebuild_timeout: environment.settings.rebuild_timeout,
+                unix_time_at_origin_ms: UNIX_TIME_AT_START_MS,
+                ..Config::default()
+            };
             match Reconciler::new(config, environment.random.random(), records.collect(), now) {
                 Ok(reconciler) => self.reconciler = Some(reconciler),
                 Err(error) => {
@@ -100,9 +104,17 @@ impl ControllerProcess {
         if self.term != environment.store.term {
             return false;
         }
+        let recovery = transaction.puts.iter().find_map(|record| match record {
+            Record::Cluster(cluster) => cluster.history.recovery,
+            _ => None,
+        });
         for record in transaction.puts {
             environment.store.records.insert(record.get_key(), record.encode());
-            if let Record::Volume(volume) = record {
+            // An unconfirmed record repeats one of an earlier history, and grants nothing.
+            if let Record::Volume(volume) = record
+                && (recovery.is_none_or(|recovery| volume.record.revision >= recovery.first_revision)
+                    || !environment.monitor.records.contains_key(&volume.record.id))
+            {
                 environment.monitor.observe_record(volume.record);
             }
         }

@@ -170,7 +170,10 @@ impl World {
                     self.start_node(unreliable_node);
                 }
             }
-            Fault::FillDisk => self.damage_disk(unreliable_node, |disk| disk.set_full(true)),
+            Fault::FillDisk => {
+                self.damage_disk(unreliable_node, |disk| disk.set_full(true));
+                self.set_inventory_unwritable(unreliable_node, is_variant);
+            }
             Fault::FailSync if is_variant => {
                 self.damage_disk(unreliable_node, |disk| disk.fail_writeback("replica"))
             }
@@ -192,9 +195,9 @@ impl World {
                 _ = self.submit_drain(&[node, other_node][..1 + usize::from(group_size > 2)], is_variant)
             }
             Fault::UncordonNode => _ = self.submit_uncordon(&[node]),
-            // A rollback may undo these commands, so the history could not be checked across it.
-            Fault::CreateVolume | Fault::DeleteVolume | Fault::AttachVolume | Fault::DetachVolume
-                if self.store_backup.is_some() => {}
+            // A rollback brings a deleted volume back without data, and a name may seem free after it.
+            Fault::DeleteVolume if self.store_backup.is_some() => {}
+            Fault::CreateVolume if self.is_recovering_store => {}
             Fault::CreateVolume => {
                 let volume = self.choose_temporary_volume();
                 self.submit_create(volume, if is_variant { vec![host] } else { vec![0, 1] });
@@ -257,6 +260,7 @@ impl World {
                 disk.file_system.set_full(false);
                 disk.file_system.cancel_sync_failure();
             }
+            self.set_inventory_unwritable(index, false);
             self.start_node(index);
             self.set_disk_delay(index, Duration::ZERO..settings.max_disk_delay);
         }

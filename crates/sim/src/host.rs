@@ -95,9 +95,11 @@ impl HostProcess {
         is_idle
     }
 
-    /// Reads every block of the volumes with the namespace identifiers `nsids`.
-    pub fn read_back(&mut self, environment: &mut Environment, nsids: &BTreeSet<u32>) {
-        for (key, info) in self.volumes.clone().into_iter().filter(|(_, info)| nsids.contains(&info.nsid)) {
+    /// Reads every block of `namespaces`, each an identifier and its volume.
+    pub fn read_back(&mut self, environment: &mut Environment, namespaces: &BTreeSet<(u32, Uuid)>) {
+        for (key, info) in
+            self.volumes.clone().into_iter().filter(|(_, info)| namespaces.contains(&(info.nsid, info.uuid)))
+        {
             let block_count = (info.size_bytes / u64::from(info.block_size)) as u32;
             self.submit_request(environment, key, Operation::ReadBack, 0, block_count);
         }

@@ -131,12 +131,13 @@ impl World {
         Ok(())
     }
 
-    pub(crate) fn list_attached_nsids(&self, host_index: usize) -> BTreeSet<u32> {
+    /// Returns each namespace identifier of the host with its volume.
+    pub(crate) fn list_namespaces(&self, host_index: usize) -> BTreeSet<(u32, Uuid)> {
         let host_nqn = get_host_nqn(host_index);
-        let attachments = self.list_volumes().into_iter().flat_map(|volume| volume.attachments);
-        attachments
-            .filter(|attachment| attachment.host_nqn == host_nqn)
-            .map(|attachment| attachment.nsid)
-            .collect()
+        let find_namespace = |volume: api::Volume| {
+            let attachment = volume.attachments.iter().find(|attachment| attachment.host_nqn == host_nqn)?;
+            Some((attachment.nsid, volume.uuid))
+        };
+        self.list_volumes().into_iter().filter_map(find_namespace).collect()
     }
 }

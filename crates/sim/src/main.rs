@@ -5,7 +5,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::prelude::*;
-use voldrain_sim::{Coverage, Settings, init_logging, run_patch_cycle, run_random_faults};
+use voldrain_sim::{
+    Coverage, Settings, init_logging, run_patch_cycle, run_random_faults, run_store_rollbacks,
+};
 
 const MAX_PRINTED_FAILURES: usize = 40;
 
@@ -25,13 +27,20 @@ struct Arguments {
     /// Run patch cycles without faults instead, and check the pauses.
     #[arg(long)]
     patch_cycle: bool,
+    /// Restore the control store from a backup in every phase, not in a quarter of them.
+    #[arg(long, conflicts_with = "patch_cycle")]
+    store_rollbacks: bool,
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     init_logging();
     print_seed_on_panic();
-    let run = if arguments.patch_cycle { run_patch_cycle } else { run_random_faults };
+    let run = match arguments {
+        Arguments { patch_cycle: true, .. } => run_patch_cycle,
+        Arguments { store_rollbacks: true, .. } => run_store_rollbacks,
+        _ => run_random_faults,
+    };
     let run_seed = |index| {
         let seed = arguments.first_seed.wrapping_add(index);
         CURRENT_SEED.set(Some(seed));

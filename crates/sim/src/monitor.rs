@@ -8,7 +8,7 @@ use uuid::Uuid;
 use voldrain_history::Checker;
 use voldrain_storage::ReplicaState;
 use voldrain_types::{
-    Epoch, MembershipVersion, Position, ReplicaId, RunId, SequenceNumber, VolumeId, VolumeRecord,
+    Epoch, MembershipVersion, NodeId, Position, ReplicaId, RunId, SequenceNumber, VolumeId, VolumeRecord,
 };
 
 /// What a run exercised, so that a test can require its faults to have had an effect.
@@ -64,11 +64,15 @@ pub struct Monitor {
     pub records: BTreeMap<VolumeId, Arc<VolumeRecord>>,
     /// The (host index, volume) pairs that a detach or a deletion was submitted for. Their requests may fail.
     pub revoked_attachments: BTreeSet<(usize, Uuid)>,
+    /// Volumes without a commit since a rollback in place. If no node received their lost records, nothing shows
+    /// the rollback, and an epoch that never served may be committed again.
+    pub rolled_back_volumes: BTreeSet<VolumeId>,
     pub max_latency: Duration,
     pub failed_request_count: u64,
     violation: Option<String>,
     /// Outlives the volume's deletion, which its target sees later.
     latest_epochs: BTreeMap<VolumeId, Epoch>,
+    replica_owners: BTreeMap<ReplicaId, (Uuid, NodeId)>,
     epoch_runs: BTreeMap<(VolumeId, Epoch), RunId>,
     /// The newest epoch that each replica has answered in, whatever became of its disk.
     answered_epochs: BTreeMap<ReplicaId, Epoch>,
@@ -93,16 +97,23 @@ impl Monitor {
 
     pub fn observe_record(&mut self, record: Arc<VolumeRecord>) {
         self.latest_epochs.insert(record.id, record.epoch);
+        for member in &record.members {
+            let owner = *self.replica_owners.entry(member.replica).or_insert((record.uuid, member.node));
+            self.require(owner == (record.uuid, member.node), || {
+                format!("replica {} was handed out again", member.replica)
+            });
+        }
         let Some(previous) =
             self.records.insert(record.id, record.clone()).filter(|previous| *previous != record)
         else {
             return;
         };
+        if self.rolled_back_volumes.remove(&record.id) {
+            return;
+        }
         let is_same_target =
             (previous.target_node, previous.target_run) == (record.target_node, record.target_run);
-        // No process serves a quarantined volume's epoch, whichever node it names.
-        let is_quarantined = (previous.target_run, record.target_run) == (RunId(0), RunId(0));
-        self.require(record.epoch > previous.epoch || is_same_target || is_quarantined, || {
+        self.require(record.epoch > previous.epoch || is_same_target, || {
             format!("I1: the epoch of {previous:?} was handed out again in {record:?}")
         });
         tracing::debug!(volume = %record.id, epoch = %record.epoch, target = %record.target_node, version = %record.membership_version,

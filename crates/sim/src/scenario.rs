@@ -18,42 +18,29 @@ const MAX_PLANNED_PAUSE: Duration = Duration::from_secs(5);
 
 /// Injects random faults and commands, stops them, and requires every volume to heal.
 pub fn run_random_faults(settings: Settings) -> Result<Coverage, Failure> {
+    run_fault_phases(settings, STORE_ROLLBACK_PROBABILITY)
+}
+
+/// Like `run_random_faults`, but restores the control store in every phase.
+pub fn run_store_rollbacks(settings: Settings) -> Result<Coverage, Failure> {
+    run_fault_phases(settings, 1.0)
+}
+
+fn run_fault_phases(settings: Settings, rollback_probability: f64) -> Result<Coverage, Failure> {
     let mut world = start_loaded_world(settings)?;
     let unreliable_node = world.environment.random.random_range(0..settings.node_count);
     for _ in 0..PHASE_COUNT {
         world.set_loading(true);
-        let has_rollback = world.environment.random.random_bool(STORE_ROLLBACK_PROBABILITY);
+        let has_rollback = world.environment.random.random_bool(rollback_probability);
         if has_rollback {
-            inject_store_rollback(&mut world, unreliable_node)?;
+            world.inject_store_rollbacks(FAULTS_PER_PHASE, unreliable_node)?;
         } else {
             world.inject_faults(FAULTS_PER_PHASE, unreliable_node)?;
         }
         world.check_recovery()?;
+        (world.store_backup, world.is_recovering_store) = (None, false);
     }
     Ok(world.get_coverage())
-}
-
-/// Loses the transactions of some faults, restarts none, some or all nodes, and recovers the store.
-fn inject_store_rollback(world: &mut World, unreliable_node: usize) -> Result<(), Failure> {
-    // The first backup only keeps volume commands out of the faults before the second.
-    world.back_up_store();
-    world.inject_faults(FAULTS_PER_PHASE / 6, unreliable_node)?;
-    world.back_up_store();
-    world.inject_faults(FAULTS_PER_PHASE * 2 / 3, unreliable_node)?;
-    let restart_probability = *[0.0, 0.5, 1.0].choose(&mut world.environment.random).expect("not empty");
-    for index in 0..world.environment.settings.node_count {
-        if world.environment.random.random_bool(restart_probability) {
-            world.cut_power(index);
-            world.start_node(index);
-        }
-    }
-    if world.environment.random.random_bool(0.5) {
-        world.recover_marked_store()?;
-    } else if world.restore_store()? {
-        world.recover_store()?;
-    }
-    world.store_backup = None;
-    world.inject_faults(FAULTS_PER_PHASE / 3, unreliable_node)
 }
 
 /// Patches every node, in random waves whose nodes lose power together as soon as they are retired.
@@ -151,7 +138,7 @@ impl World {
         self.stop_faults();
         self.check_drains()?;
         self.uncordon(&Vec::from_iter(0..self.environment.settings.node_count))?;
-        self.wait_for_healthy_volumes()?;
+        self.heal_volumes()?;
         self.check_identical_replicas()?;
         self.set_loading(false);
         self.wait_for_idle_hosts()?;
@@ -159,13 +146,18 @@ impl World {
         self.wait_for_healthy_volumes()?;
         let failed_count = self.environment.monitor.failed_request_count;
         for index in 0..self.hosts.len() {
-            let nsids = self.list_attached_nsids(index);
+            let namespaces = self.list_namespaces(index);
             self.run_until(SETTLE_TIMEOUT, |world| {
-                let is_found = |nsid| world.hosts[&index].volumes.values().any(|info| info.nsid == nsid);
-                let missing = nsids.iter().find(|&&nsid| !is_found(nsid));
-                missing.map(|nsid| format!("host {index} does not find namespace {nsid}"))
+                let is_found = |namespace| {
+                    world.hosts[&index].volumes.values().any(|info| (info.nsid, info.uuid) == namespace)
+                };
+                let missing = namespaces.iter().find(|&&namespace| !is_found(namespace));
+                missing.map(|(nsid, _)| format!("host {index} does not find namespace {nsid}"))
             })?;
-            self.hosts.get_mut(&index).expect("the host exists").read_back(&mut self.environment, &nsids);
+            self.hosts
+                .get_mut(&index)
+                .expect("the host exists")
+                .read_back(&mut self.environment, &namespaces);
             self.wake_machine(Machine::Host(index));
         }
         self.set_loading(false);

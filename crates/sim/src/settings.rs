@@ -7,6 +7,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use voldrain_replication::Safeguard;
 
+use crate::RollbackSafeguard;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     pub seed: u64,
@@ -24,6 +26,7 @@ pub struct Settings {
     pub rebuild_timeout: Duration,
     pub has_read_leases: bool,
     pub removed_safeguard: Option<Safeguard>,
+    pub removed_rollback_safeguard: Option<RollbackSafeguard>,
 }
 
 impl Settings {
@@ -47,6 +50,7 @@ impl Settings {
             window_entry_count: if random.random_bool(0.3) { 4 } else { 512 },
             has_read_leases: random.random_bool(0.2),
             removed_safeguard: None,
+            removed_rollback_safeguard: None,
         }
     }
 }

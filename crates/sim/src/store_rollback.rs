@@ -1,143 +1,152 @@
-//! Backs up the control store, restores it, and recovers from the rollback as an operator would.
+//! Backs up the control store and restores it, in each way that the controller can tell apart.
 //!
 //! The monitor keeps the records of the lost transactions, so it sees an epoch that is handed out twice.
 
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
 use voldrain_api as api;
-use voldrain_reconciler::{ClusterRecord, Command, RECENT_CONTACT_DURATION, Record, RecordKey};
-use voldrain_types::StoreRevision;
+use voldrain_reconciler::{Command, Record, RecordKey};
 
+use crate::operator::SETTLE_TIMEOUT;
 use crate::{Failure, Machine, World};
+
+/// How a backup is put in place of the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestoreKind {
+    /// An etcd snapshot, copied files or voldrain's own backup. The controller daemon detects them all.
+    Detected,
+    /// A snapshot of the machines that hold the store. Only nodes can reveal it.
+    InPlace,
+}
+
+/// A part of the protection against rollbacks that a test removes, to see the simulator fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RollbackSafeguard {
+    /// Without it the controller takes every restored store for the current one.
+    RestoreDetection,
+    /// Without it a node acts on a record that it has not saved.
+    DurableRecords,
+}
 
 impl World {
     pub fn back_up_store(&mut self) {
         self.store_backup = Some(self.environment.store.records.clone());
     }
 
-    fn decode_backup(&self) -> Vec<Record> {
-        let encoded_records = self.store_backup.iter().flat_map(|backup| backup.values());
-        encoded_records.map(|bytes| Record::decode(bytes).expect("a stored record decodes")).collect()
-    }
-
-    /// Returns the running nodes that have seen a later revision than the backup's, each with whether
-    /// the backup requires one of its replicas.
-    fn list_nodes_ahead_of_backup(&self, records: &[Record], revision: StoreRevision) -> Vec<(usize, bool)> {
-        let has_required_member = |node| {
-            records.iter().any(|record| {
-                matches!(record, Record::Volume(volume) if volume.record.iter_required_members().any(|member| member.node == node))
-            })
-        };
-        let nodes_ahead = self.nodes.iter().filter(|(_, node)| node.disk.seen_revision > revision);
-        nodes_ahead
-            .map(|(index, node)| {
-                (*index, node.disk.inventory.as_ref().is_some_and(|saved| has_required_member(saved.node)))
-            })
-            .collect()
-    }
-
-    /// Does to the backup what `voldrain controller mark-restored` does to a restored store.
-    pub fn mark_backup_restored(&mut self) {
-        let backup = self.store_backup.as_mut().expect("the store was backed up");
-        if let Some(bytes) = backup.get_mut(&RecordKey::Cluster)
+    /// Restarts the controllers on the backup, which can be restored again.
+    pub fn restore_store(&mut self, kind: RestoreKind) {
+        tracing::info!(time = ?self.environment.now, ?kind, "the store is restored");
+        let settings = self.environment.settings;
+        (0..settings.controller_count).for_each(|index| self.kill_controller(index));
+        let mut records = self.store_backup.clone().expect("the store was backed up");
+        if kind == RestoreKind::Detected
+            && settings.removed_rollback_safeguard != Some(RollbackSafeguard::RestoreDetection)
+            && let Some(bytes) = records.get_mut(&RecordKey::Cluster)
             && let Ok(Record::Cluster(mut cluster)) = Record::decode(bytes)
         {
-            cluster.mark_restored();
+            cluster.history.is_restored = true;
             *bytes = Record::Cluster(cluster).encode();
         }
-    }
-
-    /// Replaces the store by the backup while the controllers are down for `downtime`.
-    pub fn replace_store(&mut self, downtime: Duration) -> Result<(), Failure> {
-        tracing::info!(time = ?self.environment.now, "the store is restored");
-        let controller_count = self.environment.settings.controller_count;
-        (0..controller_count).for_each(|index| self.kill_controller(index));
-        self.run_for(downtime)?;
-        self.environment.store.records = self.store_backup.take().expect("the store was backed up");
-        self.environment.monitor.coverage.store_rollback_count += 1;
+        let monitor = &mut self.environment.monitor;
+        // A volume that has acknowledged nothing may be lost with its record. Its adoption lists it again.
+        monitor
+            .records
+            .retain(|id, record| record.is_initialized || records.contains_key(&RecordKey::Volume(*id)));
+        monitor.coverage.store_rollback_count += 1;
+        if kind == RestoreKind::InPlace {
+            monitor.rolled_back_volumes.extend(monitor.records.keys());
+        }
+        self.environment.store.records = records;
         // Labels return to their state in the backup.
         self.label_commands.clear();
-        self.heal_network();
-        (0..controller_count).for_each(|index| self.start_controller(index));
-        Ok(())
+        self.forced_detaches.clear();
+        (0..settings.controller_count).for_each(|index| self.start_controller(index));
     }
 
-    /// Deletes the inventory that a node which is not running has saved.
+    /// Deletes both copies of the inventory of a node that is not running.
     pub fn erase_inventory(&mut self, index: usize) {
-        self.offline_disks.get_mut(&index).expect("the node is not running").inventory = None;
+        self.offline_disks.get_mut(&index).expect("the node is not running").inventory = Default::default();
     }
 
-    fn pause_only(&mut self, is_paused: impl Fn(usize) -> bool) {
-        for machine in self.list_machines() {
-            self.set_paused(machine, matches!(machine, Machine::Node(index) if is_paused(index)));
-        }
+    /// Makes the node's saves of its inventory fail, or succeed again.
+    pub fn set_inventory_unwritable(&mut self, index: usize, is_unwritable: bool) {
+        let disk =
+            self.nodes.get_mut(&index).map(|node| &mut node.disk).or(self.offline_disks.get_mut(&index));
+        disk.expect("the node exists").is_inventory_unwritable = is_unwritable;
     }
 
-    /// Restarts the controllers on the backup, and waits until the leader detects the rollback. Does
-    /// nothing and returns false if no running node has seen a later revision than the backup's.
-    ///
-    /// Where the attestation covers the case, the leader first hears only from the other nodes.
-    /// Otherwise it first hears only from these.
-    pub fn restore_store(&mut self) -> Result<bool, Failure> {
-        let records = self.decode_backup();
-        let Some(&Record::Cluster(ClusterRecord { revision, .. })) = records.first() else {
-            return Ok(false);
-        };
-        let nodes_ahead = self.list_nodes_ahead_of_backup(&records, revision);
-        if nodes_ahead.is_empty() {
-            return Ok(false);
-        }
-        let is_ahead = |index| nodes_ahead.iter().any(|(other, _)| *other == index);
-        if nodes_ahead.len() >= 2 && nodes_ahead.iter().any(|(_, is_required)| *is_required) {
-            let has_other_nodes = nodes_ahead.len() < self.environment.settings.node_count;
-            let downtime = if has_other_nodes {
-                RECENT_CONTACT_DURATION + Duration::from_secs(1)
-            } else {
-                Duration::ZERO
-            };
-            let outdated = self.offline_disks.iter().filter(|(_, disk)| disk.seen_revision <= revision);
-            let outdated_nodes = Vec::from_iter(outdated.map(|(index, _)| *index));
-            self.replace_store(downtime)?;
-            self.pause_only(is_ahead);
-            if has_other_nodes {
-                outdated_nodes.into_iter().for_each(|index| self.start_node(index));
-                self.run_for(Duration::from_secs(8))?;
-            }
-        } else {
-            self.replace_store(Duration::ZERO)?;
-            self.pause_only(|index| !is_ahead(index));
-            self.wait_for_rollback_detection()?;
-        }
-        self.pause_only(|_| false);
-        self.wait_for_rollback_detection().map(|()| true)
+    /// Adds `delay` to each save of a running node.
+    pub fn set_save_delay(&mut self, index: usize, delay: Duration) {
+        self.nodes.get_mut(&index).expect("the node is running").save_delay = delay;
     }
 
-    /// Restarts the controllers on the marked backup, and recovers while only random nodes run.
-    pub fn recover_marked_store(&mut self) -> Result<(), Failure> {
-        self.mark_backup_restored();
-        self.replace_store(Duration::ZERO)?;
-        let paused_mask: u64 = self.environment.random.random();
-        self.pause_only(|index| paused_mask >> index & 1 == 1);
-        self.wait_for_rollback_detection()?;
-        self.recover_store()?;
-        self.run_for(Duration::from_secs(8))?;
-        self.pause_only(|_| false);
-        Ok(())
-    }
-
-    pub fn wait_for_rollback_detection(&mut self) -> Result<(), Failure> {
-        self.wait_for_reconciler(|reconciler| {
-            reconciler
-                .get_summary()
-                .store_rollback
-                .is_none()
-                .then(|| "the rollback is not detected".to_owned())
+    /// Waits until the node has saved a record with `member_count` members.
+    pub fn wait_for_saved_member_count(&mut self, index: usize, member_count: usize) -> Result<(), Failure> {
+        self.run_until(SETTLE_TIMEOUT, |world| {
+            let mut records = world.nodes[&index].disk.inventory.volumes.values();
+            let is_saved = records.any(|record| record.members.len() == member_count);
+            (!is_saved).then(|| format!("node {index} has saved no record with {member_count} members"))
         })
     }
 
-    pub fn recover_store(&mut self) -> Result<(), Failure> {
-        let request = api::RecoverStoreRequest { accept_rollback: true, assume_current: false };
+    pub fn recover_store(&mut self, request: api::RecoverStoreRequest) -> Result<(), Failure> {
         self.run_command(|world| world.submit_command(Command::RecoverStore(request.clone()))).map(drop)
+    }
+
+    /// Loses the transactions of some faults, once or twice, and injects more faults during each recovery.
+    pub(crate) fn inject_store_rollbacks(
+        &mut self,
+        fault_count: usize,
+        unreliable_node: usize,
+    ) -> Result<(), Failure> {
+        // The first backup only keeps deletions out of the faults before the second.
+        self.back_up_store();
+        self.inject_faults(fault_count / 6, unreliable_node)?;
+        self.back_up_store();
+        self.inject_faults(fault_count * 2 / 3, unreliable_node)?;
+        self.is_recovering_store = true;
+        for _ in 0..*[1, 1, 2].choose(&mut self.environment.random).expect("not empty") {
+            self.restore_beside_random_nodes()?;
+            if self.environment.random.random_bool(0.3) {
+                self.back_up_store();
+            }
+            self.inject_faults(fault_count / 3, unreliable_node)?;
+        }
+        Ok(())
+    }
+
+    fn restore_beside_random_nodes(&mut self) -> Result<(), Failure> {
+        let random = &mut self.environment.random;
+        let kind = if random.random_bool(0.75) { RestoreKind::Detected } else { RestoreKind::InPlace };
+        let restart_probability = *[0.0, 0.5, 1.0].choose(random).expect("not empty");
+        // The worst case: the nodes that know the most are the ones that stay away.
+        let hides_latest = random.random_bool(0.5);
+        let away_duration = Duration::from_millis(random.random_range(4000..12_000));
+        let mut nodes = Vec::from_iter(0..self.environment.settings.node_count);
+        nodes.shuffle(random);
+        nodes.sort_by_key(|index| {
+            let disk = self.nodes.get(index).map_or_else(|| &self.offline_disks[index], |node| &node.disk);
+            let revisions = disk.inventory.volumes.values().map(|record| record.revision);
+            revisions.max().filter(|_| hides_latest)
+        });
+        // An undetected rollback is safe only while the members that know better are not down.
+        let present_count = match kind {
+            RestoreKind::Detected => self.environment.random.random_range(1..=nodes.len()),
+            RestoreKind::InPlace => nodes.len(),
+        };
+        self.heal_network();
+        for (position, index) in nodes.into_iter().enumerate() {
+            if self.environment.random.random_bool(restart_probability) {
+                self.cut_power(index);
+            }
+            if position < present_count {
+                self.start_node(index);
+            }
+            self.set_paused(Machine::Node(index), position >= present_count);
+        }
+        self.restore_store(kind);
+        self.run_for(away_duration)
     }
 }

@@ -62,6 +62,8 @@ pub struct World {
     pub(crate) retirements: RetirementCheck,
     pub(crate) forced_detaches: Vec<ForcedDetach>,
     pub(crate) store_backup: Option<BTreeMap<RecordKey, Vec<u8>>>,
+    /// The store was restored, so its list of volumes may be incomplete.
+    pub(crate) is_recovering_store: bool,
 }
 
 impl World {
@@ -92,6 +94,7 @@ impl World {
             retirements: RetirementCheck::default(),
             forced_detaches: Vec::new(),
             store_backup: None,
+            is_recovering_store: false,
         };
         (0..settings.controller_count).for_each(|index| world.start_controller(index));
         for index in 0..settings.node_count {

@@ -5,9 +5,9 @@
 //! state, and from there both sides send only changes.
 
 mod credentials;
+mod inventory;
 mod schema;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,9 +15,10 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 pub use self::credentials::{Authority, CredentialStatus};
+pub use self::inventory::Inventory;
 use crate::{
-    Attachment, DiskClaim, HostId, HostStatus, Member, NodeDisks, NodeId, Position, ReplicaId, ReplicaStatus,
-    RunId, StoreRevision, TargetStatus, VerifyReport, VolumeId, VolumeRecord,
+    DiskClaim, HostId, HostStatus, NodeDisks, NodeId, Position, ReplicaId, ReplicaStatus, RunId,
+    StoreRevision, TargetStatus, VerifyReport, VolumeId, VolumeRecord,
 };
 
 /// The interval between a node's heartbeats.
@@ -46,8 +47,6 @@ pub struct Hello {
     pub cluster: Option<Uuid>,
     /// The newest revision that the node has seen. A store behind it was rolled back.
     pub seen_revision: StoreRevision,
-    /// The `time_ms` of the last controller heartbeat that this run received.
-    pub last_heartbeat_ms: Option<u64>,
     pub failure_domain: String,
     pub capacity_bytes: u64,
     pub shard_count: u16,
@@ -61,63 +60,6 @@ pub struct Hello {
     pub disks: Vec<DiskClaim>,
     /// Its disks are lost at each reboot, so empty ones may replace them without an operator.
     pub has_ephemeral_disks: bool,
-}
-
-/// The records that a node last received. They repair a store that was restored from a backup.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Inventory {
-    pub node: NodeId,
-    /// The revision of the last update that it includes.
-    pub revision: StoreRevision,
-    /// An earlier run saved it, so its epochs and members may be outdated, and it has no hosts.
-    pub is_saved: bool,
-    pub peers: BTreeMap<NodeId, Peer>,
-    pub hosts: BTreeMap<HostId, HostEntry>,
-    pub volumes: BTreeMap<VolumeId, Arc<VolumeRecord>>,
-}
-
-impl Inventory {
-    pub fn new(node: NodeId) -> Self {
-        Self { node, ..Self::default() }
-    }
-
-    /// Returns the part to keep on disk, unless `saved` has the same nodes, volumes, sizes and
-    /// attachments. Moves and deltas change none of those, so a drain causes no write.
-    pub fn build_saved_form(&self, saved: Option<&Self>) -> Option<Self> {
-        let is_unchanged = saved.is_some_and(|saved| {
-            self.peers.keys().eq(saved.peers.keys()) && self.iter_definitions().eq(saved.iter_definitions())
-        });
-        // Hosts have secrets, which stay off the nodes' disks.
-        (!is_unchanged).then(|| Self { is_saved: true, hosts: BTreeMap::new(), ..self.clone() })
-    }
-
-    fn iter_definitions(&self) -> impl Iterator<Item = (VolumeId, u64, &[Attachment])> {
-        let records = self.volumes.values();
-        records
-            .filter(|record| record.find_member(self.node).is_some_and(Member::is_full))
-            .map(|record| (record.id, record.size_bytes, &record.attachments[..]))
-    }
-
-    pub fn apply_update(&mut self, update: &Update) {
-        self.revision = update.revision;
-        self.peers.extend(update.peers.iter().map(|peer| (peer.id, peer.clone())));
-        for id in &update.removed_peers {
-            self.peers.remove(id);
-        }
-        // Paths follow from the volumes, and would take most of the space.
-        self.hosts.extend(
-            update.hosts.iter().map(|host| (host.id, HostEntry { path_nodes: Vec::new(), ..host.clone() })),
-        );
-        self.volumes.extend(
-            update.assignments.iter().map(|assignment| (assignment.record.id, assignment.record.clone())),
-        );
-        for id in &update.removed_volumes {
-            self.volumes.remove(id);
-        }
-        for id in &update.removed_hosts {
-            self.hosts.remove(id);
-        }
-    }
 }
 
 /// Names a replica that its node must delete. Nothing else makes a node delete one.
@@ -168,6 +110,8 @@ pub struct NodeStatistics {
     pub accepted_association_count: u64,
     /// Host requests a second, for targets whose rate changed materially since it was last sent.
     pub volume_loads: Vec<(VolumeId, u32)>,
+    /// The node cannot save its inventory, so its shards receive no updates.
+    pub is_inventory_stalled: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -191,7 +135,7 @@ pub enum NodeMessage {
 }
 
 /// How to reach a node.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Peer {
     pub id: NodeId,
     pub name: String,
@@ -288,12 +232,10 @@ pub enum ControllerMessage {
     Refused {
         reason: String,
     },
-    /// Lets the node detect a frozen controller, and a later leader detect a restored store.
+    /// Lets the node detect a frozen controller.
     Heartbeat {
         /// The latest committed revision, which counts as seen.
         revision: StoreRevision,
-        /// The leader's Unix time.
-        time_ms: u64,
     },
     /// This run is retired, or cannot be retired by waiting. The node may exit.
     ShutdownPermitted,

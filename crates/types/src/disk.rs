@@ -66,8 +66,8 @@ pub struct NodeDisks {
     pub current: Vec<DiskRecord>,
     /// Oldest first.
     pub superseded: Vec<DiskId>,
-    /// How often the node's disks were replaced or declared lost.
-    pub replacement_count: u64,
+    /// Rises each time the node's disks are replaced or declared lost.
+    pub replacement_number: u64,
     /// The highest generation of any of its disks. It outlasts a replacement, so no earlier copy is ahead.
     pub last_generation: DiskGeneration,
 }
@@ -91,12 +91,12 @@ impl DiskClaim {
 impl NodeDisks {
     /// Whether the node's disks were superseded, and no successor has been admitted.
     pub fn is_lost(&self) -> bool {
-        self.current.is_empty() && self.replacement_count > 0
+        self.current.is_empty() && self.replacement_number > 0
     }
 
     /// Whether no disk has ever been recorded for the node.
     pub fn is_unrecorded(&self) -> bool {
-        self.current.is_empty() && self.replacement_count == 0
+        self.current.is_empty() && self.replacement_number == 0
     }
 
     pub fn find_current(&self, id: DiskId) -> Option<&DiskRecord> {
@@ -105,7 +105,7 @@ impl NodeDisks {
 
     /// Whether `self` was recorded later than `other`, for the same node.
     pub fn is_newer_than(&self, other: &Self) -> bool {
-        (self.replacement_count, self.last_generation) > (other.replacement_count, other.last_generation)
+        (self.replacement_number, self.last_generation) > (other.replacement_number, other.last_generation)
     }
 
     /// Makes `claims` the current disks. Each new token starts a generation above all earlier ones.
@@ -128,6 +128,6 @@ impl NodeDisks {
         self.admit(successors);
         self.superseded.retain(|id| self.current.iter().all(|disk| disk.id != *id));
         self.superseded.drain(..self.superseded.len().saturating_sub(MAX_SUPERSEDED_COUNT));
-        self.replacement_count += 1;
+        self.replacement_number += 1;
     }
 }

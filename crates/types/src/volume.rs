@@ -3,10 +3,7 @@
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{Epoch, HostId, MembershipVersion, NodeId, Position, ReplicaId, RunId, VolumeId};
-
-/// The `target_run` of a quarantined volume. No process has it.
-pub const QUARANTINE_RUN: RunId = RunId(0);
+use crate::{Epoch, HostId, MembershipVersion, NodeId, Position, ReplicaId, RunId, StoreRevision, VolumeId};
 
 /// What the target may assume about a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -115,6 +112,10 @@ pub struct VolumeRecord {
     /// Set with `requires_full_comparison` when an operator has given up the unreachable members. The
     /// target merges the blocks of all that remain, and continues although writes may be missing.
     pub is_salvaging: bool,
+    /// The members that a full comparison omits, because they are known to hold no newer write.
+    pub uncompared_replicas: Vec<ReplicaId>,
+    /// The store's revision when this version of the record was committed.
+    pub revision: StoreRevision,
 }
 
 impl VolumeRecord {
@@ -125,9 +126,9 @@ impl VolumeRecord {
             && self.members.iter().map(get_placement).eq(other.members.iter().map(get_placement))
     }
 
-    /// Whether replicas may exist that `members` does not list, because the store was restored.
-    pub fn is_quarantined(&self) -> bool {
-        self.requires_full_comparison && self.target_run == QUARANTINE_RUN
+    /// Whether a full comparison waits for the log of `member`, whatever its role.
+    pub fn is_compared(&self, member: &Member) -> bool {
+        self.requires_full_comparison && !self.uncompared_replicas.contains(&member.replica)
     }
 
     pub fn find_member(&self, node: NodeId) -> Option<&Member> {

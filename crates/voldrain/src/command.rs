@@ -75,7 +75,9 @@ enum Command {
 enum ControllerCommand {
     /// Run the daemon in the foreground until SIGTERM
     Run(Box<voldrain_controller::RunArgs>),
-    /// Mark the store as restored from a backup, before any controller starts on it
+    /// Replace the control store by a backup, while no controller runs
+    Restore(Box<crate::backup::RestoreArgs>),
+    /// Mark a store that was rolled back together with its machines, before any controller starts on it
     MarkRestored(Box<voldrain_controller::RunArgs>),
 }
 
@@ -104,6 +106,9 @@ enum ClientCommand {
     /// Accept another disk under a known node name, or declare a disk lost
     #[command(subcommand)]
     Replace(replace::ReplaceCommand),
+    /// Back up the control store
+    #[command(subcommand)]
+    Backup(crate::backup::BackupCommand),
     /// Override a safety check after a disaster. Can lose data
     #[command(subcommand)]
     Recover(recover::RecoverCommand),
@@ -139,11 +144,10 @@ impl CommandLine {
                 initialize_logging(self.log_format);
                 voldrain_controller::run(*arguments)?;
             }
+            Command::Controller(ControllerCommand::Restore(arguments)) => arguments.run(&context)?,
             Command::Controller(ControllerCommand::MarkRestored(arguments)) => {
                 voldrain_controller::mark_store_restored(*arguments)?;
-                eprintln!(
-                    "marked; start the controllers, then run `voldrain recover store --accept-rollback`"
-                );
+                eprintln!("marked; start the controllers");
             }
             Command::Node(NodeCommand::Run(arguments)) => {
                 initialize_logging(self.log_format);
@@ -179,6 +183,7 @@ impl ClientCommand {
             Self::Volume(command) => command.run(context).await,
             Self::Delete(command) => command.run(context).await,
             Self::Replace(command) => command.run(context).await,
+            Self::Backup(command) => command.run(context).await,
             Self::Recover(command) => command.run(context).await,
             Self::Drain(command) => command.run(context).await,
             Self::Rollout(command) => command.run(context).await,

@@ -3,6 +3,7 @@
 //! Results go to stdout and everything else to stderr. The exit code is 0 for done, 1 for an error,
 //! 2 for wrong usage and 3 for not complete or not safe.
 
+mod backup;
 mod certificate;
 mod cluster;
 mod command;

@@ -21,12 +21,12 @@ pub enum RecoverCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
-    /// Continue from a control store that is, or may be, a backup
+    /// Tell the controller whether its store is a backup, if it cannot tell
     Store {
-        /// Confirm that changes made after the backup are not in the store
+        /// It is a backup: make each volume wait until its members confirm its record
         #[arg(long)]
         accept_rollback: bool,
-        /// Confirm that the store is not a backup, and stop waiting for nodes to show that
+        /// It was only moved or copied: continue the volumes that wait for missing members
         #[arg(long, conflicts_with = "accept_rollback")]
         assume_current: bool,
     },

@@ -204,6 +204,15 @@ impl Client {
         self.call_route(Method::DELETE, &["nodes", name], |request| request.query(query)).await
     }
 
+    /// Returns the contents of a backup file.
+    pub async fn back_up_store(&self) -> Result<Vec<u8>> {
+        self.run_on_leader(|index| async move {
+            let response = send_request(self.build_request(index, Method::POST, &["backup"])).await?;
+            Ok(response.bytes().await.map_err(super::convert_transport_error)?.into())
+        })
+        .await
+    }
+
     pub async fn replace_node(&self, name: &str, request: &ReplaceNodeRequest) -> Result<NodeReplacement> {
         self.post_json(&["nodes", name, "replace"], request).await
     }

@@ -106,7 +106,7 @@ pub async fn damage_files(node: &Daemon, rng: &mut StdRng) -> Result<()> {
     let data_directory = node.disk.get_data_directory();
     let mut files = match ["checkpoint", "log-", "log-", "replica-", "replica-"].get(rng.random_range(0..6)) {
         Some(prefix) => node.disk.list_shard_files(prefix),
-        None => ["inventory", "seen-revision", "identity.json"]
+        None => ["inventory.0", "inventory.1", "identity.json"]
             .map(|name| Path::new(&data_directory).join(name))
             .to_vec(),
     };

@@ -87,7 +87,7 @@ pub async fn check_interfaces(binary: &Path, log_directory: &Path) -> Result<()>
         http::check_watching,
         metrics::check_documented_metrics,
         metrics::check_user_text,
-        recovery::check_forced_end_of_quarantine,
+        recovery::check_forced_end_of_rollback_wait,
         rollouts::check_pause_and_abort,
         rollouts::check_failed_command,
         rollouts::check_completed_label,

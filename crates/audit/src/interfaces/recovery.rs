@@ -1,4 +1,4 @@
-//! The commands of docs/recovery.md that end a quarantine by force.
+//! The commands of docs/recovery.md that end the wait for a member after a store rollback.
 
 use anyhow::Result;
 use serde_json::json;
@@ -7,7 +7,7 @@ use super::local_cluster::{LocalCluster, expect_equal, expect_text, wait_until};
 use crate::api::get_text;
 
 /// `recover volume` releases one volume, and `delete node --force` all that wait for the node.
-pub async fn check_forced_end_of_quarantine(cluster: &mut LocalCluster) -> Result<()> {
+pub async fn check_forced_end_of_rollback_wait(cluster: &mut LocalCluster) -> Result<()> {
     cluster.start_with_policy("--nodes 5", "").await?;
     cluster
         .create_volumes(2, json!({"replica_nodes": ["node-0", "node-1", "node-2"], "target_node": "node-0"}))
@@ -19,11 +19,10 @@ pub async fn check_forced_end_of_quarantine(cluster: &mut LocalCluster) -> Resul
         voldrain cluster stop --dir cluster controller-0
         voldrain cluster kill --dir cluster node-2
         cp backup/* cluster/controller-0/data
-        voldrain controller mark-restored --config-file cluster/controller-0/config.toml
         voldrain cluster start --dir cluster controller-0";
     cluster.run(restore).await?;
     wait_until(async || {
-        expect_text("the status", &cluster.run("voldrain status").await?, "4 nodes have reported")
+        expect_text("the status", &cluster.run("voldrain status").await?, "may be on node-2;")
     })
     .await?;
     cluster.expect_exit(1, "voldrain recover store --assume-current").await?;

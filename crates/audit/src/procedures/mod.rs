@@ -38,7 +38,7 @@ pub enum Procedure {
     RecoverVolume,
     SingleReplica,
     Evacuation,
-    AssumeCurrent,
+    PartialPowerLoss,
     Deallocation,
 }
 
@@ -65,7 +65,7 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
         Deallocation => deallocation::check_freed_space(fixture).await,
         StoreRestore => restore::check_store_restore(fixture, rng).await,
         RecoverVolume => overrides::check_volume_recovery(fixture, rng).await,
-        AssumeCurrent => overrides::check_assume_current(fixture, rng).await,
+        PartialPowerLoss => overrides::check_partial_power_loss(fixture, rng).await,
     }
 }
 

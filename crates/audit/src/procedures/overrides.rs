@@ -79,8 +79,8 @@ pub async fn check_volume_recovery(fixture: &Fixture, rng: &mut StdRng) -> Resul
     load.delete_volume(api, &devices).await
 }
 
-/// After an outage of everything, two nodes stay away. `recover store --assume-current` ends the wait.
-pub async fn check_assume_current(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
+/// After an outage of everything, two nodes stay away. A volume with two replicas back needs no command.
+pub async fn check_partial_power_loss(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
     let Fixture { api, cluster, load, .. } = fixture;
     let nodes = cluster.shuffle_nodes(rng);
     let (missing_nodes, returning_nodes) = nodes.split_at(2);
@@ -89,7 +89,6 @@ pub async fn check_assume_current(fixture: &Fixture, rng: &mut StdRng) -> Result
     load.wait_for_progress(RECOVERY_TIMEOUT).await?;
     kill_daemons(cluster.list_daemons()).await?;
     start_daemons(cluster.list_control_plane().chain(returning_nodes.iter().copied()))?;
-    api.post("/v1/recover-store", json!({"assume_current": true})).await?;
     timeout(RECOVERY_TIMEOUT, devices[0].read_all_blocks())
         .await
         .context("two current replicas do not serve")?;

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rand::prelude::*;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -15,13 +15,16 @@ use crate::load::{TWO_REPLICA_VOLUME_INDEX, get_host_nqn};
 use crate::operator::LabelKind;
 use crate::report;
 use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
+use crate::shell::run_command;
 use crate::volume::Device;
+
+const BACKUP_PATH: &str = "/dev/shm/store-backup";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Variant {
     NodesKeepRunning,
     SomeNodesRestart,
-    /// One or two nodes return only after the recovery, which quarantines their volumes.
+    /// One or two nodes return only after the others, so that their volumes wait.
     SomeNodesStayDown,
     AllNodesRestart,
     /// Two nodes are down from the backup on, and at first are the only ones beside the restored store.
@@ -35,15 +38,16 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     let variants =
         [NodesKeepRunning, SomeNodesRestart, SomeNodesStayDown, AllNodesRestart, OldNodesReturnFirst];
     let variant = variants[rng.random_range(0..variants.len())];
-    let is_marked = rng.random_bool(0.5);
-    report::log(format!("store restore: {variant:?}, marked: {is_marked}"));
-    report::add_count("marked_restores", u64::from(is_marked));
+    // Otherwise the files of the store are copied. Neither way has a step that tells the controllers.
+    let uses_command = rng.random_bool(0.5);
+    report::log(format!("store restore: {variant:?}, with the backup command: {uses_command}"));
+    report::add_count("restores_by_command", u64::from(uses_command));
     report::add_count(&format!("restores.{variant:?}"), 1);
     let stores = if cluster.etcd_members.is_empty() { &cluster.controllers } else { &cluster.etcd_members };
     let mut nodes = cluster.shuffle_nodes(rng);
     if [OldNodesReturnFirst, SomeNodesStayDown].contains(&variant) {
         // The first two nodes stay down. If they held all replicas of a volume, it would not serve after
-        // the backup, or would return to the backup's size, as docs/recovery.md states.
+        // the backup.
         let record = api.get(&load.volumes[TWO_REPLICA_VOLUME_INDEX].get_api_path()).await?;
         let holders = list_replica_nodes(&record, &["in-sync"]);
         nodes[1..].sort_by_key(|node| holders.contains(&&*node.name));
@@ -59,9 +63,12 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     let deleted_devices = load.create_volume(api, json!({})).await?;
     deleted_devices[0].write_all_blocks().await;
 
+    if uses_command {
+        retry_until_ok(async || download_backup(fixture).await).await?;
+    }
     kill_daemons(cluster.list_control_plane()).await?;
     kill_daemons(old_nodes.iter().copied()).await?;
-    for store in stores {
+    for store in stores.iter().filter(|_| !uses_command) {
         store.disk.back_up_data().await?;
     }
     start_daemons(cluster.list_control_plane())?;
@@ -77,13 +84,14 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
 
     kill_daemons(cluster.list_control_plane()).await?;
     kill_daemons(restarted_nodes.iter().copied()).await?;
-    for store in stores {
+    for store in stores.iter().filter(|_| !uses_command) {
         store.disk.restore_data().await?;
     }
     start_daemons(&cluster.etcd_members)?;
-    if is_marked {
+    if uses_command {
+        let verb = format!("restore {BACKUP_PATH} --force");
         // etcd may have no leader yet.
-        retry_until_ok(async || cluster.controllers[0].run_other_verb("mark-restored").await).await?;
+        retry_until_ok(async || cluster.controllers[0].run_other_verb(&verb).await).await?;
     }
     start_daemons(&cluster.controllers)?;
     if variant == OldNodesReturnFirst {
@@ -93,20 +101,21 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     let (late_nodes, early_nodes) =
         restarted_nodes.split_at(if variant == SomeNodesStayDown { restarted_nodes.len() } else { 0 });
     start_daemons(early_nodes.iter().copied())?;
-    api.poll("/v1/cluster", "a reported rollback", |summary| !summary["store_rollback"].is_null()).await?;
     if variant == NodesKeepRunning {
         load.wait_for_progress(RECOVERY_TIMEOUT).await.context("I/O stopped beside a restored store")?;
     }
-    // The procedure starts the nodes before the recovery, so they get the time to connect.
-    sleep(Duration::from_secs(3)).await;
+    sleep(Duration::from_secs(4 * late_nodes.len() as u64)).await;
     report::log(get_text(&api.get("/v1/cluster").await?["store_rollback"]));
-    api.post("/v1/recover-store", json!({"accept_rollback": true})).await?;
-    sleep(Duration::from_secs(late_nodes.len() as u64)).await;
     start_daemons(late_nodes.iter().copied())?;
+    api.poll("/v1/cluster", "the end of the recovery", |summary| {
+        summary["store_rollback"].is_null() && summary["online_node_count"] == summary["node_count"]
+    })
+    .await?;
 
     for (path, expected) in changed_paths.iter().zip(&expected_records) {
         let actual = api.get(path).await?;
-        if summarize_record(&actual) != summarize_record(expected) {
+        let has_new_epoch = actual["epoch"].as_u64() > expected["epoch"].as_u64();
+        if !has_new_epoch || summarize_record(&actual) != summarize_record(expected) {
             report::add_violation("restore", format!("expected {expected} after {variant:?}, got {actual}"));
         }
     }
@@ -119,6 +128,19 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
         load.delete_volume(api, &devices).await?;
     }
     Ok(())
+}
+
+async fn download_backup(fixture: &Fixture) -> Result<()> {
+    for endpoint in fixture.cluster.get_api_endpoints() {
+        let url = format!("{endpoint}/v1/backup");
+        if run_command(&["curl", "--silent", "--fail", "-X", "POST", "--output", BACKUP_PATH, &url])
+            .await
+            .is_ok()
+        {
+            return Ok(());
+        }
+    }
+    bail!("no controller returned a backup")
 }
 
 /// Returns the parts of a volume's record that hosts depend on.

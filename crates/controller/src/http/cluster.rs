@@ -33,6 +33,7 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
         .routes(routes!(check_readiness))
         .routes(routes!(get_status))
         .routes(routes!(get_cluster))
+        .routes(routes!(back_up_store))
         .routes(routes!(recover_store))
         .routes(routes!(list_events))
         .routes(routes!(wait_until))
@@ -85,7 +86,14 @@ async fn get_cluster(session: Session) -> HttpResult<ClusterSummary> {
     session.read_state(|state| Ok(state.build_summary())).await
 }
 
-/// Continue from a store that is, or may be, a backup
+/// Get a backup of the control store, for `voldrain controller restore`
+#[utoipa::path(post, path = "/v1/backup", tag = "cluster",
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn back_up_store(session: Session) -> Result<Vec<u8>, HttpError> {
+    Ok(session.leader.back_up_store().await?)
+}
+
+/// Declare whether the store is a backup, if the controller cannot tell
 #[utoipa::path(post, path = "/v1/recover-store", tag = "cluster", request_body = RecoverStoreRequest,
     responses((status = OK, body = ClusterSummary)))]
 async fn recover_store(

@@ -8,6 +8,7 @@ use voldrain_reconciler::{Command, Reply, StreamId};
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
 
 use super::ClusterState;
+use crate::restore::encode_backup;
 use crate::store::Leadership;
 
 pub type QueuedMessage = (ControllerMessage, Option<OwnedSemaphorePermit>);
@@ -56,6 +57,13 @@ impl LeaderHandle {
 
     pub fn is_lease_valid(&self) -> bool {
         self.leadership.is_lease_valid()
+    }
+
+    /// Returns a backup file. It is read from the database, so it does not delay the reconciler.
+    pub async fn back_up_store(&self) -> Result<Vec<u8>, ApiError> {
+        let build_error = |message: String| ApiError::new(ErrorKind::Unavailable, message);
+        let records = self.leadership.read_records().await.map_err(|error| build_error(error.to_string()))?;
+        encode_backup(records).map_err(|error| build_error(format!("{error:#}")))
     }
 
     /// Runs `read` on the reconciler's thread, where it delays failovers, so it must be short.

@@ -19,7 +19,9 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use voldrain_api::{ApiError, ClusterSummary, ErrorKind};
-use voldrain_reconciler::{Command, CommandId, Output, Reconciler, Record, StreamId, Transaction};
+use voldrain_reconciler::{
+    ClusterRecord, Command, CommandId, Output, Reconciler, Record, StreamId, Transaction,
+};
 use voldrain_transport::get_unix_time_ms;
 use voldrain_types::Timestamp;
 use voldrain_types::control::{ControllerMessage, NodeMessage};
@@ -32,7 +34,8 @@ use self::keyring::Keyring;
 use self::warm_up::WarmUp;
 use crate::Config;
 use crate::certificates::OwnCertificates;
-use crate::store::{Leadership, Records, StoreError, StoreHealth, Write};
+use crate::restore::{RestoreDetector, Watermark};
+use crate::store::{Leadership, LogPosition, Records, StoreError, StoreHealth, Write};
 
 pub const SOFTWARE_VERSION: &str = env!("CARGO_PKG_VERSION");
 
@@ -80,6 +83,7 @@ impl ClusterState {
 pub struct Leader {
     state: ClusterState,
     leadership: Arc<Leadership>,
+    detector: Arc<RestoreDetector>,
     start_time: Instant,
     /// When the reconciler is next told about the certificates.
     credentials_due_at: Timestamp,
@@ -101,9 +105,11 @@ impl Leader {
         mut records: Records,
         store_health: watch::Receiver<StoreHealth>,
         certificates: Arc<OwnCertificates>,
+        detector: Arc<RestoreDetector>,
+        position: LogPosition,
     ) -> anyhow::Result<(Self, LeaderHandle)> {
         let events = EventLog::extract_from(&mut records)?;
-        let records = records
+        let mut records: Vec<Record> = records
             .into_iter()
             // A record of a kind that a newer release added stays in the store, unchanged.
             .filter_map(|(key, value)| {
@@ -111,7 +117,15 @@ impl Leader {
                     .with_context(|| format!("cannot load the record {key:?}"))
                     .transpose()
             })
-            .collect::<anyhow::Result<Vec<_>>>()?;
+            .collect::<anyhow::Result<_>>()?;
+        if records.is_empty() {
+            records.push(Record::Cluster(ClusterRecord::new(uuid::Uuid::new_v4())));
+        }
+        for record in &mut records {
+            if let Record::Cluster(cluster) = record {
+                detector.examine_store(cluster, position);
+            }
+        }
         let keyring = Keyring::new(&records);
         let policy = voldrain_reconciler::Config {
             unix_time_at_origin_ms: get_unix_time_ms(),
@@ -143,6 +157,7 @@ impl Leader {
         let leader = Self {
             state,
             leadership,
+            detector,
             start_time: Instant::now(),
             credentials_due_at: Timestamp::ZERO,
             node_events,
@@ -206,11 +221,9 @@ impl Leader {
     fn handle_node_event(&mut self, stream: StreamId, event: NodeEvent) {
         let now = self.get_timestamp();
         match event {
-            NodeEvent::Opened(mut sender, hello) => {
+            NodeEvent::Opened(sender, hello) => {
                 self.state.keyring.handle_offer(stream, &hello.secret_keys, &mut self.state.reconciler);
                 self.state.reconciler.handle_node_message(now, stream, NodeMessage::Hello(hello));
-                // No snapshot frees a permit until more nodes have sent `Hello`, for which they need one.
-                sender.join_permit.take_if(|_| self.state.reconciler.is_attestation_pending());
                 self.streams.insert(stream, sender);
             }
             NodeEvent::Message(message) if self.streams.contains_key(&stream) => {
@@ -313,7 +326,7 @@ impl Leader {
     fn start_commit(&mut self, mut transaction: Transaction) {
         self.state.keyring.encrypt_transaction(&mut transaction);
         let mut writes = self.state.events.stage_events(transaction.events, get_unix_time_ms());
-        let leadership = self.leadership.clone();
+        let (leadership, detector) = (self.leadership.clone(), self.detector.clone());
         self.commits.spawn(async move {
             let start_time = Instant::now();
             writes.extend(transaction.deletes.iter().map(|key| Write { key: key.to_string(), value: None }));
@@ -323,6 +336,9 @@ impl Leader {
             }));
             let write_count = writes.len();
             leadership.commit_writes(writes).await?;
+            if let Some(Record::Cluster(cluster)) = transaction.puts.last() {
+                detector.raise_watermark(Watermark { cluster: cluster.id, revision: cluster.revision });
+            }
             tracing::debug!(write_count, latency = ?start_time.elapsed(), "committed a transaction");
             Ok(start_time.elapsed())
         });

@@ -72,6 +72,17 @@ pub enum Compaction {
     Denied,
 }
 
+/// Where the database is in its own log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogPosition {
+    /// It is one local file.
+    Local,
+    /// etcd had committed the Raft entry `index` after `earlier_revision`, and before `later_revision` was read.
+    Raft { index: u64, earlier_revision: u64, later_revision: u64 },
+    /// etcd 3.6.0 to 3.6.11 tell only the root role.
+    Forbidden,
+}
+
 /// A linearizable and durable key-value database.
 #[async_trait]
 pub trait Backend: Send + Sync {
@@ -90,6 +101,10 @@ pub trait Backend: Send + Sync {
     /// `conditions`, and `false` can mean that another submission was applied.
     async fn apply_transaction(&self, conditions: &[Condition], writes: &[Write])
     -> Result<bool, StoreError>;
+
+    async fn read_log_position(&self) -> Result<LogPosition, StoreError> {
+        Ok(LogPosition::Local)
+    }
 
     /// Shows that the leader of `term` is alive, without using space. `number` increases by one with each
     /// heartbeat. Only a shared database needs it.

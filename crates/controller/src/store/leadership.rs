@@ -11,6 +11,7 @@ use super::backend::{Condition, MAX_OPERATION_COUNT, StoreError, Write};
 use super::backlog::Backlog;
 use super::checksum::{ChecksummedStore, DigestTracker};
 use super::layout::*;
+use super::standby::{Records, read_records};
 
 /// Flushes start this long after the last commit, so that they delay no commit of the same burst.
 const FLUSH_DELAY: Duration = Duration::from_millis(200);
@@ -92,6 +93,11 @@ impl Leadership {
     /// Whether no standby can have taken over yet. Guards reads only: commits trust no clock.
     pub fn is_lease_valid(&self) -> bool {
         !self.store.backend.is_shared() || self.renewal_time.borrow().elapsed() < self.leader_timeout
+    }
+
+    /// Reads the committed records from the database.
+    pub async fn read_records(&self) -> Result<Records, StoreError> {
+        Ok(read_records(&self.store).await?.1)
     }
 
     /// Commits `writes`, which name distinct records, atomically and exactly once. Retries while the

@@ -23,7 +23,9 @@ mod maintenance;
 mod migration;
 mod standby;
 
-pub use backend::{Backend, Compaction, Condition, Heartbeat, MAX_OPERATION_COUNT, StoreError, Usage, Write};
+pub use backend::{
+    Backend, Compaction, Condition, Heartbeat, LogPosition, MAX_OPERATION_COUNT, StoreError, Usage, Write,
+};
 pub use checksum::{append_checksum, strip_checksum};
 pub use embedded::EmbeddedBackend;
 pub use etcd::{EtcdBackend, EtcdConfig};

@@ -133,6 +133,11 @@ impl Standby {
         }
     }
 
+    /// Returns the records as of the last poll.
+    pub fn get_records(&self) -> Option<&Records> {
+        self.mirror.as_ref().map(|(_, records)| records)
+    }
+
     async fn read_election_keys(&self) -> Result<Observation, StoreError> {
         let backend = &*self.store.backend;
         let keys = [FORMAT_KEY, LEADER_KEY, CHECKPOINT_KEY, HEAD_KEY].map(str::to_owned);
@@ -209,22 +214,7 @@ impl Standby {
             return Ok(());
         }
         self.mirror = None;
-        let values = self.store.scan_keys().await?;
-        let get_value = |key: &str| values.get(key).map(Bytes::as_ref);
-        let head = Head::decode(get_value(HEAD_KEY))?;
-        // Copying releases the large response buffers, which one surviving value would pin.
-        let records = values.iter().filter_map(|(key, value)| {
-            Some((key.strip_prefix(RECORD_PREFIX)?.to_owned(), Bytes::copy_from_slice(value)))
-        });
-        let mut records = records.collect();
-        for sequence in list_unflushed_sequences(get_value(CHECKPOINT_KEY), head)? {
-            let key = get_log_key(sequence);
-            let entry = LogEntry::decode(get_value(&key), sequence)
-                .ok_or_else(|| StoreError::new_corrupt_key(&key))?;
-            apply_writes(&mut records, entry.writes);
-        }
-        head.digest.check(Digest::from_records(&records))?;
-        self.mirror = Some((head, records));
+        self.mirror = Some(read_records(&self.store).await?);
         Ok(())
     }
 
@@ -256,6 +246,26 @@ impl Standby {
         }
         Ok(Some(entries))
     }
+}
+
+/// Reads all records as of one transaction.
+pub(super) async fn read_records(store: &ChecksummedStore) -> Result<(Head, Records), StoreError> {
+    let values = store.scan_keys().await?;
+    let get_value = |key: &str| values.get(key).map(Bytes::as_ref);
+    let head = Head::decode(get_value(HEAD_KEY))?;
+    // Copying releases the large response buffers, which one surviving value would pin.
+    let records = values.iter().filter_map(|(key, value)| {
+        Some((key.strip_prefix(RECORD_PREFIX)?.to_owned(), Bytes::copy_from_slice(value)))
+    });
+    let mut records = records.collect();
+    for sequence in list_unflushed_sequences(get_value(CHECKPOINT_KEY), head)? {
+        let key = get_log_key(sequence);
+        let entry =
+            LogEntry::decode(get_value(&key), sequence).ok_or_else(|| StoreError::new_corrupt_key(&key))?;
+        apply_writes(&mut records, entry.writes);
+    }
+    head.digest.check(Digest::from_records(&records))?;
+    Ok((head, records))
 }
 
 fn apply_writes(records: &mut Records, writes: Vec<Write>) {

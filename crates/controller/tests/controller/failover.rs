@@ -9,7 +9,7 @@ use voldrain_api::*;
 use voldrain_controller::{Settings, StoreKind};
 use voldrain_types::control::{ControllerMessage, Hello};
 
-use crate::api::{build_drain_request, build_drained_condition, build_label_request};
+use crate::api::{build_drain_request, build_drained_condition};
 use crate::support::emulated_node::{EmulatedNode, build_hello, open_stream};
 use crate::support::etcd::EtcdCluster;
 use crate::support::*;
@@ -113,12 +113,6 @@ async fn store_restored_from_a_backup_is_detected_and_reuses_no_epoch() {
         std::fs::copy(backup.path(), directory.join("store.redb")).unwrap();
     });
     let client = &cluster.client;
-    wait_until("the rollback to be detected", async || client.get_cluster().await.ok()?.store_rollback).await;
-    assert!(client.cordon(&build_label_request("node-0", "refused")).await.is_err());
-    client
-        .recover_store(&RecoverStoreRequest { accept_rollback: true, assume_current: false })
-        .await
-        .unwrap();
     assert_condition(client, Condition::VolumesReady { volumes: vec![name.clone()] }).await;
     assert!(client.get_volume(&name).await.unwrap().epoch > used_epoch);
 }

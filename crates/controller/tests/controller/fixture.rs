@@ -46,10 +46,5 @@ async fn check_store(name: &str, shared_volumes: &[&str]) {
         events.iter().any(|event| event.kind == "switchover" && event.volume.as_deref() == Some("database"))
     );
 
-    // No node is running to attest the store.
-    client
-        .recover_store(&RecoverStoreRequest { assume_current: true, accept_rollback: false })
-        .await
-        .unwrap();
     assert!(client.delete_volume("database", &DeleteVolumeQuery { force: true }).await.unwrap().existed);
 }

@@ -16,7 +16,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use rustc_hash::FxHashMap;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc, watch};
@@ -106,7 +106,7 @@ pub(crate) async fn serve(
         random_seed: rand::random(),
     };
     tracing::info!(name = config.name, %run, shard_count = core_config.shard_count, "node started");
-    let core = NodeCore::new(core_config, vec![directory.get_claim()], directory.load_history()?);
+    let core = NodeCore::new(core_config, vec![directory.get_claim()], directory.load_inventory()?);
     let node = Rc::new(Node {
         view: watch::Sender::default(),
         core: RefCell::new(core),
@@ -125,15 +125,11 @@ pub(crate) async fn serve(
     }
     spawn_local(report_credentials(node.clone()));
     service_manager::notify("READY=1\nSTATUS=Waiting for a controller");
-    let result = tokio::select! {
+    tokio::select! {
         exit = drive_core(&node) => Ok(exit),
         result = handle_shard_events(&node, events) => result,
         result = handle_signals(&node) => result,
-    };
-    let saved = node.directory.save_final_revision(node.core.borrow().get_seen_revision());
-    let exit = result?;
-    saved.context("cannot save the seen revision")?;
-    Ok(exit)
+    }
 }
 
 /// Carries out the core's outputs until it exits.

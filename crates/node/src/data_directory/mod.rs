@@ -4,8 +4,8 @@
 //! The identity is written before any shard directory exists, and names its cluster before any replica
 //! exists. One process at a time holds a lock on the directory.
 
-mod history;
 mod identity;
+mod inventory;
 
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
@@ -14,12 +14,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
-use voldrain_node_core::{HistorySave, Save, SavedHistory};
-use voldrain_types::{DiskClaim, DiskOrigin, StoreRevision};
+use voldrain_node_core::Save;
+use voldrain_types::control::Inventory;
+use voldrain_types::{DiskClaim, DiskOrigin};
 
-use self::history::HistoryFiles;
 use self::identity::IdentityFiles;
 pub(crate) use self::identity::read_node_name;
+use self::inventory::InventoryFiles;
 use crate::config::MAX_SHARD_COUNT;
 
 const SET_ASIDE_PREFIX: &str = "set-aside-";
@@ -28,7 +29,8 @@ const SET_ASIDE_PREFIX: &str = "set-aside-";
 pub(crate) struct DataDirectory {
     path: PathBuf,
     identity: Mutex<IdentityFiles>,
-    history: HistoryFiles,
+    /// One save runs at a time, so the lock is never contended.
+    inventory: Mutex<InventoryFiles>,
     locked_directory: File,
 }
 
@@ -47,8 +49,8 @@ impl DataDirectory {
             result => result?,
         }
         let identity = Mutex::new(IdentityFiles::open(path, node_name, shard_count, replication_endpoint)?);
-        let history = HistoryFiles::open(path)?;
-        Ok(Self { path: path.to_owned(), identity, history, locked_directory })
+        let inventory = Mutex::new(InventoryFiles::new(path, identity.lock().get_claim().id));
+        Ok(Self { path: path.to_owned(), identity, inventory, locked_directory })
     }
 
     pub fn get_shard_count(&self) -> u16 {
@@ -63,8 +65,8 @@ impl DataDirectory {
         self.identity.lock().get_claim()
     }
 
-    pub fn load_history(&self) -> Result<SavedHistory> {
-        self.history.load()
+    pub fn load_inventory(&self) -> Result<Inventory> {
+        self.inventory.lock().load()
     }
 
     pub fn get_file_system_bytes(&self) -> Result<u64> {
@@ -77,7 +79,7 @@ impl DataDirectory {
             Save::Identity(disks) => {
                 disks.iter().try_for_each(|claim| self.identity.lock().save_claim(claim))
             }
-            Save::History(save) => self.history.save(save),
+            Save::Inventory(inventory) => self.inventory.lock().save(inventory),
         }
     }
 
@@ -108,11 +110,6 @@ impl DataDirectory {
         let claim =
             DiskClaim { node_name: node_name.to_owned(), origin: DiskOrigin::Empty, ..self.get_claim() };
         self.identity.lock().save_claim(&claim)
-    }
-
-    pub fn save_final_revision(&self, revision: StoreRevision) -> Result<()> {
-        self.history.save(&HistorySave::WriteRevision(revision))?;
-        self.history.save(&HistorySave::SyncRevision)
     }
 }
 

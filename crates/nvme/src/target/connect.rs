@@ -13,7 +13,7 @@ use crate::codec::{
 
 /// Discovery needs no authentication, so its associations are limited.
 const MAX_DISCOVERY_ASSOCIATIONS_PER_HOST: usize = 16;
-const MAX_CONTROLLER_ID: u32 = 0xFFEF;
+pub const MAX_CONTROLLER_ID: u32 = 0xFFEF;
 
 /// The target's side of one DH-HMAC-CHAP transaction, with the message that the host receives next.
 pub(super) enum Authentication {

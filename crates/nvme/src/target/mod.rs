@@ -35,6 +35,7 @@ use voldrain_types::{HostId, HostRequest, HostStatus, NodeId, Timestamp, VolumeI
 use crate::codec::{Command, Operation, Pdu, ProtocolError, QueueKind, Status, TransmitQueue};
 use association::Association;
 pub use conflict::MAX_EVICTION_INTERVAL;
+pub use connect::MAX_CONTROLLER_ID;
 pub use connection::Handshake;
 use connection::{Connection, Phase};
 use inventory::{Host, Volume};

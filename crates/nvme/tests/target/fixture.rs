@@ -69,6 +69,8 @@ pub fn create_record(id: VolumeId, host: HostId, nsid: u32) -> VolumeRecord {
         is_initialized: true,
         requires_full_comparison: false,
         is_salvaging: false,
+        uncompared_replicas: Vec::new(),
+        revision: Default::default(),
         is_shared: false,
     }
 }

@@ -317,6 +317,8 @@ impl Reconciler {
             is_initialized: false,
             requires_full_comparison: false,
             is_salvaging: false,
+            uncompared_replicas: Vec::new(),
+            revision: self.cluster.revision,
             is_shared: spec.shared.unwrap_or(false),
         };
         self.insert_volume(Volume::new(StoredVolume::new(record)));

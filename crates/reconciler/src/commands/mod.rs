@@ -164,13 +164,7 @@ impl Reconciler {
             let message = format!("{MAX_PENDING_COMMANDS} commands are pending already; try again later");
             return Err(ApiError::new(ErrorKind::Unavailable, message));
         }
-        if !matches!(command, Command::RecoverStore(_)) {
-            if let Some(description) = &self.rollback.description {
-                return Err(ApiError::new(ErrorKind::Conflict, description.clone()));
-            } else if let Some(description) = self.describe_attestation() {
-                return Err(ApiError::new(ErrorKind::Unavailable, description));
-            }
-        }
+        self.check_records_confirmed(&command)?;
         let accepted = match command {
             Command::Apply(request) => self.apply_volumes(actor, &request),
             Command::DeleteVolume { volume, force } => self.delete_volume(actor, &volume, force),
@@ -197,10 +191,9 @@ impl Reconciler {
                 let requester = Requester::Command { id, actor: actor.to_owned(), dry_run: request.dry_run };
                 return self.rebalances.enqueue(requester).map(|()| None);
             }
-            Command::RecoverStore(request) => self.recover_store(actor, &request).map(|()| Accepted {
-                reply: PendingReply::Fixed(Reply::Done),
-                keys: vec![RecordKey::Cluster],
-            }),
+            Command::RecoverStore(request) => self
+                .recover_store(actor, &request)
+                .map(|()| Accepted { reply: PendingReply::Fixed(Reply::Done), keys: Vec::new() }),
             Command::StartRollout(request) => self.start_rollout(actor, request),
             Command::UpdateRollout { label, action } => self.update_rollout(actor, label, action),
         };
@@ -226,13 +219,6 @@ impl Reconciler {
         for (id, _, accepted) in finished {
             let result = self.build_reply(accepted.reply);
             self.finish_command(id, result);
-        }
-    }
-
-    pub(crate) fn fail_pending_commands(&mut self, error: &ApiError) {
-        let uncommitted = std::mem::take(&mut self.commands.uncommitted).into_iter().map(|(id, ..)| id);
-        for id in uncommitted.chain(self.rebalances.cancel_jobs()) {
-            self.finish_command(id, Err(error.clone()));
         }
     }
 

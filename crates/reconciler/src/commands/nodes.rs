@@ -121,9 +121,10 @@ impl Reconciler {
         if let Some(id) = id {
             self.check_removable(id, force)?;
             for volume in self.nodes[&id].volumes.clone() {
+                self.get_volume_mut(volume).stored.needs_all_nodes = self.rollback.is_unconfirmed(volume);
                 self.update_volume(volume, Priority::Command, |record| {
                     record.members.retain(|member| member.node != id);
-                    // Only a quarantined volume can have its target here.
+                    // Only an unconfirmed volume can have its target here.
                     if record.target_node == id {
                         let in_sync = record.members.iter().find(|member| member.role == Role::InSync);
                         record.target_node = in_sync.expect("check_removable found another replica").node;
@@ -143,7 +144,6 @@ impl Reconciler {
             self.log_event("remove-node", Some(actor), Some(id), None, "removed".into());
             self.forget_replica_files(id);
             self.nodes.remove(&id);
-            self.cluster.unheard_nodes.remove(&id);
             self.node_ids.retain(|&other| other != id);
             self.node_names.remove(name);
             self.writes.enqueue_last(RecordKey::Node(id), Priority::Command);
@@ -162,9 +162,9 @@ impl Reconciler {
             let record = volume.get_record();
             // A full comparison waits for every member, so no target can drop this one.
             let in_sync = record.members.iter().filter(|member| member.role == Role::InSync);
-            if record.requires_full_comparison
+            let is_unconfirmed = self.rollback.is_unconfirmed(record.id);
+            if (is_unconfirmed || record.requires_full_comparison && record.target_node != id)
                 && in_sync.filter(|member| member.node != id).count() >= usize::from(record.min_copies.max(2))
-                && (volume.is_quarantined() || record.target_node != id)
             {
                 return false;
             }

@@ -19,6 +19,9 @@ impl Reconciler {
         request: &api::RecoverRequest,
     ) -> Result<Accepted, ApiError> {
         let (id, source) = (self.find_volume(&name)?, self.find_node(&request.from_node)?);
+        if request.accept_data_loss {
+            self.adopt_known_orphans(id);
+        }
         let volume = &self.volumes[&id];
         let record = volume.stored.record.clone();
         if !record.find_member(source).is_some_and(Member::is_full) {
@@ -38,7 +41,7 @@ impl Reconciler {
             record.members.iter().partition(|member| is_readable(member));
         let is_repeated =
             volume.health != VolumeHealth::Unavailable || (record.is_salvaging && abandoned.is_empty());
-        if record.target_node == source && is_repeated && !volume.is_quarantined() {
+        if record.target_node == source && is_repeated && !self.rollback.is_unconfirmed(id) {
             return accept_volume(id, name);
         }
         self.check_recoverable(volume, source, &abandoned)?;
@@ -47,12 +50,14 @@ impl Reconciler {
             .filter(|member| member.node == source)
             .for_each(|member| member.role = Role::InSync);
         self.cancel_move(id);
+        self.release_volume(id);
         self.update_volume(id, Priority::Urgent, |record| {
             record.members = members;
             record.target_node = source;
             // A volume that is not initialized has acknowledged no write.
             record.requires_full_comparison = record.is_initialized;
             record.is_salvaging = record.is_initialized;
+            record.uncompared_replicas.clear();
         });
         self.start_epoch(id, source, None, Priority::Urgent);
         let message = match self.join_node_names(abandoned.iter().map(|member| member.node)) {

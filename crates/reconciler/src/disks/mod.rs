@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use voldrain_api as api;
 use voldrain_types::control::{ControllerMessage, Hello};
-use voldrain_types::{DiskClaim, DiskOrigin, NodeDisks, NodeId, Timestamp};
+use voldrain_types::{DiskClaim, DiskOrigin, NodeId, Timestamp};
 
 use self::admission::{Mismatch, check_claims, has_recorded_token};
 use crate::node::Node;
@@ -92,11 +92,6 @@ impl Reconciler {
         hello: &Hello,
     ) -> Result<Option<NodeId>, String> {
         validate_claims(&hello.disks)?;
-        if hello.cluster == Some(self.cluster.id) {
-            for peer in hello.inventory.iter().flat_map(|inventory| inventory.peers.values()) {
-                self.adopt_disks(peer.id, &peer.disks);
-            }
-        }
         let named = self.node_names.get(&hello.name).copied();
         let mut clusters = hello.disks.iter().filter_map(DiskClaim::get_cluster);
         let Some(cluster) = clusters.find(|cluster| *cluster != self.cluster.id) else {
@@ -200,18 +195,6 @@ impl Reconciler {
         if validate_claims(claims).is_ok() && check_claims(record, claims, record.shard_count).is_ok() {
             self.update_node(id, |record| record.disks.admit(claims));
         }
-    }
-
-    /// Takes `disks` from a node's saved peers if they are newer than those of a restored store.
-    pub(crate) fn adopt_disks(&mut self, id: NodeId, disks: &NodeDisks) {
-        let Some(node) = self.nodes.get(&id).filter(|node| disks.is_newer_than(&node.record.disks)) else {
-            return;
-        };
-        // The connected process may have a disk that was superseded. It is checked when it reconnects.
-        if let Some(stream) = node.connection.get_stream() {
-            self.refuse_stream(stream, "the record of the node's disks has changed".to_owned());
-        }
-        self.update_node(id, |record| record.disks = disks.clone());
     }
 
     pub(crate) fn run_disk_checks(&mut self) {

@@ -186,7 +186,10 @@ impl Reconciler {
         }
         self.forget_run(id);
         self.set_liveness(id, Liveness::Offline);
+        let counter_floor = self.cluster.history.get_counter_floor();
         self.update_node(id, |record| {
+            // A node that connects later may report a replacement of a lost history.
+            record.disks.replacement_number = record.disks.replacement_number.max(counter_floor);
             let claims = successor.map_or(&[][..], |hello| &hello.disks);
             record.disks.replace(claims);
             record.shard_count = successor.map_or(record.shard_count, |hello| hello.shard_count);

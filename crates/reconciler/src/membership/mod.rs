@@ -86,8 +86,11 @@ impl Reconciler {
             record.members = change.members;
             record.membership_version = record.membership_version.next();
             record.is_initialized |= initializes;
-            record.requires_full_comparison &= !ends_comparison;
-            record.is_salvaging &= !ends_comparison;
+            if ends_comparison {
+                record.requires_full_comparison = false;
+                record.is_salvaging = false;
+                record.uncompared_replicas.clear();
+            }
         });
         self.delete_former_members(&record);
     }

@@ -159,8 +159,8 @@ impl Reconciler {
     }
 
     fn expire_claim(&mut self, rollout: &mut RolloutRecord) {
-        // Until then renewals are refused.
-        if !self.is_store_trusted() {
+        // Until then renewals are refused or wait.
+        if self.rollback.is_collecting() || self.rollback.is_listening() {
             return;
         }
         let timer = &mut self.rollout_progress.claim_timer;

@@ -56,6 +56,7 @@ impl Reconciler {
         let required = volume.get_record().iter_required_members();
         let online_count = required.filter(|member| !self.nodes[&member.node].is_offline()).count();
         volume.lacks_node_for_delta
+            || self.rollback.is_unconfirmed(volume.get_record().id)
             || !self.is_target_running(volume)
             || phase == Some(TargetPhase::Unverified)
             || (phase == Some(TargetPhase::Activating) && online_count < 2)
@@ -180,10 +181,10 @@ impl Reconciler {
         if volume.health == VolumeHealth::Healthy {
             return None;
         }
-        if let Some(description) = self.describe_attestation() {
-            return Some(description);
-        }
         let record = volume.get_record();
+        if self.rollback.is_unconfirmed(record.id) {
+            return Some(self.describe_unconfirmed_volume(volume));
+        }
         let list_nodes = |predicate: &dyn Fn(&Member) -> bool| {
             self.join_node_names(
                 record.members.iter().filter(|member| predicate(member)).map(|member| member.node),
@@ -225,7 +226,7 @@ impl Reconciler {
         }
         let absent = list_nodes(&|member| {
             self.is_absent(volume, member)
-                && (member.role.is_required() || volume.is_restoring() || record.requires_full_comparison)
+                && (member.role.is_required() || volume.is_restoring() || record.is_compared(member))
         });
         let damaged = list_nodes(&|member| member.role.is_required() && volume.is_damaged(member));
         let target = self.get_node_name(record.target_node);
@@ -245,7 +246,6 @@ impl Reconciler {
             });
         }
         Some(match phase {
-            _ if volume.is_quarantined() => self.describe_quarantine(&self.describe_last_resort(volume)),
             Some(TargetPhase::Serving) if !self.nodes[&record.target_node].is_reachable() => {
                 format!(
                     "the controller has lost contact with the target on {target}, which may still be serving"

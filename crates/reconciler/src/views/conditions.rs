@@ -109,15 +109,14 @@ impl Reconciler {
         self.hosts[&host].namespaces.values().map(|id| &*self.volumes[id]).filter(is_outdated).collect()
     }
 
-    /// Returns the nodes of `names` that are `is_waiting`, or all of them while the store may be a
-    /// backup, whose records do not show what a node holds now.
+    /// Returns the nodes of `names` that are `is_waiting`, or whose records may be from a backup.
     fn list_waiting_nodes(
         &self,
         names: &[String],
         is_waiting: impl Fn(&Node) -> bool,
     ) -> Result<Vec<&Node>, ApiError> {
         let nodes = self.find_nodes(names)?.into_iter().map(|id| &self.nodes[&id]);
-        Ok(nodes.filter(|node| !self.is_store_trusted() || is_waiting(node)).collect())
+        Ok(nodes.filter(|node| self.is_node_unconfirmed(node) || is_waiting(node)).collect())
     }
 
     fn explain_unhealthy<'a>(

@@ -98,12 +98,7 @@ impl Reconciler {
             pending_move_count: self.count_pending_moves(),
             counters: self.counters,
             store_rollback: self.describe_rollback(),
-            warnings: self
-                .describe_attestation()
-                .map(|wait| self.describe_expired_nodes().unwrap_or(wait))
-                .into_iter()
-                .chain(self.describe_host_count())
-                .collect(),
+            warnings: self.describe_expired_nodes().into_iter().chain(self.describe_host_count()).collect(),
             ..Default::default()
         };
         for node in self.node_names.values().map(|id| &self.nodes[id]) {

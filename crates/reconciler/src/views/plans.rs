@@ -118,9 +118,7 @@ impl Reconciler {
     /// A volume is at risk unless `min_copies` ready replicas remain. A delta that would be added
     /// after the stop does not count, because the volume would be unavailable until then.
     pub fn check_ok_to_stop(&self, request: &api::OkToStopRequest) -> Result<api::OkToStop, ApiError> {
-        if let Some(description) = &self.rollback.description {
-            return Err(ApiError::new(api::ErrorKind::Conflict, description.clone()));
-        }
+        self.check_nodes_collected()?;
         let nodes = &self.find_nodes(&request.nodes)?;
         let mut result = api::OkToStop {
             nodes: nodes.iter().map(|&id| self.get_node_name(id).to_owned()).collect(),

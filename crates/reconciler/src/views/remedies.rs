@@ -55,7 +55,7 @@ impl Reconciler {
             });
             Vec::from_iter(steps).join(" and ")
         };
-        let is_compared = |member: &&Member| member.role.is_required() || record.requires_full_comparison;
+        let is_compared = |member: &&Member| member.role.is_required() || record.is_compared(member);
         let (required, others): (Vec<&Member>, Vec<&Member>) =
             record.members.iter().filter(can_return).partition(is_compared);
         let mut remedies = Vec::new();

@@ -141,7 +141,7 @@ fn node_of_release_0_1_0_is_admitted_with_its_data_and_not_with_an_empty_disk() 
     record.disks = Default::default();
     model.store.insert(key, Record::Node(record).encode());
     model.kill_node(index);
-    model.nodes.iter_mut().for_each(|node| node.inventory = None);
+    model.nodes.iter_mut().for_each(|node| node.inventory = Default::default());
     model.restart_controller();
     assert_eq!(model.restart_with_disk(index, build_empty_disk(index, 100)), Some(RefusalReason::Empty));
     assert_eq!(model.restart_with_disk(index, model.build_own_disk(index, 0, &[5])), None);

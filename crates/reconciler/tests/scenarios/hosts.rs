@@ -126,9 +126,7 @@ fn deletion_makes_room_at_the_host_limit() {
 fn recover_from_backup(model: &mut Model, backup: BTreeMap<RecordKey, Vec<u8>>) {
     model.store = backup;
     model.restart_controller();
-    model.run_for(Duration::from_secs(1));
-    let request = api::RecoverStoreRequest { accept_rollback: true, assume_current: false };
-    model.execute(Command::RecoverStore(request)).unwrap();
+    model.run_for(Duration::from_secs(2));
 }
 
 #[test]

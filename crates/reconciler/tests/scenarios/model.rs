@@ -33,6 +33,8 @@ pub struct ModelNode {
     pub blocks_outbound_links: bool,
     pub blocks_hosts: bool,
     pub has_failed_storage: bool,
+    /// By how many epochs its replicas are fenced beyond their records.
+    pub fence_lead: u64,
     pub is_shutdown_permitted: bool,
     pub refusal: Option<String>,
     pub cluster: Option<Uuid>,
@@ -44,8 +46,7 @@ pub struct ModelNode {
     pub replicas: BTreeMap<ReplicaId, VolumeId>,
     /// The messages about its disk that it has received.
     pub disk_messages: Vec<ControllerMessage>,
-    pub inventory: Option<Box<Inventory>>,
-    last_heartbeat_ms: Option<u64>,
+    pub inventory: Inventory,
     run: RunId,
     stream: Option<StreamId>,
     id: Option<NodeId>,
@@ -104,6 +105,7 @@ impl Model {
     }
 
     pub fn with_config(node_count: usize, domain_count: usize, config: Config) -> Self {
+        let config = Config { unix_time_at_origin_ms: 1_800_000_000_000, ..config };
         let create_node = |index| ModelNode {
             name: format!("node-{index}"),
             failure_domain: format!("domain-{}", index % domain_count),
@@ -160,9 +162,7 @@ impl Model {
             node.is_running = true;
             node.is_shutdown_permitted = false;
             node.run = run;
-            node.inventory =
-                node.inventory.take().and_then(|inventory| inventory.build_saved_form(None)).map(Box::new);
-            node.last_heartbeat_ms = None;
+            node.inventory = node.inventory.clone_saved_part();
         });
     }
 
@@ -204,6 +204,16 @@ impl Model {
         self.core =
             Reconciler::new(self.config.clone(), self.allocate_identifier().into(), records, self.now)
                 .unwrap();
+    }
+
+    /// Replaces the leader by one that has found its store to be `backup`.
+    pub fn restore_store(&mut self, backup: &BTreeMap<RecordKey, Vec<u8>>) {
+        self.store = backup.clone();
+        let bytes = self.store.get_mut(&RecordKey::Cluster).unwrap();
+        let Record::Cluster(mut cluster) = Record::decode(bytes).unwrap() else { unreachable!() };
+        cluster.history.is_restored = true;
+        *bytes = Record::Cluster(cluster).encode();
+        self.restart_controller();
     }
 
     pub fn submit(&mut self, command: Command) -> CommandId {
@@ -281,7 +291,10 @@ impl Model {
                 && let Some(before) = self.load_volume(stored.record.id)
             {
                 // A recovery skips the transitions that the backup lacks.
-                if self.checks_transitions && !stored.record.requires_full_comparison {
+                if self.checks_transitions
+                    && stored.record.revision == transaction.revision
+                    && !stored.record.requires_full_comparison
+                {
                     check_transition(&before, &stored.record);
                 }
                 assert!(stored.record.epoch.0 <= transaction.revision.0);
@@ -312,7 +325,7 @@ impl Model {
                     update.peers.iter().map(|peer| (peer.id, peer.name["node-".len()..].parse().unwrap())),
                 );
                 (node.cluster, node.id, node.refusal) = (Some(cluster), Some(id), None);
-                node.inventory = Some(Box::new(Inventory::new(id)));
+                node.inventory = Inventory::new(id);
                 node.assignments.clear();
                 node.reported.clear();
                 node.hosts.clear();
@@ -333,10 +346,7 @@ impl Model {
                 return self.verify_requests.push((stream, request_id));
             }
             ControllerMessage::Heartbeat { .. } if node.is_cut_off || node.frozen_since.is_some() => return,
-            ControllerMessage::Heartbeat { revision, time_ms } => {
-                node.seen_revision = revision;
-                return node.last_heartbeat_ms = Some(time_ms);
-            }
+            ControllerMessage::Heartbeat { revision } => return node.seen_revision = revision,
         };
         for assignment in &update.assignments {
             assert_eq!(
@@ -347,7 +357,7 @@ impl Model {
         }
         let node = &mut self.nodes[index];
         node.seen_revision = update.revision;
-        node.inventory.as_mut().unwrap().apply_update(&update);
+        node.inventory.apply_update(&update);
         let report = node.report.get_or_insert_default();
         for host in update.hosts {
             if node.hosts.insert(host.id) && !node.blocks_hosts {
@@ -429,7 +439,6 @@ impl Model {
                 run: node.run,
                 cluster: node.cluster,
                 seen_revision: node.seen_revision,
-                last_heartbeat_ms: node.last_heartbeat_ms,
                 failure_domain: node.failure_domain.clone(),
                 capacity_bytes: NODE_CAPACITY,
                 shard_count: 1,
@@ -438,7 +447,7 @@ impl Model {
                 software_version: "model".into(),
                 disks: vec![node.disk.clone().unwrap_or_else(|| build_disk(index, node.cluster))],
                 has_ephemeral_disks: node.has_ephemeral_disks,
-                inventory: node.inventory.clone().filter(|_| node.refusal.is_some()),
+                inventory: node.refusal.is_some().then(|| node.inventory.clone().into()),
             };
             return self.send_message(index, NodeMessage::Hello(hello));
         }
@@ -455,14 +464,14 @@ impl Model {
 
     fn build_report(&mut self, index: usize, id: NodeId) -> Report {
         let mut report = self.nodes[index].report.take().unwrap_or_default();
-        report.applied_revision = self.nodes[index].inventory.as_ref().unwrap().revision;
+        report.applied_revision = self.nodes[index].inventory.revision;
         for volume in std::mem::take(&mut self.nodes[index].dirty_volumes) {
             let node = &self.nodes[index];
             let Some(Assignment { record, should_prepare }) = node.assignments.get(&volume) else { continue };
             report.replicas.push(ReplicaStatus {
                 volume,
                 replica: record.find_member(id).unwrap().replica,
-                fenced_epoch: record.epoch,
+                fenced_epoch: Epoch(record.epoch.0 + node.fence_lead),
                 is_verified: true,
                 is_empty: false,
                 is_incomplete: false,

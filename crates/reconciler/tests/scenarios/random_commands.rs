@@ -137,6 +137,7 @@ fn run_seed(seed: u64) {
     for _ in 0..200 {
         match rng.random_range(0..150) {
             0..=2 => backup = model.store.clone(),
+            3 if rng.random() => model.restore_store(&backup),
             3 => {
                 model.store = backup.clone();
                 model.restart_controller();

@@ -1,65 +1,69 @@
 use std::time::Duration;
 
 use voldrain_api::{self as api, ErrorKind, NodeState};
-use voldrain_reconciler::{Command, LoadError, Record};
+use voldrain_reconciler::{Command, LoadError, Record, RecordKey};
 
 use crate::model::{Model, ModelNode};
 use crate::operator::*;
 
-/// Returns a cluster whose store was replaced by a backup, and the highest epoch used before that.
-fn restore_backup() -> (Model, u64) {
-    let mut model = Model::new(4, 4);
-    model.create_fleet(300);
-    let backup = model.store.clone();
-    model.drain(&[0], "patch", false);
-    model.wait_for_state(&[0], NodeState::Drained);
-    let highest_epoch = model.list_volumes().iter().map(|volume| volume.epoch).max().unwrap();
-    model.store = backup;
-    model.restart_controller();
-    (model, highest_epoch)
+fn create_cluster(node_count: usize) -> Model {
+    let mut model = Model::new(node_count, node_count);
+    model.create_volume(&[0, 1, 2]);
+    model
 }
 
-fn build_recovery(accept_rollback: bool) -> Command {
-    Command::RecoverStore(api::RecoverStoreRequest { accept_rollback, assume_current: false })
+fn build_override() -> Command {
+    Command::RecoverStore(api::RecoverStoreRequest { accept_rollback: false, assume_current: true })
 }
 
-/// Returns the stored records without the list of unheard nodes, which every election writes.
-fn decode_store(model: &Model) -> Vec<Record> {
-    let mut records = Vec::from_iter(model.store.values().map(|bytes| Record::decode(bytes).unwrap()));
-    if let Record::Cluster(cluster) = &mut records[0] {
-        cluster.unheard_nodes.clear();
-    }
-    records
-}
-
-#[test]
-fn rolled_back_store_commits_nothing_and_sends_nothing() {
-    let (mut model, _) = restore_backup();
-    let (store, assignments) = (decode_store(&model), model.nodes[1].assignments.clone());
-    model.run_for(Duration::from_secs(60));
-    assert!(model.core.get_summary().store_rollback.is_some());
-    assert_eq!(model.apply(vec![build_spec("new", &[])]).unwrap_err().kind, ErrorKind::Conflict);
-    assert_eq!(model.execute(build_recovery(false)).unwrap_err().kind, ErrorKind::Unsafe);
-    assert!(decode_store(&model) == store && model.nodes[1].assignments == assignments);
-}
-
-#[test]
-fn recovery_uses_no_old_epoch_even_if_the_leader_restarts_during_it() {
-    let (mut model, highest_epoch) = restore_backup();
+fn wait_for_recovery(model: &mut Model) {
     model.run_for(Duration::from_secs(1));
-    model.submit(build_recovery(true));
-    model.run_for(Duration::from_millis(10));
-    model.restart_controller();
-    model.run_for(Duration::from_secs(1));
-    assert!(model.core.get_summary().store_rollback.unwrap().contains("interrupted"));
-    model.execute(build_recovery(true)).unwrap();
-    model.wait_until("every node has a snapshot", |model| {
-        model.nodes.iter().all(|node| node.refusal.is_none())
-    });
-    assert!(model.nodes.iter().flat_map(|node| node.assignments.values()).all(|assignment| {
-        assignment.record.epoch.0 > highest_epoch && assignment.record.requires_full_comparison
-    }));
+    model.wait_until("the recovery ends", |model| model.core.get_summary().store_rollback.is_none());
     model.wait_until_healthy();
+}
+
+fn assert_message_contains(model: &Model, fragment: &str) {
+    let message = model.get_volume().message.unwrap();
+    assert!(message.contains(fragment), "{message}");
+}
+
+#[test]
+fn recovery_uses_no_old_epoch_whenever_the_leader_restarts_during_it() {
+    for delay_ms in [0, 10, 200, 1250, 1300, 1350, 1400, 1450] {
+        let mut model = Model::new(4, 4);
+        model.create_fleet(300);
+        let backup = model.store.clone();
+        model.drain(&[0], "patch", false);
+        model.wait_for_state(&[0], NodeState::Drained);
+        let highest_epoch = model.list_volumes().iter().map(|volume| volume.epoch).max().unwrap();
+        model.store = backup;
+        model.restart_controller();
+        model.run_for(Duration::from_millis(delay_ms));
+        model.restart_controller();
+        wait_for_recovery(&mut model);
+        assert!(
+            model
+                .list_volumes()
+                .iter()
+                .all(|volume| volume.epoch > highest_epoch && volume.target_node != "node-0")
+        );
+    }
+}
+
+#[test]
+fn unconfirmed_volume_is_not_changed() {
+    let mut model = create_cluster(4);
+    let backup = model.store.clone();
+    model.kill_node(0);
+    model.restore_store(&backup);
+    model.run_for(Duration::from_secs(3600));
+    let request = api::DetachRequest { host_nqn: get_host_nqn(0), force: true, volume_uuid: None };
+    let error = model.execute(Command::Detach { volume: "volume".into(), request }).unwrap_err();
+    assert!(error.kind == ErrorKind::Unavailable && error.message.contains("may be on node-0;"), "{error}");
+    model.drain(&[1], "patch", true);
+    model.run_for(Duration::from_secs(10));
+    let key = model.store.keys().find(|key| matches!(key, RecordKey::Volume(_))).unwrap();
+    assert_eq!(model.store[key], backup[key]);
 }
 
 #[test]
@@ -105,10 +109,7 @@ fn restore_backup_after_changes(model: &mut Model) -> Vec<api::Volume> {
 fn recovery_adopts_the_changes_that_running_nodes_know() {
     let mut model = Model::new(6, 6);
     let expected = restore_backup_after_changes(&mut model);
-    model.run_for(Duration::from_secs(1));
-    model.execute(build_recovery(true)).unwrap();
-    model.restart_controller();
-    model.wait_until_healthy();
+    wait_for_recovery(&mut model);
     for volume in expected {
         let actual = model.core.get_volume(&volume.name).unwrap();
         assert_eq!(
@@ -119,43 +120,21 @@ fn recovery_adopts_the_changes_that_running_nodes_know() {
     assert!(model.core.get_volume("reused.deleted-2").is_ok());
 }
 
-#[test]
-fn recovery_preserves_the_replicas_that_no_node_can_describe() {
-    let mut model = Model::new(6, 6);
-    restore_backup_after_changes(&mut model);
-    let assignments = model.nodes[3].assignments.clone();
-    model.nodes.iter_mut().for_each(|node| node.inventory = None);
-    (0..6).for_each(|index| model.start_node(index));
-    model.run_for(Duration::from_secs(1));
-    assert_eq!(model.execute(build_recovery(true)).unwrap_err().kind, ErrorKind::Unavailable);
-    model.run_for(Duration::from_secs(3));
-    model.execute(build_recovery(true)).unwrap();
-    model.wait_until("the node has a snapshot", |model| model.nodes[3].refusal.is_none());
-    model.run_for(Duration::from_secs(1));
-    let kept = Vec::from_iter(model.nodes[3].replicas.values());
-    assert!(assignments.len() == 3 && assignments.keys().all(|volume| kept.contains(&volume)));
-}
-
-/// Recovers the store after all nodes have restarted, except `dead_node`.
+/// Restores a backup after all nodes have restarted, except `dead_node`. Node 1 has lost its records.
 fn recover_with_dead_node(dead_node: usize) -> Model {
-    let mut model = Model::new(5, 5);
-    model.create_volume(&[0, 1, 2]);
+    let mut model = create_cluster(5);
     let backup = model.store.clone();
-    model.create_volumes(vec![build_spec("newer", &[1, 2, 3])]);
-    model.store = backup;
-    model.restart_controller();
     (0..5).for_each(|index| model.start_node(index));
+    model.nodes[1].inventory = Default::default();
     model.kill_node(dead_node);
-    model.run_for(Duration::from_secs(4));
-    model.execute(build_recovery(true)).unwrap();
+    model.restore_store(&backup);
     model.run_for(Duration::from_secs(10));
-    let message = model.get_volume().message.unwrap();
-    assert!(message.contains(&format!("a newer replica may be on {};", get_name(dead_node))), "{message}");
+    assert_message_contains(&model, &format!("may be on {};", get_name(dead_node)));
     model
 }
 
 #[test]
-fn forced_removal_of_the_dead_node_ends_the_quarantine() {
+fn forced_removal_of_the_dead_node_ends_the_wait_for_all_nodes() {
     for dead_node in [0, 4] {
         let mut model = recover_with_dead_node(dead_node);
         model.execute(Command::RemoveNode { node: get_name(dead_node), force: true }).unwrap();
@@ -164,13 +143,38 @@ fn forced_removal_of_the_dead_node_ends_the_quarantine() {
 }
 
 #[test]
-fn volume_override_ends_the_quarantine() {
+fn volume_override_ends_the_wait_for_all_nodes() {
     let mut model = recover_with_dead_node(4);
-    let request = api::RecoverRequest { from_node: get_name(1), accept_data_loss: true };
-    for volume in ["volume", "newer"] {
-        model.execute(Command::Recover { volume: volume.into(), request: request.clone() }).unwrap();
-    }
+    let request = api::RecoverRequest { from_node: get_name(2), accept_data_loss: true };
+    model.execute(Command::Recover { volume: "volume".into(), request }).unwrap();
     model.wait_until_healthy();
+}
+
+#[test]
+fn volume_whose_member_was_removed_waits_for_all_nodes() {
+    let mut model = create_cluster(5);
+    let backup = model.store.clone();
+    [0, 4].into_iter().for_each(|index| model.kill_node(index));
+    model.restore_store(&backup);
+    model.run_for(Duration::from_secs(10));
+    model.execute(Command::RemoveNode { node: get_name(0), force: true }).unwrap();
+    model.restart_controller();
+    model.run_for(Duration::from_secs(10));
+    assert_message_contains(&model, "may be on node-4;");
+}
+
+#[test]
+fn later_fence_makes_a_volume_wait_for_its_stale_members() {
+    for has_later_fence in [false, true] {
+        let mut model = create_cluster(4);
+        model.kill_node(2);
+        model.wait_until("the replica is dropped", |model| model.get_role(2) == Some(api::Role::Stale));
+        model.run_for(Duration::from_secs(1));
+        model.nodes[1].fence_lead = u64::from(has_later_fence);
+        model.restore_store(&model.store.clone());
+        model.run_for(Duration::from_secs(10));
+        assert_eq!(model.get_volume().ready, !has_later_fence);
+    }
 }
 
 #[test]
@@ -178,9 +182,7 @@ fn recovery_adopts_the_volumes_that_restarted_nodes_saved() {
     let mut model = Model::new(6, 6);
     let expected = restore_backup_after_changes(&mut model);
     (0..6).for_each(|index| model.start_node(index));
-    model.run_for(Duration::from_secs(1));
-    model.execute(build_recovery(true)).unwrap();
-    model.wait_until_healthy();
+    wait_for_recovery(&mut model);
     for volume in expected {
         let actual = model.core.get_volume(&volume.name).unwrap();
         assert_eq!((actual.uuid, actual.size_bytes), (volume.uuid, volume.size_bytes));
@@ -188,7 +190,7 @@ fn recovery_adopts_the_volumes_that_restarted_nodes_saved() {
 }
 
 #[test]
-fn quarantine_waits_for_a_node_that_joined_after_the_backup() {
+fn wait_for_all_nodes_includes_a_node_that_joined_after_the_backup() {
     let mut model = Model::new(3, 3);
     model.create_volume(&[0, 1, 2]);
     let backup = model.store.clone();
@@ -197,14 +199,10 @@ fn quarantine_waits_for_a_node_that_joined_after_the_backup() {
     model.start_node(3);
     model.run_for(Duration::from_secs(1));
     model.kill_node(3);
-    model.store = backup;
-    model.restart_controller();
-    (0..3).for_each(|index| model.start_node(index));
-    model.run_for(Duration::from_secs(4));
-    model.execute(build_recovery(true)).unwrap();
+    model.nodes[1].inventory.is_outdated = true;
+    model.restore_store(&backup);
     model.run_for(Duration::from_secs(10));
-    let message = model.get_volume().message.unwrap();
-    assert!(message.contains("a newer replica may be on node-3;"), "{message}");
+    assert_message_contains(&model, "may be on node-3;");
 }
 
 /// Cuts the power of a cluster with a volume on nodes 0 to 2, and starts the controller and `started_nodes`.
@@ -215,52 +213,48 @@ fn restart_cluster(model: &mut Model, started_nodes: &[usize]) {
     model.run_for(Duration::from_secs(10));
 }
 
-fn create_cluster(node_count: usize) -> Model {
-    let mut model = Model::new(node_count, node_count);
-    model.create_volume(&[0, 1, 2]);
-    model
-}
-
-fn build_override() -> Command {
-    Command::RecoverStore(api::RecoverStoreRequest { accept_rollback: false, assume_current: true })
-}
-
 #[test]
-fn cluster_resumes_after_a_power_loss_without_nodes_that_cannot_have_continued_alone() {
-    let cases = [(6, Vec::from_iter(1..6)), (6, Vec::from_iter(0..3)), (30, Vec::from_iter(1..28))];
-    for (node_count, started_nodes) in cases {
+fn volume_resumes_after_a_power_loss_whichever_other_nodes_are_missing() {
+    for (node_count, started_nodes) in [(6, [0, 1, 2].as_slice()), (6, &[1, 2]), (30, &[0, 2])] {
         let mut model = create_cluster(node_count);
-        restart_cluster(&mut model, &started_nodes);
-        assert!(model.get_volume().ready, "{started_nodes:?}");
+        restart_cluster(&mut model, started_nodes);
+        model.wait_until("the volume serves", |model| model.get_volume().ready);
     }
 }
 
 #[test]
-fn unattested_store_is_unchanged_until_the_operator_assumes_it_current() {
+fn operator_declares_a_rollback_that_nothing_shows_and_can_take_that_back() {
     let mut model = create_cluster(6);
-    let before = model.get_volume().epoch;
-    restart_cluster(&mut model, &[1, 2, 3, 4]);
-    let error = model.apply(vec![build_spec("new", &[])]).unwrap_err();
-    assert!(error.message.contains("waits for node-0, node-5 to show"), "{error}");
-    assert_eq!(model.core.get_summary().warnings[0], error.message);
-    assert_eq!((model.get_volume().epoch, model.core.get_summary().online_node_count), (before, 0));
+    let request = api::RecoverStoreRequest { accept_rollback: true, assume_current: false };
+    model.kill_node(0);
+    model.execute(Command::RecoverStore(request)).unwrap();
+    model.run_for(Duration::from_secs(10));
+    assert_message_contains(&model, "may be on node-0;");
     model.execute(build_override()).unwrap();
     model.wait_until("the volume serves", |model| model.get_volume().ready);
 }
 
 #[test]
-fn one_running_node_attests_the_store_after_an_election() {
-    let mut model = create_cluster(6);
-    // The leader fails right after this node's snapshot.
-    model.kill_node(1);
-    model.start_node(1);
-    model.wait_until("the node is online", |model| model.get_node(1).online);
-    [0, 3, 4, 5].into_iter().for_each(|index| model.kill_node(index));
-    model.kill_node(2);
-    model.restart_controller();
-    let duration =
-        model.wait_until("the node is online", |model| model.core.get_summary().online_node_count == 1);
-    assert!(duration < Duration::from_millis(200), "{duration:?}");
+fn replica_of_a_history_that_diverged_is_not_resynchronized() {
+    let mut model = create_cluster(5);
+    let backup = model.store.clone();
+    [1, 2].into_iter().for_each(|index| model.kill_node(index));
+    model.run_for(Duration::from_secs(10));
+    model.store = backup;
+    restart_cluster(&mut model, &[1, 2]);
+    model.wait_until("the replica is dropped", |model| model.get_role(0) == Some(api::Role::Stale));
+    let get_replica = |model: &Model| {
+        let node = &model.nodes[0];
+        node.assignments
+            .values()
+            .next()
+            .map(|assignment| assignment.record.find_member(node.inventory.node).unwrap().replica)
+    };
+    let diverged_replica = get_replica(&model);
+    model.start_node(0);
+    wait_for_recovery(&mut model);
+    assert!(model.events.iter().any(|event| event.kind == "replica-diverged"));
+    assert_ne!(get_replica(&model), diverged_replica);
 }
 
 #[test]
@@ -282,7 +276,7 @@ fn late_node_reveals_a_rollback_after_later_transactions_and_elections() {
     assert!(model.core.get_summary().store_rollback.is_none());
     // No update was addressed to this node, so only heartbeats told it of the lost revision.
     model.start_node(4);
-    model.run_for(Duration::from_secs(1));
+    model.run_for(Duration::from_millis(500));
     assert!(model.core.get_summary().store_rollback.is_some());
     assert_eq!(model.execute(build_override()).unwrap_err().kind, ErrorKind::Conflict);
 }
@@ -307,25 +301,6 @@ fn no_node_is_drained_or_evacuated_by_the_records_of_a_backup() {
 }
 
 #[test]
-fn node_with_a_target_is_draining_after_an_interrupted_recovery() {
-    let mut model = Model::new(3, 3);
-    model.create_fleet(300);
-    model.cordon(&[1, 2], "other");
-    model.drain(&[0], "patch", true);
-    let backup = model.store.clone();
-    model.cordon(&[1], "later");
-    model.run_for(Duration::from_secs(1));
-    model.store = backup;
-    model.restart_controller();
-    model.run_for(Duration::from_secs(1));
-    model.submit(build_recovery(true));
-    model.run_for(Duration::from_millis(10));
-    model.restart_controller();
-    assert!(model.core.get_summary().store_rollback.unwrap().contains("interrupted"));
-    assert_eq!((model.get_node(0).state, model.count_unavailable()), (NodeState::Draining, 300));
-}
-
-#[test]
 fn second_recovery_from_one_backup_reuses_no_node_identifier() {
     let mut model = create_cluster(3);
     let backup = model.store.clone();
@@ -334,12 +309,38 @@ fn second_recovery_from_one_backup_reuses_no_node_identifier() {
     for index in [3, 4] {
         model.store = backup.clone();
         model.restart_controller();
-        model.run_for(Duration::from_secs(1));
-        model.execute(build_recovery(true)).unwrap();
+        wait_for_recovery(&mut model);
         model.nodes.push(ModelNode::default());
         model.nodes[index].name = get_name(index);
         model.start_node(index);
         model.run_for(Duration::from_secs(1));
         assert_eq!(model.core.get_summary().node_count, index as u64 + 1);
     }
+}
+
+#[test]
+fn second_recovery_from_one_backup_reuses_no_identifier_that_no_node_reports() {
+    let mut model = create_cluster(6);
+    let backup = model.store.clone();
+    let mut used_numbers = Vec::new();
+    // Each recovery is seen only by nodes that the other never hears from.
+    for nodes in [[0, 1, 2], [3, 4, 5]] {
+        (0..6).for_each(|index| model.kill_node(index));
+        model.restore_store(&backup);
+        nodes.into_iter().for_each(|index| model.start_node(index));
+        model.run_for(Duration::from_secs(10));
+        model.apply(vec![build_spec("new", &nodes)]).unwrap();
+        model.run_for(Duration::from_secs(1));
+        let record = &model.nodes[nodes[0]].assignments.values().last().unwrap().record;
+        used_numbers.push([
+            record.id.0,
+            record.members[0].replica.0,
+            record.revision.0,
+            record.attachments[0].nsid.into(),
+        ]);
+    }
+    assert!(
+        used_numbers[0].iter().zip(&used_numbers[1]).all(|(first, second)| first != second),
+        "{used_numbers:?}"
+    );
 }

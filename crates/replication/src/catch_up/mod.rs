@@ -205,6 +205,7 @@ impl CatchUp {
             return Some(salvage.install_result(context, replica, reply.result));
         }
         let copy = self.copy.take()?;
+        self.sources.has_session = replica.has_session();
         let Some((result, progress)) =
             reply.and_then(|reply| copy.accept_reply(&mut self.sources, record, reply))
         else {

@@ -12,6 +12,8 @@ pub(super) struct SourceHistory {
     corrupt_blocks: BTreeSet<(ReplicaId, u64)>,
     /// Likewise, each that has reported that it lacks the first write of a block's gap.
     lacking_blocks: BTreeSet<(ReplicaId, u64)>,
+    /// A target uses the replica. Otherwise the record may be from a restored store, and lack members.
+    pub has_session: bool,
 }
 
 impl SourceHistory {
@@ -57,7 +59,7 @@ impl SourceHistory {
 
     /// Whether every member other than `destination` has reported `block` corrupt or lacking, or is a delta
     /// that starts after the write `stamp`. An absent member may have the last intact copy, and would be
-    /// removed once `destination` is in sync. So may a replica that a quarantined record does not list.
+    /// removed once `destination` is in sync.
     pub fn is_write_lost(
         &self,
         record: &VolumeRecord,
@@ -65,7 +67,7 @@ impl SourceHistory {
         block: u64,
         stamp: SequenceNumber,
     ) -> bool {
-        !record.is_quarantined()
+        self.has_session
             && record.members.iter().filter(|member| member.replica != destination).all(|member| {
                 self.corrupt_blocks.contains(&(member.replica, block))
                     || self.lacking_blocks.contains(&(member.replica, block))

@@ -128,7 +128,7 @@ impl Target {
     fn iter_candidate_sessions(&self) -> impl Iterator<Item = &Session> {
         self.sessions
             .iter()
-            .filter(|session| session.member.role.is_required() || self.record.requires_full_comparison)
+            .filter(|session| session.member.role.is_required() || self.record.is_compared(&session.member))
     }
 
     pub(super) fn get_choosing_phase(&self) -> TargetPhase {

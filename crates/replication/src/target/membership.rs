@@ -27,7 +27,7 @@ const SLOW_EXCLUSION_FACTOR: u32 = 6;
 impl Target {
     /// Follows a record of this target's epoch.
     pub fn update_record(&mut self, scope: &mut Scope, record: Arc<VolumeRecord>) {
-        let is_contacted = |member: &&Member| member.role != Role::Stale || record.requires_full_comparison;
+        let is_contacted = |member: &&Member| member.role != Role::Stale || record.is_compared(member);
         let committed = self.log.committed.sequence;
         self.sessions.retain_mut(|session| {
             let mut members = record.members.iter().filter(is_contacted);

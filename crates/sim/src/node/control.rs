@@ -36,7 +36,7 @@ pub(super) fn create_core(
         has_ephemeral_disks: false,
         random_seed: environment.random.random(),
     };
-    NodeCore::new(config, vec![disk.identity.clone()], disk.load_history())
+    NodeCore::new(config, vec![disk.identity.clone()], disk.inventory.clone())
 }
 
 impl NodeProcess {

@@ -1,11 +1,14 @@
 //! A simulated node's disk, and the delayed execution of its store's jobs.
 
-use voldrain_node_core::{HistorySave, Save, SavedHistory};
+use std::time::Duration;
+
+use voldrain_node_core::Save;
 use voldrain_storage::{Job, JobResult, MemoryFileSystem};
 use voldrain_types::control::Inventory;
-use voldrain_types::{DiskClaim, DiskId, DiskOrigin, StoreRevision};
+use voldrain_types::{DiskClaim, DiskId, DiskOrigin};
 
 use super::NodeProcess;
+use crate::RollbackSafeguard;
 use crate::process::Environment;
 
 /// What survives a node's process.
@@ -15,8 +18,9 @@ pub struct NodeDisk {
     pub identity: DiskClaim,
     /// The operator accepts it with `replace node`, if it is kept out.
     pub is_approved: bool,
-    pub seen_revision: StoreRevision,
-    pub inventory: Option<Inventory>,
+    pub inventory: Inventory,
+    /// Every save of the inventory fails.
+    pub is_inventory_unwritable: bool,
     /// A fault has corrupted it or failed its writes, so it may not open again.
     pub is_damaged: bool,
 }
@@ -28,8 +32,8 @@ impl NodeDisk {
             file_system: MemoryFileSystem::new(seed),
             identity: DiskClaim { id, node_name, origin: DiskOrigin::Empty, tokens: Vec::new() },
             is_approved: false,
-            seen_revision: StoreRevision::default(),
-            inventory: None,
+            inventory: Inventory::default(),
+            is_inventory_unwritable: false,
             is_damaged: false,
         }
     }
@@ -40,17 +44,13 @@ impl NodeDisk {
         copy
     }
 
-    pub(super) fn load_history(&self) -> SavedHistory {
-        SavedHistory { seen_revision: self.seen_revision, inventory: self.inventory.clone() }
-    }
-
-    fn apply_save(&mut self, save: Save) {
+    pub(super) fn apply_save(&mut self, save: Save) -> Result<(), String> {
         match save {
             Save::Identity(mut disks) => self.identity = disks.remove(0),
-            Save::History(HistorySave::WriteRevision(revision)) => self.seen_revision = revision,
-            Save::History(HistorySave::SyncRevision) => {}
-            Save::History(HistorySave::Inventory(inventory)) => self.inventory = Some(*inventory),
+            Save::Inventory(_) if self.is_inventory_unwritable => return Err("the disk is full".to_owned()),
+            Save::Inventory(inventory) => self.inventory = *inventory,
         }
+        Ok(())
     }
 }
 
@@ -58,13 +58,17 @@ pub(super) enum DiskWork {
     Queued(Job),
     Finished(JobResult),
     QueuedSave(Save),
-    FinishedSave(Save),
+    FinishedSave(Save, Result<(), String>),
 }
 
 impl NodeProcess {
     pub(super) fn start_save(&mut self, environment: &mut Environment, save: Save) {
-        if matches!(save, Save::History(_)) {
-            self.disk.apply_save(save.clone());
+        let removed_safeguard = environment.settings.removed_rollback_safeguard;
+        // The first record of a volume is saved even so, or the node would confirm none.
+        if let Save::Inventory(inventory) = &save
+            && removed_safeguard == Some(RollbackSafeguard::DurableRecords)
+            && inventory.volumes.keys().eq(self.disk.inventory.volumes.keys())
+        {
             return self.core.handle_save_result(environment.now, save, Ok(()));
         }
         self.queue_disk_work(environment, DiskWork::QueuedSave(save));
@@ -76,10 +80,12 @@ impl NodeProcess {
             match entry.remove() {
                 DiskWork::Queued(job) => self.queue_disk_work(environment, DiskWork::Finished(job.run())),
                 DiskWork::QueuedSave(save) => {
-                    self.disk.apply_save(save.clone());
-                    self.queue_disk_work(environment, DiskWork::FinishedSave(save));
+                    let result = self.disk.apply_save(save.clone());
+                    self.queue_disk_work(environment, DiskWork::FinishedSave(save, result));
                 }
-                DiskWork::FinishedSave(save) => self.core.handle_save_result(environment.now, save, Ok(())),
+                DiskWork::FinishedSave(save, result) => {
+                    self.core.handle_save_result(environment.now, save, result)
+                }
                 DiskWork::Finished(result) => self.engine.get_store_mut().handle_job_result(result),
             }
         }
@@ -89,6 +95,7 @@ impl NodeProcess {
         self.disk_work_count += 1;
         let due_at = environment.now
             + self.disk_delay.start
+            + if matches!(work, DiskWork::QueuedSave(_)) { self.save_delay } else { Duration::ZERO }
             + environment.choose_delay(self.disk_delay.end - self.disk_delay.start);
         self.disk_work.insert((due_at, self.disk_work_count), work);
     }

@@ -38,6 +38,8 @@ pub struct NodeProcess {
     /// Exists from the first snapshot, which gives the node its identifier.
     target: Option<nvme::Target>,
     pub disk_delay: Range<Duration>,
+    /// Added to `disk_delay` for the saves of `core`.
+    pub save_delay: Duration,
     disk_work: BTreeMap<(Timestamp, u64), DiskWork>,
     disk_work_count: u64,
     sockets: BTreeMap<Socket, SocketRole>,
@@ -80,6 +82,7 @@ impl NodeProcess {
             engine: Engine::new(config, store),
             target: None,
             disk_delay: Duration::ZERO..environment.settings.max_disk_delay,
+            save_delay: Duration::ZERO,
             disk_work: BTreeMap::new(),
             disk_work_count: 0,
             sockets: BTreeMap::new(),
@@ -98,15 +101,19 @@ impl NodeProcess {
     }
 
     /// Ends the process in the middle of its queued disk work.
-    pub fn crash(self, environment: &mut Environment, has_power: bool) -> NodeDisk {
+    pub fn crash(mut self, environment: &mut Environment, has_power: bool) -> NodeDisk {
         let statistics = self.engine.get_statistics();
         environment.monitor.coverage.catch_up_bytes += statistics.catch_up_bytes;
         environment.monitor.coverage.repaired_block_count += statistics.repaired_block_count;
-        let file_system = &self.disk.file_system;
+        let file_system = self.disk.file_system.clone();
         file_system.set_operation_limit(Some(environment.random.random_range(0..4)));
         for work in self.disk_work.into_values() {
-            if let DiskWork::Queued(job) = work {
-                drop(job.run());
+            match work {
+                DiskWork::Queued(job) => drop(job.run()),
+                DiskWork::QueuedSave(save) if environment.random.random_bool(0.5) => {
+                    drop(self.disk.apply_save(save))
+                }
+                DiskWork::QueuedSave(_) | DiskWork::FinishedSave(..) | DiskWork::Finished(_) => {}
             }
         }
         drop(self.engine);

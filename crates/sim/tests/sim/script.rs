@@ -36,6 +36,7 @@ pub fn create_settings(seed: u64) -> Settings {
         rebuild_timeout: seconds(1800),
         has_read_leases: false,
         removed_safeguard: None,
+        removed_rollback_safeguard: None,
     }
 }
 

@@ -1,12 +1,42 @@
-//! A control store that is restored from a backup after the volume has left the backup's replicas.
+//! A control store that is restored from a backup, and the records that nodes save against that.
 
-use std::time::Duration;
-
+use rayon::prelude::*;
+use voldrain_api::{RecoverStoreRequest, Role};
 use voldrain_history::Operation;
-use voldrain_sim::Machine::Node;
-use voldrain_sim::{Settings, World};
+use voldrain_sim::Machine::{Controller, Node};
+use voldrain_sim::RestoreKind::{Detected, InPlace};
+use voldrain_sim::{RollbackSafeguard, Settings, World, run_store_rollbacks};
 
 use crate::script::*;
+
+fn cut_power(world: &mut World, nodes: impl IntoIterator<Item = usize>) {
+    nodes.into_iter().for_each(|index| world.cut_power(index));
+}
+
+fn start_nodes(world: &mut World, nodes: impl IntoIterator<Item = usize>) {
+    nodes.into_iter().for_each(|index| world.start_node(index));
+}
+
+fn wait_until_ready(world: &mut World) -> Outcome {
+    world.wait_for_volume(|volume| volume.ready)
+}
+
+fn assert_message_contains(world: &World, fragment: &str) {
+    let message = world.get_volume(0).unwrap().message.unwrap();
+    assert!(message.contains(fragment), "{message}");
+}
+
+#[test]
+fn random_rollbacks_expose_each_removed_safeguard() {
+    for safeguard in [RollbackSafeguard::RestoreDetection, RollbackSafeguard::DurableRecords] {
+        let is_exposed = (0..1000).into_par_iter().any(|seed| {
+            let settings =
+                Settings { removed_rollback_safeguard: Some(safeguard), ..Settings::from_seed(seed) };
+            run_store_rollbacks(settings).is_err_and(|failure| failure.is_safety_violation)
+        });
+        assert!(is_exposed, "no seed fails without {safeguard:?}");
+    }
+}
 
 /// Rebuilds the volume from nodes 0 to 2 on nodes 3 to 5, after a backup. Node 2 is down meanwhile, so
 /// it keeps a replica that lacks the last write.
@@ -21,130 +51,194 @@ fn replace_replicas_after_backup(world: &mut World) -> Outcome {
     write_block(world, 0)
 }
 
-fn restore_and_recover(world: &mut World) -> Outcome {
-    assert!(world.restore_store()?);
-    world.recover_store()
-}
-
 #[test]
-fn recovery_adopts_the_record_of_running_nodes_without_waiting_for_other_nodes() {
-    check_script(|world| {
-        replace_replicas_after_backup(world)?;
-        restore_and_recover(world)?;
-        read_block(world, 1)
-    });
-}
-
-#[test]
-fn recovery_adopts_the_newer_replicas_of_restarted_nodes() {
-    check_script(|world| {
-        replace_replicas_after_backup(world)?;
-        (0..6).for_each(|index| world.cut_power(index));
-        (0..6).for_each(|index| world.start_node(index));
-        restore_and_recover(world)?;
-        world.wait_for_healthy_volumes()?;
-        read_block(world, 1)
-    });
-}
-
-#[test]
-fn volume_waits_for_the_nodes_that_may_hold_newer_replicas_across_a_leader_change() {
-    check_script(|world| {
-        replace_replicas_after_backup(world)?;
-        (3..6).for_each(|index| world.cut_power(index));
-        world.start_node(2);
-        restore_and_recover(world)?;
-        // With a heartbeat the nodes attest the store, so that only the quarantine stalls the read.
-        world.run_for(seconds(1))?;
-        world.kill_controller(0);
-        world.start_controller(0);
-        check_stall(world, 1, Operation::Read)?;
-        let message = world.get_volume(0).unwrap().message.unwrap();
-        assert!(message.contains("a newer replica may be on node-3, node-4, node-5"), "{message}");
-        Ok(())
-    });
-}
-
-/// Nodes 1 and 2 lose power before a write. The store is then restored with only them and `others` running.
-fn restore_beside_outdated_nodes(world: &mut World, others: &[usize]) -> Outcome {
-    world.run_for(seconds(2))?;
-    world.back_up_store();
-    [1, 2].iter().chain(others).for_each(|index| world.cut_power(*index));
-    write_block(world, 0)?;
-    (0..6).for_each(|index| world.cut_power(index));
-    world.replace_store(seconds(0))?;
-    [1, 2].iter().chain(others).for_each(|index| world.start_node(*index));
-    Ok(())
-}
-
-#[test]
-fn nodes_that_have_been_down_since_the_backup_serve_no_old_data() {
-    // In the second case they are a majority.
-    for others in [&[][..], &[3, 4]] {
+fn volume_continues_from_its_members_whichever_other_nodes_are_missing() {
+    for kind in [Detected, InPlace] {
         check_script(|world| {
-            restore_beside_outdated_nodes(world, others)?;
-            check_stall(world, 1, Operation::Read)?;
-            (0..6).for_each(|index| world.start_node(index));
-            world.wait_for_rollback_detection()?;
-            world.recover_store()
+            replace_replicas_after_backup(world)?;
+            cut_power(world, 0..6);
+            world.restore_store(kind);
+            start_nodes(world, 3..6);
+            wait_until_ready(world)
         });
     }
 }
 
 #[test]
-fn rollback_that_the_operator_declares_quarantines_the_volume() {
+fn former_members_confirm_no_record_to_any_leader() {
     check_script(|world| {
-        restore_beside_outdated_nodes(world, &[])?;
-        world.run_for(seconds(3))?;
-        world.recover_store()?;
-        check_stall(world, 1, Operation::Read)
+        replace_replicas_after_backup(world)?;
+        cut_power(world, 3..6);
+        world.start_node(2);
+        world.restore_store(Detected);
+        world.run_for(seconds(8))?;
+        world.kill_controller(0);
+        world.start_controller(0);
+        check_stall(world, 1, Operation::Read)?;
+        assert_message_contains(world, "may be on node-3, node-4, node-5;");
+        Ok(())
     });
 }
 
-/// Nodes 1 and 2 are cut off 15 s before the controllers stop for `downtime`, and miss a write.
-fn restore_beside_isolated_nodes(world: &mut World, downtime: Duration, is_marked: bool) -> Outcome {
+/// Nodes 1 and 2 are cut off after a backup, and miss a write. The store is restored with only them running.
+fn restore_beside_outdated_members(world: &mut World) -> Outcome {
     world.run_for(seconds(2))?;
     world.back_up_store();
     world.isolate_machines(&[Node(1), Node(2)]);
     write_block(world, 0)?;
+    // Their streams time out, so no heartbeat with a later revision is still to be delivered.
     world.run_for(seconds(15))?;
-    [0, 3, 4, 5].into_iter().for_each(|index| world.cut_power(index));
-    if is_marked {
-        world.mark_backup_restored();
-    }
-    world.replace_store(downtime)?;
+    cut_power(world, [0, 3, 4, 5]);
+    world.restore_store(Detected);
+    world.heal_network();
     // Beyond the timeout after which a leader declares most of the nodes offline.
     world.run_for(seconds(40))
 }
 
-#[test]
-fn nodes_that_have_been_cut_off_since_the_backup_do_not_attest_it() {
-    check_script(|world| {
-        restore_beside_isolated_nodes(world, seconds(30), false)?;
-        check_stall(world, 1, Operation::Read)?;
-        world.start_node(0);
-        world.wait_for_rollback_detection()?;
-        world.recover_store()
-    });
-}
-
-#[test]
-fn marked_store_serves_no_old_data_beside_nodes_that_would_attest_it() {
-    check_script(|world| {
-        restore_beside_isolated_nodes(world, Duration::ZERO, true)?;
-        world.recover_store()?;
-        check_stall(world, 1, Operation::Read)
-    });
-    let unmarked = run_script(create_settings(0), |world| {
-        restore_beside_isolated_nodes(world, Duration::ZERO, false)?;
-        read_block(world, 1)
-    });
-    let failure = unmarked.unwrap_err();
+/// Requires `script` to end in a stalled read, and in a stale one without `safeguard`.
+fn check_stale_read_is_prevented(safeguard: RollbackSafeguard, script: impl Fn(&mut World) -> Outcome) {
+    check_script(|world| script(world).and_then(|()| check_stall(world, 1, Operation::Read)));
+    let settings = Settings { removed_rollback_safeguard: Some(safeguard), ..create_settings(0) };
+    let failure =
+        run_script(settings, |world| script(world).and_then(|()| read_block(world, 1))).unwrap_err();
     assert!(failure.is_safety_violation, "{failure}");
 }
 
 #[test]
-fn quarantined_volume_copies_no_block_as_corrupt_that_an_unlisted_delta_holds() -> Outcome {
+fn members_that_were_cut_off_since_the_backup_serve_no_old_data() {
+    check_stale_read_is_prevented(RollbackSafeguard::RestoreDetection, restore_beside_outdated_members);
+}
+
+#[test]
+fn restarted_target_reports_the_record_with_which_it_dropped_the_other_members() {
+    check_script(|world| {
+        restore_beside_outdated_members(world)?;
+        world.start_node(0);
+        check_stall(world, 1, Operation::Read)?;
+        let delta_node = find_delta_node(world);
+        assert_message_contains(world, &format!("may be on node-{delta_node};"));
+        world.start_node(delta_node);
+        wait_until_ready(world)
+    });
+}
+
+#[test]
+fn syncing_members_must_confirm_because_they_can_continue_alone() {
+    check_script(|world| {
+        // The target reports nodes 3 and 4 ready, and hears of neither promotion.
+        (3..6).for_each(|index| world.set_save_delay(index, seconds(1) / 2));
+        world.evacuate(&[1, 2])?;
+        world.wait_for_volume(|volume| volume.replicas.len() == 5)?;
+        let new_nodes = world.get_volume(0).unwrap().replicas.split_off(3);
+        let new_nodes = Vec::from_iter(new_nodes.iter().map(|replica| replica.node[5..].parse().unwrap()));
+        world.wait_for_saved_member_count(0, 5)?;
+        world.back_up_store();
+        (0..3).for_each(|index| world.set_inventory_unwritable(index, true));
+        // The controller reads both reports at once.
+        world.set_paused(Controller(0), true);
+        world.run_for(seconds(3))?;
+        world.set_paused(Controller(0), false);
+        for index in &new_nodes {
+            wait_for_role(world, *index, Role::InSync)?;
+        }
+        cut_power(world, 0..3);
+        world.wait_for_volume(|volume| volume.ready && volume.target_node.as_str() > "node-2")?;
+        world.run_for(seconds(5))?;
+        write_block(world, 0)?;
+        cut_power(world, 0..6);
+        world.restore_store(Detected);
+        (0..3).for_each(|index| world.set_inventory_unwritable(index, false));
+        start_nodes(world, 0..3);
+        world.run_for(seconds(40))?;
+        check_stall(world, 1, Operation::Read)
+    });
+}
+
+#[test]
+fn retired_members_need_not_confirm() {
+    check_script(|world| {
+        retire_node(world, 1)?;
+        retire_node(world, 2)?;
+        world.back_up_store();
+        write_block(world, 0)?;
+        let delta_node = find_delta_node(world);
+        cut_power(world, 0..6);
+        world.restore_store(Detected);
+        start_nodes(world, [0, delta_node]);
+        wait_until_ready(world)?;
+        read_block(world, 1)
+    });
+}
+
+#[test]
+fn volume_serves_after_a_power_loss_without_a_member_if_the_store_was_not_restored() {
+    check_script(|world| {
+        cut_power(world, 0..6);
+        world.kill_controller(0);
+        world.start_controller(0);
+        start_nodes(world, [1, 2]);
+        wait_until_ready(world)?;
+        read_block(world, 1)
+    });
+}
+
+#[test]
+fn store_that_was_only_moved_continues_without_a_member_on_the_word_of_the_operator() {
+    check_script(|world| {
+        world.kill_controller(0);
+        world.back_up_store();
+        world.cut_power(0);
+        world.restore_store(Detected);
+        check_stall(world, 1, Operation::Read)?;
+        assert_message_contains(world, "--assume-current");
+        world.recover_store(RecoverStoreRequest { assume_current: true, ..Default::default() })?;
+        wait_until_ready(world)
+    });
+}
+
+#[test]
+fn member_that_connects_a_little_later_reveals_a_rollback_in_place() {
+    check_script(|world| {
+        world.move_volume(1)?;
+        world.back_up_store();
+        [1, 2].into_iter().for_each(|index| world.kill_node(index));
+        write_block(world, 0)?;
+        (0..6).for_each(|index| world.kill_node(index));
+        world.restore_store(InPlace);
+        world.run_for(seconds(5))?;
+        start_nodes(world, [1, 2]);
+        world.run_for(seconds(3) / 4)?;
+        world.start_node(0);
+        check_stall(world, 1, Operation::Read)
+    });
+}
+
+#[test]
+fn node_that_cannot_save_its_records_blocks_no_failover_and_no_drop() {
+    for (unwritable_node, failed_node) in [(1, 0), (2, 0), (0, 1)] {
+        check_script(|world| {
+            world.set_inventory_unwritable(unwritable_node, true);
+            world.kill_node(failed_node);
+            write_block(world, 0)?;
+            assert_ne!(world.get_volume(0).unwrap().target_node, format!("node-{unwritable_node}"));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn slow_save_adds_nothing_to_the_pause_of_a_switchover() {
+    check_script(|world| {
+        (0..3).for_each(|index| world.set_save_delay(index, seconds(1) * (1 + index as u32 % 2 * 2) / 4));
+        world.set_loading(true);
+        world.move_volume(1)?;
+        world.move_volume(2)?;
+        world.check_no_error_within(seconds(1) / 10)
+    });
+}
+
+#[test]
+fn unconfirmed_volume_copies_no_block_as_corrupt_that_an_unlisted_delta_holds() -> Outcome {
     (0..5).try_for_each(|seed| {
         let mut world = World::new(create_settings(seed));
         world.create_volumes(&[create_shape(&[0, 1])])?;
@@ -161,10 +255,11 @@ fn quarantined_volume_copies_no_block_as_corrupt_that_an_unlisted_delta_holds() 
         world.run_for(seconds(5))?;
         for index in (0..6).filter(|index| *index != delta_node) {
             world.kill_node(index);
+            world.erase_inventory(index);
             world.start_node(index);
         }
-        restore_and_recover(&mut world)?;
-        world.run_for(seconds(10))?;
+        world.restore_store(Detected);
+        world.run_for(seconds(15))?;
         world.check_recovery()
     })
 }
@@ -197,7 +292,7 @@ fn recovery_continues_when_a_delta_has_replaced_the_only_in_sync_replica_of_the_
         }
         world.erase_disk(new_node);
         (0..4).for_each(|index| world.start_node(index));
-        restore_and_recover(&mut world)?;
+        world.restore_store(Detected);
         world.check_recovery()
     })
 }

@@ -136,12 +136,11 @@ async fn recovery_from_the_last_replica_needs_explicit_consent() {
 }
 
 #[tokio::test]
-async fn store_restored_from_a_backup_commits_nothing_until_it_is_recovered() {
+async fn store_restored_from_a_backup_recovers_under_load() {
     let workspace = Workspace::with_cluster("--nodes 4").await;
     workspace.create_volumes(8).await;
     let load = workspace.start_load().await;
-    let store_path =
-        workspace.get_path("cluster/controller-0/data").read_dir().unwrap().next().unwrap().unwrap().path();
+    let store_path = workspace.get_path("cluster/controller-0/data/store.redb");
     workspace.run_ok("cluster stop --dir cluster controller-0").await;
     let backup = std::fs::read(&store_path).unwrap();
     workspace.run_ok("cluster start --dir cluster controller-0").await;
@@ -150,14 +149,11 @@ async fn store_restored_from_a_backup_commits_nothing_until_it_is_recovered() {
     workspace.run_ok("cluster stop --dir cluster controller-0").await;
     std::fs::write(&store_path, backup).unwrap();
     workspace.run_ok("cluster start --dir cluster controller-0").await;
-    wait_until("the rollback is detected", async || {
-        workspace.get_json("status").await["store_rollback"].is_string()
-    })
-    .await;
-    workspace.run("cordon node-1 --label a").await.expect_error("voldrain recover store");
     workspace.run("recover store").await.expect_exit_code(3);
     workspace.run_ok("recover store --accept-rollback").await;
     workspace.finish_load(load).await;
+    let events = workspace.run_ok("get events").await.stdout;
+    assert_eq!(events.matches("store-rollback").count(), 1, "{events}");
 }
 
 #[tokio::test]

@@ -78,6 +78,8 @@ impl ScriptedCluster {
             is_initialized: epoch > Epoch(1),
             requires_full_comparison: false,
             is_salvaging: false,
+            uncompared_replicas: Vec::new(),
+            revision: Default::default(),
             is_shared: false,
         };
         let update = Update {

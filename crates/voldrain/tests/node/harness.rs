@@ -116,7 +116,7 @@ impl NodeStream {
                     // Fails if the node has exited behind the message that the caller waits for.
                     let _ = self
                         .messages
-                        .send(ControllerMessage::Heartbeat { revision: Default::default(), time_ms: 0 })
+                        .send(ControllerMessage::Heartbeat { revision: Default::default() })
                         .await;
                 }
                 if let Some(value) = select(message) {

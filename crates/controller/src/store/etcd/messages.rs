@@ -173,6 +173,8 @@ pub struct LeaseResponse {
 pub struct StatusResponse {
     #[prost(int64, tag = "3")]
     pub size_bytes: i64,
+    #[prost(uint64, tag = "5")]
+    pub raft_index: u64,
     /// Zero before etcd 3.6, and negative without a quota.
     #[prost(int64, tag = "12")]
     pub quota_bytes: i64,

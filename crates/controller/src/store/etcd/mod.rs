@@ -24,7 +24,7 @@ use tonic::{Code, Status};
 
 use self::member::Member;
 use self::messages::*;
-use super::backend::{Backend, Compaction, Condition, Heartbeat, StoreError, Usage, Write};
+use super::backend::{Backend, Compaction, Condition, Heartbeat, LogPosition, StoreError, Usage, Write};
 
 const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// A page of a scan takes long even on a healthy member.
@@ -231,6 +231,31 @@ impl Backend for EtcdBackend {
             }
         });
         Ok(self.run_transaction(compares.collect(), operations).await?.succeeded)
+    }
+
+    async fn read_log_position(&self) -> Result<LogPosition, StoreError> {
+        // A status is not linearizable. Reads on the same member before and after it bound its revision.
+        let member = &self.members[self.preferred_index.load(Ordering::Relaxed)];
+        let read_revision = async || {
+            let request = RangeRequest { key: self.key_prefix.clone(), ..RangeRequest::default() };
+            let response: RangeResponse = member.call_method(&self.config, RANGE_METHOD, request).await?;
+            Ok::<_, Status>(response.header.map_or(0, |header| header.revision as u64))
+        };
+        let read_position = async {
+            let earlier_revision = read_revision().await?;
+            match member.call_method(&self.config, STATUS_METHOD, ()).await {
+                Ok(StatusResponse { raft_index: index, .. }) => {
+                    Ok(LogPosition::Raft { index, earlier_revision, later_revision: read_revision().await? })
+                }
+                // Those releases do not all set the status code.
+                Err(status) if status.message().contains("permission denied") => Ok(LogPosition::Forbidden),
+                Err(status) => Err(status),
+            }
+        };
+        match timeout(SCAN_HEDGE_DELAY, read_position).await {
+            Ok(result) => result.map_err(|status| StoreError::Unavailable(describe_status(&status))),
+            Err(_) => Err(StoreError::Unavailable(format!("{}: no answer", member.url))),
+        }
     }
 
     async fn write_heartbeat(&self, term: u64, number: u64) -> Result<(), StoreError> {

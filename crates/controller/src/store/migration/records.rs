@@ -5,13 +5,19 @@ use std::sync::Arc;
 use voldrain_api::{self as api, RolloutState};
 use voldrain_reconciler::*;
 use voldrain_types::control::{Endpoint, HostSecret};
-use voldrain_types::{Attachment, Member, MemberKind, Position, Role, VolumeRecord};
+use voldrain_types::{Attachment, Member, MemberKind, Position, Role, RunId, StoreRevision, VolumeRecord};
 
 use super::version_1 as v1;
 use crate::store::events::encode_events;
 use crate::store::{Records, StoreError};
 
 pub fn convert_records(old_records: Records) -> Result<Records, StoreError> {
+    let cluster_key = RecordKey::Cluster.to_string();
+    let cluster = match old_records.get(&cluster_key).and_then(|value| v1::decode_record(value)) {
+        Some(v1::Record::Cluster(cluster)) => cluster,
+        None if old_records.is_empty() => return Ok(old_records),
+        _ => return Err(StoreError::new_corrupt_key(&format!("records/{cluster_key}"))),
+    };
     let mut records = Records::new();
     for (key, value) in old_records {
         let value = if key.starts_with(v1::EVENT_PREFIX) {
@@ -19,7 +25,7 @@ pub fn convert_records(old_records: Records) -> Result<Records, StoreError> {
             events.map(|events| encode_events(events.into_iter().map(convert_event).collect()))
         } else {
             // Format 1 has no checksums, so this comparison is the only check of a record's identifier.
-            (v1::decode_record(&value).map(convert_record))
+            (v1::decode_record(&value).map(|record| convert_record(record, &cluster)))
                 .filter(|record| record.get_key().to_string() == key)
                 .map(|record| record.encode().into())
         };
@@ -29,12 +35,12 @@ pub fn convert_records(old_records: Records) -> Result<Records, StoreError> {
     Ok(records)
 }
 
-fn convert_record(record: v1::Record) -> Record {
+fn convert_record(record: v1::Record, cluster: &v1::ClusterRecord) -> Record {
     match record {
         v1::Record::Cluster(cluster) => Record::Cluster(convert_cluster(cluster)),
         v1::Record::Node(node) => Record::Node(Box::new(convert_node(node))),
         v1::Record::Host(host) => Record::Host(convert_host(host)),
-        v1::Record::Volume(volume) => Record::Volume(convert_volume(volume)),
+        v1::Record::Volume(volume) => Record::Volume(convert_volume(volume, cluster)),
         v1::Record::Rollout(rollout) => Record::Rollout(convert_rollout(rollout)),
     }
 }
@@ -44,7 +50,45 @@ fn convert_event(event: v1::Event) -> api::Event {
     api::Event { sequence, time_ms, kind, actor, node, volume, message }
 }
 
+/// Format 1 derived the end of `preserved_replicas` from the revision at which its recovery continued.
+fn get_recovery_revision(recovery: &v1::StoreRecovery) -> StoreRevision {
+    StoreRevision(recovery.preserved_replicas.end().0 >> 16).max(recovery.backup_revision.next())
+}
+
+fn convert_history(cluster: &v1::ClusterRecord) -> StoreHistory {
+    let Some(recovery) = &cluster.recovery else { return StoreHistory::default() };
+    let (first, first_revision) = (recovery.backup_revision.next(), get_recovery_revision(recovery));
+    // A store that is only marked has skipped nothing yet.
+    let has_started = first < first_revision;
+    let range = SkippedRange { first, last: StoreRevision(first_revision.0 - 1), may_diverge: false };
+    // Format 1 did not keep the backup's last identifiers.
+    let (last_node, last_host) = Default::default();
+    StoreHistory {
+        is_restored: !recovery.is_complete,
+        origin: None,
+        skipped_ranges: Vec::from_iter(has_started.then_some(range)),
+        recovery: has_started.then_some(StoreRecovery {
+            first_revision,
+            last_node,
+            last_host,
+            is_proven: true,
+        }),
+    }
+}
+
+/// Returns a revision at which `record` was current, and whether it is quarantined. A quarantined record
+/// predates the recovery, so it becomes an unconfirmed one that waits for all nodes.
+fn date_volume(record: &v1::VolumeRecord, cluster: &v1::ClusterRecord) -> (StoreRevision, bool) {
+    let is_quarantined = record.requires_full_comparison && record.target_run == RunId(0);
+    match &cluster.recovery {
+        Some(recovery) if !recovery.is_complete => (recovery.backup_revision, true),
+        Some(recovery) if is_quarantined => (StoreRevision(get_recovery_revision(recovery).0 - 1), true),
+        _ => (cluster.revision, false),
+    }
+}
+
 fn convert_cluster(cluster: v1::ClusterRecord) -> ClusterRecord {
+    let history = convert_history(&cluster);
     ClusterRecord {
         id: cluster.id,
         revision: cluster.revision,
@@ -53,14 +97,7 @@ fn convert_cluster(cluster: v1::ClusterRecord) -> ClusterRecord {
         last_volume: cluster.last_volume,
         last_replica: cluster.last_replica,
         last_rollout: cluster.last_rollout,
-        recovery: cluster.recovery.map(|recovery| StoreRecovery {
-            backup_revision: recovery.backup_revision,
-            preserved_replicas: recovery.preserved_replicas,
-            is_complete: recovery.is_complete,
-        }),
-        unheard_nodes: (cluster.unheard_nodes.into_iter())
-            .map(|(node, (revision, last_replica))| (node, StorePosition { revision, last_replica }))
-            .collect(),
+        history,
     }
 }
 
@@ -98,8 +135,9 @@ fn convert_host(host: v1::HostRecord) -> HostRecord {
     }
 }
 
-fn convert_volume(volume: v1::StoredVolume) -> StoredVolume {
+fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> StoredVolume {
     let record = volume.record;
+    let (revision, needs_all_nodes) = date_volume(&record, cluster);
     let record = VolumeRecord {
         id: record.id,
         name: record.name,
@@ -119,12 +157,15 @@ fn convert_volume(volume: v1::StoredVolume) -> StoredVolume {
         is_initialized: record.is_initialized,
         requires_full_comparison: record.requires_full_comparison,
         is_salvaging: false,
+        uncompared_replicas: Vec::new(),
+        revision,
     };
     StoredVolume {
         record: Arc::new(record),
         previous_targets: volume.previous_targets,
         stale_since: volume.stale_since,
         unfinished_replicas: volume.unfinished_replicas,
+        needs_all_nodes,
     }
 }
 

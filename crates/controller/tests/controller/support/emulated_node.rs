@@ -31,7 +31,6 @@ pub fn build_hello(name: &str) -> Hello {
         secret_keys: vec![SecretKey(rand::random())],
         disks: vec![disk],
         has_ephemeral_disks: false,
-        last_heartbeat_ms: None,
         name: name.to_owned(),
         run: RunId(rand::random()),
         cluster: None,
@@ -129,8 +128,9 @@ impl NodeState {
                     update
                 }
                 ControllerMessage::Update(update) => update,
-                ControllerMessage::Heartbeat { time_ms, .. } => {
-                    self.hello.last_heartbeat_ms = Some(time_ms);
+                // It keeps no records, so after a rollback its volumes wait for all nodes.
+                ControllerMessage::Refused { .. } => {
+                    self.hello.inventory = Some(Box::default());
                     continue;
                 }
                 _ => continue,

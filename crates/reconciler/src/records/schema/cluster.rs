@@ -1,7 +1,6 @@
 //! The cluster's record.
 
-use voldrain_schema::{InclusiveRange, define_schema};
-use voldrain_types::NodeId;
+use voldrain_schema::define_schema;
 
 define_schema! {
     message ClusterRecord for crate::ClusterRecord {
@@ -12,23 +11,32 @@ define_schema! {
         5 => last_volume: u64,
         6 => last_replica: u64,
         7 => last_rollout: u64,
-        8 => recovery: Option<StoreRecovery>,
-        9 => unheard_nodes: Vec<UnheardNode>,
+        8 => history: StoreHistory,
+    }
+
+    message StoreHistory for crate::StoreHistory {
+        1 => is_restored: bool,
+        2 => origin: Option<StoreOrigin>,
+        3 => skipped_ranges: Vec<SkippedRange>,
+        4 => recovery: Option<StoreRecovery>,
+    }
+
+    oneof StoreOrigin for crate::StoreOrigin {
+        1 => Embedded,
+        2 => Etcd { 1 => raft_index: u64, 2 => revision: u64, },
+        3 => RestrictedEtcd,
+    }
+
+    message SkippedRange for crate::SkippedRange {
+        1 => first: u64,
+        2 => last: u64,
+        3 => may_diverge: bool,
     }
 
     message StoreRecovery for crate::StoreRecovery {
-        1 => backup_revision: u64,
-        2 => preserved_replicas: InclusiveRange,
-        3 => is_complete: bool,
-    }
-
-    entry UnheardNode for (NodeId, crate::StorePosition) {
-        1 => node: u32,
-        2 => position: StorePosition,
-    }
-
-    message StorePosition for crate::StorePosition {
-        1 => revision: u64,
-        2 => last_replica: u64,
+        1 => first_revision: u64,
+        2 => last_node: u32,
+        3 => last_host: u32,
+        4 => is_proven: bool,
     }
 }

@@ -9,6 +9,7 @@ define_schema! {
         2 => previous_targets: Vec<u32>,
         3 => stale_since: Vec<StaleMember>,
         4 => unfinished_replicas: Vec<u64>,
+        5 => needs_all_nodes: bool,
     }
 
     entry StaleMember for (ReplicaId, MembershipVersion) {
@@ -35,6 +36,8 @@ define_schema! {
         16 => requires_full_comparison: bool,
         17 => is_shared: bool,
         18 => is_salvaging: bool,
+        19 => uncompared_replicas: Vec<u64>,
+        20 => revision: u64,
     }
 
     message Member for voldrain_types::Member {

@@ -21,7 +21,7 @@ define_schema! {
     message NodeDisks for crate::NodeDisks {
         1 => current: Vec<DiskRecord>,
         2 => superseded: Vec<Bytes>,
-        3 => replacement_count: u64,
+        3 => replacement_number: u64,
         4 => last_generation: u64,
     }
 

@@ -13,7 +13,7 @@ define_schema! {
     message Inventory for control::Inventory {
         1 => node: u32,
         2 => revision: u64,
-        3 => is_saved: bool,
+        3 => is_outdated: bool,
         4 => peers: Vec<PeerById>,
         5 => hosts: Vec<HostById>,
         6 => volumes: Vec<VolumeById>,

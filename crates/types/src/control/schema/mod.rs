@@ -44,7 +44,6 @@ define_schema! {
         },
         4 => Heartbeat {
             1 => revision: u64,
-            2 => time_ms: u64,
         },
         5 => ShutdownPermitted,
         6 => Verify {

@@ -17,7 +17,6 @@ define_schema! {
         2 => run: u64,
         3 => cluster: Option<Bytes>,
         4 => seen_revision: u64,
-        5 => last_heartbeat_ms: Option<u64>,
         6 => failure_domain: String,
         7 => capacity_bytes: u64,
         8 => shard_count: u32,
@@ -35,6 +34,7 @@ define_schema! {
         2 => single_copy_write_count: u64,
         3 => accepted_association_count: u64,
         4 => volume_loads: Vec<VolumeLoad>,
+        5 => is_inventory_stalled: bool,
     }
 
     entry VolumeLoad for (VolumeId, u32) {

@@ -22,6 +22,8 @@ define_schema! {
         16 => requires_full_comparison: bool,
         17 => is_shared: bool,
         18 => is_salvaging: bool,
+        19 => uncompared_replicas: Vec<u64>,
+        20 => revision: u64,
     }
 
     message Member for crate::Member {

@@ -11,7 +11,9 @@ mod newer_release;
 mod nodes;
 mod orphans;
 mod partitions;
+mod rollback_upgrade;
 mod secrets;
+mod store_rollback;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -52,7 +54,11 @@ impl TestHost {
     /// Like `connect`, but does not wait for every path.
     async fn start(workspace: &Workspace, nqn: &str) -> Self {
         workspace.run_ok(&format!("attach v --host {nqn}")).await;
-        let volume = get_volume(workspace).await;
+        Self::open(&get_volume(workspace).await, nqn).await
+    }
+
+    /// `volume` is an item of `get volumes`.
+    async fn open(volume: &Value, nqn: &str) -> Self {
         let attachments = volume["attachments"].as_array().unwrap();
         let attachment = attachments.iter().find(|attachment| attachment["host_nqn"] == nqn).unwrap();
         let get_endpoint = |path: &Value| Endpoint {

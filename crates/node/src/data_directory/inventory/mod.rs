@@ -1,0 +1,296 @@
+//! The files `inventory.0` and `inventory.1`: two copies of a log of the node's `Inventory`.
+//!
+//! A log is a complete inventory and then frames with the entries that changed. Each frame starts a block,
+//! so a torn append damages no earlier one. A full log, or a removed entry, restarts the log with a complete
+//! inventory, one file at a time. A save returns once both files have it, so damage to one loses nothing.
+//! The files are filled with zeros in advance: a save then needs neither free space nor a file system
+//! journal commit.
+
+mod version_1;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use voldrain_types::DiskId;
+use voldrain_types::control::Inventory;
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+const FILE_NAMES: [&str; 2] = ["inventory.0", "inventory.1"];
+const BLOCK_BYTES: usize = 4096;
+const MIN_FILE_BYTES: usize = 256 << 10;
+/// The size of a file, as a multiple of the complete inventory at its start.
+const FILE_SIZE_FACTOR: usize = 4;
+
+/// Precedes `payload_bytes` of an encoded `Inventory`.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct FrameHeader {
+    /// The CRC-32C of the disk's identifier, the rest of this header and the payload.
+    checksum: U32,
+    payload_bytes: U32,
+    /// Chosen at random for each restart of the log, which leaves the frames of the previous one behind.
+    log_id: U64,
+    /// Counts saves. It orders two copies with the same revision.
+    save_count: U64,
+}
+
+/// What both files hold after a successful save.
+#[derive(Debug)]
+struct Log {
+    id: u64,
+    inventory: Inventory,
+    end_offset: usize,
+    file_bytes: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct InventoryFiles {
+    directory: PathBuf,
+    /// Part of each checksum, so that another disk's file is ignored.
+    owner: DiskId,
+    /// The file that is safer to overwrite comes first.
+    names: [&'static str; 2],
+    save_count: u64,
+    /// `None` until the first save of this run, and after a failed one.
+    log: Option<(Log, [File; 2])>,
+}
+
+impl InventoryFiles {
+    pub fn new(directory: &Path, owner: DiskId) -> Self {
+        Self { directory: directory.to_owned(), owner, names: FILE_NAMES, save_count: 0, log: None }
+    }
+
+    /// Returns the newest intact inventory, or an empty one, which confirms no volume's record. Call it
+    /// before the first save.
+    pub fn load(&mut self) -> Result<Inventory> {
+        let mut copies = FILE_NAMES.map(|name| (name, read_copy(&self.directory.join(name), self.owner)));
+        copies.sort_by_key(|(_, copy)| copy.as_ref().map(|(inventory, count)| (inventory.revision, *count)));
+        let [(older_name, _), (newer_name, newest)] = copies;
+        self.names = [older_name, newer_name];
+        let Some((inventory, save_count)) = newest else { return version_1::load_inventory(&self.directory) };
+        self.save_count = save_count;
+        Ok(inventory)
+    }
+
+    pub fn save(&mut self, inventory: &Inventory) -> Result<()> {
+        self.save_count += 1;
+        let result = match self.log.take() {
+            Some((log, files)) => self.append_changes(log, files, inventory),
+            None => self.restart_log(inventory).and_then(|()| {
+                // The files may be new.
+                File::open(&self.directory)?.sync_all()?;
+                version_1::remove_files(&self.directory)
+            }),
+        };
+        result.with_context(|| format!("cannot write {}", self.directory.join("inventory.*").display()))
+    }
+
+    fn append_changes(&mut self, mut log: Log, files: [File; 2], inventory: &Inventory) -> io::Result<()> {
+        let frame =
+            find_changes(&log.inventory, inventory).map(|changes| self.encode_frame(log.id, &changes));
+        let Some(frame) = frame.filter(|frame| log.end_offset + frame.len() <= log.file_bytes) else {
+            return self.restart_log(inventory);
+        };
+        files.iter().try_for_each(|file| file.write_all_at(&frame, log.end_offset as u64))?;
+        files.iter().try_for_each(File::sync_data)?;
+        log.end_offset += frame.len();
+        log.inventory.clone_from(inventory);
+        self.log = Some((log, files));
+        Ok(())
+    }
+
+    fn restart_log(&mut self, inventory: &Inventory) -> io::Result<()> {
+        let id = rand::random();
+        let frame = self.encode_frame(id, inventory);
+        let (first, first_bytes) = self.overwrite_file(self.names[0], &frame)?;
+        // If the second write fails, the retry must not start with the only intact copy.
+        self.names.reverse();
+        let (second, second_bytes) = self.overwrite_file(self.names[0], &frame)?;
+        let file_bytes = first_bytes.min(second_bytes);
+        let log = Log { id, inventory: inventory.clone(), end_offset: frame.len(), file_bytes };
+        self.log = Some((log, [first, second]));
+        Ok(())
+    }
+
+    /// Makes `frame` the durable start of the file. Returns the file and its size.
+    fn overwrite_file(&self, name: &str, frame: &[u8]) -> io::Result<(File, usize)> {
+        let file =
+            File::options().write(true).create(true).truncate(false).open(self.directory.join(name))?;
+        let previous_bytes = file.metadata()?.len() as usize;
+        let expected_bytes = (frame.len() * FILE_SIZE_FACTOR).next_power_of_two().max(MIN_FILE_BYTES);
+        if previous_bytes < expected_bytes {
+            // On a full disk the frame may still fit, and its own write reports if it does not.
+            _ = file.write_all_at(&vec![0; expected_bytes - previous_bytes], previous_bytes as u64);
+        }
+        file.write_all_at(frame, 0)?;
+        file.sync_data()?;
+        let file_bytes = file.metadata()?.len() as usize;
+        Ok((file, file_bytes))
+    }
+
+    fn encode_frame(&self, log_id: u64, inventory: &Inventory) -> Vec<u8> {
+        let payload = inventory.encode();
+        let header = FrameHeader {
+            checksum: 0.into(),
+            payload_bytes: u32::try_from(payload.len()).expect("an inventory is below 4 GiB").into(),
+            log_id: log_id.into(),
+            save_count: self.save_count.into(),
+        };
+        let mut frame = [header.as_bytes(), &payload].concat();
+        let checksum = compute_checksum(self.owner, &frame);
+        frame[..size_of::<U32>()].copy_from_slice(checksum.as_bytes());
+        frame.resize(frame.len().next_multiple_of(BLOCK_BYTES), 0);
+        frame
+    }
+}
+
+fn compute_checksum(owner: DiskId, frame: &[u8]) -> U32 {
+    crc_fast::crc32_iscsi(&[&owner.0.as_bytes()[..], &frame[size_of::<U32>()..]].concat()).into()
+}
+
+/// Returns the entries of `current` that differ from `saved`, or `None` if one was removed.
+fn find_changes(saved: &Inventory, current: &Inventory) -> Option<Inventory> {
+    Some(Inventory {
+        peers: find_changed_entries(&saved.peers, &current.peers)?,
+        hosts: BTreeMap::new(),
+        volumes: find_changed_entries(&saved.volumes, &current.volumes)?,
+        ..*current
+    })
+}
+
+fn find_changed_entries<Key: Ord + Copy, Value: PartialEq + Clone>(
+    saved: &BTreeMap<Key, Value>,
+    current: &BTreeMap<Key, Value>,
+) -> Option<BTreeMap<Key, Value>> {
+    let changed = current.iter().filter(|(key, value)| saved.get(key) != Some(value));
+    let has_removal = saved.keys().any(|key| !current.contains_key(key));
+    (!has_removal).then(|| changed.map(|(key, value)| (*key, value.clone())).collect())
+}
+
+/// Returns the inventory and save count of the file's intact prefix.
+fn read_copy(path: &Path, owner: DiskId) -> Option<(Inventory, u64)> {
+    let copy = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return None,
+        Err(error) => Err(error.to_string()),
+        Ok(bytes) => decode_log(&bytes, owner).ok_or_else(|| "it is corrupt".to_owned()),
+    };
+    copy.inspect_err(
+        |error| tracing::warn!(path = %path.display(), error, "ignoring a copy of the inventory"),
+    )
+    .ok()
+}
+
+fn decode_log(bytes: &[u8], owner: DiskId) -> Option<(Inventory, u64)> {
+    let (first, mut inventory, mut offset) = decode_frame(bytes, owner)?;
+    let mut save_count = first.save_count.get();
+    while let Some((header, mut changes, frame_bytes)) =
+        decode_frame(&bytes[offset.min(bytes.len())..], owner)
+        && (header.log_id, header.save_count.get()) == (first.log_id, save_count + 1)
+    {
+        inventory.peers.append(&mut changes.peers);
+        inventory.volumes.append(&mut changes.volumes);
+        inventory = Inventory { peers: inventory.peers, volumes: inventory.volumes, ..changes };
+        (offset, save_count) = (offset + frame_bytes, save_count + 1);
+    }
+    Some((inventory, save_count))
+}
+
+/// Also returns the length of the frame with its padding.
+fn decode_frame(bytes: &[u8], owner: DiskId) -> Option<(&FrameHeader, Inventory, usize)> {
+    let (header, _) = FrameHeader::ref_from_prefix(bytes).ok()?;
+    let frame = bytes.get(..size_of::<FrameHeader>() + header.payload_bytes.get() as usize)?;
+    if compute_checksum(owner, frame) != header.checksum {
+        return None;
+    }
+    let inventory = Inventory::decode(&frame[size_of::<FrameHeader>()..]).ok()?;
+    Some((header, inventory, frame.len().next_multiple_of(BLOCK_BYTES)))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+    use uuid::Uuid;
+    use voldrain_types::control::Peer;
+    use voldrain_types::{NodeId, StoreRevision};
+
+    use super::*;
+
+    /// Adds, changes or removes a random peer, and saves the result.
+    fn save_random_change(files: &mut InventoryFiles, inventory: &mut Inventory, random: &mut SmallRng) {
+        let id = NodeId(random.random_range(0..50));
+        inventory.revision = inventory.revision.next();
+        if random.random_bool(0.02) {
+            inventory.peers.pop_first();
+        }
+        inventory
+            .peers
+            .insert(id, Peer { id, name: "n".repeat(random.random_range(1..300)), ..Peer::default() });
+        files.save(inventory).unwrap();
+    }
+
+    fn open_files(directory: &Path) -> (InventoryFiles, Inventory) {
+        let mut files = InventoryFiles::new(directory, DiskId(Uuid::nil()));
+        let inventory = files.load().unwrap();
+        (files, inventory)
+    }
+
+    fn load_inventory(directory: &Path) -> Inventory {
+        open_files(directory).1
+    }
+
+    #[test]
+    fn every_save_is_loaded_across_restarts_of_the_log_and_of_the_process() {
+        let (root, random) = (tempfile::tempdir().unwrap(), &mut SmallRng::seed_from_u64(1));
+        for _ in 0..2 {
+            let (mut files, mut inventory) = open_files(root.path());
+            for _ in 0..150 {
+                save_random_change(&mut files, &mut inventory, random);
+                assert_eq!(load_inventory(root.path()), inventory);
+            }
+        }
+        assert_eq!(load_inventory(root.path()).revision, StoreRevision(300));
+        assert_eq!(fs::metadata(root.path().join(FILE_NAMES[0])).unwrap().len(), MIN_FILE_BYTES as u64);
+    }
+
+    #[test]
+    fn damage_to_either_file_loses_no_save() {
+        let [root, other_root] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let random = &mut SmallRng::seed_from_u64(2);
+        let foreign_inventory = Inventory { revision: StoreRevision(u64::MAX), ..Inventory::default() };
+        InventoryFiles::new(other_root.path(), DiskId(Uuid::max())).save(&foreign_inventory).unwrap();
+        let foreign_bytes = fs::read(other_root.path().join(FILE_NAMES[0])).unwrap();
+        for round in 0..100 {
+            let path = root.path().join(FILE_NAMES[random.random_range(0..2)]);
+            let old_bytes = fs::read(&path).unwrap_or_default();
+            let (mut files, mut inventory) = open_files(root.path());
+            (0..3).for_each(|_| save_random_change(&mut files, &mut inventory, random));
+            let mut bytes = fs::read(&path).unwrap();
+            let offset = random.random_range(0..=bytes.iter().rposition(|byte| *byte != 0).unwrap());
+            bytes[offset] ^= 1 << random.random_range(0..8);
+            match round % 5 {
+                0 => fs::write(&path, bytes),
+                1 => fs::write(&path, &bytes[..offset]),
+                2 => fs::write(&path, old_bytes),
+                3 => fs::write(&path, &foreign_bytes),
+                _ => fs::remove_file(&path),
+            }
+            .unwrap();
+            assert_eq!(load_inventory(root.path()), inventory, "round {round}");
+        }
+    }
+
+    #[test]
+    fn inventory_is_empty_if_both_files_are_corrupt() {
+        let root = tempfile::tempdir().unwrap();
+        let (mut files, mut inventory) = open_files(root.path());
+        save_random_change(&mut files, &mut inventory, &mut SmallRng::seed_from_u64(3));
+        FILE_NAMES.iter().for_each(|name| fs::write(root.path().join(name), [0xff; 100]).unwrap());
+        assert_eq!(load_inventory(root.path()), Inventory::default());
+    }
+}

@@ -1,0 +1,192 @@
+//! Reads the files `seen-revision` and `inventory` of format 1, which the first save then removes.
+//!
+//! The types repeat the positional encoding of that format, and must not change.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use uuid::Uuid;
+use voldrain_types::control::{self, Endpoint};
+use voldrain_types::{self as types, *};
+
+const REVISION_FILE_NAME: &str = "seen-revision";
+const REVISION_DIGIT_COUNT: usize = 20;
+/// Holds the byte 1, an `Inventory` in postcard, and the CRC-32C of both.
+const INVENTORY_FILE_NAME: &str = "inventory";
+
+#[derive(Deserialize)]
+struct Inventory {
+    node: NodeId,
+    revision: StoreRevision,
+    _is_saved: bool,
+    peers: BTreeMap<NodeId, Peer>,
+    /// Always empty.
+    _hosts: Vec<()>,
+    volumes: BTreeMap<VolumeId, VolumeRecord>,
+}
+
+#[derive(Deserialize)]
+struct Peer {
+    id: NodeId,
+    name: String,
+    run: RunId,
+    is_online: bool,
+    shard_count: u16,
+    replication_endpoint: (String, u16),
+    nvme_endpoint: (String, u16),
+}
+
+#[derive(Deserialize)]
+struct VolumeRecord {
+    id: VolumeId,
+    name: String,
+    uuid: Uuid,
+    size_bytes: u64,
+    logical_block_size: u32,
+    replica_count: u8,
+    min_copies: u8,
+    epoch: Epoch,
+    target_node: NodeId,
+    target_run: RunId,
+    handoff_node: Option<NodeId>,
+    membership_version: MembershipVersion,
+    members: Vec<(ReplicaId, NodeId, Role, MemberKind)>,
+    attachments: Vec<(HostId, u32)>,
+    is_initialized: bool,
+    requires_full_comparison: bool,
+}
+
+#[derive(Deserialize)]
+enum Role {
+    InSync,
+    Syncing,
+    Stale,
+    Delta,
+}
+
+#[derive(Deserialize)]
+enum MemberKind {
+    Full,
+    Delta(Option<(Epoch, SequenceNumber)>),
+    BackfillingDelta((Epoch, SequenceNumber)),
+}
+
+/// Returns an empty inventory if the files are missing or corrupt.
+pub(super) fn load_inventory(directory: &Path) -> Result<control::Inventory> {
+    let inventory = decode_inventory(&read_file(&directory.join(INVENTORY_FILE_NAME))?);
+    let mut inventory = inventory.map(convert_inventory).unwrap_or_default();
+    let seen_revision = decode_revision(&read_file(&directory.join(REVISION_FILE_NAME))?);
+    inventory.revision = inventory.revision.max(seen_revision.unwrap_or_default());
+    Ok(inventory)
+}
+
+pub(super) fn remove_files(directory: &Path) -> io::Result<()> {
+    [REVISION_FILE_NAME, INVENTORY_FILE_NAME].iter().try_for_each(|name| {
+        match fs::remove_file(directory.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    })
+}
+
+fn read_file(path: &Path) -> Result<Vec<u8>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        result => result.with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+/// The file is a line of digits. Its CRC-32C may follow, with a NUL or newline byte for each bit.
+fn decode_revision(bytes: &[u8]) -> Option<StoreRevision> {
+    let (line, checksum_bits) = bytes.split_at_checked(REVISION_DIGIT_COUNT + 1)?;
+    let checksum = crc_fast::crc32_iscsi(line);
+    let expected_bits = (0..u32::BITS).map(|bit| if checksum >> bit & 1 == 1 { b'\n' } else { 0 });
+    let revision = str::from_utf8(line).ok()?.strip_suffix('\n')?.parse().ok()?;
+    (checksum_bits.is_empty() || checksum_bits.iter().copied().eq(expected_bits))
+        .then_some(StoreRevision(revision))
+}
+
+fn decode_inventory(bytes: &[u8]) -> Option<Inventory> {
+    let (contents, checksum) = bytes.split_last_chunk()?;
+    let is_intact = crc_fast::crc32_iscsi(contents) == u32::from_le_bytes(*checksum);
+    postcard::from_bytes(contents.strip_prefix(&[1]).filter(|_| is_intact)?).ok()
+}
+
+fn convert_inventory(inventory: Inventory) -> control::Inventory {
+    let Inventory { node, revision, peers, volumes, .. } = inventory;
+    control::Inventory {
+        node,
+        revision,
+        is_outdated: true,
+        peers: peers.into_iter().map(|(id, peer)| (id, convert_peer(peer))).collect(),
+        hosts: BTreeMap::new(),
+        volumes: volumes
+            .into_iter()
+            .map(|(id, record)| (id, Arc::new(convert_volume(record, revision))))
+            .collect(),
+    }
+}
+
+fn convert_peer(peer: Peer) -> control::Peer {
+    let convert_endpoint = |(address, port)| Endpoint { address, port };
+    control::Peer {
+        id: peer.id,
+        name: peer.name,
+        run: peer.run,
+        is_online: peer.is_online,
+        disks: NodeDisks::default(),
+        shard_count: peer.shard_count,
+        replication_endpoint: convert_endpoint(peer.replication_endpoint),
+        nvme_endpoint: convert_endpoint(peer.nvme_endpoint),
+    }
+}
+
+/// `record` was current at `revision`.
+fn convert_volume(record: VolumeRecord, revision: StoreRevision) -> types::VolumeRecord {
+    let is_shared = record.attachments.len() > 1;
+    types::VolumeRecord {
+        id: record.id,
+        name: record.name,
+        uuid: record.uuid,
+        size_bytes: record.size_bytes,
+        logical_block_size: record.logical_block_size,
+        replica_count: record.replica_count,
+        min_copies: record.min_copies,
+        epoch: record.epoch,
+        target_node: record.target_node,
+        target_run: record.target_run,
+        handoff_node: record.handoff_node,
+        membership_version: record.membership_version,
+        members: record.members.into_iter().map(convert_member).collect(),
+        attachments: record.attachments.into_iter().map(|(host, nsid)| Attachment { host, nsid }).collect(),
+        is_initialized: record.is_initialized,
+        requires_full_comparison: record.requires_full_comparison,
+        is_shared,
+        is_salvaging: false,
+        uncompared_replicas: Vec::new(),
+        revision,
+    }
+}
+
+fn convert_member((replica, node, role, kind): (ReplicaId, NodeId, Role, MemberKind)) -> Member {
+    let convert_position = |(epoch, sequence)| Position { epoch, sequence };
+    let role = match role {
+        Role::InSync => types::Role::InSync,
+        Role::Syncing => types::Role::Syncing,
+        Role::Stale => types::Role::Stale,
+        Role::Delta => types::Role::Delta,
+    };
+    let kind = match kind {
+        MemberKind::Full => types::MemberKind::Full,
+        MemberKind::Delta(start) => types::MemberKind::Delta { start: start.map(convert_position) },
+        MemberKind::BackfillingDelta(start) => {
+            types::MemberKind::BackfillingDelta { start: convert_position(start) }
+        }
+    };
+    Member { replica, node, role, kind }
+}

@@ -1,0 +1,85 @@
+//! The part of the cluster's record that tells this store's history from one that a restore has lost.
+//!
+//! Every leader starts by skipping the store's revision forward to the current time in microseconds, and
+//! records the range that it skipped. A lost history continued from the same point at an earlier time, so
+//! all its revisions lie in that range. Hence:
+//! - A node that has seen a skipped revision proves a rollback, however late it connects.
+//! - Of two records of a volume, from any histories, the one with the higher revision was written later.
+
+use voldrain_types::{HostId, NodeId, StoreRevision};
+
+/// Bounds the size of the cluster's record, which is part of every transaction.
+const MAX_SKIPPED_RANGES: usize = 32;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoreHistory {
+    /// The store is known to be a backup, and no leader has started its recovery yet.
+    pub is_restored: bool,
+    /// What the last leader knew of the database that held the store. `None` in a store of format 1.
+    pub origin: Option<StoreOrigin>,
+    /// In ascending order.
+    pub skipped_ranges: Vec<SkippedRange>,
+    pub recovery: Option<StoreRecovery>,
+}
+
+/// Only the controller daemon interprets it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreOrigin {
+    Embedded,
+    /// etcd's Raft index was at least `raft_index` at its revision `revision`.
+    Etcd {
+        raft_index: u64,
+        revision: u64,
+    },
+    /// etcd refused to tell its Raft index.
+    RestrictedEtcd,
+}
+
+/// Revisions that this history never used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SkippedRange {
+    pub first: StoreRevision,
+    pub last: StoreRevision,
+    /// Later leaders may have changed volumes without knowing of a lost history in this range. The logs of
+    /// both histories can then have different entries at one position.
+    pub may_diverge: bool,
+}
+
+/// The latest recovery from a rollback.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoreRecovery {
+    /// A volume whose record has a lower revision is unconfirmed. No lost history has reached this number
+    /// with a revision or an epoch.
+    pub first_revision: StoreRevision,
+    /// A node or host with a higher identifier that the store lacks was added in a lost history. One with
+    /// a lower identifier was deleted.
+    pub last_node: NodeId,
+    pub last_host: HostId,
+    /// A node has seen a lost revision, so the store was not merely moved.
+    pub is_proven: bool,
+}
+
+impl StoreHistory {
+    pub(crate) fn find_skipped_range(&self, revision: StoreRevision) -> Option<SkippedRange> {
+        self.skipped_ranges.iter().copied().find(|range| (range.first..=range.last).contains(&revision))
+    }
+
+    /// Whether a record with `revision` predates the latest recovery.
+    pub(crate) fn is_before_recovery(&self, revision: StoreRevision) -> bool {
+        self.recovery.is_some_and(|recovery| revision < recovery.first_revision)
+    }
+
+    /// Returns a bound on the epochs, disk generations and replacement numbers of all lost histories.
+    pub(crate) fn get_counter_floor(&self) -> u64 {
+        self.recovery.map_or(0, |recovery| recovery.first_revision.0)
+    }
+
+    pub(super) fn add_skipped_range(&mut self, range: SkippedRange) {
+        self.skipped_ranges.push(range);
+        if self.skipped_ranges.len() > MAX_SKIPPED_RANGES {
+            // The ranges of recoveries are rare and known to matter, so those of elections go first.
+            let oldest_half = &self.skipped_ranges[..MAX_SKIPPED_RANGES / 2];
+            self.skipped_ranges.remove(oldest_half.iter().position(|range| range.may_diverge).unwrap_or(0));
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! A node's copy of the records that it has received.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::{HostEntry, Peer, Update};
+use crate::{HostId, NodeId, StoreRevision, VolumeId, VolumeRecord};
+
+/// The records that a node last received. They confirm and repair a store that was restored from a backup.
+///
+/// A node saves all of it but `hosts`, whose secrets stay off its disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Inventory {
+    pub node: NodeId,
+    /// The revision of the last update that it includes.
+    pub revision: StoreRevision,
+    /// The node may have acted on newer records, because format 1 saved them only occasionally.
+    pub is_outdated: bool,
+    pub peers: BTreeMap<NodeId, Peer>,
+    pub hosts: BTreeMap<HostId, HostEntry>,
+    pub volumes: BTreeMap<VolumeId, Arc<VolumeRecord>>,
+}
+
+impl Inventory {
+    pub fn new(node: NodeId) -> Self {
+        Self { node, ..Self::default() }
+    }
+
+    pub fn clone_saved_part(&self) -> Self {
+        Self { peers: self.peers.clone(), hosts: BTreeMap::new(), volumes: self.volumes.clone(), ..*self }
+    }
+
+    /// Whether a node that has saved `other` need not save `self`.
+    pub fn has_same_saved_part(&self, other: &Self) -> bool {
+        (self.node, self.is_outdated, &self.volumes) == (other.node, other.is_outdated, &other.volumes)
+            && self.peers.len() == other.peers.len()
+            && self.peers.values().zip(other.peers.values()).all(|(own, other)| own.has_same_identity(other))
+    }
+
+    /// Returns whether the result must be saved.
+    pub fn apply_update(&mut self, update: &Update) -> bool {
+        let mut has_changes = false;
+        self.revision = update.revision;
+        for peer in &update.peers {
+            let previous = self.peers.insert(peer.id, peer.clone());
+            has_changes |= previous.is_none_or(|previous| !previous.has_same_identity(peer));
+        }
+        for id in &update.removed_peers {
+            has_changes |= self.peers.remove(id).is_some();
+        }
+        // Paths follow from the volumes, and would take most of the space.
+        self.hosts.extend(
+            update.hosts.iter().map(|host| (host.id, HostEntry { path_nodes: Vec::new(), ..host.clone() })),
+        );
+        for record in update.assignments.iter().map(|assignment| &assignment.record) {
+            has_changes |= self.volumes.insert(record.id, record.clone()).as_ref() != Some(record);
+        }
+        for id in &update.removed_volumes {
+            has_changes |= self.volumes.remove(id).is_some();
+        }
+        for id in &update.removed_hosts {
+            self.hosts.remove(id);
+        }
+        has_changes
+    }
+}
+
+impl Peer {
+    /// Compares what a restored store needs. A node reports the rest when it connects.
+    fn has_same_identity(&self, other: &Self) -> bool {
+        let list_disks = |peer: &Self| Vec::from_iter(peer.disks.current.iter().map(|disk| disk.id));
+        (self.id, &self.name, self.disks.replacement_number)
+            == (other.id, &other.name, other.disks.replacement_number)
+            && list_disks(self) == list_disks(other)
+    }
+}
