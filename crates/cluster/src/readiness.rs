@@ -80,7 +80,7 @@ pub(crate) async fn wait_until_online(
 fn has_logged(daemon: &Daemon, text: &str) -> bool {
     let log = fs::read(daemon.get_log_path()).unwrap_or_default();
     let log = String::from_utf8_lossy(&log);
-    log.rsplit_once("node started").is_some_and(|(_, current_run)| current_run.contains(text))
+    log.rsplit("node started").next().is_some_and(|latest_run| latest_run.contains(text))
 }
 
 async fn wait_before_retry(daemons: &[&Daemon], start: Instant, condition: &str) -> Result<()> {

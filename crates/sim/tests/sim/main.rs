@@ -8,3 +8,4 @@ mod safeguards;
 mod scenarios;
 mod script;
 mod store_rollback;
+mod wrong_disks;

@@ -1,5 +1,7 @@
 //! Swaps the disks of nodes, and accepts the new ones as an operator would.
 
+mod wrong;
+
 use std::time::Duration;
 
 use rand::Rng;
