@@ -14,13 +14,14 @@ use std::time::Duration;
 
 use voldrain_api as api;
 use voldrain_types::control::{ControllerMessage, Hello};
-use voldrain_types::{DiskClaim, DiskOrigin, NodeId, Timestamp};
+use voldrain_types::{DiskClaim, DiskOrigin, MAX_NAME_BYTES, NodeId, Timestamp};
 
 use self::admission::{Mismatch, check_claims, has_recorded_token};
 use crate::node::Node;
 use crate::{Output, Reconciler, StreamId};
 
 const MAX_DISK_COUNT: usize = 64;
+const MAX_TOKEN_COUNT: usize = 256;
 const MAX_REFUSAL_COUNT: usize = 4096;
 /// A process that is kept out connects several times a second, so after this long it has stopped.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(3);
@@ -63,8 +64,14 @@ fn get_refusal_key(hello: &Hello) -> (String, String) {
 }
 
 fn validate_claims(claims: &[DiskClaim]) -> Result<(), String> {
-    if !(1..=MAX_DISK_COUNT).contains(&claims.len()) || claims.iter().any(|claim| claim.tokens.is_empty()) {
-        return Err(format!("a node must have 1 to {MAX_DISK_COUNT} disks, each with a generation token"));
+    let is_valid = |claim: &DiskClaim| {
+        (1..=MAX_TOKEN_COUNT).contains(&claim.tokens.len()) && claim.node_name.len() <= MAX_NAME_BYTES
+    };
+    if !(1..=MAX_DISK_COUNT).contains(&claims.len()) || !claims.iter().all(is_valid) {
+        return Err(format!(
+            "a node must have 1 to {MAX_DISK_COUNT} disks, each with 1 to {MAX_TOKEN_COUNT} generation tokens \
+             and a node name of at most {MAX_NAME_BYTES} bytes"
+        ));
     }
     Ok(())
 }
@@ -218,7 +225,8 @@ impl Reconciler {
                     "start the node with its own disk mounted, or accept this one with `voldrain replace node {name}`"
                 )
             }
-            None => "check the node's name, its controller endpoints and the controller's store".to_owned(),
+            None => "check the node's name and controller endpoints and the controller's store, or give a new node an \
+                empty data directory".to_owned(),
         };
         format!("{}; {remedy}", refusal.describe())
     }
