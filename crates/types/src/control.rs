@@ -169,7 +169,7 @@ impl std::fmt::Debug for SecretKey {
 }
 
 /// The secrets with which a host can authenticate.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AcceptedSecrets {
     pub current: HostSecret,
     /// Set during a rotation, until the host uses `current` on all its associations.
@@ -183,7 +183,7 @@ impl From<HostSecret> for AcceptedSecrets {
 }
 
 /// A host and its subsystem.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HostEntry {
     pub id: HostId,
     pub host_nqn: String,

@@ -27,7 +27,7 @@ impl Role {
 }
 
 /// Which writes a member is meant to hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MemberKind {
     Full,
     /// Only the writes after `start`. `start` is `None` until the member first becomes required,
@@ -42,7 +42,7 @@ pub enum MemberKind {
 }
 
 /// One replica of a volume. A node holds at most one member of a volume.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Member {
     pub replica: ReplicaId,
     pub node: NodeId,
@@ -69,14 +69,14 @@ impl Member {
 }
 
 /// Grants one host access to a volume.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Attachment {
     pub host: HostId,
     /// The namespace identifier in the host's subsystem, which is also its ANA group identifier.
     pub nsid: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VolumeRecord {
     pub id: VolumeId,
     pub name: String,
@@ -101,7 +101,6 @@ pub struct VolumeRecord {
     pub members: Vec<Member>,
     pub attachments: Vec<Attachment>,
     /// Several hosts may be attached. Otherwise at most one is, and no other has had access in `epoch`.
-    #[serde(skip)]
     pub is_shared: bool,
     /// False until all required members have logged a first entry. Until then the volume takes no
     /// host I/O and its in-sync replicas are trusted as they are, empty ones included.

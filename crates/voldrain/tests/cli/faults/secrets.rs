@@ -122,3 +122,40 @@ async fn lost_key_admits_nobody_until_the_secret_is_set_again() {
     assert!(!has_key_warning(&workspace).await);
     check_no_clear_text(&workspace, "secret");
 }
+
+#[tokio::test]
+async fn backup_has_no_clear_text_and_restores_secrets_on_a_new_machine() {
+    let workspace = start_cluster("").await;
+    // The search for clear text covers this directory.
+    workspace.run_ok("backup store cluster/backup").await;
+    workspace.run_ok("cluster down --dir cluster").await;
+    fs::remove_dir_all(workspace.get_path("cluster/controller-0/data")).unwrap();
+    workspace
+        .run_ok("controller restore cluster/backup --config-file cluster/controller-0/config.toml")
+        .await;
+    workspace.run_ok("cluster up --dir cluster --nodes 3").await;
+    workspace.run_ok("wait").await;
+    check_host_is_refused(&workspace, None).await;
+    check_host_is_admitted(&workspace, "secret").await;
+    check_no_clear_text(&workspace, "secret");
+}
+
+#[tokio::test]
+async fn secret_that_nodes_return_to_an_older_store_is_encrypted() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    workspace.run_ok(&format!("create volume v --size 1MiB --host {HOST_NQN}")).await;
+    workspace.run_ok("backup store cluster/backup").await;
+    workspace.run_ok(&format!("host-secret set --host {HOST_NQN} --file secret --generate")).await;
+    workspace.run_ok("cluster kill --dir cluster controller-0").await;
+    workspace
+        .run_ok("controller restore cluster/backup --force --config-file cluster/controller-0/config.toml")
+        .await;
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    wait_until("the host has its secret again", async || {
+        workspace.get_json("get hosts").await[0]["has_secret"] == true
+    })
+    .await;
+    workspace.run_ok("wait").await;
+    check_host_is_admitted(&workspace, "secret").await;
+    check_no_clear_text(&workspace, "secret");
+}
