@@ -26,6 +26,12 @@ delta held. The simulator and the independent check both hid this by erasing the
 The first draft continued from the most advanced log. A replica that lost log frames can have blocks stamped beyond its own
 log, which a later rebuild would skip. The log now jumps by 2^32, which also gives every member the gap that the merge needs.
 
+A salvage waits for every member that was reachable at its start. A scenario with wrong disks then damaged one of them,
+and the volume waited for ever beside two intact replicas. The controller now removes such a member.
+
+The simulator's `--disk-loss` runs found no loss in their first 6,600 seeds, and one wrong message: a damaged replica whose
+machine then died was not offered `replace node`. With the declaration ignored by targets, seed 5 fails.
+
 ## Damage to the store
 
 | Option | Verdict |

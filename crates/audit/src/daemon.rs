@@ -21,12 +21,6 @@ use crate::shell::run_command;
 /// The node's default `shutdown_timeout`, and a margin.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(75);
 
-pub struct DamagedStart {
-    /// The length of the daemon's log before the start.
-    pub log_offset: usize,
-    pub is_identity_damaged: bool,
-}
-
 pub struct Daemon {
     pub name: String,
     pub number: u8,
@@ -38,8 +32,6 @@ pub struct Daemon {
     arguments: String,
     pub log_file: PathBuf,
     pub started_at: Cell<Instant>,
-    /// Set from a start on damaged files until the end of that episode.
-    pub damaged_start: Cell<Option<DamagedStart>>,
     process: RefCell<Option<Child>>,
 }
 
@@ -56,7 +48,6 @@ impl Daemon {
             arguments: format!("{arguments} --name {name} --data-dir {}", disk.get_data_directory()),
             log_file: log_directory.join(format!("{name}.log")),
             started_at: Cell::new(Instant::now()),
-            damaged_start: Cell::new(None),
             name,
             number,
             disk,

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::api::Api;
 use crate::cluster::{Cluster, Layout};
-use crate::faults::{Fault, accept_swapped_disks, inject_fault, replace_damaged_disk};
+use crate::faults::{Fault, accept_swapped_disks, inject_fault};
 use crate::load::Load;
 use crate::network::{Network, get_address, get_host_number};
 use crate::operator::Operator;
@@ -171,10 +171,9 @@ pub async fn run_fault_episode(fixture: &Fixture, faults: &[Fault], rng: &mut St
     }
     let injections: Vec<_> =
         drawn_faults.iter().map(|&fault| inject_fault(fixture, fault, StdRng::from_rng(rng))).collect();
-    let (start, is_finished) = (Instant::now(), Cell::new(false));
+    let is_finished = Cell::new(false);
     let inject_faults = async {
         try_join_all(injections).await?;
-        replace_damaged_disk(fixture, start).await?;
         is_finished.set(true);
         Ok(())
     };

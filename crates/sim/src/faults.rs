@@ -159,6 +159,8 @@ impl World {
                 (0..settings.controller_count).for_each(|index| self.start_controller(index))
             }
             Fault::StoreOutage => self.cut_off_store(controller, duration),
+            Fault::CopyDisk | Fault::RollBackDisk | Fault::EraseDisk
+                if self.is_disk_lost(unreliable_node) => {}
             Fault::CopyDisk => self.copy_disk(unreliable_node),
             Fault::RollBackDisk | Fault::EraseDisk => {
                 self.cut_power(unreliable_node);
@@ -188,7 +190,7 @@ impl World {
                 }
             }
             // After a store rollback the record may not list every replica.
-            Fault::RecoverVolume if self.store_backup.is_some() => {}
+            Fault::RecoverVolume if self.store_backup.is_some() || !self.allows_recovery => {}
             Fault::RecoverVolume => self.submit_lossless_recovery(),
             Fault::MoveVolume => self.submit_random_move(),
             Fault::DrainNodes => {

@@ -23,7 +23,7 @@ mod world;
 pub use monitor::Coverage;
 pub use network::Machine;
 pub use operator::VolumeShape;
-pub use scenario::{run_patch_cycle, run_random_faults, run_store_rollbacks};
+pub use scenario::{run_disk_loss, run_patch_cycle, run_random_faults, run_store_rollbacks};
 pub use settings::Settings;
 pub use store_rollback::{RestoreKind, RollbackSafeguard};
 pub use world::{Failure, World};

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use rayon::prelude::*;
 use voldrain_sim::{
-    Coverage, Settings, init_logging, run_patch_cycle, run_random_faults, run_store_rollbacks,
+    Coverage, Settings, init_logging, run_disk_loss, run_patch_cycle, run_random_faults, run_store_rollbacks,
 };
 
 const MAX_PRINTED_FAILURES: usize = 40;
@@ -27,6 +27,9 @@ struct Arguments {
     /// Run patch cycles without faults instead, and check the pauses.
     #[arg(long)]
     patch_cycle: bool,
+    /// Lose one disk for good amid the faults, and require every volume to heal without loss.
+    #[arg(long, conflicts_with_all = ["patch_cycle", "store_rollbacks"])]
+    disk_loss: bool,
     /// Restore the control store from a backup in every phase, not in a quarter of them.
     #[arg(long, conflicts_with = "patch_cycle")]
     store_rollbacks: bool,
@@ -39,6 +42,7 @@ fn main() -> ExitCode {
     let run = match arguments {
         Arguments { patch_cycle: true, .. } => run_patch_cycle,
         Arguments { store_rollbacks: true, .. } => run_store_rollbacks,
+        Arguments { disk_loss: true, .. } => run_disk_loss,
         _ => run_random_faults,
     };
     let run_seed = |index| {

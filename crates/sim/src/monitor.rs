@@ -30,6 +30,8 @@ pub struct Coverage {
     pub displaced_write_count: u64,
     pub damaged_file_count: u64,
     pub salvage_count: u64,
+    /// Volumes that waited until a disk was declared lost.
+    pub awaited_declaration_count: u64,
     pub converted_delta_count: u64,
 }
 
@@ -51,6 +53,7 @@ impl std::ops::AddAssign for Coverage {
         self.displaced_write_count += other.displaced_write_count;
         self.damaged_file_count += other.damaged_file_count;
         self.salvage_count += other.salvage_count;
+        self.awaited_declaration_count += other.awaited_declaration_count;
         self.converted_delta_count += other.converted_delta_count;
     }
 }

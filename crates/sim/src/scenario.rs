@@ -43,6 +43,33 @@ fn run_fault_phases(settings: Settings, rollback_probability: f64) -> Result<Cov
     Ok(world.get_coverage())
 }
 
+/// Loses one disk for good amid random faults. Every volume must then heal with all its writes, after one
+/// `replace node` and no `recover volume`, whether or not the machine returns with an empty disk.
+pub fn run_disk_loss(settings: Settings) -> Result<Coverage, Failure> {
+    let mut world = start_loaded_world(settings)?;
+    let lost_node = world.environment.random.random_range(0..settings.node_count);
+    world.allows_recovery = false;
+    world.inject_faults(FAULTS_PER_PHASE / 2, lost_node)?;
+    world.lose_disk(lost_node);
+    let restart_probability = *[0.0, 0.5, 1.0].choose(&mut world.environment.random).expect("not empty");
+    for index in 0..settings.node_count {
+        if world.environment.random.random_bool(restart_probability) {
+            world.cut_power(index);
+        }
+    }
+    world.inject_faults(FAULTS_PER_PHASE / 2, lost_node)?;
+    world.stop_faults();
+    if world.environment.random.random_bool(0.5) {
+        world.start_with_empty_disk(lost_node);
+    }
+    world.uncordon(&Vec::from_iter(0..settings.node_count))?;
+    world.run_for(Duration::from_secs(10))?;
+    world.check_waiting_volumes(lost_node)?;
+    world.declare_disk_lost(lost_node)?;
+    world.check_recovery()?;
+    Ok(world.get_coverage())
+}
+
 /// Patches every node, in random waves whose nodes lose power together as soon as they are retired.
 pub fn run_patch_cycle(settings: Settings) -> Result<Coverage, Failure> {
     let settings = Settings { node_count: settings.node_count + 2, ..settings };

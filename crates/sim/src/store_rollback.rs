@@ -74,7 +74,7 @@ impl World {
     pub fn set_inventory_unwritable(&mut self, index: usize, is_unwritable: bool) {
         let disk =
             self.nodes.get_mut(&index).map(|node| &mut node.disk).or(self.offline_disks.get_mut(&index));
-        disk.expect("the node exists").is_inventory_unwritable = is_unwritable;
+        disk.into_iter().for_each(|disk| disk.is_inventory_unwritable = is_unwritable);
     }
 
     /// Adds `delay` to each save of a running node.

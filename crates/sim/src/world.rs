@@ -57,6 +57,8 @@ pub struct World {
     pub(crate) next_disk_check: Timestamp,
     schedules: BTreeMap<Machine, Schedule>,
     pub(crate) command_count: u64,
+    /// Whether the random commands include `recover volume`.
+    pub(crate) allows_recovery: bool,
     /// For each node, the last command that set (`true`) or removed its label.
     pub(crate) label_commands: BTreeMap<usize, (CommandId, bool)>,
     pub(crate) retirements: RetirementCheck,
@@ -90,6 +92,7 @@ impl World {
             next_disk_check: Timestamp::ZERO,
             schedules: BTreeMap::new(),
             command_count: 0,
+            allows_recovery: true,
             label_commands: BTreeMap::new(),
             retirements: RetirementCheck::default(),
             forced_detaches: Vec::new(),

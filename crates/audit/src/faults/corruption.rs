@@ -6,17 +6,13 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::prelude::*;
 use rustix::process::Signal;
-use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
-use super::storage::erase_disk;
-use crate::api::list_replica_nodes;
-use crate::daemon::{Daemon, DamagedStart};
+use crate::daemon::Daemon;
 use crate::report;
-use crate::scenario::Fixture;
 
 const SUMMARIES_OFFSET: u64 = 4096;
 const LEAVES_OFFSET: u64 = SUMMARIES_OFFSET + 128 * 64;
@@ -97,8 +93,7 @@ pub async fn revert_blocks(node: &Daemon, age: Duration) -> Result<()> {
     Ok(())
 }
 
-/// Damages one or two files of a stopped node. It may then serve only correct data, or refuse to start
-/// and name the cause. A refusal gets its documented remedy, an empty data directory.
+/// Damages one or two files of a stopped node. It must start, and the cluster must heal without a repair.
 pub async fn damage_files(node: &Daemon, rng: &mut StdRng) -> Result<()> {
     use Damage::*;
     let _guard = node.lock.lock().await;
@@ -127,66 +122,9 @@ pub async fn damage_files(node: &Daemon, rng: &mut StdRng) -> Result<()> {
         }
         sleep(Duration::from_millis(50)).await;
     }
-    if node.is_running() {
-        report::add_count("damaged_starts.accepted", 1);
-        let is_identity_damaged = files.first().is_some_and(|path| path.ends_with("identity.json"));
-        node.damaged_start.set(Some(DamagedStart { log_offset: log_length, is_identity_damaged }));
-        return Ok(());
-    }
-    report::add_count("damaged_starts.refused", 1);
     let output = node.read_log_from(log_length)?;
-    let last_lines: Vec<_> = output.lines().rev().take(5).collect();
-    if output.contains("panicked") || !last_lines.iter().any(|line| line.contains(&data_directory)) {
-        let message = format!("{} exited after {damage:?} of {:?} with: {output}", node.name, files.first());
-        report::add_violation("unclear-refusal", message);
-    }
-    node.disk.erase_data().await?;
-    node.start()
-}
-
-/// Once all faults have ended, empties the data directory of a node that started on damaged files, in
-/// the two cases that are documented to need an operator:
-///
-/// - Its damaged `identity.json` names another cluster, so the controller refuses it.
-/// - A volume waits for its failed replica, and the only other required one has restarted in this episode.
-pub async fn replace_damaged_disk(fixture: &Fixture, episode_start: Instant) -> Result<()> {
-    let mut nodes = fixture.cluster.nodes.iter();
-    let Some((node, start)) = nodes.find_map(|node| Some((node, node.damaged_start.take()?))) else {
-        return Ok(());
-    };
-    let refusal = format!("refused: the data directory of {} belongs to cluster", node.name);
-    let is_refused =
-        || anyhow::Ok(start.is_identity_damaged && node.read_log_from(start.log_offset)?.contains(&refusal));
-    let deadline = Instant::now() + START_TIMEOUT;
-    while node.fetch_metric("voldrain_node_controller_connected").await? == 0.0
-        && !is_refused()?
-        && Instant::now() < deadline
-    {
-        sleep(Duration::from_millis(100)).await;
-    }
-    let is_awaited = async || {
-        if fixture.load.wait_for_progress(START_TIMEOUT).await.is_ok() {
-            return anyhow::Ok(false);
-        }
-        let cause = format!("the storage on {} has failed", node.name);
-        let volumes = fixture.api.list("/v1/volumes?health=unavailable").await?;
-        let has_restarted = |name: &&str| {
-            fixture.cluster.get_node(name).is_ok_and(|node| node.started_at.get() > episode_start)
-        };
-        let is_documented_wait = |volume: &Value| {
-            let required_nodes = list_replica_nodes(volume, &["in-sync", "delta"]);
-            required_nodes.len() == 2
-                && required_nodes.contains(&&*node.name)
-                && required_nodes.iter().all(has_restarted)
-                && volume["message"].to_string().contains(&cause)
-        };
-        // The replacement would also end a wait that is not documented.
-        Ok(!volumes.is_empty() && volumes.iter().all(is_documented_wait))
-    };
-    if is_refused()? || is_awaited().await? {
-        report::add_count("damaged_starts.replaced_later", 1);
-        erase_disk(node, Duration::ZERO).await?;
-    }
+    ensure!(node.is_running(), "{} exited after {damage:?} of {:?} with: {output}", node.name, files.first());
+    report::add_count("damaged_starts", 1);
     Ok(())
 }
 

@@ -14,7 +14,6 @@ use rustix::process::Signal;
 use tokio::time::sleep;
 
 use self::catch_up::interrupt_catch_up;
-pub use self::corruption::replace_damaged_disk;
 use self::corruption::{corrupt_replicas, damage_files, revert_blocks};
 use self::partition::*;
 use self::process::*;

@@ -137,6 +137,26 @@ impl<'a> Decision<'a> {
         self.is_due(since.map_or(self.core.now, |&(_, time)| time) + grace)
     }
 
+    /// A salvage waits for every member, so it gives up one whose data was lost after its start.
+    fn abandon_lost_members(&mut self) {
+        if !self.volume.get_record().is_salvaging || self.phase == TargetPhase::Serving {
+            return;
+        }
+        let is_kept = |member: &Member| {
+            self.is_target(member) || !(self.volume.is_damaged(member) || self.core.is_disk_lost(member.node))
+        };
+        let mut members = Vec::from_iter(self.change.members.iter().copied().filter(is_kept));
+        if members.len() < self.change.members.len() {
+            // The last in-sync member may be among them.
+            members
+                .iter_mut()
+                .filter(|member| self.is_target(member))
+                .for_each(|member| member.role = Role::InSync);
+            self.change.members = members;
+            self.change.is_urgent = true;
+        }
+    }
+
     fn promote_ready_members(&mut self) {
         for index in 0..self.change.members.len() {
             let member = self.change.members[index];
@@ -418,6 +438,7 @@ impl<'a> Decision<'a> {
     }
 
     fn decide(mut self) -> Change {
+        self.abandon_lost_members();
         self.promote_ready_members();
         self.drop_failed_members();
         // Planned drops wait for a move, which may change the replicas that should leave.

@@ -41,7 +41,9 @@ impl Reconciler {
             .count();
         let is_serving = phase == TargetPhase::Serving;
         let initializes = !record.is_initialized && is_serving && ready_count >= min_copies;
-        let ends_comparison = record.requires_full_comparison && is_serving;
+        let ends_comparison = record.requires_full_comparison
+            && is_serving
+            && (!record.is_salvaging || ready_count >= min_copies);
 
         if let Some(time) = change.timer {
             self.set_timer(id, time);

@@ -11,13 +11,21 @@ impl Reconciler {
     pub(super) fn get_listed_role(&self, volume: &Volume, member: &Member) -> Role {
         if !member.role.is_required() || volume.health != voldrain_api::VolumeHealth::Unavailable {
             member.role
-        } else if self.is_disk_lost(member.node) || volume.is_damaged(member) {
+        } else if self.is_disk_lost(member.node)
+            || volume.is_damaged(member)
+            || self.has_other_disk(member.node)
+        {
             Role::Stale
         } else if volume.is_incomplete(member) {
             Role::Syncing
         } else {
             member.role
         }
+    }
+
+    /// Whether the node has returned with an empty or different disk, which is kept out.
+    fn has_other_disk(&self, node: voldrain_types::NodeId) -> bool {
+        !self.nodes[&node].is_reachable() && !self.list_refused_disks(node).is_empty()
     }
 
     /// Whether the volume's target, or the next one, cannot read from `member`.
@@ -42,7 +50,11 @@ impl Reconciler {
 
     pub(super) fn list_lossless_remedies(&self, volume: &Volume) -> Vec<String> {
         let record = volume.get_record();
-        let is_lost = |member: &Member| self.is_disk_lost(member.node) || volume.is_damaged(member);
+        // A damaged replica that is offline still has the log that the volume must compare.
+        let is_lost = |member: &Member| {
+            self.is_disk_lost(member.node)
+                || (volume.is_damaged(member) && self.nodes[&member.node].is_reachable())
+        };
         let can_return = |member: &&Member| self.is_absent(volume, member) && !is_lost(member);
         let is_intact = |member: &&Member| !self.is_absent(volume, member) && !volume.is_incomplete(member);
         let describe_return = |members: Vec<&Member>| {

@@ -6,9 +6,59 @@ use voldrain_api as api;
 use voldrain_reconciler::Command;
 use voldrain_storage::{FileSystem, OpenOptions};
 
-use crate::World;
+use crate::process::get_node_name;
+use crate::{Failure, World};
 
 impl World {
+    /// Cuts the power of a node for good.
+    pub fn lose_disk(&mut self, index: usize) {
+        self.cut_power(index);
+        self.offline_disks.remove(&index);
+    }
+
+    pub(crate) fn is_disk_lost(&self, index: usize) -> bool {
+        !self.nodes.contains_key(&index) && !self.offline_disks.contains_key(&index)
+    }
+
+    /// Starts a node whose disk is lost with an empty one, which no operator has accepted yet.
+    pub fn start_with_empty_disk(&mut self, index: usize) {
+        let disk = self.create_disk(index);
+        self.offline_disks.insert(index, disk);
+        self.start_node(index);
+    }
+
+    /// Runs `voldrain replace node` until it succeeds. It accepts no loss of data.
+    pub fn declare_disk_lost(&mut self, index: usize) -> Result<(), Failure> {
+        let name = get_node_name(index);
+        self.wait_for_reconciler(|reconciler| {
+            reconciler.get_node(&name).is_ok_and(|node| node.online).then(|| format!("{name} is online"))
+        })?;
+        let request = api::ReplaceNodeRequest { accept_data_loss: false };
+        self.run_command(|world| world.submit_command(Command::ReplaceNode { node: name.clone(), request }))
+            .map(drop)
+    }
+
+    /// Requires each volume that waits to advise the declaration of node `index` before `recover volume`.
+    pub(crate) fn check_waiting_volumes(&mut self, index: usize) -> Result<(), Failure> {
+        let remedy = format!("`voldrain replace node {}`", get_node_name(index));
+        self.run_until(crate::operator::SETTLE_TIMEOUT, |world| {
+            let is_misadvised = |volume: &api::Volume| {
+                let message = volume.message.as_deref().unwrap_or_default();
+                let lossless_part = message.split("recover volume").next().unwrap_or_default();
+                volume.health == api::VolumeHealth::Unavailable && !lossless_part.contains(&remedy)
+            };
+            let volume = world.list_volumes().into_iter().find(is_misadvised)?;
+            Some(format!(
+                "{} neither serves nor names {remedy}: {:?} {:?}",
+                volume.name, volume.replicas, volume.message
+            ))
+        })?;
+        let waiting =
+            self.list_volumes().into_iter().filter(|volume| volume.health == api::VolumeHealth::Unavailable);
+        self.environment.monitor.coverage.awaited_declaration_count += waiting.count() as u64;
+        Ok(())
+    }
+
     /// Kills a node, and deletes, truncates or flips a bit in one file of its store.
     pub(crate) fn damage_random_file(&mut self, index: usize) {
         self.kill_node(index);

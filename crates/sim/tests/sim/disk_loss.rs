@@ -1,6 +1,6 @@
 //! The loss of one disk or file: what resumes by itself, what a waiting volume advises, and `recover volume`.
 
-use voldrain_api::{NodeState, Role};
+use voldrain_api::{NodeState, Role, VolumeHealth};
 use voldrain_history::Operation;
 use voldrain_sim::{Settings, World};
 use voldrain_storage::FileSystem;
@@ -190,5 +190,23 @@ fn recovery_keeps_an_acknowledged_write_that_a_stale_replica_has_only_in_its_tai
         world.run_for(seconds(10))?;
         world.recover_volume(1)?;
         world.wait_for_healthy_volumes()
+    });
+}
+
+#[test]
+fn recovery_continues_without_a_replica_that_is_damaged_after_its_start() {
+    check_cluster_script(4, &[0, 1, 2], |world| {
+        // The recovery waits for node 0, which is still listed as online.
+        world.block_data_ports(0);
+        world.kill_node(1);
+        world.kill_node(2);
+        world.start_node(1);
+        world.start_node(2);
+        world.wait_for_volume(|volume| !volume.ready && volume.health == VolumeHealth::Unavailable)?;
+        world.recover_volume(2)?;
+        delete_replica_file(world, 1);
+        restart_nodes(world, &[0, 1, 2]);
+        assert_eq!(world.get_coverage().salvage_count, 1);
+        Ok(())
     });
 }

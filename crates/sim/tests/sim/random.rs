@@ -1,5 +1,5 @@
 use rayon::prelude::*;
-use voldrain_sim::{Coverage, Failure, Settings, run_patch_cycle, run_random_faults};
+use voldrain_sim::{Coverage, Failure, Settings, run_disk_loss, run_patch_cycle, run_random_faults};
 
 fn run_seeds(seed_count: u64, run: fn(Settings) -> Result<Coverage, Failure>) -> Coverage {
     let results: Vec<_> =
@@ -31,6 +31,13 @@ fn every_promise_holds_under_random_faults_and_volumes_heal() {
         coverage.salvage_count,
     ];
     assert!(counts.iter().all(|count| *count >= 10), "{coverage:?}");
+}
+
+#[test]
+fn every_volume_heals_without_loss_after_any_one_disk_is_lost() {
+    let coverage = run_seeds(200, run_disk_loss);
+    assert!(coverage.awaited_declaration_count >= 10 && coverage.restore_count >= 10, "{coverage:?}");
+    assert_eq!(coverage.salvage_count, 0);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod control_plane;
 mod controller_files;
 mod deltas;
+mod disk_loss;
 mod disks;
 mod hosts;
 mod identity;
