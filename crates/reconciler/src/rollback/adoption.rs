@@ -7,22 +7,20 @@ use voldrain_api::limits::MAX_NQN_BYTES;
 use voldrain_types::control::{HostEntry, Inventory, Peer};
 use voldrain_types::{HostId, NodeId, Role, VolumeId, VolumeRecord};
 
+use super::guard::Reports;
 use crate::commit::Priority;
 use crate::volume::Volume;
 use crate::{HostRecord, NodeRecord, Reconciler, RecordKey, StoredVolume};
 
 impl Reconciler {
     /// Adopts what the nodes have reported since the detection, before any of them has a snapshot.
-    pub(super) fn adopt_inventories(&mut self, mut inventories: Vec<Inventory>) {
+    pub(super) fn adopt_reports(&mut self, reports: Reports) {
+        self.adopt_nodes(&reports.peers);
+        let mut inventories = Vec::from_iter(reports.inventories.into_values());
         inventories.sort_by_key(|inventory| inventory.revision);
-        let mut hosts = BTreeMap::new();
+        // A later inventory replaces the hosts of an earlier one.
         let lost_inventories = inventories.iter().filter(|inventory| self.is_from_lost_history(inventory));
-        let lost_inventories = Vec::from_iter(lost_inventories);
-        for inventory in &lost_inventories {
-            // A later inventory replaces the hosts of an earlier one.
-            hosts.extend(&inventory.hosts);
-        }
-        lost_inventories.iter().rev().for_each(|inventory| self.adopt_nodes(inventory));
+        let hosts = BTreeMap::from_iter(lost_inventories.flat_map(|inventory| &inventory.hosts));
         hosts.into_values().for_each(|host| self.adopt_host(host));
         inventories.iter().rev().for_each(|inventory| self.adopt_volumes(inventory));
     }
@@ -54,9 +52,10 @@ impl Reconciler {
     }
 
     /// Registers the nodes that joined after the backup, running or not, and the disks that replaced others.
-    pub(super) fn adopt_nodes(&mut self, inventory: &Inventory) {
+    pub(super) fn adopt_nodes(&mut self, peers: &BTreeMap<NodeId, Peer>) {
         let Some(recovery) = self.cluster.history.recovery else { return };
-        for peer in inventory.peers.values().filter(|peer| peer.id > recovery.last_node) {
+        // Of two peers with one name, the higher identifier is the later registration.
+        for peer in peers.values().rev().filter(|peer| peer.id > recovery.last_node) {
             let Peer { id, name, run, shard_count, replication_endpoint, nvme_endpoint, .. } = peer.clone();
             self.cluster.last_node = self.cluster.last_node.max(id);
             if !self.nodes.contains_key(&id) && !self.node_names.contains_key(&name) {
@@ -73,7 +72,7 @@ impl Reconciler {
                 self.enqueue_adopted(RecordKey::Node(id), Priority::Metadata);
             }
         }
-        inventory.peers.values().for_each(|peer| self.adopt_disks(peer));
+        peers.values().for_each(|peer| self.adopt_disks(peer));
     }
 
     fn adopt_disks(&mut self, peer: &Peer) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use voldrain_types::control::{Hello, Inventory, Update};
+use voldrain_types::control::{Inventory, Peer, Update};
 use voldrain_types::{Member, NodeId, ReplicaId, Role, Timestamp, VolumeId};
 
 use super::StoreHistory;
@@ -38,13 +38,34 @@ impl ConnectionWait {
     }
 }
 
+#[derive(Default)]
+pub(super) struct Reports {
+    /// By node name, without their peers.
+    pub inventories: BTreeMap<String, Inventory>,
+    /// The peers of lost histories, merged because each inventory lists the whole fleet.
+    pub peers: BTreeMap<NodeId, Peer>,
+}
+
+impl Reports {
+    pub fn add_inventory(&mut self, name: &str, inventory: &Inventory, is_from_lost_history: bool) {
+        for peer in inventory.peers.values().filter(|_| is_from_lost_history) {
+            if self.peers.get(&peer.id).is_none_or(|known| peer.disks.is_newer_than(&known.disks)) {
+                self.peers.insert(peer.id, peer.clone());
+            }
+        }
+        let (hosts, volumes) = (inventory.hosts.clone(), inventory.volumes.clone());
+        self.inventories
+            .insert(name.to_owned(), Inventory { peers: BTreeMap::new(), hosts, volumes, ..*inventory });
+    }
+}
+
 pub(super) enum Phase {
     /// After an election: a volume with a silent member is left alone, because that member may be about
     /// to prove a rollback.
     Listening(ConnectionWait),
-    /// After a detection: every node is refused, and its inventory is kept under its name. Adopting them
+    /// After a detection: every node is refused, and its inventory is kept. Adopting them
     /// together keeps a superseded disk or an old host secret from being used even briefly.
-    Collecting(ConnectionWait, BTreeMap<String, Hello>),
+    Collecting(ConnectionWait, Reports),
     Running,
 }
 

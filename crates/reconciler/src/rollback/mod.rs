@@ -20,7 +20,6 @@ mod confirmation;
 mod guard;
 mod history;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
@@ -30,7 +29,7 @@ use voldrain_types::control::{ControllerMessage, Hello};
 use voldrain_types::{Epoch, NodeId, StoreRevision, VolumeId};
 
 pub(crate) use self::guard::RollbackGuard;
-use self::guard::{ConnectionWait, Phase};
+use self::guard::{ConnectionWait, Phase, Reports};
 pub use self::history::{SkippedRange, StoreHistory, StoreOrigin, StoreRecovery};
 use crate::commit::Priority;
 use crate::host::MAX_NSID;
@@ -129,7 +128,7 @@ impl Reconciler {
             self.mark_dirty(id);
         }
         if !self.rollback.is_collecting() {
-            self.rollback.phase = Phase::Collecting(ConnectionWait::default(), BTreeMap::new());
+            self.rollback.phase = Phase::Collecting(ConnectionWait::default(), Reports::default());
         }
         self.rollback.evidence = Some(evidence);
         self.writes.request_confirmation();
@@ -150,27 +149,27 @@ impl Reconciler {
         } else if let Some(recovery) = &mut history.recovery {
             recovery.is_proven |= is_lost;
         }
+        let inventory = hello.inventory.as_deref();
+        let lost_inventory = inventory.filter(|inventory| self.is_from_lost_history(inventory));
         let guard = &mut self.rollback;
         let needs_inventory = is_lost || guard.is_collecting() || !guard.unconfirmed_volumes.is_empty();
-        if needs_inventory && hello.inventory.is_none() {
+        if needs_inventory && inventory.is_none() {
             return Err("the control store was restored, and the controller needs the inventory".to_owned());
         }
         match &mut guard.phase {
-            Phase::Collecting(wait, hellos) => {
+            Phase::Collecting(wait, reports) => {
                 wait.record_node(name, self.now);
-                hellos.insert(name.clone(), hello.clone());
+                reports.add_inventory(name, inventory.expect("checked above"), lost_inventory.is_some());
                 return Err("the control store was restored, and other nodes are still reporting".to_owned());
             }
             Phase::Listening(wait) => wait.record_node(name, self.now),
             Phase::Running => {}
         }
-        if let Some(inventory) =
-            hello.inventory.as_deref().filter(|inventory| self.is_from_lost_history(inventory))
-        {
+        if let Some(inventory) = lost_inventory {
             if !self.list_pending_node_deletions().is_empty() {
                 return Err("the removal of a node is not committed yet; the node must connect again".into());
             }
-            self.adopt_nodes(inventory);
+            self.adopt_nodes(&inventory.peers);
         }
         Ok(is_lost)
     }
@@ -201,12 +200,10 @@ impl Reconciler {
                 Vec::from_iter(silent_nodes).into_iter().for_each(|id| self.mark_node_dirty(id));
             }
             // The store must not hold an adopted node beside a deleted one of the same name.
-            Phase::Collecting(wait, hellos)
+            Phase::Collecting(wait, reports)
                 if wait.has_expired(self.now) && self.list_pending_node_deletions().is_empty() =>
             {
-                self.adopt_inventories(
-                    hellos.into_values().filter_map(|hello| Some(*hello.inventory?)).collect(),
-                );
+                self.adopt_reports(reports);
                 // The refusals have made every node look silent.
                 self.detector = FailureDetector::new(self.now, self.config.election_grace);
             }
@@ -231,8 +228,11 @@ impl Reconciler {
         let cause = self.rollback.evidence.as_ref().map(|evidence| format!(" ({evidence})"));
         let prefix = format!("the control store was rolled back{}", cause.unwrap_or_default());
         let unconfirmed_volumes = &self.rollback.unconfirmed_volumes;
-        if let Phase::Collecting(_, hellos) = &self.rollback.phase {
-            return Some(format!("{prefix}, and {} nodes have reported their volumes", hellos.len()));
+        if let Phase::Collecting(_, reports) = &self.rollback.phase {
+            return Some(format!(
+                "{prefix}, and {} nodes have reported their volumes",
+                reports.inventories.len()
+            ));
         }
         let volume = &self.volumes[unconfirmed_volumes.first()?];
         Some(format!(
