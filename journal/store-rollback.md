@@ -1,5 +1,54 @@
 # Recovering from a restored control store
 
+The design of 0.2.0 comes first. [The design of 0.1.0](#the-design-of-010), which it replaced, follows.
+
+## Saved records instead of attestation
+
+**Problem.** Attestation both missed and over-guarded. A copied store beside two nodes that were frozen since the copy
+passed the 30 s rule and served old data. After a power loss, a third of the nodes staying away stopped every volume,
+even those with all their members back. `mark-restored` closed the first case only if the operator remembered it.
+
+**Rule.** A node saves a record before it acts on it. A leader that knows of a restore uses a volume's record only when
+each node that could have been the first to act on a newer one has reported none. A leader that knows of no restore
+trusts the store, so the controller must recognize every ordinary restore by itself.
+
+*Wrong guess:* that the required members suffice. A `syncing` member can be promoted and made the target while no other
+member hears of it. Without its confirmation a scripted simulation violates I7. A `stale` member matters too if a later
+fence shows that a restore from deltas began.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Holding a volume | A quarantine epoch with a run that no process has: a sentinel, which also stopped volumes that were serving | No new epoch. The record is withheld from nodes that have not saved it |
+| A node that connects late | A list of the nodes unheard since each election | Each leader skips the revision to the time in microseconds and records the range, 32 at most. A revision inside one proves a rollback |
+| Reuse of epochs and identifiers | A constant step, which two restores of one backup repeat. A jump of every epoch at each election, which rewrites every volume | They continue from the skipped revision. Identifiers of nodes, hosts and namespaces are too narrow for that and skip by a random amount |
+| Where a record waits for its save | In the replication engine | In one queue of the node's control core, so saves are batched and the engine is unchanged |
+| Recognizing copied files | A seal on the database's inode and change time, which every commit changes and which etcd does not expose | `store-watermark` outside the database, which also records its own inode and change time |
+| Recognizing an etcd snapshot | The cluster identifier: a restore with the same peer URLs and token computes the same one | The Raft index, which restarts below the revision |
+
+**etcd.** In the source of 3.4.23, 3.4.45, 3.5.0, 3.5.37 and 3.6.0 to 3.6.18, a snapshot restore writes a new log with term 1
+and one entry for each peer, and keeps the revision. The tests confirm that on 3.4.23, the only release that was run. With
+authentication, 3.6.0 to 3.6.11 give the status only to root. The controller then relies on the watermark and the nodes.
+
+**The pause.** The destination of a switchover saves before it asks for the handoff, while the old target serves. With saves
+of 250 to 750 ms, no simulated request takes 100 ms during a switchover. A failover waits for one save. A node reports a
+save that fails or takes 1.5 s, and its waiting epochs move. The save has not been timed on a real disk.
+
+**After an ordinary election** a volume with a silent member is left alone until no node has connected for 1 s. Without that,
+the simulator violates I1 after a rollback in place: the leader fails over just before the member proves the rollback.
+
+**What the simulator found.** The prototype ran 8,000 seeds with 21,194 restores before the daemons were changed. Of its 30
+failures none was a wrong read. Tests fail without the withholding (P3), the hold (I1), the detection or the saves.
+
+| Finding | Outcome |
+|---|---|
+| A namespace identifier was reused after a restore | The random skip |
+| A volume that was being created in the backup was initialized again | It is confirmed like any other |
+| Seeds 139 and 907: a disk replacement or generation of a lost history overrode a newer one | Both counters continue from the skipped revision |
+| After a rollback in place, an epoch that no node had received was committed again | Harmless. The monitor allows it for that kind of rollback only |
+| A host forgot a new member that answered discovery before it had its record | The save widened an existing race. The host keeps a node that another node lists |
+
+## The design of 0.1.0
+
 **Problem.** A store restored from a backup would hand out epochs that were used, and its snapshots would make
 nodes delete every replica created since.
 
@@ -80,13 +129,13 @@ frozen. The attestation remains for a backup that nobody marked.
 replica held a newer delta instead, so no member could be the target. Any full member now takes that role, because the
 comparison ignores roles.
 
-## A replica without a file
+### A replica without a file
 
 The independent check (seed 307, at c2b44bc) found a volume that waited after a recovery until an operator would act. No data was wrong. A node's disk had been full, so its store removed the file of a replaced replica and could not log the deletion. After a restart the replica existed again, as failed. It was newer than a backup, so the node kept it, and at the next restore the volume adopted it. The comparison of all members then waited for a replica that could never answer.
 
 Not adopting any failed replica was rejected: after a failed sync it may be one of the two that hold the latest writes, and a restart can bring it back. A replica whose file is gone is the same as an empty disk, so the node now neither reports nor keeps it.
 
-## A checksum for the revision that a node has seen
+### A checksum for the revision that a node has seen
 
 One flipped bit in one node's `seen-revision` looked like a rollback, and stopped all commits.
 
@@ -98,7 +147,7 @@ One flipped bit in one node's `seen-revision` looked like a rollback, and stoppe
 After a downgrade, 0.1.0 overwrites only the digits. A later upgrade finds a stale checksum and discards the revision,
 so that node is no evidence of a rollback until its next snapshot. That was found by reading, and is not fixed.
 
-## What random commands found
+### What random commands found
 
 `random_commands.rs` runs the deleting and overriding commands between faults and restores, and loads the store after
 every commit. The simulator issues too few of those commands to reach these cases.
