@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use voldrain_types::Timestamp;
 use voldrain_types::control::{Endpoint, HEARTBEAT_INTERVAL};
+use voldrain_types::{Backoff, Timestamp};
 
 use crate::Output;
 
@@ -18,8 +18,6 @@ use crate::Output;
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this much further silence the stream is closed.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
 
 /// Identifies one connection to a controller. Never reused within a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,7 +49,7 @@ enum State {
 struct Controller {
     endpoint: Endpoint,
     state: State,
-    retry_delay: Duration,
+    backoff: Backoff<20, 400>,
     /// The last attempt ended with a refusal.
     was_refused: bool,
     logged_error: String,
@@ -59,14 +57,14 @@ struct Controller {
 
 impl Controller {
     fn new(endpoint: Endpoint) -> Self {
-        let (state, retry_delay) = (State::Idle, MIN_RETRY_DELAY);
-        Self { endpoint, state, retry_delay, was_refused: false, logged_error: String::new() }
+        let (state, backoff) = (State::Idle, Backoff::default());
+        Self { endpoint, state, backoff, was_refused: false, logged_error: String::new() }
     }
 
     fn schedule_retry(&mut self, now: Timestamp, random: &mut SmallRng) {
-        self.state =
-            State::Waiting { retry_at: now + self.retry_delay.mul_f64(random.random_range(0.25..1.0)) };
-        self.retry_delay = (self.retry_delay * 2).min(MAX_RETRY_DELAY);
+        self.state = State::Waiting {
+            retry_at: now + self.backoff.record_failure().mul_f64(random.random_range(0.25..1.0)),
+        };
     }
 
     fn reset(&mut self, outputs: &mut VecDeque<Output>) {

@@ -127,11 +127,6 @@ pub struct NodeArgs {
     // would displace cached blocks and is no faster. See journal/storage-write-path.md.
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     pub buffered_log: Option<bool>,
-
-    /// Confirm reads by 200 ms leases instead of a round trip. Trusts clock rates [default: false]
-    // See `EngineConfig::has_read_leases` and journal/read-lease.md.
-    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
-    pub read_leases: Option<bool>,
 }
 
 /// The validated settings of a node.
@@ -152,7 +147,6 @@ pub(crate) struct NodeConfig {
     pub shutdown_timeout: Duration,
     pub busy_poll: Duration,
     pub time_slice: Option<Duration>,
-    pub has_read_leases: bool,
     pub store: StoreConfig,
 }
 
@@ -248,7 +242,6 @@ impl NodeConfig {
             shutdown_timeout: get_setting!(shutdown_timeout).unwrap_or(DEFAULT_SHUTDOWN_TIMEOUT),
             busy_poll: get_setting!(busy_poll).unwrap_or_default(),
             time_slice: get_setting!(time_slice),
-            has_read_leases: get_setting!(read_leases).unwrap_or(false),
         };
         config.validate()?;
         Ok(config)

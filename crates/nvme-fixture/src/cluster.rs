@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use uuid::Uuid;
-use voldrain_nvme::target::{ConnectionKey, ConnectionOptions, Handshake, Output, Target, TargetConfig};
+use voldrain_nvme::server::{ConnectionKey, ConnectionOptions, Handshake, NvmeServer, Output, ServerConfig};
 use voldrain_types::control::{Assignment, Endpoint, HostEntry, HostSecret, Peer, Update};
 use voldrain_types::*;
 
@@ -22,7 +22,7 @@ struct MemoryVolume {
 pub struct MemoryCluster {
     pub now: Timestamp,
     pub endpoints: Vec<Endpoint>,
-    pub targets: Vec<Target>,
+    pub targets: Vec<NvmeServer>,
     /// Nodes that receive no updates, as if cut off from the controller.
     pub isolated_nodes: BTreeSet<usize>,
     /// Volumes whose requests all fail with this error, whatever the path state says.
@@ -34,8 +34,8 @@ pub struct MemoryCluster {
     held_requests: BTreeMap<u32, Vec<(usize, HostRequest)>>,
 }
 
-fn create_target(node: usize) -> Target {
-    Target::new(TargetConfig { node: NodeId(node as u32), random_seed: [node as u8; 32] })
+fn create_target(node: usize) -> NvmeServer {
+    NvmeServer::new(ServerConfig { node: NodeId(node as u32), random_seed: [node as u8; 32] })
 }
 
 impl MemoryCluster {

@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
-use voldrain_nvme::target::{ConnectionKey, Output};
+use voldrain_nvme::server::{ConnectionKey, Output};
 use voldrain_types::control::Endpoint;
 
 use crate::MemoryCluster;

@@ -9,7 +9,7 @@ use std::time::Instant;
 use bytes::{Buf, Bytes, BytesMut};
 use fixture::{Fixture, NSID, encode_pdu};
 use voldrain_nvme::codec::{Command, DataTransfer, Operation, Pdu};
-use voldrain_nvme::target::Output;
+use voldrain_nvme::server::Output;
 use voldrain_types::HostResponse;
 
 const BATCH_SIZE: u16 = 32;

@@ -2,4 +2,4 @@
 
 pub mod auth;
 pub mod codec;
-pub mod target;
+pub mod server;

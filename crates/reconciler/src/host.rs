@@ -7,7 +7,7 @@ use voldrain_types::{NodeId, Timestamp, VolumeId};
 use crate::HostRecord;
 
 /// One node may hold a replica of every volume of a host.
-pub(crate) const MAX_VOLUMES_PER_HOST: usize = voldrain_nvme::target::MAX_NAMESPACE_COUNT;
+pub(crate) const MAX_VOLUMES_PER_HOST: usize = voldrain_nvme::server::MAX_NAMESPACE_COUNT;
 
 /// Linux steps through unused identifiers when it scans, so they stay small.
 pub(crate) const MAX_NSID: u32 = 1 << 16;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use voldrain_types::RunId;
 
-/// A safety mechanism that a test can remove, to show that the checkers notice.
+/// A safety mechanism that the simulator can remove, to show that its checks notice. Only a build with
+/// `--cfg removable_safeguards` has the switch, and in any other the branches without one are dead code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Safeguard {
     /// I1: only the run that an epoch was issued to serves it.
@@ -19,8 +20,7 @@ pub enum Safeguard {
     ReadConfirmation,
     /// I5: a barrier covers only sessions that have not been revoked.
     SessionRevocation,
-    /// I5 with read leases: a newer epoch waits for the leases of older ones.
-    LeaseExpiry,
+
     /// I6: reads see only committed entries.
     CommittedReads,
     /// I7: members discard entries that the chosen log lacks.
@@ -70,12 +70,8 @@ pub struct EngineConfig {
     pub copy_bytes: usize,
     /// The copies in flight, when the shard has no other traffic. Otherwise half as many.
     pub copy_count: usize,
-    /// Grants and uses read leases, which save the barrier of most reads. It is off because a lease
-    /// trusts clock rates and adds up to 250 ms to a failover. Turn it on for read-heavy load on
-    /// machines that are never suspended. See journal/read-lease.md.
-    pub has_read_leases: bool,
-    /// For tests only: with any value the engine loses data or returns stale reads.
-    #[doc(hidden)]
+    /// With any value the engine loses data or returns stale reads.
+    #[cfg(removable_safeguards)]
     pub removed_safeguard: Option<Safeguard>,
 }
 
@@ -98,11 +94,18 @@ impl EngineConfig {
             contended_window_entry_count: 32,
             copy_bytes: 1 << 20,
             copy_count: 8,
-            has_read_leases: false,
+            #[cfg(removable_safeguards)]
             removed_safeguard: None,
         }
     }
 
+    #[cfg(not(removable_safeguards))]
+    #[inline(always)]
+    pub(crate) const fn has_safeguard(&self, _: Safeguard) -> bool {
+        true
+    }
+
+    #[cfg(removable_safeguards)]
     pub(crate) fn has_safeguard(&self, safeguard: Safeguard) -> bool {
         self.removed_safeguard != Some(safeguard)
     }

@@ -1,6 +1,6 @@
 //! The state that all volumes of a shard share.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,7 +36,7 @@ pub(crate) struct RequestedScan {
 
 /// `store` is the last field so that a reference to the engine's concrete context coerces to the
 /// default one, which keeps the state machines free of type parameters.
-pub(crate) struct Context<Store: ?Sized = dyn ReplicaStore> {
+pub(crate) struct Context<S: ?Sized = dyn ReplicaStore> {
     pub config: EngineConfig,
     pub node: NodeId,
     pub now: Timestamp,
@@ -56,12 +56,6 @@ pub(crate) struct Context<Store: ?Sized = dyn ReplicaStore> {
     pub durability_waiters: VecDeque<(LogIndex, VolumeId)>,
     /// The last index that the store reported durable.
     pub durable_index: LogIndex,
-    /// When the read lease of each inbound connection ends.
-    pub granted_leases: FxHashMap<ConnectionId, Timestamp>,
-    /// When the leases that the previous run of this node may have granted end.
-    pub inherited_lease_end: Option<Timestamp>,
-    /// Volumes with a reply that waits for a read lease to end.
-    pub lease_waiters: BTreeSet<VolumeId>,
     pub reads: FxHashMap<u64, VolumeId>,
     /// Set during `Engine::process_without_reads`.
     pub defers_reads: bool,
@@ -71,11 +65,11 @@ pub(crate) struct Context<Store: ?Sized = dyn ReplicaStore> {
     pub requested_scans: BTreeMap<u64, RequestedScan>,
     pub statistics: EngineStatistics,
     last_tag: u64,
-    pub store: Store,
+    pub store: S,
 }
 
-impl<Store> Context<Store> {
-    pub fn new(config: EngineConfig, store: Store) -> Self {
+impl<S> Context<S> {
+    pub fn new(config: EngineConfig, store: S) -> Self {
         Self {
             links: Links::new(config.run),
             config,
@@ -89,9 +83,6 @@ impl<Store> Context<Store> {
             local_replies: VecDeque::new(),
             durability_waiters: VecDeque::new(),
             durable_index: LogIndex::default(),
-            granted_leases: FxHashMap::default(),
-            inherited_lease_end: None,
-            lease_waiters: BTreeSet::new(),
             reads: FxHashMap::default(),
             defers_reads: false,
             deferred_readers: Vec::new(),
@@ -104,7 +95,7 @@ impl<Store> Context<Store> {
     }
 }
 
-impl<Store: ?Sized> Context<Store> {
+impl<S: ?Sized> Context<S> {
     /// Returns a number above all that it returned before.
     pub fn allocate_tag(&mut self) -> u64 {
         self.last_tag += 1;

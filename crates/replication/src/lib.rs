@@ -9,7 +9,6 @@ mod config;
 mod context;
 mod copy_scheduler;
 mod engine;
-mod lease;
 mod links;
 pub mod message;
 mod output;

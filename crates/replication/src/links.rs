@@ -6,13 +6,10 @@ use std::time::Duration;
 
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use voldrain_types::control::Peer;
-use voldrain_types::{NodeId, RunId, Timestamp, VolumeId};
+use voldrain_types::{Backoff, NodeId, RunId, Timestamp, VolumeId};
 
-use crate::lease::LEASE_DURATION;
 use crate::{LinkClass, LinkKey, Output, Request};
 
-const MIN_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// The period over which links that no request waits for are opened. All peers of a node lose it
 /// and regain it at the same time.
 const STANDBY_SPREAD: Duration = Duration::from_secs(1);
@@ -31,15 +28,13 @@ enum LinkState {
 
 struct Link {
     state: LinkState,
-    /// The delay after the next failure. Above `MIN_BACKOFF` after a failure, until a reply arrives.
-    backoff: Duration,
+    /// Reset by a reply.
+    backoff: Backoff<20, 1000>,
     standby_delay: Duration,
     /// The requests of a bulk link that is connecting.
     queued_requests: Vec<Request>,
     last_used: Timestamp,
     confirmed_barrier: u64,
-    /// When the read lease from the peer ends. Zero if it has granted none.
-    lease_end: Timestamp,
     /// The barriers sent and not yet answered, with their times.
     sent_barriers: VecDeque<(u64, Timestamp)>,
     /// Volumes to wake when a barrier is answered.
@@ -92,7 +87,9 @@ impl Links {
 
     /// Whether the link is down after a failure, as opposed to opening for the first time.
     pub fn has_failed(&self, key: LinkKey) -> bool {
-        self.links.get(&key).is_some_and(|link| link.state != LinkState::Up && link.backoff > MIN_BACKOFF)
+        self.links
+            .get(&key)
+            .is_some_and(|link| link.state != LinkState::Up && !link.backoff.get_delay().is_zero())
     }
 
     pub fn has_deadlines(&self) -> bool {
@@ -141,12 +138,11 @@ impl Links {
             let fraction = FxBuildHasher.hash_one((key, self.run)) as f64 / u64::MAX as f64;
             let link = Link {
                 state: LinkState::Waiting { until: now, is_standby: true },
-                backoff: MIN_BACKOFF,
+                backoff: Backoff::default(),
                 standby_delay: STANDBY_SPREAD.mul_f64(fraction),
                 queued_requests: Vec::new(),
                 last_used: Timestamp::ZERO,
                 confirmed_barrier: 0,
-                lease_end: Timestamp::ZERO,
                 sent_barriers: VecDeque::new(),
                 barrier_waiters: VecDeque::new(),
             };
@@ -206,9 +202,7 @@ impl Links {
             self.links.remove(&key);
             self.watched.remove(&key);
         } else if let Some(link) = self.links.get_mut(&key) {
-            link.state = LinkState::Waiting { until: now + link.backoff, is_standby: true };
-            link.backoff = (link.backoff * 2).min(MAX_BACKOFF);
-            link.lease_end = Timestamp::ZERO;
+            link.state = LinkState::Waiting { until: now + link.backoff.record_failure(), is_standby: true };
             link.sent_barriers.clear();
             link.barrier_waiters.clear();
             self.watched.insert(key);
@@ -223,19 +217,6 @@ impl Links {
 
     pub fn get_confirmed_barrier(&self, key: LinkKey) -> u64 {
         self.links.get(&key).map_or(0, |link| link.confirmed_barrier)
-    }
-
-    pub fn get_lease_end(&self, key: LinkKey) -> Timestamp {
-        self.links.get(&key).map_or(Timestamp::ZERO, |link| link.lease_end)
-    }
-
-    /// Returns whether the lease of `key` runs at `now`, and renews one that is half over.
-    pub fn use_lease(&mut self, now: Timestamp, key: LinkKey, volume: VolumeId) -> bool {
-        let Some(link) = self.links.get(&key).filter(|link| now < link.lease_end) else { return false };
-        if link.lease_end - now < LEASE_DURATION / 2 && link.barrier_waiters.is_empty() {
-            self.request_barrier(key, volume);
-        }
-        true
     }
 
     /// Returns when the oldest unanswered barrier of the link was sent.
@@ -290,22 +271,13 @@ impl Links {
         }
     }
 
-    pub fn handle_barrier_reply(
-        &mut self,
-        key: LinkKey,
-        barrier: u64,
-        has_lease: bool,
-        mut wake: impl FnMut(VolumeId),
-    ) {
+    pub fn handle_barrier_reply(&mut self, key: LinkKey, barrier: u64, mut wake: impl FnMut(VolumeId)) {
         let Some(link) = self.links.get_mut(&key) else { return };
-        let Some((_, sent_at)) = link.sent_barriers.pop_front_if(|(sent, _)| *sent == barrier) else {
+        if link.sent_barriers.pop_front_if(|(sent, _)| *sent == barrier).is_none() {
             return;
-        };
-        if has_lease {
-            link.lease_end = sent_at + LEASE_DURATION;
         }
         link.confirmed_barrier = barrier;
-        link.backoff = MIN_BACKOFF;
+        link.backoff.reset();
         while let Some((_, volume)) =
             link.barrier_waiters.pop_front_if(|(requested, _)| *requested <= barrier)
         {

@@ -61,10 +61,10 @@ pub enum SessionRequest {
     /// Fences older epochs and starts a session.
     Open(OpenMode),
     /// Starts accepting entries after `keep_through`, discarding any that the replica has.
-    /// It holds every acknowledged write once its log reaches `verified_at`.
+    /// It holds every acknowledged write once its log reaches `complete_at`.
     Resume {
         keep_through: SequenceNumber,
-        verified_at: SequenceNumber,
+        complete_at: SequenceNumber,
     },
     /// Starts accepting entries after the committed position `to`, and copies what lies before it.
     Skip {
@@ -72,7 +72,7 @@ pub enum SessionRequest {
         delta_start: Option<Position>,
         /// Committed positions that may prove part of the replica's tail committed.
         known_committed: Vec<Position>,
-        verified_at: SequenceNumber,
+        complete_at: SequenceNumber,
     },
     Append {
         entry: Entry,
@@ -80,8 +80,6 @@ pub enum SessionRequest {
     },
     Commit(SequenceNumber),
     Close,
-    /// The target admits no more reads, so a newer epoch need not wait for its lease.
-    ReleaseLease,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,8 +122,6 @@ pub enum Reply {
         tag: u64,
         result: Option<ScanReply>,
     },
-    /// Answers a barrier and grants a read lease.
-    LeasedBarrier(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -134,7 +130,7 @@ pub enum SessionReply {
     Opened(Box<LogSummary>),
     /// The log is durable up to this number.
     Durable(SequenceNumber),
-    /// The log is durable up to `verified_at`, and no gap remains.
+    /// The log is durable up to `complete_at`, and no gap remains.
     Complete {
         delta_start: Option<Position>,
     },
@@ -165,7 +161,7 @@ pub struct LogSummary {
     /// Filled only for `OpenMode::ReturnTail`.
     pub tail_entries: Vec<Entry>,
     pub has_gaps: bool,
-    pub is_verified: bool,
+    pub is_trusted: bool,
     /// The position of `OpenMode::ResumeAt` matched.
     pub is_resumed: bool,
 }

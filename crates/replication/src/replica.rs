@@ -10,30 +10,45 @@ use voldrain_types::{Epoch, Position, ReplicaId, SequenceNumber, Timestamp, Volu
 
 use crate::block_limit::BlockLimit;
 use crate::context::{CONTENTION_DURATION, Context, ServedScan};
-use crate::lease::{HONOURED_DURATION, OutstandingLeases};
 use crate::message::{
     LogSummary, OpenMode, Revocation, ScanReply, ScanRequest, SessionId, SessionReply, SessionRequest,
 };
 use crate::{ConnectionId, Reply, Safeguard};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SessionPhase {
+    /// Older epochs are fenced. Entries are ignored until the target says where the log continues.
+    Opened,
+    /// `Complete` is due once the log reaches `complete_at` and no gap remains.
+    Converging {
+        complete_at: SequenceNumber,
+    },
+    Complete,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Condition {
+    /// I9: its disk may be old, because it has not been made identical to a chosen log in this run.
+    Untrusted,
+    Trusted,
+    /// Final for this run. It only describes its log.
+    Failed,
+}
+
 struct Session {
     connection: ConnectionId,
     epoch: Epoch,
     id: SessionId,
-    accepts_entries: bool,
-    is_lease_released: bool,
+    phase: SessionPhase,
     next_contention_notice: Timestamp,
-    /// Set until `Complete` is queued.
-    verified_at: Option<SequenceNumber>,
+
     pending_replies: VecDeque<(LogIndex, SessionReply)>,
 }
 
 pub(crate) struct Replica {
     pub id: ReplicaId,
     pub volume: VolumeId,
-    /// I9: made identical to a trusted log in this run of the process.
-    pub is_verified: bool,
-    pub is_failed: bool,
+    condition: Condition,
     /// Whether anything in its `ReplicaStatus` or its gaps may have changed.
     pub has_status_change: bool,
     pub block_limit: BlockLimit,
@@ -43,7 +58,6 @@ pub(crate) struct Replica {
     /// The newest session that was opened. An `Open` delayed on an older connection is refused.
     newest_session: (Epoch, SessionId),
     last_index: LogIndex,
-    leases: OutstandingLeases,
 }
 
 impl Replica {
@@ -62,29 +76,47 @@ impl Replica {
         let mut replica = Self {
             id,
             volume,
-            is_verified: !context.config.has_safeguard(Safeguard::Verification),
-            is_failed: is_failed || context.store.get_state(id).is_none(),
+            condition: match is_failed || context.store.get_state(id).is_none() {
+                true => Condition::Failed,
+                false if context.config.has_safeguard(Safeguard::Verification) => Condition::Untrusted,
+                false => Condition::Trusted,
+            },
             has_status_change: true,
             block_limit: BlockLimit::default(),
             is_full: false,
             session: None,
             newest_session: Default::default(),
             last_index: LogIndex::default(),
-            leases: OutstandingLeases::default(),
         };
-        if context.config.has_read_leases {
-            let end = *context.inherited_lease_end.get_or_insert(context.now + HONOURED_DURATION);
-            replica.leases.insert(context.now, Epoch::default(), SessionId::default(), end);
-        }
         if context.config.has_safeguard(Safeguard::StartupFence) {
             replica.submit(context, Record::Fence(epoch));
         }
         replica
     }
 
+    pub fn is_trusted(&self) -> bool {
+        self.condition == Condition::Trusted
+    }
+
+    pub fn is_failed(&self) -> bool {
+        self.condition == Condition::Failed
+    }
+
+    pub fn set_trusted(&mut self, is_trusted: bool) {
+        if !self.is_failed() {
+            self.condition = if is_trusted { Condition::Trusted } else { Condition::Untrusted };
+        }
+        self.has_status_change = true;
+    }
+
+    pub fn mark_failed(&mut self) {
+        self.condition = Condition::Failed;
+        self.has_status_change = true;
+    }
+
     /// Returns `None` once the replica has failed.
     pub fn get_state<'a>(&self, context: &'a Context) -> Option<&'a ReplicaState> {
-        context.store.get_state(self.id).filter(|_| !self.is_failed)
+        context.store.get_state(self.id).filter(|_| !self.is_failed())
     }
 
     pub fn has_session(&self) -> bool {
@@ -92,7 +124,7 @@ impl Replica {
     }
 
     pub fn submit(&mut self, context: &mut Context, record: Record) -> LogIndex {
-        if !self.is_failed {
+        if !self.is_failed() {
             self.block_limit.include_record(&record);
             self.last_index = context.store.submit_record(self.id, record);
         }
@@ -120,16 +152,16 @@ impl Replica {
         if is_full && self.get_state(context).is_some_and(|state| state.delta_start.is_some()) {
             self.submit(context, Record::ConvertDelta { is_backfilled: false });
             self.revoke_session(context, Revocation::Superseded);
-            self.is_verified = false;
-            self.has_status_change = true;
+            self.set_trusted(false);
         }
     }
 
     /// Records that this delta holds every earlier write too, and tells the target once that is durable.
     pub fn finish_backfill(&mut self, context: &mut Context) {
         self.submit(context, Record::ConvertDelta { is_backfilled: true });
-        if let Some(session) = self.session.as_mut().filter(|session| session.accepts_entries) {
-            session.verified_at.get_or_insert_default();
+        if let Some(session) = self.session.as_mut().filter(|session| session.phase == SessionPhase::Complete)
+        {
+            session.phase = SessionPhase::Converging { complete_at: SequenceNumber(0) };
         }
     }
 
@@ -144,20 +176,22 @@ impl Replica {
         if let SessionRequest::Open(mode) = request {
             return self.open_session(context, connection, epoch, id, mode);
         }
-        if matches!(request, SessionRequest::ReleaseLease | SessionRequest::Close) {
-            self.leases.release(epoch, id);
-        }
         let Some(state) = self.get_state(context) else { return };
         let (committed, last) = (state.committed.sequence, state.get_last_position().sequence);
         let is_current = |session: &&mut Session| {
             (session.connection, session.epoch, session.id) == (connection, epoch, id)
         };
         let Some(session) = self.session.as_mut().filter(is_current) else { return };
+        assert!(
+            epoch >= state.fenced_epoch || !context.config.has_safeguard(Safeguard::Fencing),
+            "I2: replica {} has a session in epoch {epoch} behind its fence",
+            self.id
+        );
         match request {
             SessionRequest::Close => self.session = None,
-            SessionRequest::ReleaseLease => session.is_lease_released = true,
             // Sent in the expectation that `OpenMode::ResumeAt` would match.
-            SessionRequest::Append { .. } | SessionRequest::Commit(_) if !session.accepts_entries => {}
+            SessionRequest::Append { .. } | SessionRequest::Commit(_)
+                if session.phase == SessionPhase::Opened => {}
             SessionRequest::Append { entry, committed } if entry.position.sequence == last.next() => {
                 context.last_foreground_at = context.now;
                 let length_bytes = entry.operation.get_data_length();
@@ -183,14 +217,14 @@ impl Replica {
             SessionRequest::Commit(sequence) => {
                 context.store.submit_record(self.id, Record::Commit(sequence));
             }
-            SessionRequest::Resume { keep_through, verified_at }
+            SessionRequest::Resume { keep_through, complete_at }
                 if (committed..=last).contains(&keep_through) =>
             {
                 let has_truncation = context.config.has_safeguard(Safeguard::TailTruncation);
                 self.submit(context, Record::Truncate(if has_truncation { keep_through } else { last }));
-                self.start_accepting(context, keep_through, verified_at);
+                self.start_accepting(context, keep_through, complete_at);
             }
-            SessionRequest::Skip { to, delta_start, known_committed, verified_at }
+            SessionRequest::Skip { to, delta_start, known_committed, complete_at }
                 if committed <= to.sequence =>
             {
                 for known in
@@ -202,9 +236,8 @@ impl Replica {
                 if !context.config.has_safeguard(Safeguard::CatchUp) {
                     self.discard_gaps(context);
                 }
-                self.is_verified = false;
-                self.has_status_change = true;
-                self.start_accepting(context, to.sequence, verified_at);
+                self.set_trusted(false);
+                self.start_accepting(context, to.sequence, complete_at);
             }
             _ => self.revoke_session(context, Revocation::Superseded),
         }
@@ -224,7 +257,7 @@ impl Replica {
             Some(state) if has_fencing && epoch < state.fenced_epoch => {
                 Err(SessionReply::Revoked(Revocation::Fenced))
             }
-            Some(state) if self.is_failed => Err(match mode {
+            Some(state) if self.is_failed() => Err(match mode {
                 OpenMode::ReturnTail => SessionReply::Failed(Box::new(self.build_summary(state, mode))),
                 _ => SessionReply::Revoked(Revocation::StorageFailed),
             }),
@@ -247,11 +280,13 @@ impl Replica {
             connection,
             epoch,
             id,
-            accepts_entries: summary.is_resumed,
-            is_lease_released: false,
-            next_contention_notice: Timestamp::ZERO,
             // The entry after the expected position is the one that starts the epoch.
-            verified_at: summary.is_resumed.then(|| summary.get_last_position().sequence.next()),
+            phase: match summary.is_resumed {
+                true => SessionPhase::Converging { complete_at: summary.get_last_position().sequence.next() },
+                false => SessionPhase::Opened,
+            },
+            next_contention_notice: Timestamp::ZERO,
+
             pending_replies: VecDeque::new(),
         });
         self.submit(context, Record::Fence(epoch));
@@ -264,15 +299,14 @@ impl Replica {
             tail_positions: state.tail.iter().map(|entry| entry.position).collect(),
             tail_entries: state.tail.iter().filter(|_| mode == OpenMode::ReturnTail).cloned().collect(),
             has_gaps: !state.is_complete(),
-            is_verified: self.is_verified && !self.is_failed,
+            is_trusted: self.is_trusted(),
             is_resumed: mode == OpenMode::ResumeAt(state.get_last_position()),
         }
     }
 
-    fn start_accepting(&mut self, context: &mut Context, last: SequenceNumber, verified_at: SequenceNumber) {
+    fn start_accepting(&mut self, context: &mut Context, last: SequenceNumber, complete_at: SequenceNumber) {
         if let Some(session) = &mut self.session {
-            session.accepts_entries = true;
-            session.verified_at = Some(verified_at);
+            session.phase = SessionPhase::Converging { complete_at };
         }
         self.queue_reply(context, SessionReply::Durable(last));
         self.check_completion(context);
@@ -280,18 +314,21 @@ impl Replica {
 
     /// Reports `Complete` once the log has reached the session's goal and no gap remains.
     pub fn check_completion(&mut self, context: &mut Context) {
-        let Some(verified_at) = self.session.as_ref().and_then(|session| session.verified_at) else { return };
+        let Some(Session { phase: SessionPhase::Converging { complete_at }, .. }) = self.session else {
+            return;
+        };
         let Some(state) = self.get_state(context) else { return };
-        if state.gaps.is_empty() && state.get_last_position().sequence >= verified_at {
+        if state.gaps.is_empty() && state.get_last_position().sequence >= complete_at {
             let delta_start = state.delta_start;
             if state.has_lost_records {
                 self.submit(context, Record::ClearLostRecords);
             }
-            self.has_status_change |= !self.is_verified;
-            self.is_verified = true;
+            if !self.is_trusted() {
+                self.set_trusted(true);
+            }
             self.queue_reply(context, SessionReply::Complete { delta_start });
             if let Some(session) = &mut self.session {
-                session.verified_at = None;
+                session.phase = SessionPhase::Complete;
             }
         }
     }
@@ -306,12 +343,6 @@ impl Replica {
 
     pub fn handle_durable(&mut self, context: &mut Context, durable: LogIndex) {
         let Some(session) = &mut self.session else { return };
-        if self.leases.is_blocking(context.now, session.epoch)
-            && context.config.has_safeguard(Safeguard::LeaseExpiry)
-        {
-            context.lease_waiters.insert(self.volume);
-            return;
-        }
         while let Some((_, body)) = session.pending_replies.pop_front_if(|(index, _)| *index <= durable) {
             let is_superseded = matches!(
                 (&body, session.pending_replies.front()),
@@ -327,7 +358,7 @@ impl Replica {
     }
 
     pub fn revoke_session(&mut self, context: &mut Context, revocation: Revocation) {
-        if let Some(session) = self.end_session(context)
+        if let Some(session) = self.session.take()
             && context.config.has_safeguard(Safeguard::SessionRevocation)
         {
             let body = SessionReply::Revoked(revocation);
@@ -338,21 +369,8 @@ impl Replica {
         }
     }
 
-    pub fn handle_connection_closed(&mut self, context: &Context, connection: ConnectionId) {
-        if self.session.as_ref().is_some_and(|session| session.connection == connection) {
-            self.end_session(context);
-        }
-    }
-
-    /// Ends a session that its target has not closed, and whose lease therefore still runs.
-    fn end_session(&mut self, context: &Context) -> Option<Session> {
-        let session = self.session.take()?;
-        if let Some(end) =
-            context.granted_leases.get(&session.connection).filter(|_| !session.is_lease_released)
-        {
-            self.leases.insert(context.now, session.epoch, session.id, *end);
-        }
-        Some(session)
+    pub fn handle_connection_closed(&mut self, connection: ConnectionId) {
+        self.session.take_if(|session| session.connection == connection);
     }
 
     /// Starts a scan for another member. Returns false if this replica cannot serve it.
@@ -383,7 +401,7 @@ impl Replica {
             }
             ScanMode::Changes { after, .. } => (covered_after..covered_through).contains(&after),
             ScanMode::Contents | ScanMode::Checksums => {
-                covered_after.0 == 0 && self.is_verified && covered_through >= scan.known_committed.sequence
+                covered_after.0 == 0 && self.is_trusted() && covered_through >= scan.known_committed.sequence
             }
         };
         if epoch < state.fenced_epoch || scan.blocks.is_empty() {

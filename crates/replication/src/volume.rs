@@ -13,26 +13,9 @@ use crate::catch_up::CatchUp;
 use crate::context::Context;
 use crate::message::{Revocation, ScanReply};
 use crate::replica::Replica;
-use crate::target::Target;
+use crate::target::{Target, TargetEnv};
 use crate::verify::{Verification, get_block_count};
 use crate::{LinkClass, LinkKey, Output, Reply, Safeguard};
-
-/// What a target uses besides its own state.
-pub(crate) struct Scope<'a> {
-    pub context: &'a mut Context,
-    pub replica: &'a mut Replica,
-    pub catch_up: &'a mut CatchUp,
-    path_state: &'a mut PathState,
-}
-
-impl Scope<'_> {
-    /// Called before requests fail, because hosts must find the new state when they look.
-    pub fn set_path_state(&mut self, state: PathState) {
-        if std::mem::replace(self.path_state, state) != state {
-            self.context.outputs.push_back(Output::PathState { volume: self.replica.volume, state });
-        }
-    }
-}
 
 pub(crate) struct Volume {
     pub record: Arc<VolumeRecord>,
@@ -81,19 +64,22 @@ impl Volume {
         }
     }
 
-    fn split_borrow<'a>(&'a mut self, context: &'a mut Context) -> (&'a mut Option<Box<Target>>, Scope<'a>) {
+    fn split_borrow<'a>(
+        &'a mut self,
+        context: &'a mut Context,
+    ) -> (&'a mut Option<Box<Target>>, TargetEnv<'a>) {
         let Self { target, replica, catch_up, path_state, .. } = self;
-        (target, Scope { context, replica, catch_up, path_state })
+        (target, TargetEnv { context, replica, catch_up, path_state })
     }
 
     /// Calls `action` with the target, if there is one.
     pub fn with_target<T>(
         &mut self,
         context: &mut Context,
-        action: impl FnOnce(&mut Target, &mut Scope) -> T,
+        action: impl FnOnce(&mut Target, &mut TargetEnv) -> T,
     ) -> Option<T> {
-        let (target, mut scope) = self.split_borrow(context);
-        target.as_mut().map(|target| action(target, &mut scope))
+        let (target, mut env) = self.split_borrow(context);
+        target.as_mut().map(|target| action(target, &mut env))
     }
 
     pub fn get_target_epoch(&self) -> Option<Epoch> {
@@ -137,9 +123,9 @@ impl Volume {
             .should_prepare
             .then(|| self.prepare_barrier.unwrap_or(context.links.get_next_barrier()));
         if self.get_target_epoch() == Some(record.epoch) {
-            self.with_target(context, |target, scope| {
+            self.with_target(context, |target, env| {
                 if !target.is_stopped() {
-                    target.update_record(scope, record.clone());
+                    target.update_record(env, record.clone());
                 }
             });
         } else if record.handoff_node == Some(context.node) && record.target_node != context.node {
@@ -150,8 +136,8 @@ impl Volume {
             let is_own_run = record.target_run == context.config.run
                 || !context.config.has_safeguard(Safeguard::EpochPerRun);
             if record.target_node == context.node && is_own_run {
-                let (target, mut scope) = self.split_borrow(context);
-                *target = Some(Box::new(Target::start(&mut scope, record.clone())));
+                let (target, mut env) = self.split_borrow(context);
+                *target = Some(Box::new(Target::start(&mut env, record.clone())));
             }
         }
     }
@@ -168,8 +154,7 @@ impl Volume {
         self.prepare_barrier = None;
         self.split_borrow(context).1.set_path_state(PathState::Inaccessible);
         self.replica.revoke_session(context, revocation);
-        self.replica.is_failed = true;
-        self.replica.has_status_change = true;
+        self.replica.mark_failed();
         self.abort_verification(context);
         let volume = self.record.id;
         context.reads.retain(|_, reader| *reader != volume);
@@ -182,7 +167,7 @@ impl Volume {
     pub fn handle_host_request(&mut self, context: &mut Context, request: HostRequest) {
         if self.path_state == (PathState::Optimized { epoch: request.epoch }) {
             self.host_request_count += 1;
-            self.with_target(context, |target, scope| target.handle_host_request(scope, request));
+            self.with_target(context, |target, env| target.handle_host_request(env, request));
         } else {
             context.respond_to_host(request.tag, Err(HostError::Inaccessible));
         }
@@ -242,9 +227,9 @@ impl Volume {
 
     /// Acts on the events of this batch. Returns a deadline that cannot wait for the periodic tick.
     pub fn advance(&mut self, context: &mut Context) -> Option<Timestamp> {
-        let deadline = self.with_target(context, |target, scope| {
-            target.advance(scope);
-            target.get_urgent_deadline(scope)
+        let deadline = self.with_target(context, |target, env| {
+            target.advance(env);
+            target.get_urgent_deadline(env)
         });
         let state = match self.target.as_ref().filter(|target| !target.is_stopped()) {
             Some(target) => target.get_path_state(),
@@ -257,7 +242,7 @@ impl Volume {
 
     /// Whether a preparation is requested and every required member's link has answered since.
     fn is_prepared(&self, context: &mut Context) -> bool {
-        let Some(barrier) = self.prepare_barrier.filter(|_| !self.replica.is_failed) else { return false };
+        let Some(barrier) = self.prepare_barrier.filter(|_| !self.replica.is_failed()) else { return false };
         let unconfirmed_links: Vec<LinkKey> = self
             .iter_links(context)
             .filter(|(member, key)| {
@@ -279,7 +264,7 @@ impl Volume {
             volume: self.record.id,
             replica: self.replica.id,
             fenced_epoch: state.map_or(Epoch::default(), |state| state.fenced_epoch),
-            is_verified: self.replica.is_verified && state.is_some(),
+            is_verified: self.replica.is_trusted() && state.is_some(),
             is_empty: state.is_some_and(|state| state.get_last_position().sequence.0 == 0),
             is_incomplete,
             has_no_source: is_incomplete && self.catch_up.has_no_source(),

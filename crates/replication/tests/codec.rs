@@ -26,7 +26,7 @@ fn create_requests() -> Vec<Request> {
         to: POSITION,
         delta_start: Some(POSITION),
         known_committed: vec![POSITION; 2],
-        verified_at: SequenceNumber(4),
+        complete_at: SequenceNumber(4),
     };
     let scan = ScanRequest {
         blocks: 0..u64::MAX,
@@ -49,7 +49,7 @@ fn create_replies() -> Vec<Reply> {
         tail_positions: vec![POSITION],
         tail_entries: vec![create_entry(BLOCK_SIZE)],
         has_gaps: false,
-        is_verified: true,
+        is_trusted: true,
         is_resumed: false,
     };
     let extent =

@@ -1,11 +1,11 @@
-//! Three engines on an instant network: read leases, the contended window, links, and who may send requests.
+//! Three engines on an instant network: the contended window, links, and who may send requests.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use voldrain_replication::message::*;
-use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkClass, LinkKey, Output, Safeguard};
+use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkClass, LinkKey, Output};
 use voldrain_storage::{
     DiskStore, Entry, FileSystem, MemoryFileSystem, Operation, Record, ReplicaStore, ScanMode, StoreConfig,
 };
@@ -65,7 +65,7 @@ fn build_record(id: u64) -> VolumeRecord {
 }
 
 impl Cluster {
-    fn start(has_read_leases: bool, removed_safeguard: Option<Safeguard>) -> Self {
+    fn start() -> Self {
         let build_peer = |node| Peer {
             id: NodeId(node),
             name: String::new(),
@@ -81,8 +81,7 @@ impl Cluster {
         let start_engine = |node: u32| {
             let store =
                 DiskStore::open(Arc::new(disks[node as usize].clone()), StoreConfig::default()).unwrap();
-            let config =
-                EngineConfig { has_read_leases, removed_safeguard, ..EngineConfig::new(RunId(1), 0, 1) };
+            let config = EngineConfig::new(RunId(1), 0, 1);
             let mut engine = Engine::new(config, store);
             engine.handle_snapshot(Timestamp::ZERO, NodeId(node), &snapshot);
             (0..=NODE_COUNT).for_each(|source| {
@@ -194,23 +193,9 @@ fn build_write(length_bytes: usize) -> HostOperation {
     HostOperation::Write { offset_bytes: 0, data: Bytes::from(vec![1; length_bytes]) }
 }
 
-fn count_barriers_for_reads(has_read_leases: bool) -> usize {
-    let mut cluster = Cluster::start(has_read_leases, None);
-    cluster.request_count = 0;
-    assert!((0..450).all(|_| cluster.try_request(0, 1, READ)));
-    cluster.request_count
-}
-
-#[test]
-fn lease_replaces_a_barrier_for_each_read_with_one_every_100_ms() {
-    // Idle links are probed with barriers too.
-    assert!(count_barriers_for_reads(false) >= 2 * 450);
-    assert!((2 * 4..=2 * 8).contains(&count_barriers_for_reads(true)));
-}
-
 #[test]
 fn barriers_can_be_sent_before_the_store_read() {
-    let mut cluster = Cluster::start(false, None);
+    let mut cluster = Cluster::start();
     assert!(cluster.try_request(0, 1, build_write(4096)));
     cluster.submit_request(0, 1, 0, READ);
     let (engine, now) = (&mut cluster.engines[0], cluster.now);
@@ -222,28 +207,9 @@ fn barriers_can_be_sent_before_the_store_read() {
     assert_eq!(engine.get_store().get_statistics().cached_read_count, 1);
 }
 
-/// Returns whether the isolated target answers a read that arrives after the new one acknowledged a write.
-fn has_stale_read_after_failover(removed_safeguard: Option<Safeguard>) -> bool {
-    let mut cluster = Cluster::start(true, removed_safeguard);
-    assert!(cluster.try_request(0, 1, READ));
-    cluster.isolated_index = Some(0);
-    cluster.move_target(1, None);
-    cluster.records[0].members[0].role = Role::Stale;
-    cluster.records[0].membership_version = MembershipVersion(2);
-    cluster.send_records();
-    assert!((0..500).any(|_| cluster.try_request(1, 2, build_write(4096))), "the new target never served");
-    cluster.try_request(0, 1, READ)
-}
-
 #[test]
-fn failover_waits_for_the_lease_of_an_isolated_target() {
-    assert!(!has_stale_read_after_failover(None));
-    assert!(has_stale_read_after_failover(Some(Safeguard::LeaseExpiry)));
-}
-
-#[test]
-fn switchover_does_not_wait_for_a_lease() {
-    let mut cluster = Cluster::start(true, None);
+fn switchover_waits_for_no_timeout() {
+    let mut cluster = Cluster::start();
     assert!(cluster.try_request(0, 1, READ));
     cluster.move_target(1, Some(NodeId(0)));
     assert!(cluster.try_request(1, 2, build_write(4096)));
@@ -252,7 +218,7 @@ fn switchover_does_not_wait_for_a_lease() {
 
 /// Returns a cluster in which volume 0 has just had `count` writes of `length_bytes` at once.
 fn start_heavy_writer(has_light_writer: bool, count: usize, length_bytes: usize) -> Cluster {
-    let mut cluster = Cluster::start(false, None);
+    let mut cluster = Cluster::start();
     if has_light_writer {
         cluster.submit_request(0, 1, 1, build_write(4096));
         cluster.run_for(MILLISECOND);
@@ -339,7 +305,7 @@ fn only_the_target_or_a_member_with_a_later_epoch_opens_a_session() {
     for (source, epoch, expected) in
         [(NODE_COUNT, 1, false), (NODE_COUNT, 2, false), (2, 1, false), (2, 2, true)]
     {
-        let mut cluster = Cluster::start(false, None);
+        let mut cluster = Cluster::start();
         let body = SessionRequest::Open(OpenMode::Describe);
         let request = Request::Session { address: build_address(epoch), session: SessionId(u64::MAX), body };
         let reply = exchange_request(&mut cluster, source, 1, request);
@@ -359,21 +325,21 @@ fn node_that_is_no_member_reads_no_block() {
             accepts_holes: false,
         };
         let request = Request::Scan { address: build_address(1), tag: 1, scan };
-        let reply = exchange_request(&mut Cluster::start(false, None), source, 1, request);
+        let reply = exchange_request(&mut Cluster::start(), source, 1, request);
         assert_eq!(reply != Some(Reply::Scan { tag: 1, result: None }), expected, "node {source}: {reply:?}");
     }
 }
 
 #[test]
 fn node_that_is_no_member_stops_no_target() {
-    let mut cluster = Cluster::start(false, None);
+    let mut cluster = Cluster::start();
     exchange_request(&mut cluster, NODE_COUNT, 0, Request::Handoff { volume: VolumeId(0), epoch: Epoch(2) });
     assert!(cluster.try_request(0, 1, READ));
 }
 
 #[test]
 fn links_of_a_target_open_at_once_and_the_others_within_a_second() {
-    let cluster = Cluster::start(false, None);
+    let cluster = Cluster::start();
     let (needed, standby): (Vec<_>, Vec<_>) =
         cluster.connect_times.into_iter().partition(|(node, _)| *node == 0);
     assert_eq!(needed, [(0, MILLISECOND); 2]);
@@ -385,7 +351,7 @@ fn links_of_a_target_open_at_once_and_the_others_within_a_second() {
 /// A restoring target's disk stalls, so its own session is closed while the other members commit.
 #[test]
 fn target_reads_a_write_that_was_committed_while_its_own_session_was_closed() {
-    let mut cluster = Cluster::start(false, None);
+    let mut cluster = Cluster::start();
     assert!(cluster.try_request(0, 1, build_write(4096)));
     (cluster.isolated_index, cluster.stalled_index) = (Some(0), Some(1));
     cluster.records[0].members[1].role = Role::Syncing;
@@ -440,7 +406,7 @@ fn unassigned_replica_is_kept_and_reported() {
 
 #[test]
 fn second_verify_finds_corruption_in_blocks_that_the_first_has_compared() {
-    let mut cluster = Cluster::start(false, None);
+    let mut cluster = Cluster::start();
     assert!(cluster.try_request(0, 1, build_write(4096)));
     cluster.run_for(2000 * MILLISECOND);
     cluster.engines[1].get_store_mut().request_checkpoint();

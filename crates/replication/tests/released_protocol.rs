@@ -31,16 +31,15 @@ fn build_requests() -> Vec<Request> {
         SessionRequest::Open(OpenMode::Describe),
         SessionRequest::Open(OpenMode::ReturnTail),
         SessionRequest::Open(OpenMode::ResumeAt(build_position(10))),
-        SessionRequest::Resume { keep_through: SequenceNumber(11), verified_at: SequenceNumber(12) },
+        SessionRequest::Resume { keep_through: SequenceNumber(11), complete_at: SequenceNumber(12) },
         SessionRequest::Skip {
             to: build_position(13),
             delta_start: Some(build_position(14)),
             known_committed: vec![build_position(15)],
-            verified_at: SequenceNumber(16),
+            complete_at: SequenceNumber(16),
         },
         SessionRequest::Commit(SequenceNumber(17)),
         SessionRequest::Close,
-        SessionRequest::ReleaseLease,
     ];
     bodies
         .extend(build_entries().map(|entry| SessionRequest::Append { entry, committed: SequenceNumber(18) }));
@@ -68,7 +67,7 @@ fn build_replies() -> Vec<Reply> {
         tail_positions: vec![build_position(11)],
         tail_entries: vec![build_entries()[flag_index].clone()],
         has_gaps: flag_index == 0,
-        is_verified: flag_index == 1,
+        is_trusted: flag_index == 1,
         is_resumed: flag_index == 2,
     });
     let revocations =
@@ -92,7 +91,7 @@ fn build_replies() -> Vec<Reply> {
         ScanReply { result: ScanResult { extents, next_block: 18 }, covered_through: SequenceNumber(19) };
     (bodies.into_iter().map(|body| Reply::Session { volume: VolumeId(20), session: SessionId(21), body }))
         .chain([Some(scan), None].map(|result| Reply::Scan { tag: 22, result }))
-        .chain([Reply::Barrier(23), Reply::LeasedBarrier(24)])
+        .chain([Reply::Barrier(23)])
         .chain([Reply::HandoffFinished { volume: VolumeId(25), epoch: Epoch(26) }])
         .collect()
 }

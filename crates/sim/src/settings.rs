@@ -24,7 +24,6 @@ pub struct Settings {
     pub max_request_interval: Duration,
     pub window_entry_count: usize,
     pub rebuild_timeout: Duration,
-    pub has_read_leases: bool,
     pub removed_safeguard: Option<Safeguard>,
     pub removed_rollback_safeguard: Option<RollbackSafeguard>,
 }
@@ -48,7 +47,6 @@ impl Settings {
             host_count: 2,
             volume_count: random.random_range(1..=4),
             window_entry_count: if random.random_bool(0.3) { 4 } else { 512 },
-            has_read_leases: random.random_bool(0.2),
             removed_safeguard: None,
             removed_rollback_safeguard: None,
         }

@@ -1,5 +1,6 @@
 //! Identifiers, records and messages that more than one voldrain crate uses. No I/O and no policy.
 
+mod backoff;
 pub mod control;
 mod disk;
 mod host_io;
@@ -8,6 +9,7 @@ mod name;
 mod status;
 mod volume;
 
+pub use backoff::*;
 pub use disk::*;
 pub use host_io::*;
 pub use ids::*;

@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use voldrain_client::machine::{ConnectionId, Event, HostMachine, Operation, VolumeKey};
 use voldrain_client::{Endpoint, Error, HostConfig, HostStatistics, VolumeInfo};
-use voldrain_nvme::target::{ConnectionKey, Output};
+use voldrain_nvme::server::{ConnectionKey, Output};
 use voldrain_nvme_fixture::{HOST_NQN, MemoryCluster};
 
 const TICK: Duration = Duration::from_millis(5);

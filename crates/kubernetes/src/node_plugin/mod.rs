@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::ensure;
 use tonic::{Request, Response, Status};
 use voldrain_host_agent::VolumeDevice;
-use voldrain_nvme::target::MAX_NAMESPACE_COUNT;
+use voldrain_nvme::server::MAX_NAMESPACE_COUNT;
 
 use self::host::{Host, HostArgs};
 use crate::csi::node_service_capability::{Rpc, rpc};

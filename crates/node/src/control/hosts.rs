@@ -6,7 +6,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_util::either::Either;
-use voldrain_nvme::target::{ConnectionOptions, Handshake};
+use voldrain_nvme::server::{ConnectionOptions, Handshake};
 use voldrain_transport::HANDSHAKE_TIMEOUT;
 
 use super::Node;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use voldrain_nvme::target::ConnectionKey;
+use voldrain_nvme::server::ConnectionKey;
 use voldrain_replication::{ConnectionId, LinkKey};
 
 use crate::socket::{OutputQueue, Socket};

@@ -17,7 +17,7 @@ use rustix::time::{
 use slab::Slab;
 use tokio::sync::mpsc::UnboundedSender;
 use voldrain_node_core::{Reporter, ShardCommand};
-use voldrain_nvme::target::{Target, TargetConfig};
+use voldrain_nvme::server::{NvmeServer, ServerConfig};
 use voldrain_replication::{Engine, EngineConfig, Reply, Request, WireMessage};
 use voldrain_storage::{DiskStore, Job, JobResult, JobRunner};
 use voldrain_types::control::Update;
@@ -52,7 +52,7 @@ pub(super) struct Shard {
     pub engine: Engine<DiskStore>,
     job_runner: JobRunner,
     /// Replaced at the first snapshot, which gives the node's id. It has no connections until then.
-    pub target: Target,
+    pub target: NvmeServer,
     pub connections: Connections,
     /// The origin of each request in the engine, by the tag that the engine knows.
     pub request_origins: Slab<RequestOrigin>,
@@ -69,8 +69,8 @@ pub(super) struct Shard {
     message_buffer: Vec<ShardMessage>,
 }
 
-fn create_target(node: NodeId) -> Target {
-    Target::new(TargetConfig { node, random_seed: rand::random() })
+fn create_target(node: NodeId) -> NvmeServer {
+    NvmeServer::new(ServerConfig { node, random_seed: rand::random() })
 }
 
 impl Shard {
@@ -298,7 +298,6 @@ impl Shard {
         let socket = &mut connection.socket;
         // Messages that arrived before the end of the stream still count.
         let result = socket.receive(&mut self.receive_buffer);
-        // A read lease is judged by a time that is not before the arrival, even if the process was paused.
         self.now = self.shards.get_time();
         let frame_bytes = match connection.role {
             ConnectionRole::Host(key) => {

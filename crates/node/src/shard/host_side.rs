@@ -1,6 +1,6 @@
 //! Carries out the outputs of the shard's NVMe target.
 
-use voldrain_nvme::target::Output;
+use voldrain_nvme::server::Output;
 
 use super::connections::ConnectionRole;
 use super::event_loop::Shard;

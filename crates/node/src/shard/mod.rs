@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use tokio::sync::mpsc::UnboundedSender;
 use voldrain_node_core::{ShardCommand, ShardReport};
-use voldrain_nvme::target::{ConnectionOptions, Handshake};
+use voldrain_nvme::server::{ConnectionOptions, Handshake};
 use voldrain_replication::{EngineConfig, LinkKey};
 use voldrain_storage::{DiskStore, JobResult, RealFileSystem, StoreConfig};
 use voldrain_types::{HostRequest, HostResponse, NodeId, PathState, RunId, Timestamp, VolumeId};
@@ -186,10 +186,7 @@ pub(crate) fn start_shards(
     let (mut threads, busy_poll, time_slice) = (Vec::new(), config.busy_poll, config.time_slice);
     for ((index, poll), store) in (0..shard_count).zip(polls).zip(stores) {
         let (shards, notifier) = (shards.clone(), ExitNotifier(events.clone()));
-        let config = EngineConfig {
-            has_read_leases: config.has_read_leases,
-            ..EngineConfig::new(run, index, shard_count)
-        };
+        let config = EngineConfig::new(run, index, shard_count);
         threads.push(std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
             time_slice.map(time_slice::set_time_slice).transpose().context("cannot apply time_slice")?;
             ShardThreads::run(Shard::new(config, store, &poll, shards, notifier.0.clone())?, poll, busy_poll)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use voldrain_nvme::auth::{AuthenticationError, Secret, Transaction};
 use voldrain_nvme::codec::*;
-use voldrain_nvme::target::*;
+use voldrain_nvme::server::*;
 use voldrain_types::control::{AcceptedSecrets, HostEntry, HostSecret, Update};
 use voldrain_types::*;
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use uuid::Uuid;
 use voldrain_nvme::codec::*;
-use voldrain_nvme::target::*;
+use voldrain_nvme::server::*;
 use voldrain_types::control::*;
 use voldrain_types::*;
 
@@ -95,7 +95,7 @@ struct HostSocket {
 }
 
 pub struct Fixture {
-    pub target: Target,
+    pub target: NvmeServer,
     pub now: Timestamp,
     pub source_address: IpAddr,
     pub allows_unauthenticated_host: bool,
@@ -110,7 +110,7 @@ pub struct Fixture {
 impl Fixture {
     pub fn new_without_snapshot() -> Self {
         Self {
-            target: Target::new(TargetConfig { node: NODE, random_seed: [0; 32] }),
+            target: NvmeServer::new(ServerConfig { node: NODE, random_seed: [0; 32] }),
             now: Timestamp::ZERO,
             source_address: [192, 0, 2, 1].into(),
             allows_unauthenticated_host: true,

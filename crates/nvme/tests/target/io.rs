@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use voldrain_nvme::codec::*;
-use voldrain_nvme::target::*;
+use voldrain_nvme::server::*;
 use voldrain_types::*;
 
 use crate::fixture::*;

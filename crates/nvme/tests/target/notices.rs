@@ -1,7 +1,7 @@
 //! Notices, log pages and preparation.
 
 use voldrain_nvme::codec::*;
-use voldrain_nvme::target::Output;
+use voldrain_nvme::server::Output;
 use voldrain_types::control::{HostEntry, Update};
 use voldrain_types::*;
 

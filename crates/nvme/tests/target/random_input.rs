@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::prelude::*;
 use voldrain_nvme::codec::*;
-use voldrain_nvme::target::TRANSFER_TIMEOUT;
+use voldrain_nvme::server::TRANSFER_TIMEOUT;
 use voldrain_types::control::Update;
 use voldrain_types::*;
 

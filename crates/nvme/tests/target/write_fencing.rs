@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use voldrain_nvme::codec::*;
-use voldrain_nvme::target::HOLD_TIMEOUT;
+use voldrain_nvme::server::HOLD_TIMEOUT;
 use voldrain_types::{Epoch, HostOperation, PathState};
 
 use crate::fixture::*;

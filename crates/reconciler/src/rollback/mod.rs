@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use voldrain_api::{ApiError, ErrorKind, RecoverStoreRequest};
-use voldrain_nvme::target::MAX_CONTROLLER_ID;
+use voldrain_nvme::server::MAX_CONTROLLER_ID;
 use voldrain_types::control::{ControllerMessage, Hello};
 use voldrain_types::{Epoch, NodeId, StoreRevision, VolumeId};
 

@@ -10,31 +10,19 @@ mod task;
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
 use voldrain_storage::{ALL_BLOCKS, Extent, LogIndex, Record, ReplicaState};
-use voldrain_types::{Member, ReplicaId, Role, Timestamp, VolumeRecord};
+use voldrain_types::{Backoff, Member, Role, Timestamp, VolumeRecord};
 
 use self::salvage::Salvage;
 use self::sources::SourceHistory;
-use self::task::Task;
+use self::task::{PendingCopy, Task};
 use crate::context::Context;
 use crate::message::ScanReply;
 use crate::replica::Replica;
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Further corrupt ranges are found again by the next read or verification.
 const MAX_REPAIR_COUNT: usize = 1024;
-
-/// A scan whose reply has yet to arrive.
-struct PendingCopy {
-    tag: u64,
-    task: Task,
-    source: ReplicaId,
-    destination: ReplicaId,
-    first_block: u64,
-}
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -48,7 +36,7 @@ pub(crate) struct CatchUp {
     /// meanwhile, so a restart begins again.
     backfill_ranges: VecDeque<Range<u64>>,
     sources: SourceHistory,
-    retry_delay: Duration,
+    backoff: Backoff<20, 1000>,
     pub retry_at: Timestamp,
 }
 
@@ -90,7 +78,7 @@ impl CatchUp {
 
     /// Whether several rounds over all members have made no progress.
     pub fn has_no_source(&self) -> bool {
-        self.retry_delay == MAX_RETRY_DELAY
+        self.backoff.is_at_maximum()
     }
 
     pub fn has_work(&self, context: &Context, replica: &Replica) -> bool {
@@ -182,8 +170,7 @@ impl CatchUp {
     }
 
     fn delay_retry(&mut self, now: Timestamp) {
-        self.retry_delay = (self.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        self.retry_at = now + self.retry_delay;
+        self.retry_at = now + self.backoff.record_failure();
     }
 
     /// Installs the reply to the pending copy. Returns the index of the record, if one was submitted.
@@ -201,7 +188,7 @@ impl CatchUp {
                 self.delay_retry(context.now);
                 return None;
             };
-            self.retry_delay = Duration::ZERO;
+            self.backoff.reset();
             return Some(salvage.install_result(context, replica, reply.result));
         }
         let copy = self.copy.take()?;
@@ -213,7 +200,7 @@ impl CatchUp {
             return None;
         };
         self.sources = SourceHistory::default();
-        self.retry_delay = Duration::ZERO;
+        self.backoff.reset();
         let data_bytes = result.extents.iter().map(Extent::get_data_length).sum::<usize>() as u64;
         let index = replica.submit(context, Record::Install { extents: result.extents, progress });
         match copy.task {

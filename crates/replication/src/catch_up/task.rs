@@ -3,9 +3,8 @@
 use std::ops::Range;
 
 use voldrain_storage::{Extent, ExtentContent, Gap, ScanMode, ScanResult};
-use voldrain_types::{Member, Position, Role, SequenceNumber, VolumeRecord};
+use voldrain_types::{Member, Position, ReplicaId, Role, SequenceNumber, VolumeRecord};
 
-use super::PendingCopy;
 use super::sources::SourceHistory;
 use crate::message::{ScanReply, ScanRequest};
 
@@ -44,6 +43,15 @@ impl Task {
         };
         ScanRequest { blocks, mode, known_committed, max_bytes: max_bytes as u32, accepts_holes: false }
     }
+}
+
+/// A scan whose reply has yet to arrive.
+pub(super) struct PendingCopy {
+    pub tag: u64,
+    pub task: Task,
+    pub source: ReplicaId,
+    pub destination: ReplicaId,
+    pub first_block: u64,
 }
 
 impl PendingCopy {

@@ -9,7 +9,7 @@ use super::Engine;
 use crate::message::SessionRequest;
 use crate::{ConnectionId, Request};
 
-impl<Store: ReplicaStore + 'static> Engine<Store> {
+impl<S: ReplicaStore + 'static> Engine<S> {
     pub(super) fn is_permitted(&self, connection: ConnectionId, request: &Request) -> bool {
         let (volume, target_epoch) = match request {
             // A replica takes entries only from the connection that opened its session.

@@ -12,7 +12,7 @@ use crate::EngineConfig;
 use crate::message::Revocation;
 use crate::volume::Volume;
 
-impl<Store: ReplicaStore + 'static> Engine<Store> {
+impl<S: ReplicaStore + 'static> Engine<S> {
     /// Applies the node's complete state, and reports every status again. Replicas of this shard that
     /// `update` neither assigns nor deletes are kept. Volumes of other shards are ignored.
     pub fn handle_snapshot(&mut self, now: Timestamp, node: NodeId, update: &Update) {
@@ -110,7 +110,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
     fn remove_volume(&mut self, id: VolumeId) {
         self.index_volume(id, Vec::new());
         if let Some(mut volume) = self.volumes.remove(&id) {
-            if volume.replica.is_failed {
+            if volume.replica.is_failed() {
                 self.failed_replicas.insert(volume.replica.id);
             }
             volume.shut_down(&mut self.context, Revocation::UnknownReplica);

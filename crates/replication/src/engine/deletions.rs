@@ -10,7 +10,7 @@ use voldrain_types::control::{DeletionOrder, UnassignedReplica};
 use super::Engine;
 use crate::{EngineConfig, Output};
 
-impl<Store: ReplicaStore + 'static> Engine<Store> {
+impl<S: ReplicaStore + 'static> Engine<S> {
     pub(super) fn apply_deletion_order(&mut self, order: DeletionOrder) {
         let DeletionOrder { volume, replica } = order;
         let stored_volume = self.context.store.get_state(replica).map(|state| state.volume);

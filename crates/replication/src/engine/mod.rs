@@ -18,12 +18,10 @@ use crate::{ConnectionId, EngineConfig, EngineStatistics, Output};
 
 /// Replication for one shard of a node.
 ///
-/// With read leases, `now` must have been read after the event that it accompanies was received.
-///
 /// Pass in a batch of events with the `handle_*` methods, call [`Engine::process`], and drain
 /// [`Engine::poll_output`]. Call `process` also after the store has made progress, and at
 /// [`Engine::get_next_deadline`]. Until its first snapshot the engine has no volumes (I9).
-pub struct Engine<Store> {
+pub struct Engine<S> {
     volumes: FxHashMap<VolumeId, Volume>,
     /// The volumes that each other node has a member of.
     shared_volumes: FxHashMap<NodeId, FxHashSet<VolumeId>>,
@@ -41,11 +39,11 @@ pub struct Engine<Store> {
     pending_deletions: Vec<(DeletionOrder, Option<LogIndex>)>,
     /// Whether the set of live links may have to change, at the next tick.
     are_links_outdated: bool,
-    context: Context<Store>,
+    context: Context<S>,
 }
 
-impl<Store: ReplicaStore + 'static> Engine<Store> {
-    pub fn new(config: EngineConfig, store: Store) -> Self {
+impl<S: ReplicaStore + 'static> Engine<S> {
+    pub fn new(config: EngineConfig, store: S) -> Self {
         Self {
             volumes: FxHashMap::default(),
             shared_volumes: FxHashMap::default(),
@@ -62,11 +60,11 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         }
     }
 
-    pub fn get_store(&self) -> &Store {
+    pub fn get_store(&self) -> &S {
         &self.context.store
     }
 
-    pub fn get_store_mut(&mut self) -> &mut Store {
+    pub fn get_store_mut(&mut self) -> &mut S {
         &mut self.context.store
     }
 

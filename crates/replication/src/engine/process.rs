@@ -19,7 +19,7 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(300);
 /// A scan that is unanswered for this many link timeouts ends its link.
 const SCAN_TIMEOUT_FACTOR: u32 = 3;
 
-impl<Store: ReplicaStore + 'static> Engine<Store> {
+impl<S: ReplicaStore + 'static> Engine<S> {
     /// Like `process`, but leaves the store reads that wait for a new barrier to the next call, so that
     /// the caller can send the barriers first. Returns whether it left any.
     pub fn process_without_reads(&mut self, now: Timestamp) -> bool {
@@ -36,7 +36,6 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
             self.wake_volume(id);
         }
         self.process_store_events();
-        self.retry_lease_waiters();
         self.process_local_messages();
         if let Some(due_at) = self.next_tick.take_if(|due_at| *due_at <= now) {
             if now - due_at > PAUSE_THRESHOLD {
@@ -58,22 +57,12 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         self.context.links.send_barriers(now, &mut self.context.outputs);
         let has_timeouts = !self.ticking_volumes.is_empty()
             || self.are_links_outdated
-            || !self.context.lease_waiters.is_empty()
             || self.context.links.has_deadlines()
             || self.copy_scheduler.has_queued_volumes();
         if has_timeouts {
             self.schedule_tick(now + TICK_INTERVAL);
         } else if !self.volumes.is_empty() {
             self.schedule_tick(self.next_probe.max(now + TICK_INTERVAL));
-        }
-    }
-
-    fn retry_lease_waiters(&mut self) {
-        let durable = self.context.durable_index;
-        for id in std::mem::take(&mut self.context.lease_waiters) {
-            if let Some(volume) = self.volumes.get_mut(&id) {
-                volume.replica.handle_durable(&mut self.context, durable);
-            }
         }
     }
 
@@ -127,7 +116,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
                 }
                 StoreEvent::ReadFinished { tag, result } => {
                     if let Some(id) = self.context.reads.remove(&tag) {
-                        self.with_target(id, |target, scope| target.handle_read_result(scope, tag, result));
+                        self.with_target(id, |target, env| target.handle_read_result(env, tag, result));
                     }
                 }
                 StoreEvent::ScanFinished { tag, mut result } => {

@@ -4,13 +4,11 @@ use voldrain_storage::ReplicaStore;
 use voldrain_types::{HostError, HostRequest, NodeId, Timestamp, VolumeId};
 
 use super::Engine;
-use crate::lease::HONOURED_DURATION;
 use crate::message::ScanReply;
-use crate::target::Target;
-use crate::volume::Scope;
+use crate::target::{Target, TargetEnv};
 use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply, Request};
 
-impl<Store: ReplicaStore + 'static> Engine<Store> {
+impl<S: ReplicaStore + 'static> Engine<S> {
     pub fn handle_host_request(&mut self, now: Timestamp, request: HostRequest) {
         self.context.now = now;
         self.context.last_foreground_at = now;
@@ -60,7 +58,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
     fn fail_link_users(&mut self, key: LinkKey) {
         if key.class == LinkClass::Live {
             return self.with_shared_volumes(key.node, |volume, context| {
-                volume.with_target(context, |target, scope| target.handle_link_down(scope, key));
+                volume.with_target(context, |target, env| target.handle_link_down(env, key));
             });
         }
         let failed_scans = self.context.requested_scans.iter().filter(|(_, scan)| scan.link == Some(key));
@@ -77,9 +75,8 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
     pub fn handle_connection_closed(&mut self, connection: ConnectionId) {
         self.connection_sources.remove(&connection);
         for volume in self.volumes.values_mut() {
-            volume.replica.handle_connection_closed(&self.context, connection);
+            volume.replica.handle_connection_closed(connection);
         }
-        self.context.granted_leases.remove(&connection);
     }
 
     /// A request that is not permitted is refused as if the volume were not here, so a new member retries
@@ -98,7 +95,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
     fn dispatch_request(&mut self, connection: ConnectionId, request: Request) -> bool {
         let is_accepted = match request {
             Request::Barrier(barrier) => {
-                self.answer_barrier(connection, barrier);
+                self.context.send_reply(connection, Reply::Barrier(barrier));
                 return true;
             }
             Request::Session { address, session, body } => {
@@ -114,9 +111,7 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
                 let has_older_target =
                     volume.get_target_epoch().is_some_and(|target_epoch| target_epoch < epoch);
                 if has_older_target {
-                    volume.with_target(context, |target, scope| {
-                        target.handle_handoff(scope, connection, epoch)
-                    });
+                    volume.with_target(context, |target, env| target.handle_handoff(env, connection, epoch));
                 }
                 has_older_target
             }),
@@ -128,17 +123,6 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
         is_accepted.unwrap_or(false)
     }
 
-    fn answer_barrier(&mut self, connection: ConnectionId, barrier: u64) {
-        let context = &mut self.context;
-        let reply = if context.config.has_read_leases {
-            context.granted_leases.insert(connection, context.now + HONOURED_DURATION);
-            Reply::LeasedBarrier(barrier)
-        } else {
-            Reply::Barrier(barrier)
-        };
-        context.send_reply(connection, reply);
-    }
-
     pub fn handle_reply(&mut self, now: Timestamp, key: LinkKey, reply: Reply) {
         self.context.now = now;
         self.dispatch_reply(Some(key), reply);
@@ -146,26 +130,25 @@ impl<Store: ReplicaStore + 'static> Engine<Store> {
 
     pub(super) fn dispatch_reply(&mut self, link: Option<LinkKey>, reply: Reply) {
         match reply {
-            Reply::Barrier(barrier) | Reply::LeasedBarrier(barrier) => {
+            Reply::Barrier(barrier) => {
                 let Some(key) = link else { return };
-                let has_lease = matches!(reply, Reply::LeasedBarrier(_));
-                self.context.links.handle_barrier_reply(key, barrier, has_lease, |id| {
+                self.context.links.handle_barrier_reply(key, barrier, |id| {
                     if let Some(volume) = self.volumes.get_mut(&id) {
                         volume.mark_woken(&mut self.woken_volumes);
                     }
                 });
             }
             Reply::Session { volume, session, body } => {
-                self.with_target(volume, |target, scope| target.handle_session_reply(scope, session, body));
+                self.with_target(volume, |target, env| target.handle_session_reply(env, session, body));
             }
             Reply::HandoffFinished { volume, epoch } => {
-                self.with_target(volume, |target, scope| target.handle_handoff_finished(scope, epoch));
+                self.with_target(volume, |target, env| target.handle_handoff_finished(env, epoch));
             }
             Reply::Scan { tag, result } => self.handle_scan_reply(tag, result),
         }
     }
 
-    pub(super) fn with_target(&mut self, id: VolumeId, action: impl FnOnce(&mut Target, &mut Scope)) {
+    pub(super) fn with_target(&mut self, id: VolumeId, action: impl FnOnce(&mut Target, &mut TargetEnv)) {
         self.with_volume(id, |volume, context| volume.with_target(context, action));
     }
 

@@ -12,7 +12,7 @@ use voldrain_types::{
     BLOCK_SIZE, HostError, HostOperation, HostRequest, MAX_TRANSFER_BYTES, SequenceNumber, Timestamp,
 };
 
-use super::{Scope, Target};
+use super::{Target, TargetEnv};
 use crate::Safeguard;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
@@ -25,17 +25,33 @@ enum ReadState {
     Finished(Result<Bytes, HostError>),
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReadPurpose {
+    /// Answered once every awaited member has confirmed `barrier` (I5).
+    Host { tag: u64, barrier: u64 },
+    /// Supplies the rest of the block for the first queued write, which covers only a part of it.
+    Merge,
+}
+
 struct Read {
     /// Ascending within the queue.
     store_tag: u64,
-    /// `None` when the read is for the first queued write, which covers part of a block.
-    host_tag: Option<u64>,
+    purpose: ReadPurpose,
     bytes: Range<u64>,
     arrived_at: Timestamp,
-    /// The barrier that confirms the read, or 0 if it needs none.
-    barrier: u64,
+
     state: ReadState,
     repair_count: u8,
+}
+
+impl Read {
+    /// Returns the host's tag and the barrier.
+    fn get_host_request(&self) -> Option<(u64, u64)> {
+        match self.purpose {
+            ReadPurpose::Host { tag, barrier } => Some((tag, barrier)),
+            ReadPurpose::Merge => None,
+        }
+    }
 }
 
 /// A write, or one part of a split write or of a zeroing that covers partial blocks.
@@ -67,29 +83,28 @@ impl HostQueues {
     }
 
     /// Fails the writes that have no sequence number yet.
-    pub fn fail_queued_writes(&mut self, scope: &mut Scope) {
+    pub fn fail_queued_writes(&mut self, env: &mut TargetEnv) {
         self.is_merging = false;
-        self.reads.retain(|read| read.host_tag.is_some());
+        self.reads.retain(|read| read.purpose != ReadPurpose::Merge);
         for write in self.queued_writes.drain(..).filter(|write| write.is_last_part) {
-            scope.context.respond_to_host(write.host_tag, Err(HostError::Inaccessible));
+            env.context.respond_to_host(write.host_tag, Err(HostError::Inaccessible));
         }
     }
 
-    pub fn fail_all(&mut self, scope: &mut Scope) {
-        self.fail_queued_writes(scope);
-        let read_tags = self.reads.drain(..).filter_map(|read| read.host_tag);
+    pub fn fail_all(&mut self, env: &mut TargetEnv) {
+        self.fail_queued_writes(env);
+        let read_tags = self.reads.drain(..).filter_map(|read| Some(read.get_host_request()?.0));
         for tag in read_tags.chain(self.logged_writes.drain(..).map(|(_, tag, _)| tag)) {
-            scope.context.respond_to_host(tag, Err(HostError::Inaccessible));
+            env.context.respond_to_host(tag, Err(HostError::Inaccessible));
         }
     }
 
-    fn push_read(&mut self, scope: &mut Scope, host_tag: Option<u64>, bytes: Range<u64>, barrier: u64) {
+    fn push_read(&mut self, env: &mut TargetEnv, purpose: ReadPurpose, bytes: Range<u64>) {
         self.reads.push_back(Read {
-            store_tag: scope.context.allocate_tag(),
-            host_tag,
+            store_tag: env.context.allocate_tag(),
+            purpose,
             bytes,
-            arrived_at: scope.context.now,
-            barrier,
+            arrived_at: env.context.now,
             state: ReadState::Held,
             repair_count: 0,
         });
@@ -136,7 +151,7 @@ impl Target {
     }
 
     /// Queues a request that arrived while the path was optimized in this epoch.
-    pub fn handle_host_request(&mut self, scope: &mut Scope, request: HostRequest) {
+    pub fn handle_host_request(&mut self, env: &mut TargetEnv, request: HostRequest) {
         let HostRequest { tag, host, operation, .. } = request;
         let (offset, length, max_length) = match &operation {
             HostOperation::Read { offset_bytes, length_bytes } => {
@@ -150,16 +165,16 @@ impl Target {
         let bytes = offset..offset.saturating_add(length);
         let is_aligned = (offset | length).is_multiple_of(u64::from(self.record.logical_block_size));
         if !self.record.is_attached(host) {
-            return scope.context.respond_to_host(tag, Err(HostError::Inaccessible));
+            return env.context.respond_to_host(tag, Err(HostError::Inaccessible));
         } else if !is_aligned || !(1..=max_length).contains(&length) || bytes.end > self.record.size_bytes {
-            return scope.context.respond_to_host(tag, Err(HostError::OutOfRange));
+            return env.context.respond_to_host(tag, Err(HostError::OutOfRange));
         }
-        let arrived_at = scope.context.now;
+        let arrived_at = env.context.now;
         match operation {
             HostOperation::Read { .. } => {
-                scope.context.note_request(self.record.id, length as usize, self.queues.reads.len());
-                let barrier = if self.use_leases(scope) { 0 } else { scope.context.links.get_next_barrier() };
-                self.queues.push_read(scope, Some(tag), bytes, barrier);
+                env.context.note_request(self.record.id, length as usize, self.queues.reads.len());
+                let barrier = env.context.links.get_next_barrier();
+                self.queues.push_read(env, ReadPurpose::Host { tag, barrier }, bytes);
             }
             HostOperation::Write { data, .. } => {
                 let write =
@@ -170,26 +185,14 @@ impl Target {
         }
     }
 
-    /// Returns whether leases from all awaited members show that no newer epoch has served.
-    fn use_leases(&self, scope: &mut Scope) -> bool {
-        let context = &mut *scope.context;
-        context.config.has_read_leases
-            && self.sessions.iter().filter(|session| session.is_awaited()).all(|session| {
-                session.is_complete
-                    && session
-                        .link
-                        .is_none_or(|key| context.links.use_lease(context.now, key, self.record.id))
-            })
-    }
-
     /// Moves queued writes into the log, as far as the window allows.
-    pub(super) fn log_queued_writes(&mut self, scope: &mut Scope) {
+    pub(super) fn log_queued_writes(&mut self, env: &mut TargetEnv) {
         // On slow disks a deep queue would not pass through the contended window within the hold limit.
         let is_overdue =
-            |write: &QueuedWrite| scope.context.now > write.arrived_at + scope.context.config.hold_limit / 8;
-        let is_contended = scope.context.now < self.contended_until
+            |write: &QueuedWrite| env.context.now > write.arrived_at + env.context.config.hold_limit / 8;
+        let is_contended = env.context.now < self.contended_until
             && !self.queues.queued_writes.front().is_some_and(is_overdue);
-        while !self.queues.is_merging && !self.log.is_full(&scope.context.config, is_contended) {
+        while !self.queues.is_merging && !self.log.is_full(&env.context.config, is_contended) {
             let Some(write) = self.queues.queued_writes.front() else { return };
             let blocks = get_covering_blocks(&write.bytes);
             if !(write.bytes.start | write.bytes.end).is_multiple_of(BLOCK_BYTES) {
@@ -199,40 +202,43 @@ impl Target {
                 if !logged_blocks.any(|logged| logged.start < blocks.end && blocks.start < logged.end) {
                     self.queues.is_merging = true;
                     self.queues.push_read(
-                        scope,
-                        None,
+                        env,
+                        ReadPurpose::Merge,
                         blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES,
-                        0,
                     );
                 }
                 return;
             }
-            let max_bytes =
-                if is_contended { scope.context.config.contended_window_bytes } else { usize::MAX };
+            let max_bytes = if is_contended { env.context.config.contended_window_bytes } else { usize::MAX };
             let Some(write) = self.queues.take_write_part(max_bytes) else { return };
             let operation = match write.data {
                 Some(data) => Operation::Write { first_block: blocks.start, data },
                 None => Operation::Zero { first_block: blocks.start, block_count: blocks.end - blocks.start },
             };
-            let sequence = self.append(scope, operation);
+            let sequence = self.append(env, operation);
             if write.is_last_part {
                 self.queues.logged_writes.push_back((sequence, write.host_tag, write.arrived_at));
             }
         }
     }
 
-    pub(super) fn acknowledge_writes(&mut self, scope: &mut Scope, copy_count: usize) {
+    pub(super) fn acknowledge_writes(&mut self, env: &mut TargetEnv, copy_count: usize) {
         let committed = self.log.committed.sequence;
         while let Some((_, tag, _)) =
             self.queues.logged_writes.pop_front_if(|(sequence, ..)| *sequence <= committed)
         {
-            scope.context.statistics.single_copy_write_count +=
+            env.context.statistics.single_copy_write_count +=
                 u64::from(copy_count < 2 && self.record.replica_count > 1);
-            scope.context.respond_to_host(tag, Ok(Bytes::new()));
+            env.context.respond_to_host(tag, Ok(Bytes::new()));
         }
     }
 
-    pub fn handle_read_result(&mut self, scope: &mut Scope, store_tag: u64, result: Result<Bytes, Vec<u64>>) {
+    pub fn handle_read_result(
+        &mut self,
+        env: &mut TargetEnv,
+        store_tag: u64,
+        result: Result<Bytes, Vec<u64>>,
+    ) {
         let Ok(index) = self.queues.reads.binary_search_by_key(&store_tag, |read| read.store_tag) else {
             return;
         };
@@ -252,26 +258,26 @@ impl Target {
             Err(corrupt_blocks) => {
                 tracing::warn!(volume = %self.record.name, ?corrupt_blocks, "blocks failed their checksum");
                 for block in corrupt_blocks {
-                    scope.catch_up.request_repair(block..block + 1);
+                    env.catch_up.request_repair(block..block + 1);
                 }
-                scope.replica.has_status_change = true;
+                env.replica.has_status_change = true;
                 read.repair_count += 1;
                 ReadState::Repairing
             }
         };
-        if read.host_tag.is_none()
+        if read.purpose == ReadPurpose::Merge
             && matches!(read.state, ReadState::Finished(_))
             && let Some(Read { state: ReadState::Finished(result), bytes, .. }) =
                 self.queues.reads.remove(index)
         {
-            self.merge_partial_write(scope, bytes, result);
+            self.merge_partial_write(env, bytes, result);
         }
     }
 
     /// Widens the first queued write to `whole_bytes`, whose current contents are `contents`.
     fn merge_partial_write(
         &mut self,
-        scope: &mut Scope,
+        env: &mut TargetEnv,
         whole_bytes: Range<u64>,
         contents: Result<Bytes, HostError>,
     ) {
@@ -288,61 +294,63 @@ impl Target {
                 (*bytes, *data) = (whole_bytes, merged.freeze());
             }
             Err(error) => {
-                scope.context.respond_to_host(*host_tag, Err(error));
+                env.context.respond_to_host(*host_tag, Err(error));
                 while self.queues.queued_writes.pop_front().is_some_and(|part| !part.is_last_part) {}
             }
         }
     }
 
     /// Requests barriers, starts reads if `is_serving`, and answers those that are confirmed.
-    pub(super) fn advance_reads(&mut self, scope: &mut Scope, is_serving: bool) {
+    pub(super) fn advance_reads(&mut self, env: &mut TargetEnv, is_serving: bool) {
         let Some(needed_barrier) =
-            self.queues.reads.iter().filter_map(|read| read.host_tag.map(|_| read.barrier)).max()
+            self.queues.reads.iter().rev().find_map(|read| Some(read.get_host_request()?.1))
         else {
-            return self.start_reads(scope, is_serving);
+            return self.start_reads(env, is_serving);
         };
-        let links = &mut scope.context.links;
+        let links = &mut env.context.links;
         let (mut confirmed_barrier, mut has_new_barrier) = (u64::MAX, false);
-        for session in self.sessions.iter_mut().filter(|session| session.is_awaited()) {
-            if let Some(key) = session.link.filter(|_| session.is_streaming()) {
-                if session.requested_barrier < needed_barrier {
-                    session.requested_barrier = links.get_next_barrier();
+        for member in self.members.iter_mut().filter(|member| member.is_awaited()) {
+            if let Some(key) = member.link.filter(|_| member.is_streaming()) {
+                if member.requested_barrier < needed_barrier {
+                    member.requested_barrier = links.get_next_barrier();
                     links.request_barrier(key, self.record.id);
                     has_new_barrier = true;
                 }
                 confirmed_barrier = confirmed_barrier.min(links.get_confirmed_barrier(key));
             }
-            if !session.is_complete {
+            if !member.is_complete() {
                 confirmed_barrier = 0;
             }
         }
-        if !scope.context.config.has_safeguard(Safeguard::ReadConfirmation) {
+        if !env.context.config.has_safeguard(Safeguard::ReadConfirmation) {
             confirmed_barrier = u64::MAX;
         }
-        if has_new_barrier && scope.context.defers_reads {
-            scope.context.deferred_readers.push(self.record.id);
+        if has_new_barrier && env.context.defers_reads {
+            env.context.deferred_readers.push(self.record.id);
         } else {
-            self.start_reads(scope, is_serving);
+            self.start_reads(env, is_serving);
         }
-        self.queues.reads.retain_mut(|read| match (&mut read.state, read.host_tag) {
-            (ReadState::Finished(result), Some(tag)) if read.barrier <= confirmed_barrier => {
-                scope.context.respond_to_host(tag, std::mem::replace(result, Err(HostError::Inaccessible)));
+        self.queues.reads.retain_mut(|read| match (&mut read.state, read.purpose) {
+            (ReadState::Finished(result), ReadPurpose::Host { tag, barrier })
+                if barrier <= confirmed_barrier =>
+            {
+                env.context.respond_to_host(tag, std::mem::replace(result, Err(HostError::Inaccessible)));
                 false
             }
             _ => true,
         });
     }
 
-    fn start_reads(&mut self, scope: &mut Scope, is_serving: bool) {
+    fn start_reads(&mut self, env: &mut TargetEnv, is_serving: bool) {
         for read in self.queues.reads.iter_mut().filter(|_| is_serving) {
             if matches!(read.state, ReadState::Held)
-                || (matches!(read.state, ReadState::Repairing) && !scope.catch_up.has_repairs())
+                || (matches!(read.state, ReadState::Repairing) && !env.catch_up.has_repairs())
             {
                 read.state = ReadState::Reading;
-                scope.context.reads.insert(read.store_tag, self.record.id);
-                scope.context.store.start_read(
+                env.context.reads.insert(read.store_tag, self.record.id);
+                env.context.store.start_read(
                     read.store_tag,
-                    scope.replica.id,
+                    env.replica.id,
                     get_covering_blocks(&read.bytes),
                 );
             }

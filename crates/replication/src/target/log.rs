@@ -17,6 +17,11 @@ pub(super) struct Log {
 
 impl Log {
     pub fn new(committed: Position, entries: VecDeque<Entry>) -> Self {
+        let sequences = entries.iter().map(|entry| entry.position.sequence.0);
+        assert!(
+            sequences.zip(committed.sequence.0 + 1..).all(|(actual, expected)| actual == expected),
+            "I7: the chosen log has a hole after {committed:?}"
+        );
         let data_bytes = entries.iter().map(|entry| entry.operation.get_data_length()).sum();
         Self { committed, entries, data_bytes }
     }

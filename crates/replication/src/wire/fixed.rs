@@ -21,8 +21,7 @@ const WRITE_KIND: u8 = 2;
 const COMMIT_KIND: u8 = 3;
 /// Volume, session and the durable number.
 const DURABLE_KIND: u8 = 4;
-/// The barrier's number.
-const LEASED_BARRIER_KIND: u8 = 5;
+// Kind 5 is reserved.
 
 #[derive(IntoBytes, Immutable)]
 #[repr(C)]
@@ -142,7 +141,6 @@ impl WireMessage for Reply {
     fn write_frame(self, output: &mut BytesMut) -> Option<Bytes> {
         match self {
             Self::Barrier(number) => write_fields(BARRIER_KIND, [number], 0, output),
-            Self::LeasedBarrier(number) => write_fields(LEASED_BARRIER_KIND, [number], 0, output),
             Self::Session { volume, session, body: SessionReply::Durable(durable) } => {
                 write_fields(DURABLE_KIND, [volume.0, session.0, durable.0], 0, output);
             }
@@ -156,7 +154,6 @@ impl WireMessage for Reply {
         Ok(match kind {
             TAGGED_KIND => skip_unknown_body(schema::Reply::decode_known_value(header))?,
             BARRIER_KIND => Some(Self::Barrier(read_fields::<1>(header)?[0])),
-            LEASED_BARRIER_KIND => Some(Self::LeasedBarrier(read_fields::<1>(header)?[0])),
             DURABLE_KIND => {
                 let [volume, session, durable] = read_fields(header)?;
                 let body = SessionReply::Durable(SequenceNumber(durable));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use voldrain_node_core::{Config, Exit, NodeCore, Output, ShardCommand};
-use voldrain_nvme::target as nvme;
+use voldrain_nvme::server as nvme;
 use voldrain_replication::Safeguard;
 use voldrain_types::RunId;
 use voldrain_types::control::{Endpoint, NodeStatistics, Update};
@@ -97,8 +97,8 @@ impl NodeProcess {
                 self.disk.is_approved = false;
                 self.drain_engine(environment);
                 self.reporter.start_snapshot(snapshot_number);
-                let config = nvme::TargetConfig { node, random_seed: [0; 32] };
-                let target = self.target.get_or_insert_with(|| nvme::Target::new(config));
+                let config = nvme::ServerConfig { node, random_seed: [0; 32] };
+                let target = self.target.get_or_insert_with(|| nvme::NvmeServer::new(config));
                 target.skips_round_trip =
                     environment.settings.removed_safeguard == Some(Safeguard::WriteRoundTrip);
                 target.handle_snapshot(now, &update);

@@ -1,7 +1,7 @@
 //! Routes the outputs of a simulated node's engine and NVMe target, and reports them to the monitor.
 
 use bytes::Buf;
-use voldrain_nvme::target as nvme;
+use voldrain_nvme::server as nvme;
 use voldrain_replication::message::{SessionReply, SessionRequest};
 use voldrain_replication::{ConnectionId, Engine, Output, Reply, Request};
 use voldrain_storage::{DiskStore, ReplicaStore};

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use rand::Rng;
 use voldrain_node_core::{NodeCore, Reporter, StreamId};
-use voldrain_nvme::target as nvme;
+use voldrain_nvme::server as nvme;
 use voldrain_replication::message::{Address, SessionId};
 use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkKey};
 use voldrain_storage::{DiskStore, StoreConfig, StoreError};
@@ -36,7 +36,7 @@ pub struct NodeProcess {
     pub disk: NodeDisk,
     pub engine: Engine<DiskStore>,
     /// Exists from the first snapshot, which gives the node its identifier.
-    target: Option<nvme::Target>,
+    target: Option<nvme::NvmeServer>,
     pub disk_delay: Range<Duration>,
     /// Added to `disk_delay` for the saves of `core`.
     pub save_delay: Duration,
@@ -69,7 +69,6 @@ impl NodeProcess {
             contended_window_entry_count: environment.settings.window_entry_count.min(8),
             copy_bytes: 16 << 10,
             slow_duration: Duration::from_secs(2),
-            has_read_leases: environment.settings.has_read_leases,
             removed_safeguard: environment.settings.removed_safeguard,
             ..EngineConfig::new(run, 0, 1)
         };
@@ -206,7 +205,7 @@ impl Process for NodeProcess {
         let deadlines = [
             self.engine.get_store_mut().get_timeout().map(|timeout| environment.now + timeout),
             self.engine.get_next_deadline(),
-            self.target.as_ref().and_then(nvme::Target::get_next_deadline),
+            self.target.as_ref().and_then(nvme::NvmeServer::get_next_deadline),
             self.disk_work.keys().next().map(|(due_at, _)| *due_at),
             self.core.get_next_deadline(),
         ];

@@ -34,7 +34,6 @@ pub fn create_settings(seed: u64) -> Settings {
         max_request_interval: Duration::from_millis(20),
         window_entry_count: 512,
         rebuild_timeout: seconds(1800),
-        has_read_leases: false,
         removed_safeguard: None,
         removed_rollback_safeguard: None,
     }

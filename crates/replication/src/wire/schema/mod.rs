@@ -44,7 +44,7 @@ define_schema! {
             1 => tag: u64,
             2 => result: Option<ScanReply>,
         },
-        5 => LeasedBarrier(u64),
+        // 5 is reserved.
     }
 
     message Address for message::Address {

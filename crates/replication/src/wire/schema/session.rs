@@ -10,13 +10,13 @@ define_schema! {
         1 => Open(OpenMode),
         2 => Resume {
             1 => keep_through: u64,
-            2 => verified_at: u64,
+            2 => complete_at: u64,
         },
         3 => Skip {
             1 => to: Position,
             2 => delta_start: Option<Position>,
             3 => known_committed: Vec<Position>,
-            4 => verified_at: u64,
+            4 => complete_at: u64,
         },
         4 => Append {
             1 => entry: Entry,
@@ -24,7 +24,7 @@ define_schema! {
         },
         5 => Commit(u64),
         6 => Close,
-        7 => ReleaseLease,
+        // 7 is reserved.
     }
 
     oneof OpenMode for message::OpenMode {
@@ -54,7 +54,7 @@ define_schema! {
         2 => tail_positions: Vec<Position>,
         3 => tail_entries: Vec<Entry>,
         4 => has_gaps: bool,
-        5 => is_verified: bool,
+        5 => is_trusted: bool,
         6 => is_resumed: bool,
     }
 }

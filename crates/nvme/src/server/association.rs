@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use voldrain_types::{HostId, Timestamp};
 
-use super::{ChangeCount, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_NAMESPACE_COUNT, Output, Target};
+use super::{ChangeCount, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_NAMESPACE_COUNT, NvmeServer, Output};
 use crate::codec::{Notice, Status, property};
 
 /// Linux closes its I/O queues first and then shuts the controller down through the admin queue.
@@ -121,7 +121,7 @@ impl Association {
     }
 }
 
-impl Target {
+impl NvmeServer {
     pub(super) fn raise_notice(&mut self, key: ConnectionKey, notice: Notice) {
         if let Some(association) = self.associations.get_mut(&key) {
             association.pending_notices |= notice.get_mask();

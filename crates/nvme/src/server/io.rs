@@ -10,7 +10,7 @@ use voldrain_types::{
 };
 
 use super::{
-    ASSOCIATION_BUFFER_BYTES, ChangeCount, ConnectionKey, HOLD_TIMEOUT, Output, TRANSFER_TIMEOUT, Target,
+    ASSOCIATION_BUFFER_BYTES, ChangeCount, ConnectionKey, HOLD_TIMEOUT, NvmeServer, Output, TRANSFER_TIMEOUT,
 };
 use crate::codec::{
     AnaState, BlockRange, Command, DataRange, DataTransfer, Operation, Pdu, ProtocolError, Status,
@@ -63,7 +63,7 @@ fn convert_range(record: &VolumeRecord, start_block: u64, block_count: u32) -> R
     }
 }
 
-impl Target {
+impl NvmeServer {
     pub(super) fn handle_io_command(
         &mut self,
         now: Timestamp,
@@ -237,10 +237,11 @@ impl Target {
         let Some(association) = command.association.and_then(|key| self.associations.get_mut(&key)) else {
             return;
         };
+        let is_confirmed = command.is_read() || association.confirmed_at >= optimized_at;
+        #[cfg(removable_safeguards)]
+        let is_confirmed = is_confirmed || self.skips_round_trip;
         let reason = match path_state {
-            PathState::Optimized { epoch }
-                if command.is_read() || association.confirmed_at >= optimized_at || self.skips_round_trip =>
-            {
+            PathState::Optimized { epoch } if is_confirmed => {
                 if let Err(status) = self.submit_command(index, volume_id, epoch) {
                     self.finish_command(index, Err(status));
                 }
@@ -264,6 +265,10 @@ impl Target {
         let record = record.ok_or(Status::ANA_INACCESSIBLE)?;
         let command = &mut self.commands[index];
         let (host, data) = (command.host, std::mem::take(&mut command.data));
+        assert!(
+            command.is_read() || self.hosts.get(&host).is_none_or(|host| host.abandoned_write_count == 0),
+            "I8: a write of {host:?} could overtake one that the host has abandoned"
+        );
         let mut unanswered_count = 0;
         let mut submit_operation = |operation| {
             let tag = index as u64 | u64::from(unanswered_count) << 32;

@@ -1,4 +1,4 @@
-//! The target side of NVMe/TCP: connection bytes in, [`HostRequest`]s and transmits out.
+//! The serving side of NVMe/TCP: connection bytes in, [`HostRequest`]s and transmits out.
 //!
 //! Each host has one subsystem, with one namespace and one ANA group for each attached volume of
 //! which this node holds a full replica. The discovery controller shares the port.
@@ -10,7 +10,7 @@
 //!   the volume became optimized in that epoch. The host had therefore not abandoned the association
 //!   while an older epoch could still acknowledge a retry.
 //! - A volume that cannot serve answers with the ANA inaccessible status, never with a final error.
-//! - All connections of one host NQN must reach the same `Target`: see [`Handshake`].
+//! - All connections of one host NQN must reach the same `NvmeServer`: see [`Handshake`].
 
 mod access;
 mod admin;
@@ -65,7 +65,7 @@ pub const MAX_DISCOVERY_ASSOCIATION_COUNT: usize = 16_384;
 /// Timeouts are found by one periodic pass over the connections, so that I/O arms no timer.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 
-pub struct TargetConfig {
+pub struct ServerConfig {
     pub node: NodeId,
     /// From a cryptographic random source. Authentication challenges are derived from it.
     pub random_seed: [u8; 32],
@@ -83,7 +83,7 @@ impl ConnectionOptions {
         Self { allows_unauthenticated_host: true, source_address: IpAddr::V4(Ipv4Addr::LOCALHOST) };
 }
 
-/// Identifies a connection of one `Target`. Never reused.
+/// Identifies a connection of one `NvmeServer`. Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionKey(pub u64);
 
@@ -104,7 +104,7 @@ pub enum Output {
     VolumePrepared(VolumeId),
 }
 
-/// Orders changes of ANA state, log reads and round trips within one `Target`.
+/// Orders changes of ANA state, log reads and round trips within one `NvmeServer`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct ChangeCount(u64);
 
@@ -117,14 +117,14 @@ impl ChangeCount {
 
 /// The NVMe controllers of one node, for the hosts that are assigned to this instance.
 ///
-/// Call any number of `handle_*` methods, then [`Target::process`], then drain [`Target::poll_output`].
-pub struct Target {
+/// Call any number of `handle_*` methods, then [`NvmeServer::process`], then drain [`NvmeServer::poll_output`].
+pub struct NvmeServer {
     node: NodeId,
     challenge_key: hmac::Key,
     challenge_count: u64,
     has_snapshot: bool,
-    /// For tests only: an abandoned write can then land after its retry.
-    #[doc(hidden)]
+    /// For the simulator: an abandoned write can then land after its retry.
+    #[cfg(removable_safeguards)]
     pub skips_round_trip: bool,
     peers: FxHashMap<NodeId, Endpoint>,
     hosts: FxHashMap<HostId, Host>,
@@ -151,14 +151,15 @@ pub struct Target {
     outputs: VecDeque<Output>,
 }
 
-impl Target {
-    /// Creates a target that refuses every Connect until `handle_snapshot`.
-    pub fn new(config: TargetConfig) -> Self {
+impl NvmeServer {
+    /// Creates a server that refuses every Connect until `handle_snapshot`.
+    pub fn new(config: ServerConfig) -> Self {
         Self {
             node: config.node,
             challenge_key: hmac::Key::new(hmac::HMAC_SHA512, &config.random_seed),
             challenge_count: 0,
             has_snapshot: false,
+            #[cfg(removable_safeguards)]
             skips_round_trip: false,
             peers: Default::default(),
             hosts: Default::default(),

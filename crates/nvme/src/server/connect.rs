@@ -5,7 +5,7 @@ use voldrain_types::{HostId, MAX_TRANSFER_BYTES, NodeId, Timestamp};
 
 use super::association::{Association, Subsystem};
 use super::connection::Phase;
-use super::{ConnectionKey, HOLD_TIMEOUT, MAX_DISCOVERY_ASSOCIATION_COUNT, MAX_QUEUE_SIZE, Target};
+use super::{ConnectionKey, HOLD_TIMEOUT, MAX_DISCOVERY_ASSOCIATION_COUNT, MAX_QUEUE_SIZE, NvmeServer};
 use crate::auth::{self, AuthenticationError};
 use crate::codec::{
     CONNECT_AUTHENTICATION_REQUIRED, Command, ConnectData, DISCOVERY_NQN, Operation, QueueKind, Status,
@@ -28,7 +28,7 @@ pub(super) fn get_controller_id(node: NodeId) -> u16 {
     (node.0 % MAX_CONTROLLER_ID + 1) as u16
 }
 
-impl Target {
+impl NvmeServer {
     pub(super) fn handle_connect(
         &mut self,
         now: Timestamp,

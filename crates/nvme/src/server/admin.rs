@@ -8,7 +8,7 @@ use voldrain_types::{BLOCK_SIZE, HostId, MAX_TRANSFER_BYTES, Timestamp, VolumeRe
 use super::association::{Association, KEEP_ALIVE_GRANULARITY, Subsystem};
 use super::connect::get_controller_id;
 use super::inventory::Volume;
-use super::{CAPSULE_DATA_BYTES, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_NSID, MAX_QUEUE_SIZE, Target};
+use super::{CAPSULE_DATA_BYTES, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_NSID, MAX_QUEUE_SIZE, NvmeServer};
 use crate::codec::*;
 
 /// NVMe 1.3.
@@ -19,7 +19,7 @@ const QUEUE_COUNT_RESULT: u64 = (MAX_IO_QUEUE_COUNT as u64 - 1) * 0x0001_0001;
 /// The result of Abort when the command was not aborted.
 const NOT_ABORTED: u64 = 1;
 
-impl Target {
+impl NvmeServer {
     pub(super) fn handle_admin_command(
         &mut self,
         now: Timestamp,

@@ -19,7 +19,7 @@ use crate::codec::{
 const MAX_UNSENT_IO_BYTES: usize = ASSOCIATION_BUFFER_BYTES + 4 * MAX_TRANSFER_BYTES;
 const MAX_UNSENT_ADMIN_BYTES: usize = 4 * MAX_TRANSFER_BYTES;
 
-/// A new connection up to its Connect, which names the host and so selects the `Target` instance.
+/// A new connection up to its Connect, which names the host and so selects the `NvmeServer` instance.
 /// The owner limits how long it waits for that, for example to `TRANSFER_TIMEOUT`.
 #[derive(Debug)]
 pub struct Handshake {

@@ -11,7 +11,7 @@ use voldrain_types::{HostId, HostStatus, Timestamp};
 
 use super::connection::Connection;
 use super::inventory::Host;
-use super::{Output, Target};
+use super::{NvmeServer, Output};
 use crate::auth::{AuthenticationError, Secret, Transaction};
 
 /// Returns the secrets that `entry` accepts. A malformed one is left out, so it admits nobody.
@@ -55,7 +55,7 @@ impl Host {
     }
 }
 
-impl Target {
+impl NvmeServer {
     /// Returns the admin queue and the I/O queues of the host's association.
     fn iter_queues(&self, host: &Host) -> impl Iterator<Item = &Connection> {
         let association = host.association.and_then(|key| self.associations.get(&key));

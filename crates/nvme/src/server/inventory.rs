@@ -10,7 +10,7 @@ use voldrain_types::{Attachment, HostId, HostStatus, PathState, Timestamp, Volum
 use super::access::parse_secrets;
 use super::association::Association;
 use super::conflict::Evictions;
-use super::{ChangeCount, ConnectionKey, MAX_NAMESPACE_COUNT, MAX_NSID, Output, Target};
+use super::{ChangeCount, ConnectionKey, MAX_NAMESPACE_COUNT, MAX_NSID, NvmeServer, Output};
 use crate::auth::Secret;
 use crate::codec::{AnaState, Command, Notice};
 
@@ -59,7 +59,7 @@ fn get_attachments(record: &Option<Arc<VolumeRecord>>) -> &[Attachment] {
     record.as_ref().map_or(&[], |record| &record.attachments)
 }
 
-impl Target {
+impl NvmeServer {
     /// Applies the node's complete state: whatever `update` does not list is removed.
     pub fn handle_snapshot(&mut self, now: Timestamp, update: &Update) {
         let peers: FxHashSet<_> = update.peers.iter().map(|peer| peer.id).collect();
