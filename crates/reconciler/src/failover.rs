@@ -166,7 +166,7 @@ impl Reconciler {
                 && record.iter_required_members().filter(can_be_compared).count() == 1
                 && volume
                     .find_replica_status(best)
-                    .map_or(!self.nodes[&best.node].has_reported, |status| !status.is_verified);
+                    .map_or(!self.nodes[&best.node].has_reported, |status| !status.is_trusted());
             return (!needs_comparison).then_some(TargetChoice::Member(*best));
         }
         let is_in_sync_lost = record
@@ -206,7 +206,7 @@ impl Reconciler {
         !volume.get_record().is_initialized
             || volume
                 .find_replica_status(member)
-                .is_some_and(|status| status.is_verified && !status.is_incomplete)
+                .is_some_and(|status| status.is_trusted())
     }
 
     /// Orders the candidates of a failover. A labelled node is a last resort.

@@ -150,16 +150,16 @@ impl Volume {
     }
 
     pub fn has_storage_failed(&self, member: &Member) -> bool {
-        self.find_replica_status(member).is_some_and(|status| status.is_failed)
+        self.find_replica_status(member).is_some_and(|status| status.is_failed())
     }
 
     pub fn is_damaged(&self, member: &Member) -> bool {
-        self.find_replica_status(member).is_some_and(|status| status.is_damaged)
+        self.find_replica_status(member).is_some_and(|status| status.is_damaged())
     }
 
     /// Whether the member's node reports that it is empty, has gaps or has lost a part of its log.
     pub fn is_incomplete(&self, member: &Member) -> bool {
-        self.find_replica_status(member).is_some_and(|status| status.is_empty || status.is_incomplete)
+        self.find_replica_status(member).is_some_and(|status| status.is_empty() || status.is_incomplete())
     }
 
     pub fn get_target_member(&self) -> &Member {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use voldrain_storage::{ExtentContent, ScanResult};
 use voldrain_types::control::Assignment;
 use voldrain_types::{
-    Epoch, HostError, HostRequest, Member, NodeId, PathState, ReplicaStatus, Timestamp, VolumeId,
+    Epoch, HostError, HostRequest, Member, NodeId, PathState, ReplicaCondition, ReplicaStatus, Timestamp, VolumeId,
     VolumeRecord,
 };
 
@@ -29,7 +29,7 @@ pub(crate) struct Volume {
     prepare_barrier: Option<u64>,
     verification: Option<Box<Verification>>,
     path_state: PathState,
-    reported_status: Option<ReplicaStatus>,
+    reported_condition: Option<ReplicaCondition>,
     pub host_request_count: u64,
     /// The result of `list_nodes` under which the engine has indexed this volume.
     pub indexed_nodes: Vec<NodeId>,
@@ -49,7 +49,7 @@ impl Volume {
             prepare_barrier: None,
             verification: None,
             path_state: PathState::Inaccessible,
-            reported_status: None,
+            reported_condition: None,
             host_request_count: 0,
             indexed_nodes: Vec::new(),
             is_woken: false,
@@ -218,7 +218,7 @@ impl Volume {
     }
 
     pub fn forget_reported_status(&mut self) {
-        self.reported_status = None;
+        self.reported_condition = None;
         self.replica.has_status_change = true;
         if let Some(target) = &mut self.target {
             target.forget_reported_status();
@@ -259,28 +259,22 @@ impl Volume {
 
     pub fn report_replica_status(&mut self, context: &mut Context) {
         let state = self.replica.get_state(context);
-        let is_incomplete = state.is_some_and(|state| !state.is_complete());
-        let status = ReplicaStatus {
-            volume: self.record.id,
-            replica: self.replica.id,
-            fenced_epoch: state.map_or(Epoch::default(), |state| state.fenced_epoch),
-            is_verified: self.replica.is_trusted() && state.is_some(),
-            is_empty: state.is_some_and(|state| state.get_last_position().sequence.0 == 0),
-            is_incomplete,
-            has_no_source: is_incomplete && self.catch_up.has_no_source(),
-            is_failed: state.is_none(),
-            is_damaged: context.store.is_damaged(self.replica.id),
-        };
-        let previous = self
-            .reported_status
-            .map(|previous| ReplicaStatus { fenced_epoch: status.fenced_epoch, ..previous });
-        if previous != Some(status) {
-            self.reported_status = Some(status);
-            context.outputs.push_back(Output::ReplicaStatus(status));
-        }
-    }
+        let condition = match state {
+None if context.store.is_damaged(self.replica.id) => ReplicaCondition::Damaged,
+None => ReplicaCondition::Failed,
+Some(state) if state.get_last_position().sequence.0 == 0 => ReplicaCondition::Empty { has_lost_records: state.has_lost_records },
+Some(state) if !state.is_complete() => ReplicaCondition::Incomplete { has_source: !self.catch_up.has_no_source() },
+Some(_) if self.replica.is_trusted() => ReplicaCondition::Trusted,
+Some(_) => ReplicaCondition::Untrusted,
+};
+        if self.reported_condition.replace(condition) != Some(condition) {
+let fenced_epoch = state.map_or(Epoch::default(), |state| state.fenced_epoch);
+let status = ReplicaStatus { volume: self.record.id, replica: self.replica.id, fenced_epoch, condition };
+context.outputs.push_back(Output::ReplicaStatus(status));
+}
+}
 
-    /// Applies all timeouts. Returns whether any is still running.
+/// Applies all timeouts. Returns whether any is still running.
     pub fn handle_tick(&mut self, context: &mut Context) -> bool {
         let is_replaced = self.target.as_ref().is_none_or(|target| target.is_stopped());
         if self.handoff_deadline.is_some_and(|deadline| is_replaced || context.now >= deadline) {

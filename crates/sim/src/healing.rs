@@ -15,9 +15,9 @@ impl World {
         records.find(|record| record.uuid == volume.uuid).map(|record| &**record)
     }
 
-    fn is_verified(&self, member: &Member) -> bool {
+    fn is_trusted(&self, member: &Member) -> bool {
         let mut statuses = self.nodes.values().filter_map(|node| node.replica_statuses.get(&member.replica));
-        statuses.any(|status| status.is_verified)
+        statuses.any(|status| status.is_trusted())
     }
 
     /// The leader's view alone may predate a restart.
@@ -27,7 +27,7 @@ impl World {
             && volume.replicas.len() == usize::from(volume.replica_count)
             && self
                 .find_record(volume)
-                .is_some_and(|record| record.members.iter().all(|member| self.is_verified(member)))
+                .is_some_and(|record| record.members.iter().all(|member| self.is_trusted(member)))
     }
 
     /// Returns the node whose failed storage the salvage of `volume` waits for, if its message says so.
@@ -36,7 +36,7 @@ impl World {
         let (&index, _) = self.nodes.iter().find(|(_, node)| {
             let mut statuses =
                 record.members.iter().filter_map(|member| node.replica_statuses.get(&member.replica));
-            statuses.any(|status| status.is_failed)
+            statuses.any(|status| status.is_failed())
         })?;
         volume.message.as_ref()?.contains(&format!("restart {};", get_node_name(index))).then_some(index)
     }

@@ -104,7 +104,7 @@ impl Reconciler {
     /// Whether `member` is on a successor disk and has not been made identical to the others yet.
     fn is_unverified_successor(&self, volume: &Volume, member: &Member) -> bool {
         self.nodes[&member.node].record.has_unverified_disk
-            && !volume.find_replica_status(member).is_some_and(|status| status.is_verified)
+            && !volume.find_replica_status(member).is_some_and(|status| status.is_trusted())
     }
 
     /// Whether nothing suggests that `member` lacks the data that its role promises.
@@ -114,7 +114,7 @@ impl Reconciler {
             !node.is_reachable() && self.refusals.iter_for_name(&node.record.name).next().is_some();
         let is_defective = volume
             .find_replica_status(member)
-            .is_some_and(|status| status.is_empty || status.is_incomplete || status.is_failed);
+            .is_some_and(|status| status.is_empty() || status.is_incomplete() || status.is_failed());
         !(is_kept_out
             || is_defective
             || node.record.disks.is_lost()
@@ -124,7 +124,7 @@ impl Reconciler {
 
     fn has_current_copy_elsewhere(&self, volume: &Volume, id: NodeId, has_old_successor: bool) -> bool {
         let record = volume.get_record();
-        if !record.is_initialized && volume.replicas.iter().all(|status| status.is_empty) {
+        if !record.is_initialized && volume.replicas.iter().all(|status| status.is_empty()) {
             return true;
         }
         let others = || record.members.iter().filter(|member| member.node != id);
@@ -207,13 +207,13 @@ impl Reconciler {
     /// Clears `has_unverified_disk` of each node whose replicas have all been verified.
     pub(super) fn finish_replacements(&mut self) {
         let is_finished = |node: &&Node| {
-            let is_verified = |volume: &Volume| {
+            let is_trusted = |volume: &Volume| {
                 let member = volume.get_record().find_member(node.record.id);
                 member.is_none_or(|member| !self.is_unverified_successor(volume, member))
             };
             node.record.has_unverified_disk
                 && node.is_reachable()
-                && node.volumes.iter().all(|volume| is_verified(&self.volumes[volume]))
+                && node.volumes.iter().all(|volume| is_trusted(&self.volumes[volume]))
         };
         for id in Vec::from_iter(self.nodes.values().filter(is_finished).map(|node| node.record.id)) {
             self.update_node(id, |record| record.has_unverified_disk = false);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use voldrain_types::{
-    FailureReason, Member, MemberHealth, MemberKind, NodeId, Position, ReplicaId, Role, TargetPhase,
+    DeltaCoverage, FailureReason, Member, MemberHealth, MemberKind, NodeId, Position, ReplicaId, Role, TargetPhase,
     Timestamp,
 };
 
@@ -160,11 +160,10 @@ impl<'a> Decision<'a> {
     fn promote_ready_members(&mut self) {
         for index in 0..self.change.members.len() {
             let member = self.change.members[index];
-            let reported_start =
-                self.volume.find_member_status(member.replica).and_then(|status| status.delta_start);
+            let coverage = self.volume.find_member_status(member.replica).and_then(|status| status.delta_coverage);
             if member.is_backfilling()
                 && self.is_ready(&member)
-                && reported_start == Some(Position::default())
+                && coverage == Some(DeltaCoverage::All)
             {
                 self.change.members[index] = Member { role: Role::InSync, kind: MemberKind::Full, ..member };
             }
@@ -175,7 +174,8 @@ impl<'a> Decision<'a> {
             if self.is_retiring(&member) && !is_stalled {
                 continue;
             }
-            let promoted = match member.get_delta_start().or(reported_start) {
+            let reported_start = coverage.map(|coverage| match coverage { DeltaCoverage::After(start) => start, DeltaCoverage::All => Position::default(), });
+let promoted = match member.get_delta_start().or(reported_start) {
                 _ if member.is_full() => Member { role: Role::InSync, ..member },
                 Some(start) => {
                     Member { role: Role::Delta, kind: MemberKind::Delta { start: Some(start) }, ..member }

@@ -83,7 +83,7 @@ impl Reconciler {
         }
         // An uninitialized record would make the target trust a replica that has gaps.
         let may_have_gaps =
-            self.volumes[&id].replicas.iter().any(|status| status.is_incomplete) || !orphans.is_empty();
+            self.volumes[&id].replicas.iter().any(|status| status.is_incomplete()) || !orphans.is_empty();
         self.update_volume(id, Priority::Urgent, |record| {
             record.is_initialized |= may_have_gaps;
             record.requires_full_comparison = true;

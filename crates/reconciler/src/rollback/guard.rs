@@ -154,7 +154,7 @@ impl RollbackGuard {
         let must_have_log = member.role.is_required() && volume.get_record().is_initialized;
         self.has_record(member)
             && (volume.find_replica_status(member))
-                .is_some_and(|status| !(status.is_failed || must_have_log && status.is_empty))
+                .is_some_and(|status| !(status.is_failed() || must_have_log && status.is_empty()))
     }
 
     /// Returns the members of an unconfirmed volume that may know a newer record, and have not denied it.

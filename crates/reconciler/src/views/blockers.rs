@@ -195,7 +195,7 @@ impl Reconciler {
             let backfilling = list_nodes(&Member::is_backfilling);
             let stuck = list_nodes(&|member| {
                 member.role == Role::Syncing
-                    && volume.find_replica_status(member).is_some_and(|status| status.has_no_source)
+                    && volume.find_replica_status(member).is_some_and(|status| status.has_no_source())
             });
             if !stuck.is_empty() {
                 let offline = list_nodes(&|member| !self.nodes[&member.node].is_reachable());
@@ -233,7 +233,7 @@ impl Reconciler {
         let phase =
             volume.get_epoch_status().filter(|_| self.is_target_running(volume)).map(|status| status.phase);
         let has_no_source =
-            volume.find_replica_status(volume.get_target_member()).is_some_and(|status| status.has_no_source);
+            volume.find_replica_status(volume.get_target_member()).is_some_and(|status| status.has_no_source());
         // Without a chosen log and a source for its blocks, a further node is of no use.
         let has_log = matches!(phase, Some(TargetPhase::Converging | TargetPhase::Serving))
             || (phase == Some(TargetPhase::Restoring) && !has_no_source);

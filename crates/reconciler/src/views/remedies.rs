@@ -78,14 +78,14 @@ impl Reconciler {
 
         // With every other required member intact, the absent one may be the one faulty disk.
         let intact: Vec<&Member> = record.iter_required_members().filter(is_intact).collect();
-        let is_verified =
-            |member: &&Member| volume.find_replica_status(member).is_some_and(|status| status.is_verified);
+        let is_trusted =
+            |member: &&Member| volume.find_replica_status(member).is_some_and(|status| status.is_trusted());
         let declaration = match required[..] {
             [member]
                 if !self.nodes[&member.node].is_reachable()
                     && !intact.is_empty()
                     && intact.len() + 1 == record.iter_required_members().count()
-                    && !intact.iter().any(is_verified) =>
+                    && !intact.iter().any(is_trusted) =>
             {
                 let node = self.get_node_name(member.node);
                 Some(format!("if the disk of {node} is lost, run `voldrain replace node {node}`"))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use voldrain_storage::Entry;
 use voldrain_types::{
-    Backoff, Epoch, FailureReason, Member, MemberHealth, MemberKind, MemberStatus, MembershipVersion,
+    Backoff, DeltaCoverage, Epoch, FailureReason, Member, MemberHealth, MemberKind, MemberStatus, MembershipVersion,
     Position, SequenceNumber, Timestamp,
 };
 
@@ -157,11 +157,11 @@ impl MemberState {
             replica: self.record.replica,
             health,
             is_provisional: self.provisional_version.is_some(),
-            delta_start: match self.state {
+            delta_coverage: match self.state {
                 SessionState::Streaming { progress: Progress::Complete { delta_start }, .. }
                     if !self.record.is_full() =>
                 {
-                    Some(delta_start.unwrap_or_default())
+                    Some(delta_start.map_or(DeltaCoverage::All, DeltaCoverage::After))
                 }
                 _ => None,
             },

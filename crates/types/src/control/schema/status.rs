@@ -42,7 +42,12 @@ define_schema! {
         1 => replica: u64,
         2 => health: MemberHealth,
         3 => is_provisional: bool,
-        4 => delta_start: Option<Position>,
+        4 => delta_coverage: Option<DeltaCoverage>,
+    }
+
+    oneof DeltaCoverage for crate::DeltaCoverage {
+        1 => After(Position),
+        2 => All,
     }
 
     oneof MemberHealth for crate::MemberHealth {
@@ -63,13 +68,17 @@ define_schema! {
         1 => volume: u64,
         2 => replica: u64,
         3 => fenced_epoch: u64,
-        4 => is_verified: bool,
-        5 => is_empty: bool,
-        6 => is_incomplete: bool,
-        7 => has_no_source: bool,
-        8 => is_failed: bool,
-        9 => is_damaged: bool,
+        4 => condition: ReplicaCondition,
     }
+
+    oneof ReplicaCondition for crate::ReplicaCondition {
+        1 => Trusted,
+        2 => Untrusted,
+        3 => Empty { 1 => has_lost_records: bool, },
+        4 => Incomplete { 1 => has_source: bool, },
+        5 => Failed,
+        6 => Damaged,
+    } => Failed
 
     message UnassignedReplica for control::UnassignedReplica {
         1 => volume: u64,
