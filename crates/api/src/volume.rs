@@ -55,6 +55,12 @@ pub struct Volume {
     /// Several hosts may be attached at once.
     #[serde(default)]
     pub shared: bool,
+    /// The limit on reads and writes a second, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_iops: Option<u64>,
+    /// The limit on bytes read and written a second, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_bandwidth: Option<u64>,
     /// The namespace UUID that hosts see.
     pub uuid: Uuid,
     pub logical_block_size: u32,
@@ -105,6 +111,12 @@ pub struct VolumeSpec {
     /// Whether several hosts may be attached at once. Default: false, or the existing volume's value.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shared: Option<bool>,
+    /// The most reads and writes a second. 0 removes the limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_iops: Option<u64>,
+    /// The most bytes read and written a second. 0 removes the limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_bandwidth: Option<Size>,
     /// Host NQNs to attach. Other attachments are kept, so a second host is `unsafe` unless the volume is shared.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hosts: Vec<String>,
@@ -123,7 +135,7 @@ pub struct ApplyRequest {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ApplyResult {
     pub created_count: u64,
-    /// Existing volumes that grew, gained an attachment or changed `shared`.
+    /// Existing volumes that grew, gained an attachment or changed a setting.
     pub updated_count: u64,
     pub unchanged_count: u64,
 }
@@ -148,6 +160,12 @@ pub struct SetVolumeRequest {
     /// `false` is `unsafe` while several hosts are attached.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shared: Option<bool>,
+    /// The most reads and writes a second. 0 removes the limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_iops: Option<u64>,
+    /// The most bytes read and written a second. 0 removes the limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_bandwidth: Option<Size>,
 }
 
 /// `POST /v1/volumes/{name}/attach`. It is `unsafe` if the volume has another host and is not shared.

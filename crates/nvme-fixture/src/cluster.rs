@@ -84,6 +84,7 @@ impl MemoryCluster {
             uncompared_replicas: Vec::new(),
             revision: Default::default(),
             is_shared: false,
+            rate_limits: Default::default(),
         };
         self.volumes.insert(nsid, MemoryVolume { record, data: vec![0; VOLUME_SIZE_BYTES as usize] });
         self.set_replicas(nsid, nodes);

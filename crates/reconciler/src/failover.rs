@@ -204,9 +204,7 @@ impl Reconciler {
 
     fn is_replica_trusted(&self, volume: &Volume, member: &Member) -> bool {
         !volume.get_record().is_initialized
-            || volume
-                .find_replica_status(member)
-                .is_some_and(|status| status.is_trusted())
+            || volume.find_replica_status(member).is_some_and(|status| status.is_trusted())
     }
 
     /// Orders the candidates of a failover. A labelled node is a last resort.

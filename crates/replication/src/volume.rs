@@ -5,8 +5,8 @@ use std::sync::Arc;
 use voldrain_storage::{ExtentContent, ScanResult};
 use voldrain_types::control::Assignment;
 use voldrain_types::{
-    Epoch, HostError, HostRequest, Member, NodeId, PathState, ReplicaCondition, ReplicaStatus, Timestamp, VolumeId,
-    VolumeRecord,
+    Epoch, HostError, HostRequest, Member, NodeId, PathState, ReplicaCondition, ReplicaStatus, Timestamp,
+    VolumeId, VolumeRecord,
 };
 
 use crate::catch_up::CatchUp;
@@ -260,21 +260,26 @@ impl Volume {
     pub fn report_replica_status(&mut self, context: &mut Context) {
         let state = self.replica.get_state(context);
         let condition = match state {
-None if context.store.is_damaged(self.replica.id) => ReplicaCondition::Damaged,
-None => ReplicaCondition::Failed,
-Some(state) if state.get_last_position().sequence.0 == 0 => ReplicaCondition::Empty { has_lost_records: state.has_lost_records },
-Some(state) if !state.is_complete() => ReplicaCondition::Incomplete { has_source: !self.catch_up.has_no_source() },
-Some(_) if self.replica.is_trusted() => ReplicaCondition::Trusted,
-Some(_) => ReplicaCondition::Untrusted,
-};
+            None if context.store.is_damaged(self.replica.id) => ReplicaCondition::Damaged,
+            None => ReplicaCondition::Failed,
+            Some(state) if state.get_last_position().sequence.0 == 0 => {
+                ReplicaCondition::Empty { has_lost_records: state.has_lost_records }
+            }
+            Some(state) if !state.is_complete() => {
+                ReplicaCondition::Incomplete { has_source: !self.catch_up.has_no_source() }
+            }
+            Some(_) if self.replica.is_trusted() => ReplicaCondition::Trusted,
+            Some(_) => ReplicaCondition::Untrusted,
+        };
         if self.reported_condition.replace(condition) != Some(condition) {
-let fenced_epoch = state.map_or(Epoch::default(), |state| state.fenced_epoch);
-let status = ReplicaStatus { volume: self.record.id, replica: self.replica.id, fenced_epoch, condition };
-context.outputs.push_back(Output::ReplicaStatus(status));
-}
-}
+            let fenced_epoch = state.map_or(Epoch::default(), |state| state.fenced_epoch);
+            let status =
+                ReplicaStatus { volume: self.record.id, replica: self.replica.id, fenced_epoch, condition };
+            context.outputs.push_back(Output::ReplicaStatus(status));
+        }
+    }
 
-/// Applies all timeouts. Returns whether any is still running.
+    /// Applies all timeouts. Returns whether any is still running.
     pub fn handle_tick(&mut self, context: &mut Context) -> bool {
         let is_replaced = self.target.as_ref().is_none_or(|target| target.is_stopped());
         if self.handoff_deadline.is_some_and(|deadline| is_replaced || context.now >= deadline) {

@@ -61,6 +61,7 @@ fn build_record(id: u64) -> VolumeRecord {
         uncompared_replicas: Vec::new(),
         revision: Default::default(),
         is_shared: false,
+        rate_limits: Default::default(),
     }
 }
 

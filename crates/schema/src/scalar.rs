@@ -67,6 +67,19 @@ macro_rules! implement_narrow_integers {
 implement_narrow_integers!(u8, u16);
 
 /// In nanoseconds. It saturates at 584 years.
+impl Scalar for std::num::NonZeroU64 {
+    type Wire = u64;
+
+    fn to_scalar(&self) -> u64 {
+        self.get()
+    }
+
+    fn from_scalar(wire: u64) -> Result<Self, DecodeError> {
+        Self::new(wire)
+            .ok_or_else(|| DecodeError::InvalidValue("0 in a field that must be positive".to_owned()))
+    }
+}
+
 impl Scalar for Duration {
     type Wire = u64;
 

@@ -35,6 +35,8 @@ impl VolumeShape {
             replica_nodes: get_node_names(&self.replica_nodes),
             target_node: self.replica_nodes.first().copied().map(get_node_name),
             min_copies: self.min_copies,
+            max_iops: None,
+            max_bandwidth: None,
             logical_block_size: Some(self.logical_block_size),
             shared: Some(self.hosts.len() > 1),
             hosts: self.hosts.iter().copied().map(get_host_nqn).collect(),

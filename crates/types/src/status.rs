@@ -52,20 +52,21 @@ pub enum MemberHealth {
 /// Which writes a delta replica holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DeltaCoverage {
-/// Those after this position, which is recorded when the delta becomes required.
-After(Position),
-/// It has been backfilled, or it started before the first write.
-All,
+    /// Those after this position, which is recorded when the delta becomes required.
+    After(Position),
+    /// It has been backfilled, or it started before the first write.
+    All,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)] pub struct MemberStatus {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemberStatus {
     pub replica: ReplicaId,
     pub health: MemberHealth,
     /// The target waits for this member although the record does not require it. If it is not
     /// ready, only a newer membership version releases it.
     pub is_provisional: bool,
     /// Set for a delta replica that has caught up.
-pub delta_coverage: Option<DeltaCoverage>,
+    pub delta_coverage: Option<DeltaCoverage>,
 }
 
 /// A target's view of its volume, valid only for this `epoch` and `membership_version`.
@@ -99,32 +100,47 @@ pub struct ReplicaStatus {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplicaCondition {
-/// It has not restarted since it was last made identical to a chosen log.
-Trusted,
-/// It shows no loss, but it has restarted, so its disk may be old (I9).
-Untrusted,
-/// It has never logged an entry, or its disk was emptied, or damage to the store took its whole log.
-Empty { has_lost_records: bool },
-/// It lacks committed blocks and copies them, if another member can supply them.
-Incomplete { has_source: bool },
-/// Its storage failed. Until the node restarts it only describes its log.
-Failed,
-/// It failed because its blocks are lost, so a restart does not help. Its node can hold a new replica.
-Damaged,
+    /// It has not restarted since it was last made identical to a chosen log.
+    Trusted,
+    /// It shows no loss, but it has restarted, so its disk may be old (I9).
+    Untrusted,
+    /// It has never logged an entry, or its disk was emptied, or damage to the store took its whole log.
+    Empty { has_lost_records: bool },
+    /// It lacks committed blocks and copies them, if another member can supply them.
+    Incomplete { has_source: bool },
+    /// Its storage failed. Until the node restarts it only describes its log.
+    Failed,
+    /// It failed because its blocks are lost, so a restart does not help. Its node can hold a new replica.
+    Damaged,
 }
 
 impl ReplicaStatus {
-pub fn is_trusted(&self) -> bool { self.condition == ReplicaCondition::Trusted }
+    pub fn is_trusted(&self) -> bool {
+        self.condition == ReplicaCondition::Trusted
+    }
 
-pub fn is_empty(&self) -> bool { matches!(self.condition, ReplicaCondition::Empty { .. }) }
+    pub fn is_empty(&self) -> bool {
+        matches!(self.condition, ReplicaCondition::Empty { .. })
+    }
 
-pub fn is_incomplete(&self) -> bool { matches!(self.condition, ReplicaCondition::Incomplete { .. } | ReplicaCondition::Empty { has_lost_records: true }) }
+    pub fn is_incomplete(&self) -> bool {
+        matches!(
+            self.condition,
+            ReplicaCondition::Incomplete { .. } | ReplicaCondition::Empty { has_lost_records: true }
+        )
+    }
 
-pub fn has_no_source(&self) -> bool { self.condition == ReplicaCondition::Incomplete { has_source: false } }
+    pub fn has_no_source(&self) -> bool {
+        self.condition == ReplicaCondition::Incomplete { has_source: false }
+    }
 
-pub fn is_failed(&self) -> bool { matches!(self.condition, ReplicaCondition::Failed | ReplicaCondition::Damaged) }
+    pub fn is_failed(&self) -> bool {
+        matches!(self.condition, ReplicaCondition::Failed | ReplicaCondition::Damaged)
+    }
 
-pub fn is_damaged(&self) -> bool { self.condition == ReplicaCondition::Damaged }
+    pub fn is_damaged(&self) -> bool {
+        self.condition == ReplicaCondition::Damaged
+    }
 }
 
 /// A node's view of how a host connects to it.

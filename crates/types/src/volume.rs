@@ -1,5 +1,7 @@
 //! The durable record of a volume, as the controller commits it and nodes receive it.
 
+use std::num::NonZeroU64;
+
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -76,6 +78,13 @@ pub struct Attachment {
     pub nsid: u32,
 }
 
+/// The rates to which a volume's target slows its hosts down. Each counts reads and writes together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RateLimits {
+    pub max_iops: Option<NonZeroU64>,
+    pub max_bytes_per_second: Option<NonZeroU64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VolumeRecord {
     pub id: VolumeId,
@@ -102,6 +111,7 @@ pub struct VolumeRecord {
     pub attachments: Vec<Attachment>,
     /// Several hosts may be attached. Otherwise at most one is, and no other has had access in `epoch`.
     pub is_shared: bool,
+    pub rate_limits: RateLimits,
     /// False until all required members have logged a first entry. Until then the volume takes no
     /// host I/O and its in-sync replicas are trusted as they are, empty ones included.
     pub is_initialized: bool,

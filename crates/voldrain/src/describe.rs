@@ -83,6 +83,11 @@ async fn describe_volume(context: &Context, name: String) -> Result<()> {
             ("Target", format!("{} in epoch {}", volume.target_node, volume.epoch)),
             ("Replica count", volume.replica_count.to_string()),
             ("Shared", format_boolean(volume.shared)),
+            ("IOPS limit", volume.max_iops.map_or("none".to_owned(), |limit| limit.to_string())),
+            (
+                "Bandwidth limit",
+                volume.max_bandwidth.map_or("none".to_owned(), |limit| format!("{}/s", format_size(limit))),
+            ),
             ("Minimum copies", volume.min_copies.to_string()),
             ("Load", format!("{} IOPS", volume.load_iops)),
         ];

@@ -113,16 +113,29 @@ pub enum CreateCommand {
 pub enum SetCommand {
     /// Change the settings of a volume while it is in use
     #[command(
-        after_help = "Examples:\n  voldrain set volume db-1 --shared\n  voldrain set volume db-1 --shared=false"
+        after_help = "Examples:\n  voldrain set volume db-1 --shared\n  voldrain set volume db-1 --max-iops 5000 --max-bandwidth 200MiB",
+ group = clap::ArgGroup::new("settings").args(["shared", "max_iops", "max_bandwidth"]).required(true).multiple(true)
     )]
     Volume {
         name: String,
         /// Whether several hosts may be attached at once. They must coordinate their writes
-        #[arg(long, value_name = "BOOL", required = true, num_args = 0..=1, default_missing_value = "true")]
+        #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
         shared: Option<bool>,
+        #[command(flatten)]
+        limits: LimitArguments,
         #[command(flatten)]
         wait: WaitOptions,
     },
+}
+
+#[derive(clap::Args)]
+pub struct LimitArguments {
+    /// The most reads and writes a second, or 0 for no limit
+    #[arg(long, value_name = "COUNT")]
+    max_iops: Option<u64>,
+    /// The most bytes read and written a second, such as 200MiB, or 0 for no limit
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    max_bandwidth: Option<Size>,
 }
 
 #[derive(clap::Args)]
@@ -149,6 +162,8 @@ pub struct SpecArguments {
     /// Allow several hosts at once. They must coordinate their writes, as a cluster file system does
     #[arg(long)]
     shared: bool,
+    #[command(flatten)]
+    limits: LimitArguments,
     /// Also attach this host. May be repeated with --shared
     #[arg(long = "host", value_name = "NQN")]
     hosts: Vec<String>,
@@ -165,6 +180,8 @@ impl From<SpecArguments> for VolumeSpec {
             min_copies: arguments.min_copies,
             logical_block_size: arguments.logical_block_size,
             shared: arguments.shared.then_some(true),
+            max_iops: arguments.limits.max_iops,
+            max_bandwidth: arguments.limits.max_bandwidth,
             hosts: arguments.hosts,
         }
     }
@@ -187,7 +204,7 @@ impl VolumeCommand {
                 };
                 ensure!(
                     !differs,
-                    "volume {} exists with another size, other hosts or not shared; change it with `voldrain grow`, `voldrain attach` or `voldrain set volume`",
+                    "volume {} exists with another size, other hosts or other settings; change it with `voldrain grow`, `voldrain attach` or `voldrain set volume`",
                     spec.name
                 );
                 let volume = client.create_volume(&spec).await?;
@@ -197,8 +214,13 @@ impl VolumeCommand {
                 client.grow_volume(&volume, &GrowRequest { size }).await?;
                 print_ready_volume(context, client, &wait, &volume).await
             }
-            Self::Set(SetCommand::Volume { name, shared, wait }) => {
-                client.set_volume(&name, &SetVolumeRequest { shared }).await?;
+            Self::Set(SetCommand::Volume {
+                name,
+                shared,
+                limits: LimitArguments { max_iops, max_bandwidth },
+                wait,
+            }) => {
+                client.set_volume(&name, &SetVolumeRequest { shared, max_iops, max_bandwidth }).await?;
                 print_ready_volume(context, client, &wait, &name).await
             }
             Self::Attach { volume, host, wait } => {

@@ -24,7 +24,7 @@ async fn churn_volume(testbed: &Testbed, round: u64, busy_volume: &Volume) -> Re
     let options = LoadOptions { iops: 100.0, seed: round };
     let mut load = VerifiedLoad::start(std::slice::from_ref(&volume), options).await?;
     let host_nqn = busy_volume.attachments[0].host_nqn.clone();
-    client.set_volume(&volume.name, &SetVolumeRequest { shared: Some(true) }).await?;
+    client.set_volume(&volume.name, &SetVolumeRequest { shared: Some(true), ..Default::default() }).await?;
     client.attach(&volume.name, &AttachRequest { host_nqn: host_nqn.clone(), volume_uuid: None }).await?;
     testbed.wait_until(Condition::VolumesReady { volumes: names.clone() }).await?;
     load.wait_for_requests(50, STEP_TIMEOUT).await?;

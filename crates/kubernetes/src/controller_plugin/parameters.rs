@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
+use bytesize::ByteSize;
 use tonic::Status;
-use voldrain_api::{Volume, VolumeSpec, limits};
+use voldrain_api::{Size, Volume, VolumeSpec, limits};
 use voldrain_types::BLOCK_SIZE;
 
 use crate::csi::CapacityRange;
@@ -28,8 +29,12 @@ pub fn parse_parameters(parameters: &BTreeMap<String, String>) -> Result<VolumeS
             "replicas" => spec.replicas = Some(parse_value(key, value)?),
             "minCopies" => spec.min_copies = Some(parse_value(key, value)?),
             "blockSize" => spec.logical_block_size = Some(parse_value(key, value)?),
+            "maxIops" => spec.max_iops = Some(parse_value(key, value)?),
+            "maxBandwidth" => spec.max_bandwidth = Some(Size(parse_value::<ByteSize>(key, value)?.0)),
             _ => {
-                let message = format!("unknown parameter {key:?}: expected replicas, minCopies or blockSize");
+                let message = format!(
+                    "unknown parameter {key:?}: expected replicas, minCopies, blockSize, maxIops or maxBandwidth"
+                );
                 return Err(Status::invalid_argument(message));
             }
         }
@@ -42,6 +47,8 @@ pub fn has_settings(volume: &Volume, spec: &VolumeSpec) -> bool {
     spec.replicas.is_none_or(|count| count == volume.replica_count)
         && spec.min_copies.is_none_or(|count| count == volume.min_copies)
         && spec.logical_block_size.is_none_or(|size| size == volume.logical_block_size)
+        && spec.max_iops.is_none_or(|limit| limit == volume.max_iops.unwrap_or(0))
+        && spec.max_bandwidth.is_none_or(|limit| limit.0 == volume.max_bandwidth.unwrap_or(0))
         && spec.shared.is_none_or(|shared| shared == volume.shared)
 }
 
@@ -106,6 +113,8 @@ mod tests {
         let parse = |key: &str, value: &str| parse_parameters(&[(key.to_owned(), value.to_owned())].into());
         assert_eq!(parse("replicas", "2").unwrap().replicas, Some(2));
         assert_eq!(parse("csi.storage.k8s.io/pvc/name", "db").unwrap(), VolumeSpec::default());
+        assert_eq!(parse("maxIops", "5000").unwrap().max_iops, Some(5000));
+        assert_eq!(parse("maxBandwidth", "200Mi").unwrap().max_bandwidth, Some(Size(200 << 20)));
         assert!(parse("replica", "2").unwrap_err().message().contains("\"replica\""));
         assert!(parse("replicas", "two").unwrap_err().message().contains("\"two\""));
     }

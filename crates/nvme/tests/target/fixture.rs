@@ -72,6 +72,7 @@ pub fn create_record(id: VolumeId, host: HostId, nsid: u32) -> VolumeRecord {
         uncompared_replicas: Vec::new(),
         revision: Default::default(),
         is_shared: false,
+        rate_limits: Default::default(),
     }
 }
 

@@ -11,6 +11,7 @@ use voldrain_types::{
     VolumeRecord,
 };
 
+use super::rate_limits::{describe_rate_limits, merge_rate_limits};
 use super::writers::check_writers;
 use super::{
     Accepted, PendingReply, Reply, reject_argument, validate_host_nqn, validate_name, validate_size,
@@ -101,6 +102,7 @@ impl Reconciler {
         let record = self.volumes[&id].get_record();
         record.size_bytes == spec.size.0
             && spec.shared.is_none_or(|is_shared| is_shared == record.is_shared)
+            && merge_rate_limits(record.rate_limits, spec) == record.rate_limits
             && spec.hosts.iter().all(|nqn| self.is_attached(id, nqn))
     }
 
@@ -320,6 +322,7 @@ impl Reconciler {
             uncompared_replicas: Vec::new(),
             revision: self.cluster.revision,
             is_shared: spec.shared.unwrap_or(false),
+            rate_limits: Default::default(),
         };
         self.insert_volume(Volume::new(StoredVolume::new(record)));
         self.writes.enqueue(RecordKey::Volume(id), Priority::Command);
@@ -328,7 +331,7 @@ impl Reconciler {
         id
     }
 
-    /// Brings the size, sharing and attachments of a volume up to `spec`.
+    /// Brings the size, settings and attachments of a volume up to `spec`.
     fn extend_volume(&mut self, actor: &str, id: VolumeId, spec: &VolumeSpec) {
         if self.volumes[&id].get_record().size_bytes < spec.size.0 {
             self.update_volume(id, Priority::Command, |record| record.size_bytes = spec.size.0);
@@ -344,6 +347,12 @@ impl Reconciler {
             spec.shared.filter(|&shared| shared != self.volumes[&id].get_record().is_shared)
         {
             self.set_shared(actor, id, is_shared);
+        }
+        let current_limits = self.volumes[&id].get_record().rate_limits;
+        let limits = merge_rate_limits(current_limits, spec);
+        if limits != current_limits {
+            self.update_volume(id, Priority::Command, |record| record.rate_limits = limits);
+            self.log_event("limit", Some(actor), None, Some(id), describe_rate_limits(limits));
         }
         for nqn in &spec.hosts {
             if self.is_attached(id, nqn) {

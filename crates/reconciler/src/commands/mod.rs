@@ -3,6 +3,7 @@
 mod apply;
 mod hosts;
 mod nodes;
+mod rate_limits;
 mod recover;
 mod validation;
 mod verify;

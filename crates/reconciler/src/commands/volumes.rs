@@ -86,7 +86,10 @@ impl Reconciler {
         name: String,
         request: &api::SetVolumeRequest,
     ) -> Result<Accepted, ApiError> {
-        self.apply_to_existing(actor, self.find_volume(&name)?, |spec| spec.shared = request.shared)
+        self.apply_to_existing(actor, self.find_volume(&name)?, |spec| {
+            (spec.shared, spec.max_iops, spec.max_bandwidth) =
+                (request.shared, request.max_iops, request.max_bandwidth);
+        })
     }
 
     pub(super) fn attach_volume(

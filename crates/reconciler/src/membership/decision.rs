@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use voldrain_types::{
-    DeltaCoverage, FailureReason, Member, MemberHealth, MemberKind, NodeId, Position, ReplicaId, Role, TargetPhase,
-    Timestamp,
+    DeltaCoverage, FailureReason, Member, MemberHealth, MemberKind, NodeId, Position, ReplicaId, Role,
+    TargetPhase, Timestamp,
 };
 
 use crate::Reconciler;
@@ -160,11 +160,9 @@ impl<'a> Decision<'a> {
     fn promote_ready_members(&mut self) {
         for index in 0..self.change.members.len() {
             let member = self.change.members[index];
-            let coverage = self.volume.find_member_status(member.replica).and_then(|status| status.delta_coverage);
-            if member.is_backfilling()
-                && self.is_ready(&member)
-                && coverage == Some(DeltaCoverage::All)
-            {
+            let coverage =
+                self.volume.find_member_status(member.replica).and_then(|status| status.delta_coverage);
+            if member.is_backfilling() && self.is_ready(&member) && coverage == Some(DeltaCoverage::All) {
                 self.change.members[index] = Member { role: Role::InSync, kind: MemberKind::Full, ..member };
             }
             if member.role != Role::Syncing || !self.is_ready(&member) {
@@ -174,8 +172,11 @@ impl<'a> Decision<'a> {
             if self.is_retiring(&member) && !is_stalled {
                 continue;
             }
-            let reported_start = coverage.map(|coverage| match coverage { DeltaCoverage::After(start) => start, DeltaCoverage::All => Position::default(), });
-let promoted = match member.get_delta_start().or(reported_start) {
+            let reported_start = coverage.map(|coverage| match coverage {
+                DeltaCoverage::After(start) => start,
+                DeltaCoverage::All => Position::default(),
+            });
+            let promoted = match member.get_delta_start().or(reported_start) {
                 _ if member.is_full() => Member { role: Role::InSync, ..member },
                 Some(start) => {
                     Member { role: Role::Delta, kind: MemberKind::Delta { start: Some(start) }, ..member }

@@ -232,8 +232,9 @@ impl Reconciler {
         let target = self.get_node_name(record.target_node);
         let phase =
             volume.get_epoch_status().filter(|_| self.is_target_running(volume)).map(|status| status.phase);
-        let has_no_source =
-            volume.find_replica_status(volume.get_target_member()).is_some_and(|status| status.has_no_source());
+        let has_no_source = volume
+            .find_replica_status(volume.get_target_member())
+            .is_some_and(|status| status.has_no_source());
         // Without a chosen log and a source for its blocks, a further node is of no use.
         let has_log = matches!(phase, Some(TargetPhase::Converging | TargetPhase::Serving))
             || (phase == Some(TargetPhase::Restoring) && !has_no_source);

@@ -195,6 +195,8 @@ impl Reconciler {
             logical_block_size: record.logical_block_size,
             replica_count: record.replica_count,
             min_copies: record.min_copies,
+            max_iops: record.rate_limits.max_iops.map(u64::from),
+            max_bandwidth: record.rate_limits.max_bytes_per_second.map(u64::from),
             health: volume.health,
             ready: self.is_volume_ready(volume),
             moving_to: volume

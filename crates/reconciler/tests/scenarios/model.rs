@@ -472,8 +472,12 @@ impl Model {
                 volume,
                 replica: record.find_member(id).unwrap().replica,
                 fenced_epoch: Epoch(record.epoch.0 + node.fence_lead),
-                condition: if node.has_failed_storage { ReplicaCondition::Failed } else { ReplicaCondition::Trusted },
-});
+                condition: if node.has_failed_storage {
+                    ReplicaCondition::Failed
+                } else {
+                    ReplicaCondition::Trusted
+                },
+            });
             if *should_prepare && self.frozen_host.is_none_or(|host| !record.is_attached(host)) {
                 report.prepared_volumes.push(volume);
             }
@@ -509,7 +513,10 @@ impl Model {
                 replica: member.replica,
                 health: get_health(member),
                 is_provisional: member.role == Role::Syncing && get_health(member) == MemberHealth::Ready,
-                delta_coverage: (!member.is_full()).then_some(DeltaCoverage::After(Position { epoch: record.epoch, sequence: SequenceNumber(1) })),
+                delta_coverage: (!member.is_full()).then_some(DeltaCoverage::After(Position {
+                    epoch: record.epoch,
+                    sequence: SequenceNumber(1),
+                })),
             });
         let previous = target.reported.get(&record.id).filter(|status| status.epoch == record.epoch);
         let is_serving = previous.is_some_and(|status| status.phase == TargetPhase::Serving)

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use voldrain_storage::Entry;
 use voldrain_types::{
-    Backoff, DeltaCoverage, Epoch, FailureReason, Member, MemberHealth, MemberKind, MemberStatus, MembershipVersion,
-    Position, SequenceNumber, Timestamp,
+    Backoff, DeltaCoverage, Epoch, FailureReason, Member, MemberHealth, MemberKind, MemberStatus,
+    MembershipVersion, Position, SequenceNumber, Timestamp,
 };
 
 use super::TargetEnv;

@@ -81,6 +81,7 @@ impl ScriptedCluster {
             uncompared_replicas: Vec::new(),
             revision: Default::default(),
             is_shared: false,
+            rate_limits: Default::default(),
         };
         let update = Update {
             revision: StoreRevision(epoch.0 * 100),

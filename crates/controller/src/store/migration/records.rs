@@ -153,6 +153,7 @@ fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> Stor
         membership_version: record.membership_version,
         members: record.members.into_iter().map(convert_member).collect(),
         is_shared: record.attachments.len() > 1,
+        rate_limits: Default::default(),
         attachments: record.attachments.into_iter().map(|(host, nsid)| Attachment { host, nsid }).collect(),
         is_initialized: record.is_initialized,
         requires_full_comparison: record.requires_full_comparison,

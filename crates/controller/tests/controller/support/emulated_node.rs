@@ -159,7 +159,7 @@ impl NodeState {
                 replica: member.replica,
                 fenced_epoch: record.epoch,
                 condition: voldrain_types::ReplicaCondition::Trusted,
-});
+            });
             report.prepared_volumes.extend(should_prepare.then_some(record.id));
             if record.target_node == self.id && record.target_run == self.hello.run {
                 report.targets.push(build_target_status(&record, is_new_epoch));
@@ -175,7 +175,8 @@ fn build_target_status(record: &VolumeRecord, is_new_epoch: bool) -> TargetStatu
             replica: member.replica,
             health: MemberHealth::Ready,
             is_provisional: !member.role.is_required(),
-            delta_coverage: (!member.is_full()).then(|| voldrain_types::DeltaCoverage::After(member.get_delta_start().unwrap_or_default())),
+            delta_coverage: (!member.is_full())
+                .then(|| voldrain_types::DeltaCoverage::After(member.get_delta_start().unwrap_or_default())),
         });
     TargetStatus {
         volume: record.id,

@@ -168,6 +168,7 @@ fn convert_volume(record: VolumeRecord, revision: StoreRevision) -> types::Volum
         requires_full_comparison: record.requires_full_comparison,
         is_shared,
         is_salvaging: false,
+        rate_limits: Default::default(),
         uncompared_replicas: Vec::new(),
         revision,
     }

@@ -38,6 +38,12 @@ define_schema! {
         18 => is_salvaging: bool,
         19 => uncompared_replicas: Vec<u64>,
         20 => revision: u64,
+        21 => rate_limits: RateLimits,
+    }
+
+    message RateLimits for voldrain_types::RateLimits {
+        1 => max_iops: Option<u64>,
+        2 => max_bytes_per_second: Option<u64>,
     }
 
     message Member for voldrain_types::Member {
