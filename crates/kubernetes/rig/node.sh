@@ -11,6 +11,7 @@ disabled_plugins = ["io.containerd.internal.v1.opt"]
 sandbox_image = "example.org/pause:1"
 disable_cgroup = ${NODE_SHARES_KERNEL}
 disable_apparmor = true
+device_ownership_from_security_context = true
 restrict_oom_score_adj = true
 cni = { conf_dir = "/run/cni" }
 [plugins."io.containerd.grpc.v1.cri".containerd.runtimes.runc]

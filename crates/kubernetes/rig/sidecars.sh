@@ -3,8 +3,10 @@
 # calls of the driver. Without it, the rig would need their images.
 
 call_driver() (
+    # An upgrade leaves two pods, since neither becomes ready without its sidecars.
+    directories=("$RIG"/system/lib/kubelet/pods/*/volumes/kubernetes.io~empty-dir/socket)
     # The whole path is too long for a socket's address.
-    cd "$RIG"/system/lib/kubelet/pods/*/volumes/kubernetes.io~empty-dir/socket &&
+    cd "${directories[0]}" &&
         grpcurl -plaintext -authority localhost -import-path "$SOURCE/../proto" -proto csi.proto -d @ \
             "unix:csi.sock" "csi.v1.Controller/$1"
 )
