@@ -169,7 +169,11 @@ impl controller_server::Controller for ControllerService {
         self.wait_until_ready(&volume).await?;
         let volume_id = VolumeHandle::new(&volume.name, volume.uuid).reference;
         Ok(Response::new(CreateVolumeResponse {
-            volume: Some(Volume { capacity_bytes: volume.size_bytes as i64, volume_id }),
+            volume: Some(Volume {
+                capacity_bytes: volume.size_bytes as i64,
+                volume_id,
+                accessible_topology: vec![build_topology()],
+            }),
         }))
     }
 

@@ -26,6 +26,12 @@ pub const ENDPOINTS_KEY: &str = "endpoints";
 
 pub type Reply<T> = Result<Response<T>, Status>;
 
+/// Returns the one segment, of all nodes that run the plugin. It keeps pods off other nodes, and the
+/// provisioner publishes capacity only for a segment.
+pub fn build_topology() -> Topology {
+    Topology { segments: [(format!("{DRIVER_NAME}/host"), "true".to_owned())].into() }
+}
+
 /// Refuses the empty value with which protobuf represents a missing field.
 pub fn require_field<'a>(name: &str, value: &'a str) -> Result<&'a str, Status> {
     if value.is_empty() { Err(Status::invalid_argument(format!("{name} is missing"))) } else { Ok(value) }

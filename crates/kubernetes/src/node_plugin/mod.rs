@@ -132,7 +132,11 @@ impl node_server::Node for NodeService {
 
     async fn node_get_info(&self, _: Request<Empty>) -> Reply<NodeGetInfoResponse> {
         let node_id = self.host.host_nqn.clone();
-        Ok(Response::new(NodeGetInfoResponse { node_id, max_volumes_per_node: MAX_NAMESPACE_COUNT as i64 }))
+        Ok(Response::new(NodeGetInfoResponse {
+            node_id,
+            max_volumes_per_node: MAX_NAMESPACE_COUNT as i64,
+            accessible_topology: Some(build_topology()),
+        }))
     }
 
     async fn node_stage_volume(&self, request: Request<NodeStageVolumeRequest>) -> Reply<Empty> {
