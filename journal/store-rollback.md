@@ -47,6 +47,17 @@ failures none was a wrong read. Tests fail without the withholding (P3), the hol
 | After a rollback in place, an epoch that no node had received was committed again | Harmless. The monitor allows it for that kind of rollback only |
 | A host forgot a new member that answered discovery before it had its record | The save widened an existing race. The host keeps a node that another node lists |
 
+**The final code** ran seeds 0 to 19,999 with `--store-rollbacks`: 53,186 restores and 77 million requests. 19,989 passed.
+The causes of the others were read from their traces. Only the last is fixed.
+
+| Seeds | Cause |
+|---|---|
+| 3911, 4211, 6049, 6540 | I7, so writes are lost. A new target dropped the other members, and then its disk was rolled back as well as the store. It confirms the old record, and the delta that knows better is not a member of that. Only a wait for every node would prevent it, so it is a documented exception |
+| 1410 | I1. The same two faults with a rollback in place. The epoch that was handed out again had never left convergence |
+| 813, 8197 | A volume created shortly before the restore waits for `recover volume`, because none of its replicas is known to be complete |
+| 10902, 19381, 19722 | A disk accepted after the backup was rolled back or damaged. It is kept out as foreign, and the simulated operator does not replace it again |
+| 2409 | The monitor missed the commit of a failover that was queued when the rollback was detected |
+
 ## The design of 0.1.0
 
 **Problem.** A store restored from a backup would hand out epochs that were used, and its snapshots would make

@@ -98,6 +98,11 @@ impl Monitor {
             .or_else(|| history_violation.map(|violation| format!("history: {violation:?}")))
     }
 
+    pub fn observe_committed_epoch(&mut self, volume: VolumeId, epoch: Epoch) {
+        let latest = self.latest_epochs.entry(volume).or_default();
+        *latest = epoch.max(*latest);
+    }
+
     pub fn observe_record(&mut self, record: Arc<VolumeRecord>) {
         self.latest_epochs.insert(record.id, record.epoch);
         for member in &record.members {
