@@ -262,13 +262,14 @@ impl Volume {
         let condition = match state {
             None if context.store.is_damaged(self.replica.id) => ReplicaCondition::Damaged,
             None => ReplicaCondition::Failed,
+            Some(_) if self.replica.is_trusted() => ReplicaCondition::Trusted,
             Some(state) if state.get_last_position().sequence.0 == 0 => {
                 ReplicaCondition::Empty { has_lost_records: state.has_lost_records }
             }
             Some(state) if !state.is_complete() => {
                 ReplicaCondition::Incomplete { has_source: !self.catch_up.has_no_source() }
             }
-            Some(_) if self.replica.is_trusted() => ReplicaCondition::Trusted,
+
             Some(_) => ReplicaCondition::Untrusted,
         };
         if self.reported_condition.replace(condition) != Some(condition) {
