@@ -167,3 +167,17 @@ impl BufferPool {
         self.0.lock().free_bytes
     }
 }
+
+/// Checks the alignment also where the file system would not, so that tests on any backend find a
+/// misaligned transfer.
+pub(crate) fn assert_aligned<'a>(offset: u64, parts: impl IntoIterator<Item = &'a [u8]>) {
+    assert!(offset.is_multiple_of(ALIGNMENT as u64), "offset {offset} is not a multiple of {ALIGNMENT}");
+    for part in parts {
+        assert!(
+            part.is_empty() || is_aligned(part),
+            "a buffer of {} bytes at {:p} is not aligned to {ALIGNMENT}",
+            part.len(),
+            part.as_ptr()
+        );
+    }
+}

@@ -30,7 +30,7 @@ pub struct Space {
     pub available_bytes: u64,
 }
 
-pub trait Directory: Debug + Send + Sync {
+pub trait Directory: Any + Debug + Send + Sync {
     /// Fails with `WouldBlock` if another process or handle has locked the directory.
     fn lock(&self) -> io::Result<DirectoryLock>;
     /// Returns the names of the files, without subdirectories, in ascending order.

@@ -16,11 +16,18 @@
 //!   does not make them durable.
 
 mod buffer;
+mod counts;
 mod directory;
+mod error;
+mod linux;
+mod memory;
 mod operation;
 mod queue;
 
 pub use buffer::{ALIGNMENT, Buffer, BufferPool, is_aligned};
+pub use counts::IoCounts;
 pub use directory::{Directory, DirectoryHandle, DirectoryLock, File, FileHandle, OpenMode, Space};
+pub use linux::RealDirectory;
+pub use memory::{Access, AccessKind, Fault, MemoryDisk, MemoryQueue, StagedRequest, Step};
 pub use operation::{Completion, Operation, Output, Priority, Request, WriteData};
 pub use queue::IoQueue;

@@ -1,0 +1,115 @@
+//! A file of a Linux file system.
+
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use rustix::fs::FallocateFlags;
+use rustix::io::{ReadWriteFlags, retry_on_intr};
+use smallvec::SmallVec;
+
+use crate::buffer::assert_aligned;
+use crate::error::add_context;
+use crate::{ALIGNMENT, File};
+
+/// The most buffers in one system call, `UIO_MAXIOV`.
+pub(super) const MAX_PART_COUNT: usize = 1024;
+
+#[derive(Debug)]
+pub(super) struct RealFile {
+    pub file: std::fs::File,
+    pub name: String,
+    pub path: PathBuf,
+    pub is_direct: bool,
+}
+
+impl RealFile {
+    fn write_all_at(&self, data: &[Bytes], mut offset: u64, flags: ReadWriteFlags) -> io::Result<()> {
+        assert_aligned(offset, data.iter().map(|part| &part[..]));
+        let mut slices: SmallVec<[_; 4]> =
+            data.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+        let mut slices = &mut slices[..];
+        while !slices.is_empty() {
+            let parts = &slices[..slices.len().min(MAX_PART_COUNT)];
+            let length = retry_on_intr(|| rustix::io::pwritev2(&self.file, parts, offset, flags))?;
+            if length == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            IoSlice::advance_slices(&mut slices, length);
+            offset += length as u64;
+        }
+        Ok(())
+    }
+
+    fn change_allocation(&self, flags: FallocateFlags, range: Range<u64>) -> rustix::io::Result<()> {
+        if range.is_empty() {
+            return Ok(());
+        }
+        retry_on_intr(|| rustix::fs::fallocate(&self.file, flags, range.start, range.end - range.start))
+    }
+}
+
+impl File for RealFile {
+    fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.file.as_fd())
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(add_context("stat", self.path.display()))?.len())
+    }
+
+    fn get_allocated_bytes(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(add_context("stat", self.path.display()))?.blocks() * 512)
+    }
+
+    fn read_at(&self, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
+        assert_aligned(offset, [&*buffer]);
+        while !buffer.is_empty() {
+            let length = retry_on_intr(|| rustix::io::pread(&self.file, &mut *buffer, offset))
+                .map_err(add_context("read", self.path.display()))?;
+            buffer = &mut buffer[length..];
+            offset += length as u64;
+            // Only the end of the file cuts a direct read at an unaligned length.
+            if length == 0 || (self.is_direct && !length.is_multiple_of(ALIGNMENT)) {
+                buffer.fill(0);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_at(&self, data: &[Bytes], offset: u64) -> io::Result<()> {
+        self.write_all_at(data, offset, ReadWriteFlags::empty())
+            .map_err(add_context("write", self.path.display()))
+    }
+
+    fn write_durably_at(&self, data: &[Bytes], offset: u64) -> io::Result<()> {
+        self.write_all_at(data, offset, ReadWriteFlags::DSYNC)
+            .map_err(add_context("write", self.path.display()))
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        self.file.sync_data().map_err(add_context("flush", self.path.display()))
+    }
+
+    fn allocate(&self, range: Range<u64>) -> io::Result<()> {
+        self.change_allocation(FallocateFlags::empty(), range)
+            .map_err(add_context("allocate space in", self.path.display()))
+    }
+
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        self.change_allocation(FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, range)
+            .map_err(add_context("punch a hole in", self.path.display()))
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_len(length).map_err(add_context("set the length of", self.path.display()))
+    }
+}
