@@ -31,7 +31,8 @@ pub struct Space {
 }
 
 pub trait Directory: Any + Debug + Send + Sync {
-    /// Fails with `WouldBlock` if another process or handle has locked the directory.
+    /// Fails with `WouldBlock` if another process or handle has locked the directory. Call it before
+    /// opening any file, because it waits for the handles and the writes of the previous holder.
     fn lock(&self) -> io::Result<DirectoryLock>;
     /// Returns the names of the files, without subdirectories, in ascending order.
     fn list_files(&self) -> io::Result<Vec<String>>;

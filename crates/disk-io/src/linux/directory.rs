@@ -1,21 +1,27 @@
 //! A directory of a Linux file system.
 
+use std::fs::TryLockError;
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use rustix::fs::{AtFlags, Mode, OFlags};
+use rustix::fs::{AtFlags, FlockOperation, Mode, OFlags};
 
 use super::file::RealFile;
 use crate::error::add_context;
 use crate::{Directory, DirectoryHandle, DirectoryLock, FileHandle, OpenMode, Space};
+
+/// Longer than the 30 s after which Linux aborts an NVMe or SCSI command.
+const UNUSED_FILE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub struct RealDirectory {
     path: PathBuf,
     descriptor: std::fs::File,
     is_direct: bool,
+    is_tmpfs: bool,
 }
 
 impl RealDirectory {
@@ -31,11 +37,42 @@ impl RealDirectory {
         let descriptor = std::fs::File::open(&path).map_err(add_context("open", path.display()))?;
         // tmpfs has no device, and refuses `O_DIRECT` before Linux 6.6.
         let is_tmpfs = rustix::fs::fstatfs(&descriptor)?.f_type == libc::TMPFS_MAGIC;
-        Ok(Arc::new(Self { path, descriptor, is_direct: is_direct && !is_tmpfs }))
+        Ok(Arc::new(Self { path, descriptor, is_direct: is_direct && !is_tmpfs, is_tmpfs }))
     }
 
     pub fn get_path(&self) -> &Path {
         &self.path
+    }
+
+    pub fn is_tmpfs(&self) -> bool {
+        self.is_tmpfs
+    }
+
+    /// Waits until no other handle of the file `name` exists.
+    ///
+    /// The io_uring writes of a killed process can outlive it and its lock on the directory, and would
+    /// overwrite what the next process writes. Each holds its open file, and so that file's shared lock.
+    fn wait_until_file_is_unused(&self, name: &str) -> io::Result<()> {
+        let path = self.path.join(name);
+        let file = std::fs::File::open(&path).map_err(add_context("open", path.display()))?;
+        let deadline = Instant::now() + UNUSED_FILE_TIMEOUT;
+        loop {
+            match file.try_lock() {
+                Ok(()) => return file.unlock(),
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(2));
+                }
+                Err(TryLockError::WouldBlock) => {
+                    let reason =
+                        format!("an earlier process still has I/O in flight after {UNUSED_FILE_TIMEOUT:?}");
+                    return Err(add_context("lock", path.display())(io::Error::new(
+                        io::ErrorKind::TimedOut,
+                        reason,
+                    )));
+                }
+                Err(TryLockError::Error(error)) => return Err(add_context("lock", path.display())(error)),
+            }
+        }
     }
 }
 
@@ -50,6 +87,7 @@ impl Directory for RealDirectory {
     fn lock(&self) -> io::Result<DirectoryLock> {
         let directory = std::fs::File::open(&self.path).map_err(add_context("open", self.path.display()))?;
         directory.try_lock().map_err(add_context("lock", self.path.display()))?;
+        self.list_files()?.iter().try_for_each(|name| self.wait_until_file_is_unused(name))?;
         Ok(Box::new(directory))
     }
 
@@ -77,6 +115,9 @@ impl Directory for RealDirectory {
         flags.set(OFlags::DIRECT, self.is_direct);
         let descriptor = rustix::fs::openat(&self.descriptor, name, flags, Mode::RUSR | Mode::WUSR)
             .map_err(add_context("open", path.display()))?;
+        // See `wait_until_file_is_unused`.
+        rustix::io::retry_on_intr(|| rustix::fs::flock(&descriptor, FlockOperation::LockShared))
+            .map_err(add_context("lock", path.display()))?;
         Ok(Arc::new(RealFile {
             file: descriptor.into(),
             name: name.to_owned(),

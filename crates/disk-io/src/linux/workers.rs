@@ -1,0 +1,153 @@
+//! Runs requests on threads, which start on demand and exit when idle.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::event::EventfdFlags;
+
+use crate::{Completion, Priority, Request};
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// For each priority. Further requests wait in order.
+const MAX_THREAD_COUNT: usize = 64;
+
+#[derive(Default)]
+struct PoolState {
+    requests: VecDeque<Request>,
+    thread_count: usize,
+    /// The threads that are not running a request.
+    available_count: usize,
+    is_closed: bool,
+}
+
+/// The threads of one priority.
+struct Pool {
+    state: Mutex<PoolState>,
+    request_added: Condvar,
+    outbox: Arc<Outbox>,
+}
+
+struct Outbox {
+    completions: Mutex<VecDeque<Completion>>,
+    /// Signalled when `completions` stops being empty.
+    event: OwnedFd,
+}
+
+impl Outbox {
+    fn signal_event(&self) {
+        rustix::io::write(&self.event, &1u64.to_ne_bytes()).expect("an eventfd's counter does not overflow");
+    }
+
+    fn publish_completion(&self, completion: Completion) {
+        let mut completions = self.completions.lock();
+        completions.push_back(completion);
+        let is_first = completions.len() == 1;
+        drop(completions);
+        if is_first {
+            self.signal_event();
+        }
+    }
+}
+
+pub(super) struct Workers {
+    foreground: Arc<Pool>,
+    background: Arc<Pool>,
+    outbox: Arc<Outbox>,
+    in_flight_count: usize,
+}
+
+impl Workers {
+    pub fn new() -> io::Result<Self> {
+        let event = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let outbox = Arc::new(Outbox { completions: Mutex::default(), event });
+        let create_pool = || {
+            Arc::new(Pool { state: Mutex::default(), request_added: Condvar::new(), outbox: outbox.clone() })
+        };
+        Ok(Self { foreground: create_pool(), background: create_pool(), outbox, in_flight_count: 0 })
+    }
+
+    pub fn start_request(&mut self, request: Request) {
+        self.in_flight_count += 1;
+        let pool = match request.priority {
+            Priority::Foreground => &self.foreground,
+            Priority::Background => &self.background,
+        };
+        let mut state = pool.state.lock();
+        state.requests.push_back(request);
+        if state.requests.len() > state.available_count && state.thread_count < MAX_THREAD_COUNT {
+            let thread_pool = pool.clone();
+            match std::thread::Builder::new()
+                .name("disk-io".to_owned())
+                .spawn(move || thread_pool.run_thread())
+            {
+                Ok(_) => {
+                    state.thread_count += 1;
+                    state.available_count += 1;
+                }
+                // At a limit on threads, the existing ones do the work.
+                Err(error) => assert!(state.thread_count > 0, "cannot start a disk I/O thread: {error}"),
+            }
+        }
+        drop(state);
+        pool.request_added.notify_one();
+    }
+
+    pub fn poll_completion(&mut self) -> Option<Completion> {
+        if self.in_flight_count == 0 {
+            return None;
+        }
+        let completion = self.outbox.completions.lock().pop_front()?;
+        self.in_flight_count -= 1;
+        Some(completion)
+    }
+
+    /// Returns the eventfd that is signalled when a completion arrives after `poll_completion` found none.
+    pub fn get_event(&self) -> BorrowedFd<'_> {
+        self.outbox.event.as_fd()
+    }
+
+    pub fn signal_event(&self) {
+        self.outbox.signal_event();
+    }
+
+    pub fn reset_event(&self) {
+        // It fails only if the event was not signalled.
+        let _ = rustix::io::read(&self.outbox.event, &mut [0; 8]);
+    }
+}
+
+impl Drop for Workers {
+    fn drop(&mut self) {
+        for pool in [&self.foreground, &self.background] {
+            pool.state.lock().is_closed = true;
+            pool.request_added.notify_all();
+        }
+    }
+}
+
+impl Pool {
+    fn run_thread(&self) {
+        let mut state = self.state.lock();
+        while !state.is_closed {
+            let Some(request) = state.requests.pop_front() else {
+                if self.request_added.wait_for(&mut state, IDLE_TIMEOUT).timed_out()
+                    && state.requests.is_empty()
+                {
+                    break;
+                }
+                continue;
+            };
+            state.available_count -= 1;
+            let completion = MutexGuard::unlocked(&mut state, || request.execute());
+            // Counted before the completion is visible, so that the next request starts no further thread.
+            state.available_count += 1;
+            MutexGuard::unlocked(&mut state, || self.outbox.publish_completion(completion));
+        }
+        state.available_count -= 1;
+        state.thread_count -= 1;
+    }
+}
