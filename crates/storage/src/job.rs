@@ -11,7 +11,7 @@ use crate::checkpoint::Step;
 use crate::disk::Disk;
 use crate::log::{FrameWrite, LogRecord, Reservation, Segment};
 use crate::replica::{
-    ChangeMap, DirtyRanges, FileIndex, ReplicaFile, Snapshot, write_changes, write_extents,
+    ChangeMap, DirtyRanges, FileIndex, ReplicaFile, Snapshot, prefetch_metadata, write_changes, write_extents,
 };
 use crate::{Extent, Gap, Record, ScanMode, StoreEvent};
 
@@ -89,6 +89,9 @@ impl Job {
             Task::Bypass(bypass) => Outcome::Bypassed(bypass_log(disk, bypass)),
             Task::CreateSegment { index } => Outcome::SegmentCreated(Segment::create_file(disk, index)),
             Task::Flush(flushes) => {
+                for flush in &flushes {
+                    prefetch_metadata(disk, &flush.file, flush.changes.find_changes(flush.blocks.clone()));
+                }
                 Outcome::Flushed(flushes.into_iter().map(|flush| flush_replica(disk, flush)).collect())
             }
             Task::CheckpointStep(step) => Outcome::CheckpointStepped(step.run(disk)),

@@ -46,6 +46,8 @@ pub trait File: Send + Sync {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     /// Like `read_at`, but fails rather than wait for the device.
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Starts reading `range` into the page cache, without waiting.
+    fn prefetch(&self, _range: Range<u64>) {}
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
     /// Writes `data` and syncs it, but not necessarily earlier writes.
     fn write_durably_at(&self, data: &[u8], offset: u64) -> io::Result<()>;

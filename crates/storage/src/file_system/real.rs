@@ -128,6 +128,13 @@ impl File for RealFile {
         if length == buffer.len() { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
     }
 
+    fn prefetch(&self, range: Range<u64>) {
+        if !self.is_tmpfs {
+            let length = std::num::NonZero::new(range.end - range.start);
+            let _ = rustix::fs::fadvise(&self.file, range.start, length, Advice::WillNeed);
+        }
+    }
+
     fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(data, offset)
     }

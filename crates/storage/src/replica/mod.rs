@@ -21,4 +21,4 @@ pub(crate) use changes::{Change, ChangeMap};
 pub(crate) use file::{FILE_PREFIX, ReplicaFile};
 pub(crate) use index::FileIndex;
 pub(crate) use reader::Snapshot;
-pub(crate) use writer::{DirtyRanges, write_changes};
+pub(crate) use writer::{DirtyRanges, prefetch_metadata, write_changes};

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use voldrain_types::{BLOCK_SIZE, SequenceNumber};
 
 use super::cursor::{Access, BlockState, Cursor, FileReader};
-use super::layout::{GROUP_BLOCKS, get_data_offset};
+use super::layout::{GROUP_BLOCKS, get_data_offset, get_data_range, split_range};
 use super::{ChangeMap, FileIndex, ReplicaFile};
 use crate::disk::{Disk, compute_checksum};
 use crate::{Extent, ExtentContent, ScanMode, ScanResult};
@@ -74,6 +74,11 @@ impl Snapshot {
 
     /// Returns the data, or the corrupt blocks.
     pub fn read_blocks(&self, disk: &Disk) -> Result<Bytes, Vec<u64>> {
+        // The address of the data does not depend on its leaves, so both are read at once.
+        if let Some(descriptor) = self.file.get_open_descriptor() {
+            split_range(self.blocks.clone(), GROUP_BLOCKS)
+                .for_each(|blocks| descriptor.prefetch(get_data_range(&blocks)));
+        }
         self.run_with_retry(disk, |reader, index| self.read_once(reader, index), Result::is_ok)
     }
 

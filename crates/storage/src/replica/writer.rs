@@ -25,6 +25,25 @@ const MAX_WRITE_BYTES: u64 = 64 << 10;
 /// The byte ranges of a file that were written since its last sync, in any order.
 pub type DirtyRanges = Vec<Range<u64>>;
 
+/// Starts reading the summaries and leaves that `write_changes` updates, so that their reads overlap.
+pub fn prefetch_metadata<'a>(
+    disk: &Disk,
+    file: &Arc<ReplicaFile>,
+    changes: impl Iterator<Item = &'a Change>,
+) {
+    let Ok(descriptor) = file.open_descriptor(disk, false) else { return };
+    let mut previous_pages = [None; 2];
+    for block in changes.map(|change| change.blocks.start) {
+        let offsets = [get_summary_offset(block / REGION_BLOCKS), get_leaf_offset(block)];
+        for (offset, previous_page) in offsets.into_iter().zip(&mut previous_pages) {
+            let page = offset / BLOCK_SIZE as u64;
+            if previous_page.replace(page) != Some(page) {
+                descriptor.prefetch(offset..offset + 1);
+            }
+        }
+    }
+}
+
 /// Applies `changes`, which are ascending and disjoint, and returns the new index.
 /// After an error the old index remains valid for every block outside `changes`.
 pub fn write_changes<'a>(
@@ -48,6 +67,8 @@ pub fn write_changes<'a>(
                 writer.write_at(file.build_header().as_bytes(), 0)?;
             }
             writer.write_all_changes(changes)?;
+            // Otherwise the next checkpoint would write all of it in a burst.
+            descriptor.start_writeback(0..writer.index.file_length)?;
             Ok(writer.index)
         });
         let result = result.inspect_err(|_| file.set_write_failed());
