@@ -9,7 +9,6 @@
 mod checkpoint;
 mod checksum_cache;
 mod flush;
-mod log_damage;
 mod open;
 mod read;
 mod replica;

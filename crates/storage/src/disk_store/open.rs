@@ -5,9 +5,9 @@ use std::io;
 use std::sync::Arc;
 
 use super::checksum_cache::ChecksumCache;
-use super::log_damage::LogDamage;
 use super::replica::{Replica, validate_record};
 use super::{DiskStore, Flusher};
+use crate::LogDamage;
 use crate::checkpoint::{CHECKPOINT_NAME, Checkpoint};
 use crate::disk::Disk;
 use crate::error::add_context;
