@@ -37,6 +37,14 @@ pub enum StoreEvent {
     /// Every change up to this index survives a power loss, except those of replicas whose `Failed`
     /// event came earlier.
     Durable(LogIndex),
+    /// Every change of the replica up to this index survives a power loss. Replicas progress independently,
+    /// so this says nothing about the others. A replica that outruns its disk, or that needs space on a
+    /// full one, gets the event late.
+    ReplicaDurable {
+        replica: ReplicaId,
+        volume: VolumeId,
+        index: LogIndex,
+    },
     /// The data, or the blocks that failed a checksum or could not be read.
     ReadFinished {
         tag: u64,

@@ -1,0 +1,445 @@
+//! Decides when a submitted record enters the log.
+//!
+//! A record waits in its replica's queue while its data is written past the log, or while writeback, the
+//! log or the free space cannot take it. It is visible meanwhile, and other replicas pass it.
+//!
+//! Invariant: a record in the log has the space that its writeback needs.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use voldrain_disk_io::{Operation, WriteData};
+use voldrain_storage::{LogIndex, Record, ReplicaState};
+use voldrain_types::{BLOCK_SIZE, ReplicaId, VolumeId};
+
+use crate::changes::Change;
+use crate::context::{Context, SpaceDemand};
+use crate::format::{Address, BLOCK_BYTES, EXTENT_BLOCKS, count_regions, get_length, push_range};
+use crate::io::{Lane, Purpose};
+use crate::log::Acknowledgement;
+use crate::media::{LoadedPage, Pins, Waiter};
+use crate::record::{Action, Bypass, DataSource, compute_checksums};
+use crate::replica::count_reserved_blocks;
+use crate::view::{Lookup, Source, View};
+
+/// A replica with a large share of the generation may fill it up to a fraction that rises between these
+/// two as the previous generation is written back. The rest is kept for the other replicas.
+const HEAVY_WRITER_SHARES: Range<f64> = 0.1..0.7;
+/// Bypassed data counts as this fraction of logged data. It needs no writeback, but the blocks that it
+/// replaces stay allocated until a checkpoint.
+const BYPASS_DISCOUNT: u64 = 8;
+/// Shorter runs of free blocks are not used for bypassed data.
+const MIN_BYPASS_RUN: u64 = 16;
+/// An upper bound of the descriptor of a record or an extent, without its checksums.
+const DESCRIPTOR_BYTES: u64 = 96;
+
+/// The way that a record's data takes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Route {
+    Log,
+    BypassPending,
+    Bypass { id: u64 },
+}
+
+struct QueuedRecord {
+    index: LogIndex,
+    action: Action,
+    route: Route,
+}
+
+struct Queue {
+    records: VecDeque<QueuedRecord>,
+    /// The replica's state after `records`, and the changes that each of them commits.
+    state: ReplicaState,
+    changes: VecDeque<(LogIndex, Change)>,
+    pending_bypass_count: usize,
+    /// The pages that show whether the first record overwrites existing blocks.
+    pins: Pins,
+}
+
+struct BypassWrite {
+    bypass: Bypass,
+    remaining_write_count: usize,
+    /// Whether its replica was deleted.
+    is_abandoned: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Cost {
+    log_bytes: u64,
+    unlogged_bytes: u64,
+    reserved_block_count: u64,
+}
+
+fn get_cost(action: &Action, is_bypassed: bool) -> Cost {
+    let block_count = action.count_data_blocks();
+    let (part_count, reserved_block_count) = match action {
+        Action::Apply(Record::Append { entry, .. }) => (1, count_reserved_blocks(entry, is_bypassed)),
+        Action::Apply(Record::Install { extents, .. }) => {
+            let page_count: u64 = extents.iter().map(|extent| count_regions(&extent.blocks).min(4) + 1).sum();
+            (extents.len() as u64, page_count + if is_bypassed { 0 } else { block_count })
+        }
+        _ => (0, 0),
+    };
+    let data_bytes = block_count * BLOCK_BYTES;
+    let (logged_bytes, unlogged_bytes) = if is_bypassed { (0, data_bytes / BYPASS_DISCOUNT) } else { (data_bytes, 0) };
+    Cost {
+        log_bytes: logged_bytes + (part_count + 1) * DESCRIPTOR_BYTES + block_count * 8,
+        // A part without data still changes a leaf.
+        unlogged_bytes: unlogged_bytes + part_count.saturating_sub(block_count) * BLOCK_BYTES,
+        reserved_block_count,
+    }
+}
+
+/// Applies a record of the log, which was submitted or is replayed.
+pub fn apply_logged_action(context: &mut Context, id: ReplicaId, action: &Action, source: DataSource) {
+    let cost = get_cost(action, matches!(source, DataSource::Bypassed(_)));
+    context.replicas.apply_action(&mut context.tree, &context.media.containers, id, action, source);
+    context.replicas.generation.unlogged_bytes += cost.unlogged_bytes;
+    context.replicas.mark_changed(context.media.io.now, id, cost.log_bytes + cost.unlogged_bytes);
+}
+
+/// Logs and applies a record, whatever the limits.
+pub fn log_action(context: &mut Context, id: ReplicaId, index: Option<LogIndex>, action: &Action, source: DataSource) {
+    let volume = match action {
+        Action::Create(volume) => *volume,
+        _ => context.replicas.get_replica(id).map_or(VolumeId::default(), |replica| replica.state.volume),
+    };
+    let is_awaited = !matches!(action, Action::Apply(Record::Commit(_)));
+    let acknowledgement = index.filter(|_| is_awaited).map(|index| Acknowledgement { replica: id, volume, index });
+    let data = action.list_data().map(|(_, data)| data).filter(|_| matches!(source, DataSource::Logged));
+    context.log.append_record(context.media.io.now, &action.encode_record(id, &source), data, acknowledgement);
+    apply_logged_action(context, id, action, source);
+}
+
+/// Why a record waits.
+#[derive(Clone, Copy)]
+enum Obstacle {
+    /// Its own data is not durable yet.
+    Bypass,
+    Writeback,
+    LogRoom,
+    Space { block_count: u64 },
+}
+
+/// What the waiting records need from the rest of the store.
+#[derive(Clone, Copy, Default)]
+pub struct Pressure {
+    pub space: SpaceDemand,
+    /// A record waits for something that only a checkpoint can provide.
+    pub needs_checkpoint: bool,
+}
+
+#[derive(Default)]
+pub struct Admission {
+    queues: FxHashMap<ReplicaId, Queue>,
+    /// The keys of `queues`, in the order of their turns.
+    turns: VecDeque<ReplicaId>,
+    bypasses: FxHashMap<u64, BypassWrite>,
+    next_bypass_id: u64,
+    bypass_bytes_in_flight: u64,
+    queued_bytes: u64,
+    /// How much of the previous generation has been written back, while its checkpoint runs.
+    pub writeback_progress: Option<f64>,
+    pub throttled_record_count: u64,
+    pub bypassed_bytes: u64,
+}
+
+impl Admission {
+    pub fn get_queued_state(&self, id: ReplicaId) -> Option<&ReplicaState> {
+        self.queues.get(&id).map(|queue| &queue.state)
+    }
+
+    pub fn list_queued_changes(&self, id: ReplicaId) -> impl Iterator<Item = &Change> {
+        self.queues.get(&id).into_iter().flat_map(|queue| &queue.changes).map(|(_, change)| change)
+    }
+
+    pub fn get_queued_bytes(&self) -> u64 {
+        self.queued_bytes
+    }
+
+    pub fn get_waiting_replica_count(&self) -> usize {
+        self.queues.len()
+    }
+
+    /// Returns the addresses of bypassed data that no record in the log refers to yet.
+    pub fn list_bypass_runs(&self) -> impl Iterator<Item = &Range<Address>> {
+        self.bypasses.values().flat_map(|write| &write.bypass.runs)
+    }
+
+    /// Returns the addresses of the data that the replica's queued records have written past the log.
+    pub fn list_queued_runs(&self, id: ReplicaId) -> impl Iterator<Item = &Range<Address>> {
+        let records = self.queues.get(&id).into_iter().flat_map(|queue| &queue.records);
+        records.flat_map(|record| match record.route {
+            Route::Bypass { id } => &self.bypasses[&id].bypass.runs[..],
+            Route::Log | Route::BypassPending => &[],
+        })
+    }
+
+    pub fn submit_action(&mut self, context: &mut Context, id: ReplicaId, index: LogIndex, action: Action) {
+        let route = choose_route(&action, context.config.min_bypass_bytes);
+        if route == Route::Log && !self.queues.contains_key(&id) && self.find_obstacle(context, id, &action, false).is_none() {
+            return log_action(context, id, Some(index), &action, DataSource::Logged);
+        }
+        let queue = self.queues.entry(id).or_insert_with(|| {
+            self.turns.push_back(id);
+            Queue {
+                records: VecDeque::new(),
+                state: context.replicas.get_replica(id).expect("a record's replica exists").state.clone(),
+                changes: VecDeque::new(),
+                pending_bypass_count: 0,
+                pins: Pins::default(),
+            }
+        });
+        let mut add_change = |change| queue.changes.push_back((index, change));
+        match &action {
+            Action::Apply(record) => {
+                if let Record::Install { extents, .. } = record {
+                    DataSource::Logged.list_install_changes(extents, &mut add_change);
+                }
+                queue.state.apply(record, |entry| DataSource::Logged.list_entry_changes(entry, &mut add_change));
+            }
+            Action::ImportState(state) => queue.state = (**state).clone(),
+            Action::MarkLostRecords => queue.state.has_lost_records = true,
+            Action::Create(_) | Action::Delete | Action::MarkDamaged(_) => {}
+        }
+        self.throttled_record_count += u64::from(route == Route::Log);
+        self.queued_bytes += action.count_data_blocks() * BLOCK_BYTES;
+        queue.pending_bypass_count += usize::from(route == Route::BypassPending);
+        queue.records.push_back(QueuedRecord { index, action, route });
+    }
+
+    /// Drops the records of a replica that is being deleted.
+    pub fn remove_queue(&mut self, context: &mut Context, id: ReplicaId) {
+        let Some(queue) = self.queues.remove(&id) else { return };
+        self.turns.retain(|turn| *turn != id);
+        for record in queue.records {
+            self.queued_bytes -= record.action.count_data_blocks() * BLOCK_BYTES;
+            if let Route::Bypass { id } = record.route {
+                self.bypasses.get_mut(&id).expect("a bypass lasts as long as its record").is_abandoned = true;
+                self.free_abandoned_bypass(context, id);
+            }
+        }
+    }
+
+    fn free_abandoned_bypass(&mut self, context: &mut Context, id: u64) {
+        if self.bypasses[&id].is_abandoned && self.bypasses[&id].remaining_write_count == 0 {
+            let runs = self.bypasses.remove(&id).into_iter().flat_map(|write| write.bypass.runs);
+            let media = &mut context.media;
+            runs.flat_map(|run| media.containers.list_intact_parts(run)).for_each(|run| media.allocator.free_run(run));
+        }
+    }
+
+    fn find_obstacle(&self, context: &mut Context, id: ReplicaId, action: &Action, is_bypassed: bool) -> Option<Obstacle> {
+        let cost = get_cost(action, is_bypassed);
+        if cost.reserved_block_count > 0 {
+            if self.is_throttled(context, id, cost) {
+                return Some(Obstacle::Writeback);
+            }
+            let has_space = match is_bypassed || action.count_data_blocks() == 0 {
+                true => context.get_available_block_count() >= cost.reserved_block_count as i64,
+                false => context.has_space_for_new_data(cost.reserved_block_count),
+            };
+            if !has_space {
+                return Some(Obstacle::Space { block_count: cost.reserved_block_count });
+            }
+        }
+        (!context.log.reserve_room(cost.log_bytes)).then_some(Obstacle::LogRoom)
+    }
+
+    fn is_throttled(&self, context: &Context, id: ReplicaId, cost: Cost) -> bool {
+        let generation_bytes = context.get_generation_bytes();
+        let max_bytes = context.config.get_max_generation_bytes();
+        let writer_count = context.replicas.generation.changed_replicas.len() as u64;
+        let own_bytes = context.replicas.get_replica(id).and_then(|replica| replica.generation_bytes).unwrap_or(0);
+        let cost_bytes = cost.log_bytes + cost.unlogged_bytes;
+        if (own_bytes + cost_bytes) * 2 * writer_count <= generation_bytes {
+            // An empty generation takes a record of any size.
+            return writer_count > 0 && generation_bytes + cost_bytes > max_bytes;
+        }
+        self.is_writeback_behind(context) || context.log.has_full_frame()
+    }
+
+    /// Whether replicas with a large share of the generation must wait.
+    pub fn is_writeback_behind(&self, context: &Context) -> bool {
+        let Range { start, end } = HEAVY_WRITER_SHARES;
+        let share = start + (end - start) * self.writeback_progress.unwrap_or(1.0);
+        context.get_generation_bytes() as f64 >= share * context.config.get_max_generation_bytes() as f64
+    }
+
+    /// Admits what can be admitted, one record of each replica in turn.
+    pub fn advance(&mut self, context: &mut Context) -> Pressure {
+        let mut pressure = Pressure::default();
+        if self.turns.is_empty() {
+            return pressure;
+        }
+        let mut needs_log_room = false;
+        // A replica that is admitted goes to the back, so those that got nothing are first next time.
+        let mut waiting = VecDeque::new();
+        while let Some(id) = self.turns.pop_front() {
+            match self.admit_first_record(context, id) {
+                Ok(()) if self.queues[&id].records.is_empty() => drop(self.queues.remove(&id)),
+                Ok(()) => self.turns.push_back(id),
+                Err(obstacle) => {
+                    waiting.push_back(id);
+                    match obstacle {
+                        Obstacle::Bypass | Obstacle::Writeback => {}
+                        Obstacle::LogRoom => needs_log_room = true,
+                        Obstacle::Space { block_count } => pressure.space.block_count += block_count,
+                    }
+                }
+            }
+        }
+        self.turns = waiting;
+        pressure.needs_checkpoint = (needs_log_room && context.log.is_growth_refused())
+            || (pressure.space.block_count > 0 && context.media.containers.is_full());
+        self.start_bypasses(context, &mut pressure.space);
+        pressure
+    }
+
+    fn admit_first_record(&mut self, context: &mut Context, id: ReplicaId) -> Result<(), Obstacle> {
+        let record = &self.queues[&id].records[0];
+        match record.route {
+            Route::BypassPending => return Err(Obstacle::Bypass),
+            Route::Bypass { id } if self.bypasses[&id].remaining_write_count > 0 => return Err(Obstacle::Bypass),
+            Route::Bypass { .. } | Route::Log => {}
+        }
+        match self.find_obstacle(context, id, &record.action, record.route != Route::Log) {
+            None => {}
+            Some(obstacle @ Obstacle::Space { block_count }) if context.media.containers.is_full() => {
+                let log_bytes = get_cost(&record.action, record.route != Route::Log).log_bytes;
+                if context.get_available_block_count() < block_count as i64 || !self.check_overwrite(context, id) {
+                    return Err(obstacle);
+                }
+                if !context.log.reserve_room(log_bytes) {
+                    return Err(Obstacle::LogRoom);
+                }
+            }
+            Some(obstacle) => return Err(obstacle),
+        }
+        let queue = self.queues.get_mut(&id).expect("a replica with a turn has a queue");
+        let QueuedRecord { index, action, route } = queue.records.pop_front().expect("a queue is not empty");
+        while queue.changes.pop_front_if(|(change_index, _)| *change_index == index).is_some() {}
+        queue.pins = Pins::default();
+        self.queued_bytes -= action.count_data_blocks() * BLOCK_BYTES;
+        let source = match route {
+            Route::Bypass { id } => DataSource::Bypassed(self.bypasses.remove(&id).expect("it was just used").bypass),
+            Route::Log | Route::BypassPending => DataSource::Logged,
+        };
+        log_action(context, id, Some(index), &action, source);
+        Ok(())
+    }
+
+    /// Whether the replica's first record writes only blocks that have space already. If a page is needed
+    /// to tell, it starts to load it and returns false.
+    fn check_overwrite(&mut self, context: &mut Context, id: ReplicaId) -> bool {
+        let (Some(queue), Some(replica)) = (self.queues.get_mut(&id), context.replicas.get_replica(id)) else { return false };
+        let map = &context.tree.maps[&replica.map];
+        let first_unallocated = queue.records[0].action.list_data().find_map(|(blocks, _)| {
+            let mut view = View::new(map, replica.changes.find_changes(blocks.clone()), blocks.clone(), &context.media, &queue.pins);
+            let mut block = blocks.start;
+            while block < blocks.end {
+                match view.find_blocks(block, None) {
+                    (Lookup::Found(_, Source::Memory(_) | Source::Stored { .. }), end) => block = end,
+                    (lookup, _) => return Some(lookup),
+                }
+            }
+            None
+        });
+        if let Some(Lookup::Missing(key, _)) = first_unallocated
+            && !queue.pins.is_loading()
+        {
+            context.media.load_page(key, Lane::HostRead, Waiter::Admission(id), &mut queue.pins);
+        }
+        first_unallocated.is_none()
+    }
+
+    pub fn handle_page(&mut self, id: ReplicaId, loaded: &LoadedPage) {
+        if let Some(queue) = self.queues.get_mut(&id) {
+            queue.pins.add_page(loaded);
+        }
+    }
+
+    /// Starts to write the data of large records, one record of each replica in turn.
+    fn start_bypasses(&mut self, context: &mut Context, demand: &mut SpaceDemand) {
+        let has_pending_bypass = |id: &ReplicaId| self.queues[id].pending_bypass_count > 0;
+        let mut candidates: Vec<ReplicaId> = self.turns.iter().copied().filter(has_pending_bypass).collect();
+        // The replica with the oldest record goes first, so none starves.
+        candidates.sort_unstable_by_key(|id| self.queues[id].records[0].index);
+        let mut candidates = VecDeque::from(candidates);
+        while self.bypass_bytes_in_flight < context.config.max_bypass_bytes
+            && let Some(id) = candidates.pop_front()
+        {
+            let queue = self.queues.get_mut(&id).expect("a replica with a turn has a queue");
+            let Some(record) = queue.records.iter_mut().find(|record| record.route == Route::BypassPending) else { continue };
+            let block_count = record.action.count_data_blocks();
+            if context.has_space_for_new_data(block_count) && context.media.allocator.get_free_extent_count() >= block_count.div_ceil(EXTENT_BLOCKS) {
+                self.next_bypass_id += 1;
+                let bypass = write_bypass(context, self.next_bypass_id, &record.action);
+                let write = BypassWrite { remaining_write_count: bypass.runs.len(), bypass, is_abandoned: false };
+                self.bypasses.insert(self.next_bypass_id, write);
+                self.bypass_bytes_in_flight += block_count * BLOCK_BYTES;
+                self.bypassed_bytes += block_count * BLOCK_BYTES;
+                record.route = Route::Bypass { id: self.next_bypass_id };
+            } else if context.media.containers.is_full() {
+                // Through the log, it can overwrite in place or use scattered free blocks.
+                record.route = Route::Log;
+                context.has_more_work = true;
+            } else {
+                let block_count = block_count * queue.pending_bypass_count as u64;
+                demand.block_count += block_count;
+                demand.bypass_block_count += block_count;
+                continue;
+            }
+            queue.pending_bypass_count -= 1;
+            candidates.push_back(id);
+        }
+    }
+
+    pub fn finish_bypass_write(&mut self, context: &mut Context, id: u64) {
+        let write = self.bypasses.get_mut(&id).expect("a bypass lasts until its writes complete");
+        write.remaining_write_count -= 1;
+        if write.remaining_write_count == 0 {
+            self.bypass_bytes_in_flight -= write.bypass.runs.iter().map(get_length).sum::<u64>() * BLOCK_BYTES;
+            self.free_abandoned_bypass(context, id);
+        }
+    }
+}
+
+/// Data bypasses the log if its adjacent blocks form runs of `min_bypass_bytes` on average.
+fn choose_route(action: &Action, min_bypass_bytes: u64) -> Route {
+    let data_bytes = action.count_data_blocks() * BLOCK_BYTES;
+    if data_bytes < min_bypass_bytes.max(1) {
+        return Route::Log;
+    }
+    let mut runs = Vec::new();
+    action.list_data().for_each(|(blocks, _)| push_range(&mut runs, blocks));
+    if data_bytes / runs.len() as u64 >= min_bypass_bytes { Route::BypassPending } else { Route::Log }
+}
+
+/// Allocates new blocks for the data of `action`, and starts one durable write for each run of them.
+fn write_bypass(context: &mut Context, bypass_id: u64, action: &Action) -> Bypass {
+    let media = &mut context.media;
+    let mut parts: VecDeque<Bytes> = action.list_data().map(|(_, data)| data.clone()).collect();
+    let checksums = compute_checksums(parts.iter());
+    let lane = if matches!(action, Action::Apply(Record::Append { .. })) { Lane::HostWrite } else { Lane::Writeback };
+    let (mut runs, mut remaining_block_count) = (Vec::new(), action.count_data_blocks());
+    while remaining_block_count > 0 {
+        let min_block_count = if remaining_block_count >= EXTENT_BLOCKS { EXTENT_BLOCKS } else { MIN_BYPASS_RUN };
+        let run = media.allocator.allocate_run(remaining_block_count, min_block_count).expect("enough extents are free");
+        remaining_block_count -= get_length(&run);
+        let (mut data, mut remaining_length) = (WriteData::new(), get_length(&run) as usize * BLOCK_SIZE);
+        while remaining_length > 0 {
+            let length = remaining_length.min(parts[0].len());
+            data.push(parts[0].split_to(length));
+            parts.pop_front_if(|part| part.is_empty());
+            remaining_length -= length;
+        }
+        let (file, offset) = media.containers.locate_for_write(run.start);
+        media.io.push_operation(lane, Purpose::Bypass { bypass_id }, Operation::WriteDurably { file, offset, data });
+        runs.push(run);
+    }
+    Bypass { runs, checksums }
+}

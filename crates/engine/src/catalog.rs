@@ -1,0 +1,194 @@
+//! The catalog: the durable root of a store, as frames of changes, in two copies.
+//!
+//! Each copy has two files, which the sweeps use in turn. The frames of a finished sweep describe the
+//! whole store, so the next sweep may overwrite the one before it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use smallvec::smallvec;
+use voldrain_disk_io::{BufferPool, FileHandle, Operation};
+use voldrain_types::SequenceNumber;
+
+use crate::StoreError;
+use crate::allocator::Allocator;
+use crate::format::frame::{Frame, FrameHeader, FrameKind, FrameReader};
+use crate::format::messages::{CatalogChange, CatalogEntry, Summary, append_message, decode_messages};
+use crate::io::{Io, Lane, Purpose, is_disk_full};
+use crate::log::LogPosition;
+use crate::map::{BlockMap, MapId, Owner};
+
+/// By the parity of the sweep, and then by copy.
+pub const FILE_NAMES: [[&str; 2]; 2] = [["catalog-a-0", "catalog-b-0"], ["catalog-a-1", "catalog-b-1"]];
+pub const INITIAL_FILE_BYTES: u64 = 64 << 10;
+
+pub struct Catalog {
+    store_id: u64,
+    files: [[FileHandle; 2]; 2],
+    /// The position of the next frame. Its generation is the number of the sweep.
+    head: LogPosition,
+    /// The space that each file has been asked to hold.
+    file_bytes: u64,
+}
+
+/// The state at the last checkpoint.
+#[derive(Default)]
+pub struct Contents {
+    pub maps: BTreeMap<MapId, BlockMap>,
+    pub allocator: Allocator,
+    pub summary: Summary,
+    pub damage: Vec<String>,
+}
+
+impl Contents {
+    fn apply_frame(&mut self, descriptor: Bytes) -> Result<(), String> {
+        for entry in decode_messages::<CatalogEntry>(descriptor) {
+            let CatalogEntry { map, change } = entry?;
+            let id = MapId(map);
+            match change.ok_or("an entry has a kind that this build does not know")? {
+                CatalogChange::PutMap(put) => {
+                    let map = self.maps.entry(id).or_default();
+                    map.owner = put.replica.map_or(Owner::Garbage, Owner::Replica);
+                    map.containers = put.containers.into_iter().collect();
+                }
+                CatalogChange::RemoveMap(_) => drop(self.maps.remove(&id)),
+                CatalogChange::ZeroGroups(zeros) => {
+                    self.maps.entry(id).or_default().zero_groups((&zeros.groups).into(), SequenceNumber(zeros.stamp));
+                }
+                CatalogChange::PutGroup(group) => self.maps.entry(id).or_default().load_group(&group),
+                CatalogChange::Summary(summary) => self.summary = summary,
+                change => self.allocator.load_change(&change),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The frames of one sweep, each from whichever copy has it.
+struct SweepFrames {
+    frames: Vec<Frame>,
+    /// The indexes in `frames` that each copy lacks.
+    missing: [Vec<usize>; 2],
+}
+
+fn read_sweep(store_id: u64, files: &[FileHandle; 2]) -> Result<SweepFrames, StoreError> {
+    let mut readers = [FrameReader::new(files[0].clone(), FrameKind::Catalog)?, FrameReader::new(files[1].clone(), FrameKind::Catalog)?];
+    let mut sweep = SweepFrames { frames: Vec::new(), missing: Default::default() };
+    while sweep.frames.last().is_none_or(|frame| !frame.header.is_last) {
+        let previous = sweep.frames.last();
+        let is_expected = |header: &FrameHeader| {
+            header.store_id == store_id
+                && previous.is_none_or(|frame| (header.generation, header.number) == (frame.header.generation, frame.header.number + 1))
+        };
+        let copies = readers.each_mut().map(|reader| reader.read_frame(previous.map_or(0, |frame| frame.offsets.end), is_expected));
+        let Some(number) = copies.iter().flatten().map(|frame| frame.header.number).max() else { break };
+        for (copy, missing) in copies.iter().zip(&mut sweep.missing) {
+            if copy.as_ref().is_none_or(|frame| frame.header.number != number || frame.is_corrected) {
+                missing.push(sweep.frames.len());
+            }
+        }
+        sweep.frames.extend(copies.into_iter().flatten().find(|frame| frame.header.number == number));
+    }
+    Ok(sweep)
+}
+
+impl SweepFrames {
+    /// Gives both copies every frame. The last frame is rewritten in any case, because the write that
+    /// made it visible may not have been durable.
+    fn repair_copies(&self, files: &[FileHandle; 2], pool: &BufferPool, damage: &mut Vec<String>) -> Result<(), StoreError> {
+        let Some(last_index) = self.frames.len().checked_sub(1) else { return Ok(()) };
+        for (file, missing) in files.iter().zip(&self.missing) {
+            // A crash can leave the last frame in one copy.
+            if missing.iter().any(|index| *index != last_index) {
+                damage.push(format!("{} was damaged, and has been rewritten from its copy", file.get_name()));
+            }
+            for index in missing.iter().copied().filter(|index| *index != last_index).chain([last_index]) {
+                let frame = &self.frames[index];
+                match file.write_durably_at(&[frame.header.encode_prefix(&frame.descriptor, pool)], frame.offsets.start) {
+                    Err(error) if is_disk_full(&error) => damage.push(error.to_string()),
+                    result => result?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Catalog {
+    pub fn new(store_id: u64, files: [[FileHandle; 2]; 2]) -> Self {
+        Self { store_id, files, head: LogPosition { generation: 0, number: 0, offset: 0 }, file_bytes: INITIAL_FILE_BYTES }
+    }
+
+    /// Reads and repairs the catalog. Returns `None` if it has no frame.
+    pub fn load_contents(&mut self, pool: &BufferPool) -> Result<Option<Contents>, StoreError> {
+        let mut newest_numbers = [None; 2];
+        for (files, newest_number) in self.files.iter().zip(&mut newest_numbers) {
+            for file in files {
+                let mut reader = FrameReader::new(file.clone(), FrameKind::Catalog)?;
+                let frame = reader.read_frame(0, |header| header.store_id == self.store_id);
+                *newest_number = frame.map(|frame| frame.header.number).max(*newest_number);
+            }
+        }
+        let newer_index = usize::from(newest_numbers[1] > newest_numbers[0]);
+        let mut sweeps = vec![(newer_index, read_sweep(self.store_id, &self.files[newer_index])?)];
+        if sweeps[0].1.frames.last().is_none_or(|frame| !frame.header.is_last) {
+            sweeps.insert(0, (1 - newer_index, read_sweep(self.store_id, &self.files[1 - newer_index])?));
+        }
+        let frames: Vec<&Frame> = sweeps.iter().flat_map(|(_, sweep)| &sweep.frames).collect();
+        let Some(last_frame) = frames.last() else { return Ok(None) };
+        let file_name = FILE_NAMES[newer_index][0];
+        if !frames.iter().any(|frame| frame.header.is_last)
+            || frames.windows(2).any(|pair| pair[0].header.number + 1 != pair[1].header.number)
+        {
+            return Err(StoreError::new_corrupt(file_name, "a frame is lost in both copies of the catalog"));
+        }
+        let mut contents = Contents::default();
+        for frame in &frames {
+            contents.apply_frame(frame.descriptor.clone()).map_err(|reason| StoreError::new_corrupt(file_name, reason))?;
+        }
+        for (index, sweep) in &sweeps {
+            sweep.repair_copies(&self.files[*index], pool, &mut contents.damage)?;
+        }
+        let Frame { header, offsets: Range { start, end }, .. } = last_frame;
+        let position = LogPosition { generation: header.generation, number: header.number, offset: *start };
+        self.head = position.get_successor(end - start, header.is_last);
+        self.file_bytes = u64::MAX;
+        for file in self.files.as_flattened() {
+            self.file_bytes = self.file_bytes.min(file.get_length()?);
+        }
+        Ok(Some(contents))
+    }
+
+    /// Returns the writes of the next frame, one for each copy.
+    pub fn build_writes(&mut self, mut descriptor: Vec<u8>, summary: Summary, is_last: bool, pool: &BufferPool) -> [Operation; 2] {
+        append_message(&CatalogEntry { map: 0, change: Some(CatalogChange::Summary(summary)) }, &mut descriptor);
+        let position @ LogPosition { generation, number, offset } = self.head;
+        let header = FrameHeader { kind: FrameKind::Catalog, store_id: self.store_id, generation, number, is_last, data_block_count: 0 };
+        let frame = header.encode_prefix(&descriptor, pool);
+        self.head = position.get_successor(frame.len() as u64, is_last);
+        let files = self.files[position.get_file_index()].clone();
+        files.map(|file| Operation::WriteDurably { file, offset, data: smallvec![frame.clone()] })
+    }
+
+    /// Allocates the files ahead of need, so that checkpoints go on when another program fills the disk.
+    /// A refusal is ignored: a write that then finds no space is repeated.
+    pub fn reserve_space(&mut self, io: &mut Io, frame_end: u64, container_bytes: u64) {
+        let required_bytes = 2 * frame_end + (container_bytes / 1024).min(4 << 20);
+        if self.file_bytes < required_bytes {
+            self.file_bytes = (required_bytes + required_bytes / 4).next_multiple_of(INITIAL_FILE_BYTES);
+            for file in self.files.as_flattened() {
+                let operation = Operation::Allocate { file: file.clone(), range: 0..self.file_bytes };
+                io.push_operation(Lane::Writeback, Purpose::CatalogGrowth, operation);
+            }
+        }
+    }
+
+    pub fn get_next_offset(&self) -> u64 {
+        self.head.offset
+    }
+
+    pub fn get_allocated_bytes(&self) -> u64 {
+        4 * self.file_bytes
+    }
+}

@@ -1,0 +1,359 @@
+//! Checkpoints: writing back one generation while the next one fills, at the pace at which it fills.
+//!
+//! Invariants:
+//! - The catalog frame is written only after everything that it refers to is durable.
+//! - A block that the last durable checkpoint refers to is not allocated again.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use voldrain_disk_io::{FileHandle, Operation};
+use voldrain_storage::Entry;
+use voldrain_types::{BLOCK_SIZE, Timestamp};
+
+use crate::admission::{Admission, Pressure};
+use crate::allocator::ExtentState;
+use crate::catalog::Catalog;
+use crate::context::Context;
+use crate::disk::HOST_IDLE_DURATION;
+use crate::format::frame::get_prefix_bytes;
+use crate::format::messages::{Span, Summary, TailEntry};
+use crate::format::{Address, EXTENT_BYTES, push_range};
+use crate::io::{Lane, Purpose};
+use crate::log::LogPosition;
+use crate::map::{MapId, Owner};
+use crate::media::LoadedPage;
+use crate::record::{DataSource, compute_checksums, encode_entry, get_entry_data};
+use crate::replica::FrozenReplica;
+use crate::writeback::Writeback;
+
+/// A checkpoint starts when its generation has this fraction of its largest size.
+const START_FRACTION: f64 = 0.5;
+/// It aims to finish when the next generation has this fraction.
+const FINISH_FRACTION: f64 = 0.4;
+/// A checkpoint also starts once this many ranges wait to be freed, and reclaiming then pauses.
+pub const MAX_FREED_RANGES: usize = 16_384;
+/// Bounds the catalog entries and the freed ranges that one call handles.
+const MAX_ITEMS_PER_CALL: usize = 256;
+
+/// The most requests and bytes of writeback in flight.
+#[derive(Clone, Copy)]
+struct Depth {
+    request_count: usize,
+    size_bytes: u64,
+}
+
+const LOW_DEPTH: Depth = Depth { request_count: 8, size_bytes: 256 << 10 };
+const MEDIUM_DEPTH: Depth = Depth { request_count: 32, size_bytes: 1 << 20 };
+const HIGH_DEPTH: Depth = Depth { request_count: 64, size_bytes: 2 << 20 };
+
+enum Phase {
+    /// The generation is not durable in the log yet.
+    AwaitingLog(Writeback),
+    WritingBack(Writeback),
+    SavingStates,
+    /// The last blocks are being written.
+    Draining,
+    WritingHeaders { files: Vec<FileHandle> },
+    Flushing,
+    /// The last catalog entries are being collected.
+    Sealing,
+    WritingCatalog { freed: Vec<Range<Address>>, reset_containers: Vec<u32> },
+}
+
+struct Checkpoint {
+    phase: Phase,
+    replicas: Vec<FrozenReplica>,
+    /// Where the next generation starts.
+    log_position: LogPosition,
+    /// Writeback starts once the frames below this number are durable.
+    durable_frame_end: u64,
+    start_time: Timestamp,
+    is_urgent: bool,
+    /// The header writes, flushes or catalog writes in flight.
+    request_count: usize,
+}
+
+pub struct Checkpointer {
+    pub catalog: Catalog,
+    running: Option<Checkpoint>,
+    is_requested: bool,
+    /// Ranges that the last checkpoint has freed, and that the allocator does not know about yet.
+    released: Vec<Range<Address>>,
+    /// When entries that belong to no generation were first seen.
+    entries_since: Option<Timestamp>,
+    /// The free blocks that the checkpoint waits for.
+    pub required_block_count: u64,
+    pub checkpoint_count: u64,
+}
+
+impl Checkpointer {
+    pub fn new(catalog: Catalog) -> Self {
+        Self {
+            catalog,
+            running: None,
+            is_requested: false,
+            released: Vec::new(),
+            entries_since: None,
+            required_block_count: 0,
+            checkpoint_count: 0,
+        }
+    }
+
+    /// Makes a checkpoint cover everything so far, at full speed.
+    pub fn request_checkpoint(&mut self) {
+        self.is_requested = true;
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.running.is_none() && !self.is_requested && self.released.is_empty()
+    }
+
+    /// Returns how much of the frozen generation has been written back, if a checkpoint runs.
+    pub fn get_progress(&self) -> Option<f64> {
+        self.running.as_ref().map(|checkpoint| match &checkpoint.phase {
+            Phase::AwaitingLog(_) => 0.0,
+            Phase::WritingBack(writeback) => writeback.get_progress(),
+            _ => 1.0,
+        })
+    }
+
+    /// Freezes the generation that ends before `log_position`.
+    pub fn start_checkpoint(&mut self, context: &mut Context, log_position: LogPosition) {
+        assert!(self.running.is_none(), "two checkpoints would run at once");
+        let replicas = context.replicas.freeze_generation(&mut context.tree);
+        self.entries_since = None;
+        self.running = Some(Checkpoint {
+            phase: Phase::AwaitingLog(Writeback::new(context, replicas.iter().map(|replica| replica.map))),
+            replicas,
+            log_position,
+            durable_frame_end: log_position.number,
+            start_time: context.media.io.now,
+            is_urgent: std::mem::take(&mut self.is_requested),
+            request_count: 0,
+        });
+    }
+
+    fn get_start_deadline(&self, context: &Context) -> Option<Timestamp> {
+        let first_change_time = context.replicas.generation.start_time.into_iter().chain(self.entries_since).min()?;
+        Some(first_change_time + context.config.checkpoint_interval)
+    }
+
+    pub fn get_next_deadline(&self, context: &Context) -> Option<Timestamp> {
+        match &self.running {
+            None => self.get_start_deadline(context),
+            // Host I/O drives the pace. Once it has stopped, nothing is paced.
+            Some(Checkpoint { phase: Phase::WritingBack(_), .. }) => Some(context.media.io.now + HOST_IDLE_DURATION),
+            Some(_) => None,
+        }
+    }
+
+    fn is_due(&mut self, context: &Context, pressure: Pressure) -> bool {
+        let now = context.media.io.now;
+        if context.tree.has_entries() {
+            self.entries_since.get_or_insert(now);
+        }
+        let has_changes = context.replicas.generation.start_time.is_some();
+        let max_bytes = context.config.get_max_generation_bytes();
+        self.is_requested
+            || self.get_start_deadline(context).is_some_and(|deadline| deadline <= now)
+            || (has_changes && context.get_generation_bytes() as f64 >= max_bytes as f64 * START_FRACTION)
+            || context.tree.freed.len() >= MAX_FREED_RANGES
+            || (pressure.needs_checkpoint && (has_changes || context.tree.has_entries()))
+    }
+
+    /// If `is_stopping`, the log needs no frame after the checkpoint.
+    pub fn advance(&mut self, context: &mut Context, admission: &Admission, pressure: Pressure, is_stopping: bool) {
+        let first_kept = self.released.len().saturating_sub(MAX_ITEMS_PER_CALL);
+        if !self.released.is_empty() {
+            self.released.drain(first_kept..).for_each(|run| context.media.allocator.free_run(run));
+            context.has_more_work = true;
+        }
+        if self.running.is_none() && self.is_due(context, pressure) {
+            context.log.end_generation();
+            self.start_checkpoint(context, context.log.get_head());
+            // The catalog then knows of a frame in the new file, and so notices the loss of that file.
+            if let Some(checkpoint) = self.running.as_mut().filter(|_| !is_stopping) {
+                context.log.request_frame();
+                checkpoint.durable_frame_end += 1;
+            }
+            context.has_more_work = true;
+        }
+        let Some(mut checkpoint) = self.running.take() else { return };
+        checkpoint.is_urgent |= self.is_requested || pressure.needs_checkpoint;
+        self.required_block_count = 0;
+        while checkpoint.request_count == 0 {
+            if let Phase::WritingCatalog { freed, reset_containers } = checkpoint.phase {
+                self.released.extend(freed);
+                reset_containers.into_iter().for_each(|index| context.media.containers.forget_damaged(index));
+                context.log.shrink_unused_file(&mut context.media.io);
+                context.has_more_work = true;
+                self.checkpoint_count += 1;
+                return;
+            }
+            if !self.advance_phase(context, admission, &mut checkpoint) {
+                break;
+            }
+        }
+        self.running = Some(checkpoint);
+    }
+
+    /// Returns whether the checkpoint has reached its next phase.
+    fn advance_phase(&mut self, context: &mut Context, admission: &Admission, checkpoint: &mut Checkpoint) -> bool {
+        let mut next_phase = None;
+        match std::mem::replace(&mut checkpoint.phase, Phase::Draining) {
+            Phase::AwaitingLog(writeback) if context.log.get_durable_frame_end() >= checkpoint.durable_frame_end => {
+                next_phase = Some(Phase::WritingBack(writeback));
+            }
+            Phase::WritingBack(mut writeback) => {
+                let (target_progress, depth) = choose_pace(context, checkpoint, writeback.get_progress());
+                context.media.start_writes(depth.request_count, depth.size_bytes);
+                writeback.advance(context, target_progress, depth.request_count);
+                let queued_count = context.media.get_queued_write_count();
+                context.media.start_writes(depth.request_count, depth.size_bytes);
+                context.has_more_work |= queued_count >= depth.request_count && context.media.get_queued_write_count() < depth.request_count;
+                context.tree.advance_sweep(&context.media.allocator, MAX_ITEMS_PER_CALL);
+                self.required_block_count = writeback.required_block_count;
+                next_phase = writeback.is_finished().then_some(Phase::SavingStates);
+                checkpoint.phase = Phase::WritingBack(writeback);
+            }
+            Phase::SavingStates => {
+                while let Some(replica) = checkpoint.replicas.pop_if(|replica| {
+                    let logged = replica.tail.iter().filter(|(_, source)| !matches!(source, DataSource::Bypassed(_)));
+                    let block_count = logged.map(|(entry, _)| entry.operation.get_data_length() / BLOCK_SIZE).sum::<usize>() as u64;
+                    let has_space = block_count == 0 || context.media.can_allocate(block_count);
+                    self.required_block_count = if has_space { 0 } else { block_count };
+                    has_space
+                }) {
+                    save_state(context, replica);
+                }
+                context.media.close_batches();
+                context.media.start_writes(MEDIUM_DEPTH.request_count, MEDIUM_DEPTH.size_bytes);
+                next_phase = checkpoint.replicas.is_empty().then_some(Phase::Draining);
+                checkpoint.phase = Phase::SavingStates;
+            }
+            Phase::Draining if context.media.has_unwritten_blocks() => {
+                context.media.start_writes(MEDIUM_DEPTH.request_count, MEDIUM_DEPTH.size_bytes);
+            }
+            Phase::Draining => {
+                let media = &mut context.media;
+                let probe_count = media.containers.probe_files(&mut media.io);
+                let files = media.containers.write_headers(&mut media.io, checkpoint.log_position.generation);
+                checkpoint.request_count = probe_count + files.len();
+                next_phase = Some(Phase::WritingHeaders { files });
+            }
+            Phase::WritingHeaders { files } => {
+                checkpoint.request_count = files.len();
+                for file in files {
+                    context.media.io.push_operation(Lane::Writeback, Purpose::ContainerSync, Operation::Flush { file });
+                }
+                next_phase = Some(Phase::Flushing);
+            }
+            Phase::Flushing => next_phase = Some(Phase::Sealing),
+            Phase::Sealing => {
+                next_phase = self.write_catalog(context, admission, checkpoint);
+                context.has_more_work |= next_phase.is_none();
+                checkpoint.phase = Phase::Sealing;
+            }
+            phase @ (Phase::AwaitingLog(_) | Phase::WritingCatalog { .. }) => checkpoint.phase = phase,
+        }
+        next_phase.map(|phase| checkpoint.phase = phase).is_some()
+    }
+
+    /// Collects more entries, and writes the catalog frame once it has them all.
+    fn write_catalog(&mut self, context: &mut Context, admission: &Admission, checkpoint: &mut Checkpoint) -> Option<Phase> {
+        let Context { media, tree, .. } = context;
+        let mut reset_containers = media.containers.list_damaged();
+        reset_containers.retain(|index| tree.maps.values().all(|map| !map.containers.contains(index)));
+        for index in &reset_containers {
+            media.allocator.set_extents(media.containers.get_extents(*index), ExtentState::Absent);
+        }
+        let changes = std::iter::from_fn(|| media.allocator.pop_change()).take(4 * MAX_ITEMS_PER_CALL);
+        if changes.map(|change| tree.add_store_entry(change)).count() == 4 * MAX_ITEMS_PER_CALL
+            || !tree.advance_sweep(&media.allocator, 4 * MAX_ITEMS_PER_CALL)
+        {
+            return None;
+        }
+        let freed: Vec<_> = tree.freed.drain(..).flat_map(|run| media.containers.list_intact_parts(run)).collect();
+        let bypassed = context.replicas.generation.bypassed.iter().chain(admission.list_bypass_runs());
+        let bypassed: Vec<_> = bypassed.flat_map(|run| media.containers.list_intact_parts(run.clone())).collect();
+        let summary = Summary {
+            generation: checkpoint.log_position.generation,
+            first_frame: checkpoint.log_position.number,
+            durable_frame_end: context.log.get_durable_frame_end(),
+            container_extent_count: media.containers.extent_count,
+            containers: media.containers.describe_containers(&reset_containers),
+            unreferenced: freed.iter().chain(&self.released).chain(&bypassed).map(Span::from).collect(),
+        };
+        let (entries, is_sweep_finished) = tree.take_entries();
+        let frame_end = self.catalog.get_next_offset() + get_prefix_bytes(entries.len() + 16 * summary.unreferenced.len());
+        for operation in self.catalog.build_writes(entries, summary, is_sweep_finished, &media.io.pool) {
+            media.io.push_operation(Lane::Writeback, Purpose::CatalogFrame, operation);
+            checkpoint.request_count += 1;
+        }
+        self.catalog.reserve_space(&mut media.io, frame_end, media.allocator.get_backed_extent_count() * EXTENT_BYTES);
+        Some(Phase::WritingCatalog { freed, reset_containers })
+    }
+
+    /// Forgets the released blocks of containers that have become damaged.
+    pub fn drop_lost_blocks(&mut self, context: &Context) {
+        self.released = self.released.drain(..).flat_map(|run| context.media.containers.list_intact_parts(run)).collect();
+    }
+
+    /// Takes the completion of a probe, a header write, a flush or a catalog write.
+    pub fn finish_request(&mut self) {
+        self.running.as_mut().expect("a checkpoint waits for its requests").request_count -= 1;
+    }
+
+    pub fn handle_page(&mut self, step_id: u64, loaded: &LoadedPage) {
+        if let Some(Checkpoint { phase: Phase::WritingBack(writeback), .. }) = &mut self.running {
+            writeback.handle_page(step_id, loaded);
+        }
+    }
+}
+
+/// Returns how far writeback should be by now, and how deep its queue may be to get there.
+fn choose_pace(context: &Context, checkpoint: &Checkpoint, progress: f64) -> (f64, Depth) {
+    let io = &context.media.io;
+    if !io.disk.has_host_io(io.now) {
+        return (1.0, HIGH_DEPTH);
+    }
+    let is_reclaiming = context.tree.freed.len() >= MAX_FREED_RANGES && !context.tree.garbage.is_empty();
+    let duration = context.config.checkpoint_interval / if is_reclaiming { 10 } else { 2 };
+    let time_fraction = io.now.saturating_sub(checkpoint.start_time).as_secs_f64() / duration.as_secs_f64().max(1e-9);
+    let fill_fraction = context.get_generation_bytes() as f64 / (context.config.get_max_generation_bytes() as f64 * FINISH_FRACTION);
+    // Only a generation that fills faster than writeback proceeds justifies a deeper queue.
+    let depth = match fill_fraction - progress {
+        lag if lag > 0.15 => HIGH_DEPTH,
+        lag if lag > 0.03 || checkpoint.is_urgent => MEDIUM_DEPTH,
+        _ => LOW_DEPTH,
+    };
+    (if checkpoint.is_urgent { 1.0 } else { time_fraction.max(fill_fraction) }, depth)
+}
+
+fn save_state(context: &mut Context, FrozenReplica { map, mut state, tail }: FrozenReplica) {
+    state.tail = tail.into_iter().map(|(entry, source)| save_entry(context, map, &entry, source)).collect();
+    context.tree.set_owner(map, Owner::Replica(Box::new(state)));
+}
+
+/// Copies the data of a logged entry to a container, so that a stalled tail does not keep the log in use.
+fn save_entry(context: &mut Context, map: MapId, entry: &Entry, source: DataSource) -> TailEntry {
+    let (runs, checksums, is_copy) = match source {
+        DataSource::Bypassed(bypass) => (bypass.runs, bypass.checksums, false),
+        DataSource::Logged | DataSource::Damaged(_) => {
+            let data = get_entry_data(entry).cloned().unwrap_or_default();
+            let mut checksums = compute_checksums([&data].into_iter()).to_vec();
+            if let DataSource::Damaged(offsets) = source {
+                offsets.into_iter().for_each(|offset| checksums[offset as usize * size_of::<u32>()] ^= 0xff);
+            }
+            let blocks = (0..data.len()).step_by(BLOCK_SIZE).map(|offset| data.slice(offset..offset + BLOCK_SIZE));
+            let mut runs = Vec::new();
+            for address in context.media.write_new_blocks(blocks.collect()) {
+                context.tree.get_map_mut(map).containers.insert(context.media.containers.get_index(address));
+                push_range(&mut runs, address..address + 1);
+            }
+            (runs, Bytes::from(checksums), true)
+        }
+    };
+    TailEntry { entry: encode_entry(entry), checksums, runs: runs.iter().map(Span::from).collect(), is_copy }
+}

@@ -1,0 +1,80 @@
+//! The state that the parts of a store share.
+
+use std::collections::VecDeque;
+
+use voldrain_storage::StoreEvent;
+
+use crate::StoreConfig;
+use crate::containers::SpaceBalance;
+use crate::format::{BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES};
+use crate::log::Log;
+use crate::media::{MAX_BATCHED_BLOCKS, Media};
+use crate::replica::Replicas;
+use crate::tree::Tree;
+
+/// The free extents that are kept ready while writes bypass the log.
+const MAX_SPARE_BYPASS_EXTENTS: u64 = 64;
+
+/// The blocks that waiting records and writeback need.
+#[derive(Clone, Copy, Default)]
+pub struct SpaceDemand {
+    pub block_count: u64,
+    /// The part of `block_count` that must be in free extents.
+    pub bypass_block_count: u64,
+}
+
+pub struct Context {
+    pub config: StoreConfig,
+    pub media: Media,
+    pub tree: Tree,
+    pub log: Log,
+    pub replicas: Replicas,
+    pub events: VecDeque<StoreEvent>,
+    /// The blocks that the running checkpoint may still need.
+    pub checkpoint_reserved_block_count: u64,
+    /// Set by a part that has stopped only to let the event loop run.
+    pub has_more_work: bool,
+}
+
+impl Context {
+    /// Returns the size of the current generation, as a measure of the work of its checkpoint.
+    pub fn get_generation_bytes(&self) -> u64 {
+        self.log.get_generation_bytes() + self.replicas.generation.unlogged_bytes
+    }
+
+    /// Returns the number of free blocks that no admitted record may need. It can be negative.
+    pub fn get_available_block_count(&self) -> i64 {
+        let reserved_count = self.replicas.get_reserved_block_count() + self.checkpoint_reserved_block_count;
+        self.media.allocator.get_free_block_count() as i64 - (reserved_count + MAX_BATCHED_BLOCKS) as i64
+    }
+
+    fn get_headroom_block_count(&self) -> i64 {
+        let container_bytes = self.media.allocator.get_backed_extent_count() * EXTENT_BYTES;
+        (self.config.get_headroom_bytes(container_bytes) / BLOCK_BYTES) as i64
+    }
+
+    /// Whether `block_count` blocks can be used for new data. Half of the headroom is kept for overwrites
+    /// and discards, so that they go on when the disk is full.
+    pub fn has_space_for_new_data(&self, block_count: u64) -> bool {
+        self.get_available_block_count() - block_count as i64 >= self.get_headroom_block_count() / 2
+    }
+
+    pub fn get_space_balance(&self, demand: SpaceDemand) -> SpaceBalance {
+        let free_extent_count = self.media.allocator.get_free_extent_count();
+        if self.tree.maps.is_empty() {
+            return SpaceBalance::Surplus { extent_count: free_extent_count };
+        }
+        let headroom = self.get_headroom_block_count();
+        let spare_count = self.get_available_block_count() - demand.block_count as i64;
+        let mut bypass_extent_count = demand.bypass_block_count.div_ceil(EXTENT_BLOCKS);
+        if !self.replicas.generation.bypassed.is_empty() {
+            bypass_extent_count += (headroom as u64 / 2 / EXTENT_BLOCKS).min(MAX_SPARE_BYPASS_EXTENTS);
+        }
+        if spare_count < headroom * 3 / 4 || free_extent_count < bypass_extent_count {
+            let extent_count = ((headroom * 5 / 4 - spare_count).max(0) as u64).div_ceil(EXTENT_BLOCKS);
+            return SpaceBalance::Deficit { extent_count: extent_count.max((2 * bypass_extent_count).saturating_sub(free_extent_count)) };
+        }
+        let extent_count = (spare_count - headroom * 3 / 2).max(0) as u64 / EXTENT_BLOCKS;
+        SpaceBalance::Surplus { extent_count: extent_count.min(free_extent_count.saturating_sub(2 * bypass_extent_count + 1)) }
+    }
+}

@@ -1,0 +1,299 @@
+//! What the stores of one device share: the budget for background work, and the totals of their space.
+//!
+//! Host I/O never waits here. It reports its latency, and the rate of the budget follows that latency:
+//! it falls when latency rises well above its recent minimum, and rises while the budget is the limit.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use voldrain_types::Timestamp;
+
+use crate::SpaceUsage;
+
+/// A request costs its size and this much, for the device's work on each request.
+const REQUEST_COST_BYTES: u64 = 16 << 10;
+const MIN_RATE: f64 = 8e6;
+const INITIAL_RATE: f64 = 128e6;
+const MAX_RATE: f64 = 8e9;
+/// How much unused budget may be spent at once.
+const BURST_DURATION: Duration = Duration::from_millis(1);
+/// How far writeback may delay other background work.
+const MAX_DEBT: Duration = Duration::from_millis(20);
+/// Without host I/O for this long, background work is not paced.
+pub(crate) const HOST_IDLE_DURATION: Duration = Duration::from_millis(100);
+const WINDOW_DURATION: Duration = Duration::from_millis(50);
+const MIN_WINDOW_SAMPLES: u32 = 4;
+/// The baseline rises by this factor in each window, and so doubles in about 35 s.
+const BASELINE_DRIFT: f64 = 1.001;
+/// Latency is too high above `baseline * LATENCY_FACTOR + LATENCY_MARGIN_SECONDS`.
+const LATENCY_FACTOR: f64 = 2.0;
+const LATENCY_MARGIN_SECONDS: f64 = 100e-6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HostRequestKind {
+    Read,
+    LogWrite,
+}
+
+#[derive(Default)]
+struct LatencyMeter {
+    total_seconds: f64,
+    sample_count: u32,
+    /// The mean of the last window that had enough samples, and the lowest recent mean.
+    mean_and_baseline: Option<(f64, f64)>,
+}
+
+impl LatencyMeter {
+    /// Ends the window, and returns whether its latency was too high.
+    fn finish_window(&mut self) -> bool {
+        if self.sample_count < MIN_WINDOW_SAMPLES {
+            return false;
+        }
+        let mean = std::mem::take(&mut self.total_seconds) / f64::from(std::mem::take(&mut self.sample_count));
+        let baseline = self.mean_and_baseline.map_or(mean, |(_, baseline)| mean.min(baseline * BASELINE_DRIFT));
+        self.mean_and_baseline = Some((mean, baseline));
+        mean > baseline * LATENCY_FACTOR + LATENCY_MARGIN_SECONDS
+    }
+
+    fn get_mean(&self) -> Option<Duration> {
+        self.mean_and_baseline.map(|(mean, _)| Duration::from_secs_f64(mean))
+    }
+}
+
+#[derive(Default)]
+struct Window {
+    start: Timestamp,
+    spent_bytes: u64,
+}
+
+struct Budget {
+    /// In cost bytes a second.
+    rate: f64,
+    /// The time by which the work that has started is paid for.
+    paid_until: Timestamp,
+    /// The time from which one request may start whatever the debt, so that `MIN_RATE` is guaranteed.
+    guaranteed_at: Timestamp,
+    last_host_request: Option<Timestamp>,
+    window: Window,
+    spent_rate: f64,
+    is_latency_high: bool,
+    meters: [LatencyMeter; 2],
+}
+
+impl Budget {
+    fn has_host_io(&self, now: Timestamp) -> bool {
+        self.last_host_request.is_some_and(|time| now < time + HOST_IDLE_DURATION)
+    }
+
+    fn get_start_time(&self, now: Timestamp) -> Timestamp {
+        if !self.has_host_io(now) { now } else { self.paid_until.min(self.guaranteed_at).max(now) }
+    }
+
+    fn spend(&mut self, now: Timestamp, cost_bytes: u64) {
+        self.window.spent_bytes += cost_bytes;
+        let start = self.paid_until.max(now.saturating_sub(BURST_DURATION));
+        let duration = Duration::from_secs_f64(cost_bytes as f64 / self.rate);
+        self.paid_until = (start + duration).min(now + MAX_DEBT.max(duration));
+    }
+
+    fn adjust_rate(&mut self, now: Timestamp) {
+        let elapsed = now.saturating_sub(self.window.start);
+        if elapsed < WINDOW_DURATION {
+            return;
+        }
+        let [is_read_slow, is_write_slow] = self.meters.each_mut().map(LatencyMeter::finish_window);
+        self.is_latency_high = is_read_slow || is_write_slow;
+        self.spent_rate = self.window.spent_bytes as f64 / elapsed.as_secs_f64();
+        self.window = Window { start: now, spent_bytes: 0 };
+        if self.is_latency_high {
+            self.rate = (self.rate * 0.75).max(MIN_RATE);
+        } else if self.spent_rate > self.rate / 2.0 || self.rate < INITIAL_RATE {
+            self.rate = (self.rate * 1.1).min(MAX_RATE);
+        }
+    }
+}
+
+/// What a store last published.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StoreReport {
+    pub space: SpaceUsage,
+    pub is_full: bool,
+    pub backlog_bytes: u64,
+    pub oldest_request_time: Option<Timestamp>,
+}
+
+/// The state of a disk, over all its open stores.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskStatus {
+    /// Recent means for host I/O.
+    pub read_latency: Option<Duration>,
+    pub log_write_latency: Option<Duration>,
+    /// Whether either is well above its recent minimum.
+    pub is_latency_high: bool,
+    /// The rate of background work that hosts tolerate, and its unused part. Each request counts as its
+    /// size plus 16 KiB.
+    pub budget_bytes_per_second: u64,
+    pub spare_bytes_per_second: u64,
+    /// Submitted data that is not durable yet.
+    pub backlog_bytes: u64,
+    pub oldest_request_age: Option<Duration>,
+    pub space: SpaceUsage,
+    /// Whether the file system refuses more space to a store.
+    pub is_full: bool,
+}
+
+/// The scheduler of one device. Its stores must use one clock.
+pub struct Disk {
+    is_paced: bool,
+    budget: Mutex<Budget>,
+    reports: Mutex<BTreeMap<u64, StoreReport>>,
+}
+
+impl Disk {
+    pub fn new() -> Arc<Self> {
+        Self::new_with(true)
+    }
+
+    /// Returns a disk whose background work never waits for time to pass, for callers without a clock.
+    pub fn new_unpaced() -> Arc<Self> {
+        Self::new_with(false)
+    }
+
+    fn new_with(is_paced: bool) -> Arc<Self> {
+        let budget = Budget {
+            rate: INITIAL_RATE,
+            paid_until: Timestamp::ZERO,
+            guaranteed_at: Timestamp::ZERO,
+            last_host_request: None,
+            window: Window::default(),
+            spent_rate: 0.0,
+            is_latency_high: false,
+            meters: Default::default(),
+        };
+        Arc::new(Self { is_paced, budget: Mutex::new(budget), reports: Mutex::default() })
+    }
+
+    /// Any thread may call this, also while a store's event loop is stuck.
+    pub fn get_status(&self, now: Timestamp) -> DiskStatus {
+        let budget = self.budget.lock();
+        let has_host_io = budget.has_host_io(now);
+        let spent_rate = if has_host_io { budget.spent_rate } else { 0.0 };
+        let mut status = DiskStatus {
+            read_latency: budget.meters[HostRequestKind::Read as usize].get_mean(),
+            log_write_latency: budget.meters[HostRequestKind::LogWrite as usize].get_mean(),
+            is_latency_high: has_host_io && budget.is_latency_high,
+            budget_bytes_per_second: budget.rate as u64,
+            spare_bytes_per_second: (budget.rate - spent_rate).max(0.0) as u64,
+            ..DiskStatus::default()
+        };
+        drop(budget);
+        for report in self.reports.lock().values() {
+            status.space = status.space + report.space;
+            status.is_full |= report.is_full;
+            status.backlog_bytes += report.backlog_bytes;
+            let age = report.oldest_request_time.map(|time| now.saturating_sub(time));
+            status.oldest_request_age = status.oldest_request_age.max(age);
+        }
+        status
+    }
+
+    /// Returns the key under which a new store publishes its reports.
+    pub(crate) fn add_store(&self) -> u64 {
+        let mut reports = self.reports.lock();
+        let key = reports.last_key_value().map_or(0, |(key, _)| key + 1);
+        reports.insert(key, StoreReport::default());
+        key
+    }
+
+    pub(crate) fn remove_store(&self, key: u64) {
+        self.reports.lock().remove(&key);
+    }
+
+    /// Returns whether any store of the disk is full.
+    pub(crate) fn publish_report(&self, key: u64, report: StoreReport) -> bool {
+        let mut reports = self.reports.lock();
+        reports.insert(key, report);
+        reports.values().any(|report| report.is_full)
+    }
+
+    /// Records a finished request of a host. `latency` is `None` if the request is too large to compare.
+    pub(crate) fn record_host_request(&self, now: Timestamp, kind: HostRequestKind, latency: Option<Duration>) {
+        if !self.is_paced {
+            return;
+        }
+        let mut budget = self.budget.lock();
+        budget.last_host_request = budget.last_host_request.max(Some(now));
+        if let Some(latency) = latency {
+            let meter = &mut budget.meters[kind as usize];
+            meter.total_seconds += latency.as_secs_f64();
+            meter.sample_count += 1;
+        }
+        budget.adjust_rate(now);
+    }
+
+    pub(crate) fn has_host_io(&self, now: Timestamp) -> bool {
+        self.budget.lock().has_host_io(now)
+    }
+
+    /// Returns the earliest time, from `now` on, at which a request that can wait may start.
+    pub(crate) fn get_start_time(&self, now: Timestamp) -> Timestamp {
+        self.budget.lock().get_start_time(now)
+    }
+
+    /// Pays for requests that could have waited: those of scans, copies and the reclaiming of space.
+    pub(crate) fn charge_optional_work(&self, now: Timestamp, request_count: u64, size_bytes: u64) {
+        let cost_bytes = size_bytes + request_count * REQUEST_COST_BYTES;
+        let mut budget = self.budget.lock();
+        budget.spend(now, cost_bytes);
+        budget.guaranteed_at = now + Duration::from_secs_f64(cost_bytes as f64 / MIN_RATE);
+    }
+
+    /// Pays for a request of writeback, which must keep up with the hosts and so displaces other work.
+    pub(crate) fn charge_writeback(&self, now: Timestamp, size_bytes: u64) {
+        self.budget.lock().spend(now, size_bytes + REQUEST_COST_BYTES);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs a host request in each millisecond of `milliseconds`, and as much background work as the
+    /// budget allows. Returns the background bytes.
+    fn run_load(disk: &Disk, milliseconds: std::ops::Range<u64>, latency_micros: u64) -> u64 {
+        let mut background_bytes = 0;
+        for now in milliseconds.map(Duration::from_millis) {
+            disk.record_host_request(now, HostRequestKind::Read, Some(Duration::from_micros(latency_micros)));
+            while disk.get_start_time(now) <= now {
+                disk.charge_optional_work(now, 1, 64 << 10);
+                background_bytes += 64 << 10;
+            }
+        }
+        background_bytes
+    }
+
+    #[test]
+    fn budget_falls_while_hosts_are_slow_and_recovers() {
+        let disk = Disk::new();
+        let fast_bytes = run_load(&disk, 0..1000, 200);
+        run_load(&disk, 1000..3000, 2000);
+        let slow_bytes = run_load(&disk, 3000..4000, 2000);
+        assert!(disk.get_status(Duration::from_secs(4)).is_latency_high);
+        assert!((4_000_000..fast_bytes / 10).contains(&slow_bytes), "{slow_bytes} and {fast_bytes} bytes");
+        run_load(&disk, 4000..6000, 200);
+        assert!(run_load(&disk, 6000..7000, 200) > fast_bytes / 2);
+    }
+
+    #[test]
+    fn writeback_displaces_other_work_without_starving_it() {
+        let disk = Disk::new();
+        let mut background_bytes = 0;
+        for millisecond in 0..1000 {
+            disk.charge_writeback(Duration::from_millis(millisecond), 100 << 20);
+            background_bytes += run_load(&disk, millisecond..millisecond + 1, 200);
+        }
+        assert!((4_000_000..8_000_000).contains(&background_bytes), "{background_bytes} bytes");
+    }
+}

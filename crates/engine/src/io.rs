@@ -1,0 +1,241 @@
+//! The requests of one store: their queues, and what each one in flight is for.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use voldrain_disk_io::{BufferPool, Completion, IoCounts, Operation, Output, Priority, Request};
+use voldrain_types::Timestamp;
+
+use crate::disk::{Disk, HostRequestKind};
+use crate::format::Address;
+use crate::format::pages::PagePointer;
+
+/// How long an operation that found the disk full waits before it is repeated.
+pub const FULL_DISK_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_FREE_BUFFER_BYTES: usize = 16 << 20;
+/// The latency of a larger request says more about its size than about the disk.
+const MAX_SAMPLED_BYTES: u64 = 128 << 10;
+/// The most paced requests in flight, with and without host I/O.
+const PACED_DEPTH: usize = 8;
+const IDLE_PACED_DEPTH: usize = 32;
+
+/// How a request is scheduled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// A host waits for this read.
+    HostRead,
+    /// A host waits for this write.
+    HostWrite,
+    /// A write of the log without host data. The next write of a host waits behind it.
+    OtherLogWrite,
+    /// The sender paces the request. It is charged to the disk's budget, but does not wait for it.
+    Writeback,
+    /// The request waits for the disk's budget.
+    Paced,
+}
+
+/// The part of the store that takes a completion.
+#[derive(Clone, Debug)]
+pub enum Purpose {
+    LogFrame,
+    LogResize { file_index: usize },
+    CatalogFrame,
+    CatalogGrowth,
+    ContainerResize,
+    ContainerSync,
+    /// Checks that the container's file still exists.
+    ContainerProbe { index: u32 },
+    ContainerClose,
+    Page { pointer: PagePointer, lane: Lane, attempt_count: u32 },
+    Data { query: u64, addresses: Range<Address> },
+    Writeback { addresses: Range<Address> },
+    Bypass { bypass_id: u64 },
+}
+
+struct Pending {
+    purpose: Purpose,
+    lane: Lane,
+    operation: Operation,
+}
+
+struct InFlight {
+    purpose: Purpose,
+    lane: Lane,
+    start_time: Timestamp,
+    size_bytes: u64,
+    /// A copy of a write, which is repeated if the disk is full.
+    repetition: Option<Operation>,
+}
+
+pub struct Io {
+    pub now: Timestamp,
+    pub disk: Arc<Disk>,
+    pub pool: BufferPool,
+    pub counts: IoCounts,
+    ready: VecDeque<Pending>,
+    host_reads: VecDeque<Pending>,
+    paced: VecDeque<Pending>,
+    /// Writes that found the disk full, with the time of their next attempt.
+    repetitions: VecDeque<(Timestamp, Pending)>,
+    in_flight: BTreeMap<u64, InFlight>,
+    /// The requests in flight, by lane.
+    lane_depths: [usize; 5],
+    max_host_read_count: usize,
+    next_tag: u64,
+}
+
+fn get_size_bytes(operation: &Operation) -> u64 {
+    match operation {
+        Operation::Read { buffer, .. } => buffer.len() as u64,
+        Operation::Write { data, .. } | Operation::WriteDurably { data, .. } => {
+            data.iter().map(|part| part.len() as u64).sum()
+        }
+        _ => 0,
+    }
+}
+
+fn clone_write(operation: &Operation) -> Option<Operation> {
+    match operation {
+        Operation::Write { file, offset, data } => {
+            Some(Operation::Write { file: file.clone(), offset: *offset, data: data.clone() })
+        }
+        Operation::WriteDurably { file, offset, data } => {
+            Some(Operation::WriteDurably { file: file.clone(), offset: *offset, data: data.clone() })
+        }
+        _ => None,
+    }
+}
+
+pub fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+impl Io {
+    pub fn new(disk: Arc<Disk>, max_host_read_count: usize) -> Self {
+        Self {
+            now: Timestamp::ZERO,
+            disk,
+            pool: BufferPool::new(MAX_FREE_BUFFER_BYTES),
+            counts: IoCounts::default(),
+            ready: VecDeque::new(),
+            host_reads: VecDeque::new(),
+            paced: VecDeque::new(),
+            repetitions: VecDeque::new(),
+            in_flight: BTreeMap::new(),
+            lane_depths: [0; 5],
+            max_host_read_count: max_host_read_count.max(1),
+            next_tag: 0,
+        }
+    }
+
+    pub fn push_operation(&mut self, lane: Lane, purpose: Purpose, operation: Operation) {
+        let queue = match lane {
+            Lane::HostRead => &mut self.host_reads,
+            Lane::Paced => &mut self.paced,
+            Lane::HostWrite | Lane::OtherLogWrite | Lane::Writeback => &mut self.ready,
+        };
+        queue.push_back(Pending { purpose, lane, operation });
+    }
+
+    /// Returns when the next paced request may start, unless there is none or it waits for a completion.
+    fn get_paced_start_time(&self) -> Option<Timestamp> {
+        self.paced.front()?;
+        let depth = if self.disk.has_host_io(self.now) { PACED_DEPTH } else { IDLE_PACED_DEPTH };
+        (self.lane_depths[Lane::Paced as usize] < depth).then(|| self.disk.get_start_time(self.now))
+    }
+
+    fn has_startable_host_read(&self) -> bool {
+        !self.host_reads.is_empty() && self.lane_depths[Lane::HostRead as usize] < self.max_host_read_count
+    }
+
+    fn pop_startable(&mut self) -> Option<Pending> {
+        if self.has_startable_host_read() {
+            return self.host_reads.pop_front();
+        }
+        if let Some(pending) = self.ready.pop_front() {
+            return Some(pending);
+        }
+        if let Some((_, pending)) = self.repetitions.pop_front_if(|(time, _)| *time <= self.now) {
+            return Some(pending);
+        }
+        self.get_paced_start_time().filter(|time| *time <= self.now).and_then(|_| self.paced.pop_front())
+    }
+
+    pub fn poll_request(&mut self) -> Option<Request> {
+        let Pending { purpose, lane, operation } = self.pop_startable()?;
+        let size_bytes = get_size_bytes(&operation);
+        match lane {
+            Lane::Writeback => self.disk.charge_writeback(self.now, size_bytes),
+            Lane::Paced => self.disk.charge_optional_work(self.now, 1, size_bytes),
+            Lane::HostRead | Lane::HostWrite | Lane::OtherLogWrite => {}
+        }
+        // A write that makes a file grow reports a full disk to its sender.
+        let is_growth = matches!(purpose, Purpose::LogResize { .. } | Purpose::ContainerResize);
+        let repetition = clone_write(&operation).filter(|_| !is_growth);
+        self.counts.add_operation(&operation);
+        self.lane_depths[lane as usize] += 1;
+        self.next_tag += 1;
+        self.in_flight.insert(self.next_tag, InFlight { purpose, lane, start_time: self.now, size_bytes, repetition });
+        let is_foreground = !matches!(lane, Lane::Writeback | Lane::Paced);
+        let priority = if is_foreground { Priority::Foreground } else { Priority::Background };
+        Some(Request { tag: self.next_tag, priority, operation })
+    }
+
+    /// Returns what the request was for and its result, unless it will be repeated.
+    pub fn finish_request(&mut self, completion: Completion) -> Option<(Purpose, io::Result<Output>)> {
+        let InFlight { purpose, lane, start_time, size_bytes, repetition } =
+            self.in_flight.remove(&completion.tag).expect("a completion has the tag of a request in flight");
+        self.lane_depths[lane as usize] -= 1;
+        if let (Err(error), Some(operation)) = (&completion.result, repetition)
+            && is_disk_full(error)
+        {
+            self.repetitions.push_back((self.now + FULL_DISK_RETRY_DELAY, Pending { purpose, lane, operation }));
+            return None;
+        }
+        let kind = match lane {
+            Lane::HostRead => Some(HostRequestKind::Read),
+            Lane::HostWrite => Some(HostRequestKind::LogWrite),
+            Lane::OtherLogWrite | Lane::Writeback | Lane::Paced => None,
+        };
+        if let Some(kind) = kind {
+            let latency = (size_bytes <= MAX_SAMPLED_BYTES).then(|| self.now.saturating_sub(start_time));
+            self.disk.record_host_request(self.now, kind, latency);
+        }
+        Some((purpose, completion.result))
+    }
+
+    /// Drops the requests that have not started, apart from reads.
+    pub fn cancel_queued_changes(&mut self) {
+        for queue in [&mut self.ready, &mut self.paced] {
+            queue.retain(|pending| matches!(pending.operation, Operation::Read { .. }));
+        }
+        self.repetitions.clear();
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        if !self.ready.is_empty() || self.has_startable_host_read() {
+            return Some(self.now);
+        }
+        self.repetitions.front().map(|(time, _)| *time).into_iter().chain(self.get_paced_start_time()).min()
+    }
+
+    pub fn get_in_flight_count(&self) -> usize {
+        self.in_flight.len()
+    }
+
+    /// Whether no request is queued or in flight, apart from writes that wait for space.
+    pub fn is_idle(&self) -> bool {
+        self.in_flight.is_empty() && self.ready.is_empty() && self.host_reads.is_empty() && self.paced.is_empty()
+    }
+
+    pub fn is_waiting_for_space(&self) -> bool {
+        !self.repetitions.is_empty()
+    }
+
+    pub fn get_oldest_start_time(&self) -> Option<Timestamp> {
+        self.in_flight.first_key_value().map(|(_, request)| request.start_time)
+    }
+}

@@ -1,0 +1,40 @@
+//! The storage engine of a node. docs/storage.md describes its design and formats.
+//!
+//! [`Store`] implements [`voldrain_storage::ReplicaStore`] as a state machine: it emits disk requests, and
+//! takes their completions and the time. The stores of one device share a [`Disk`].
+
+mod admission;
+mod allocator;
+mod cache;
+mod catalog;
+mod changes;
+mod checkpoint;
+mod config;
+mod containers;
+mod context;
+mod disk;
+mod error;
+mod format;
+mod io;
+mod location;
+mod log;
+mod map;
+mod media;
+mod open;
+mod query;
+mod reclaim;
+mod record;
+mod replay;
+mod replica;
+mod statistics;
+mod store;
+mod tree;
+mod view;
+mod writeback;
+
+pub use config::{StoreConfig, estimate_disk_bytes};
+pub use disk::{Disk, DiskStatus};
+pub use error::StoreError;
+pub use location::{BlockLocation, FileLocation};
+pub use statistics::{SpaceUsage, StoreStatistics};
+pub use store::Store;

@@ -1,0 +1,328 @@
+//! The write-ahead log: two files, which the generations use in turn.
+//!
+//! Invariants:
+//! - A frame is written only after its predecessor is durable. So a frame proves that all earlier ones
+//!   were complete.
+//! - A file is reused only after a durable checkpoint covers its generation.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use voldrain_disk_io::{Buffer, FileHandle, Operation, Output, WriteData};
+use voldrain_storage::{LogIndex, StoreEvent};
+use voldrain_types::{ReplicaId, Timestamp, VolumeId};
+
+use crate::StoreConfig;
+use crate::format::BLOCK_BYTES;
+use crate::format::frame::{FrameHeader, FrameKind, get_prefix_bytes};
+use crate::format::messages::{Action, LogRecord, append_message};
+use crate::io::{FULL_DISK_RETRY_DELAY, Io, Lane, Purpose, is_disk_full};
+
+pub const FILE_NAMES: [&str; 2] = ["journal-0", "journal-1"];
+/// A file grows by written zeros, so that a frame changes no file system metadata.
+pub const GROWTH_BYTES: u64 = 256 << 10;
+const URGENT_GROWTH_BYTES: u64 = 2 << 20;
+/// Room for the padding of a record's frame, and for the frame that ends the generation.
+const SLACK_BYTES: u64 = 4 * BLOCK_BYTES;
+
+/// A change whose submitter waits for it to be durable.
+#[derive(Clone, Copy, Debug)]
+pub struct Acknowledgement {
+    pub replica: ReplicaId,
+    pub volume: VolumeId,
+    pub index: LogIndex,
+}
+
+/// The position of a frame in the log.
+#[derive(Clone, Copy, Debug)]
+pub struct LogPosition {
+    pub generation: u64,
+    pub number: u64,
+    pub offset: u64,
+}
+
+impl LogPosition {
+    pub fn get_file_index(self) -> usize {
+        (self.generation % 2) as usize
+    }
+
+    /// Returns the position after a frame of `size_bytes` at this one.
+    pub fn get_successor(self, size_bytes: u64, is_last: bool) -> Self {
+        match is_last {
+            true => Self { generation: self.generation + 1, number: self.number + 1, offset: 0 },
+            false => Self { number: self.number + 1, offset: self.offset + size_bytes, ..self },
+        }
+    }
+}
+
+#[derive(Default)]
+struct FrameContent {
+    descriptor: Vec<u8>,
+    data: Vec<Bytes>,
+    data_bytes: u64,
+    acknowledgements: Vec<Acknowledgement>,
+    has_host_write: bool,
+}
+
+impl FrameContent {
+    fn get_size_bytes(&self) -> u64 {
+        get_prefix_bytes(self.descriptor.len()) + self.data_bytes
+    }
+}
+
+struct ClosedFrame {
+    position: LogPosition,
+    is_last: bool,
+    content: FrameContent,
+}
+
+struct LogFile {
+    handle: FileHandle,
+    /// Frames may be written below this offset.
+    length: u64,
+    /// The length after the resize in flight.
+    resized_length: Option<u64>,
+}
+
+pub struct Log {
+    store_id: u64,
+    files: [LogFile; 2],
+    /// The position of the open frame.
+    head: LogPosition,
+    open_frame: FrameContent,
+    /// When the open frame must be written, if it has a reason to be.
+    write_time: Option<Timestamp>,
+    /// The first one is in flight if `is_writing`.
+    closed_frames: VecDeque<ClosedFrame>,
+    is_writing: bool,
+    closed_bytes: u64,
+    /// The largest size of a record that found no room since the last resize.
+    required_bytes: u64,
+    /// A decaying maximum of the size of recent generations.
+    recent_generation_bytes: u64,
+    growth_retry_time: Option<Timestamp>,
+    zeros: Option<Bytes>,
+    max_frame_bytes: u64,
+    max_generation_bytes: u64,
+    commit_write_delay: Duration,
+    pub sync_count: u64,
+}
+
+impl Log {
+    pub fn new(store_id: u64, files: [(FileHandle, u64); 2], head: LogPosition, config: &StoreConfig) -> Self {
+        Self {
+            store_id,
+            recent_generation_bytes: files[0].1.min(files[1].1) / 2,
+            files: files.map(|(handle, length)| LogFile { handle, length, resized_length: None }),
+            head,
+            open_frame: FrameContent::default(),
+            write_time: None,
+            closed_frames: VecDeque::new(),
+            is_writing: false,
+            closed_bytes: 0,
+            required_bytes: 0,
+            growth_retry_time: None,
+            zeros: None,
+            max_frame_bytes: config.max_frame_bytes,
+            max_generation_bytes: config.get_max_generation_bytes(),
+            commit_write_delay: config.commit_write_delay,
+            sync_count: 0,
+        }
+    }
+
+    pub fn get_head(&self) -> LogPosition {
+        self.head
+    }
+
+    /// Returns the number of the first frame that is not durable.
+    pub fn get_durable_frame_end(&self) -> u64 {
+        self.closed_frames.front().map_or(self.head.number, |frame| frame.position.number)
+    }
+
+    /// Returns the size of the current generation.
+    pub fn get_generation_bytes(&self) -> u64 {
+        self.head.offset + self.open_frame.descriptor.len() as u64 + self.open_frame.data_bytes
+    }
+
+    /// Returns the size of the records that are not durable.
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.closed_bytes + self.open_frame.data_bytes
+    }
+
+    /// Whether the records that are not being written fill a frame.
+    pub fn has_full_frame(&self) -> bool {
+        self.closed_frames.len() > usize::from(self.is_writing)
+    }
+
+    pub fn get_allocated_bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.length).sum()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.closed_frames.is_empty() && self.write_time.is_none()
+    }
+
+    pub fn is_growth_refused(&self) -> bool {
+        self.growth_retry_time.is_some()
+    }
+
+    /// Whether a record of `size_bytes` fits in the current file. If not, the file grows.
+    pub fn reserve_room(&mut self, size_bytes: u64) -> bool {
+        let has_room = self.get_generation_bytes() + size_bytes + SLACK_BYTES <= self.files[self.head.get_file_index()].length;
+        if !has_room {
+            self.required_bytes = self.required_bytes.max(size_bytes);
+        }
+        has_room
+    }
+
+    /// Without `acknowledgement`, the record waits a while to share a frame with others.
+    pub fn append_record<'a>(
+        &mut self,
+        now: Timestamp,
+        record: &LogRecord,
+        data: impl Iterator<Item = &'a Bytes>,
+        acknowledgement: Option<Acknowledgement>,
+    ) {
+        let frame = &mut self.open_frame;
+        append_message(record, &mut frame.descriptor);
+        for part in data {
+            frame.data_bytes += part.len() as u64;
+            frame.data.push(part.clone());
+        }
+        frame.has_host_write |= matches!(record.action, Some(Action::Append(_)));
+        frame.acknowledgements.extend(acknowledgement);
+        self.write_time = match acknowledgement {
+            Some(_) => Some(Timestamp::ZERO),
+            None => self.write_time.or(Some(now + self.commit_write_delay)),
+        };
+        if frame.get_size_bytes() >= self.max_frame_bytes {
+            self.close_frame(false);
+        }
+    }
+
+    /// Makes the open frame due, even if it is empty.
+    pub fn request_frame(&mut self) {
+        self.write_time = Some(Timestamp::ZERO);
+    }
+
+    fn close_frame(&mut self, is_last: bool) {
+        let content = std::mem::take(&mut self.open_frame);
+        let position = self.head;
+        self.head = position.get_successor(content.get_size_bytes(), is_last);
+        self.closed_bytes += content.data_bytes;
+        self.closed_frames.push_back(ClosedFrame { position, is_last, content });
+        self.write_time = None;
+    }
+
+    /// Ends the generation. The previous one must be covered by a durable checkpoint.
+    pub fn end_generation(&mut self) {
+        self.recent_generation_bytes = self.get_generation_bytes().max(self.recent_generation_bytes / 8 * 7);
+        self.close_frame(true);
+    }
+
+    pub fn start_requests(&mut self, io: &mut Io) {
+        if self.closed_frames.is_empty() && self.write_time.is_some_and(|time| time <= io.now) {
+            self.close_frame(false);
+        }
+        self.start_write(io);
+        self.start_growth(io);
+    }
+
+    fn start_write(&mut self, io: &mut Io) {
+        let Some(ClosedFrame { position, is_last, content }) = self.closed_frames.front_mut().filter(|_| !self.is_writing) else {
+            return;
+        };
+        // Only records without data may lie beyond the file's length.
+        let (file, end) = (&mut self.files[position.get_file_index()], position.offset + content.get_size_bytes());
+        if end > file.length && file.resized_length.is_some() {
+            return;
+        }
+        file.length = file.length.max(end);
+        let header = FrameHeader {
+            kind: FrameKind::Log,
+            store_id: self.store_id,
+            generation: position.generation,
+            number: position.number,
+            is_last: *is_last,
+            data_block_count: (content.data_bytes / BLOCK_BYTES) as u32,
+        };
+        let prefix = header.encode_prefix(&content.descriptor, &io.pool);
+        let data: WriteData = [prefix].into_iter().chain(content.data.drain(..)).collect();
+        let operation = Operation::WriteDurably { file: file.handle.clone(), offset: position.offset, data };
+        let lane = if content.has_host_write { Lane::HostWrite } else { Lane::OtherLogWrite };
+        io.push_operation(lane, Purpose::LogFrame, operation);
+        self.is_writing = true;
+    }
+
+    pub fn finish_write(&mut self, events: &mut VecDeque<StoreEvent>) {
+        let mut content = self.closed_frames.pop_front().expect("a frame is in flight").content;
+        self.is_writing = false;
+        self.closed_bytes -= content.data_bytes;
+        self.sync_count += 1;
+        // One event for each replica is enough.
+        content.acknowledgements.sort_unstable_by_key(|acknowledgement| (acknowledgement.replica, acknowledgement.index));
+        for acknowledgements in content.acknowledgements.chunk_by(|a, b| (a.replica, a.volume) == (b.replica, b.volume)) {
+            let Acknowledgement { replica, volume, index } = acknowledgements[acknowledgements.len() - 1];
+            events.push_back(StoreEvent::ReplicaDurable { replica, volume, index });
+        }
+    }
+
+    /// Keeps both files well ahead of the current generation, the current one first.
+    fn start_growth(&mut self, io: &mut Io) {
+        if self.files.iter().any(|file| file.resized_length.is_some()) || self.growth_retry_time.is_some_and(|time| io.now < time) {
+            return;
+        }
+        self.growth_retry_time = None;
+        let (used_bytes, current_index) = (self.get_generation_bytes(), self.head.get_file_index());
+        let expected_bytes = used_bytes + (used_bytes / 2).max(GROWTH_BYTES / 2);
+        let expected_length = expected_bytes.min(self.max_generation_bytes) + SLACK_BYTES;
+        let required_length = used_bytes + std::mem::take(&mut self.required_bytes) + SLACK_BYTES;
+        let (file_index, size_bytes) = if self.files[current_index].length < required_length {
+            (current_index, (required_length - self.files[current_index].length).max(used_bytes).min(URGENT_GROWTH_BYTES))
+        } else if let Some(index) = [current_index, 1 - current_index].into_iter().find(|index| self.files[*index].length < expected_length) {
+            (index, GROWTH_BYTES)
+        } else {
+            return;
+        };
+        let file = &mut self.files[file_index];
+        let remaining_bytes = (self.max_generation_bytes + SLACK_BYTES).max(required_length).saturating_sub(file.length);
+        let size_bytes = size_bytes.max(GROWTH_BYTES).min(remaining_bytes).next_multiple_of(BLOCK_BYTES);
+        let zeros = self.zeros.get_or_insert_with(|| Buffer::new_zeroed(GROWTH_BYTES as usize).freeze());
+        let data = (0..size_bytes).step_by(GROWTH_BYTES as usize).map(|offset| zeros.slice(..(size_bytes - offset).min(GROWTH_BYTES) as usize));
+        let operation = Operation::WriteDurably { file: file.handle.clone(), offset: file.length, data: data.collect() };
+        file.resized_length = Some(file.length + size_bytes);
+        io.push_operation(Lane::Writeback, Purpose::LogResize { file_index }, operation);
+    }
+
+    /// Shortens the file that the current generation does not use, if it is far longer than needed. A
+    /// durable checkpoint must cover its generation.
+    pub fn shrink_unused_file(&mut self, io: &mut Io) {
+        let file_index = 1 - self.head.get_file_index();
+        let length = (2 * self.recent_generation_bytes.max(self.get_generation_bytes())).max(1).next_multiple_of(GROWTH_BYTES);
+        let file = &mut self.files[file_index];
+        if file.resized_length.is_none() && file.length > 2 * length {
+            (file.length, file.resized_length) = (length, Some(length));
+            let operation = Operation::SetLength { file: file.handle.clone(), length };
+            io.push_operation(Lane::Writeback, Purpose::LogResize { file_index }, operation);
+        }
+    }
+
+    pub fn finish_resize(&mut self, now: Timestamp, file_index: usize, result: io::Result<Output>) -> io::Result<()> {
+        let file = &mut self.files[file_index];
+        let length = file.resized_length.take().expect("a resize is in flight");
+        match result {
+            Ok(_) => file.length = length,
+            Err(error) if is_disk_full(&error) => self.growth_retry_time = Some(now + FULL_DISK_RETRY_DELAY),
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        let is_resizing = self.files.iter().any(|file| file.resized_length.is_some());
+        let write_time = self.write_time.filter(|_| self.closed_frames.is_empty());
+        write_time.into_iter().chain(self.growth_retry_time.filter(|_| !is_resizing)).min()
+    }
+}

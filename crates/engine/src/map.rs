@@ -1,0 +1,255 @@
+//! The part of a replica's block map that is always in memory: one entry for each written group.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rangemap::RangeMap;
+use voldrain_types::SequenceNumber;
+
+use crate::cache::PageKind;
+use crate::changes::ChangeMap;
+use crate::format::messages::{self, CatalogChange};
+use crate::format::pages::{PagePointer, REGION_ENTRY_BYTES, Region};
+use crate::format::{GROUP_REGIONS, Address};
+use crate::media::{Media, PageKey, Pins};
+
+/// Identifies a map within a store. A replica's id would not do: a map outlives its replica until its
+/// blocks are freed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MapId(pub u64);
+
+#[derive(Clone, Copy, Debug)]
+pub enum GroupBase {
+    Zeros { stamp: SequenceNumber },
+    Page(PagePointer),
+}
+
+#[derive(Clone, Debug)]
+pub struct Group {
+    pub base: GroupBase,
+    /// The regions that differ from `base`, by index within the group. Keeping a few here spares most
+    /// writes a write of the group page.
+    pub pending_regions: Vec<(u8, Region)>,
+    /// No block has a higher stamp.
+    pub max_stamp: SequenceNumber,
+    /// The blocks and leaves of all regions.
+    pub block_count: u32,
+}
+
+impl Group {
+    pub fn new_zeros(stamp: SequenceNumber) -> Self {
+        Self { base: GroupBase::Zeros { stamp }, pending_regions: Vec::new(), max_stamp: stamp, block_count: 0 }
+    }
+
+    /// Returns the entry of `region`, which may be its index in the group or in the replica.
+    pub fn find_region(&self, region: u64, media: &Media, pins: &Pins) -> Result<Region, PageKey> {
+        let index = (region % GROUP_REGIONS) as u8;
+        if let Some((_, entry)) = self.pending_regions.iter().find(|(pending_index, _)| *pending_index == index) {
+            return Ok(*entry);
+        }
+        Ok(match self.base {
+            GroupBase::Zeros { stamp } => Region::Zeros { stamp },
+            GroupBase::Page(pointer) => match media.find_page(pins, PageKind::Group, pointer)? {
+                Some(page) => Region::read_from(page, index.into()),
+                None => Region::Unreadable { max_stamp: self.max_stamp },
+            },
+        })
+    }
+
+    pub fn set_region(&mut self, region: u64, entry: Region) {
+        let index = (region % GROUP_REGIONS) as u8;
+        match self.pending_regions.iter_mut().find(|(pending_index, _)| *pending_index == index) {
+            Some(pending) => pending.1 = entry,
+            None => {
+                // There are hundreds of thousands of groups, so spare capacity would add up.
+                self.pending_regions.reserve_exact(1);
+                self.pending_regions.push((index, entry));
+            }
+        }
+        self.max_stamp = self.max_stamp.max(entry.get_max_stamp());
+    }
+
+    pub fn get_page_address(&self) -> Option<Address> {
+        match self.base {
+            GroupBase::Page(pointer) => Some(pointer.address),
+            GroupBase::Zeros { .. } => None,
+        }
+    }
+
+    /// Returns a catalog entry that adds `regions` to the existing group.
+    pub fn describe_regions(&self, index: u64, regions: &[(u8, Region)]) -> messages::PutGroup {
+        let mut bytes = Vec::with_capacity(regions.len() * (1 + REGION_ENTRY_BYTES));
+        for (region_index, entry) in regions {
+            bytes.push(*region_index);
+            bytes.extend(entry.encode());
+        }
+        messages::PutGroup { index, max_stamp: self.max_stamp.0, block_count: self.block_count, regions: bytes.into(), base: None }
+    }
+
+    pub fn describe_group(&self, index: u64) -> CatalogChange {
+        let base = match self.base {
+            GroupBase::Zeros { stamp } => messages::GroupBase::ZerosStamp(stamp.0),
+            GroupBase::Page(PagePointer { address, checksum }) => {
+                messages::GroupBase::Page(messages::PagePointer { address, checksum })
+            }
+        };
+        CatalogChange::PutGroup(messages::PutGroup { base: Some(base), ..self.describe_regions(index, &self.pending_regions) })
+    }
+}
+
+#[derive(Debug, Default)]
+pub enum Owner {
+    /// A replica that no checkpoint has covered yet. The catalog lacks the map.
+    #[default]
+    NewReplica,
+    /// A replica, with its state at the latest checkpoint.
+    Replica(Box<messages::Replica>),
+    /// Nobody: the blocks were deleted or discarded, and remain to be freed.
+    Garbage,
+}
+
+#[derive(Debug, Default)]
+pub struct BlockMap {
+    pub owner: Owner,
+    groups: BTreeMap<u64, Group>,
+    /// The stamps of whole groups of zeros, apart from stamp 0. Disjoint from `groups`.
+    zero_groups: RangeMap<u64, SequenceNumber>,
+    /// The containers that the map has ever used.
+    pub containers: BTreeSet<u32>,
+    /// The changes that the running checkpoint has yet to apply to this map.
+    pub frozen_changes: ChangeMap,
+    block_count: u64,
+    change_count: u64,
+}
+
+/// What a map holds from some group on.
+pub enum GroupLookup<'a> {
+    Mapped(&'a Group),
+    /// Zeros with one stamp, up to the group index `end`.
+    Zeros { stamp: SequenceNumber, end: u64 },
+}
+
+impl BlockMap {
+    /// Returns the number of blocks and leaves.
+    pub fn get_block_count(&self) -> u64 {
+        self.block_count
+    }
+
+    /// Returns a number that changes whenever a group does.
+    pub fn get_change_count(&self) -> u64 {
+        self.change_count
+    }
+
+    pub fn get_group(&self, index: u64) -> Option<&Group> {
+        self.groups.get(&index)
+    }
+
+    pub fn get_first_group(&self) -> Option<(u64, &Group)> {
+        self.groups.first_key_value().map(|(index, group)| (*index, group))
+    }
+
+    pub fn get_group_end(&self) -> u64 {
+        self.groups.last_key_value().map_or(0, |(index, _)| index + 1)
+    }
+
+    pub fn find_group(&self, index: u64) -> GroupLookup<'_> {
+        let next_index = match self.groups.range(index..).next() {
+            Some((found_index, group)) if *found_index == index => return GroupLookup::Mapped(group),
+            next => next.map_or(u64::MAX, |(next_index, _)| *next_index),
+        };
+        match self.zero_groups.overlapping(index..next_index).next() {
+            Some((groups, stamp)) if groups.start <= index => GroupLookup::Zeros { stamp: *stamp, end: groups.end },
+            next => GroupLookup::Zeros { stamp: SequenceNumber(0), end: next.map_or(next_index, |(groups, _)| groups.start) },
+        }
+    }
+
+    pub fn insert_group(&mut self, index: u64, group: Group) {
+        if self.zero_groups.contains_key(&index) {
+            self.zero_groups.remove(index..index + 1);
+        }
+        self.change_count += 1;
+        self.block_count += u64::from(group.block_count);
+        self.block_count -= self.groups.insert(index, group).map_or(0, |old| u64::from(old.block_count));
+    }
+
+    pub fn remove_group(&mut self, index: u64) -> Option<Group> {
+        let group = self.groups.remove(&index)?;
+        self.change_count += 1;
+        self.block_count -= u64::from(group.block_count);
+        Some(group)
+    }
+
+    /// Changes the existing group `index`.
+    pub fn update_group(&mut self, index: u64, update: impl FnOnce(&mut Group)) -> Option<&Group> {
+        let group = self.groups.get_mut(&index)?;
+        self.block_count -= u64::from(group.block_count);
+        update(group);
+        self.change_count += 1;
+        self.block_count += u64::from(group.block_count);
+        Some(group)
+    }
+
+    /// Replaces `groups` with zeros, and returns the catalog entry for that.
+    pub fn zero_groups(&mut self, groups: Range<u64>, stamp: SequenceNumber) -> CatalogChange {
+        while let Some((&index, _)) = self.groups.range(groups.clone()).next() {
+            self.remove_group(index);
+        }
+        match stamp {
+            SequenceNumber(0) => self.zero_groups.remove(groups.clone()),
+            _ => self.zero_groups.insert(groups.clone(), stamp),
+        }
+        describe_zero_groups(&groups, stamp)
+    }
+
+    pub fn describe_owner(&self) -> Option<CatalogChange> {
+        let replica = match &self.owner {
+            Owner::NewReplica => return None,
+            Owner::Replica(replica) => Some(replica.clone()),
+            Owner::Garbage => None,
+        };
+        Some(CatalogChange::PutMap(messages::PutMap { replica, containers: self.containers.iter().copied().collect() }))
+    }
+
+    /// Returns the first catalog entry for the groups from `index` on, and the index after it.
+    pub fn describe_next_groups(&self, mut index: u64) -> Option<(CatalogChange, u64)> {
+        loop {
+            match self.find_group(index) {
+                GroupLookup::Mapped(group) => return Some((group.describe_group(index), index + 1)),
+                GroupLookup::Zeros { stamp: SequenceNumber(0), end: u64::MAX } => return None,
+                GroupLookup::Zeros { stamp: SequenceNumber(0), end } => index = end,
+                GroupLookup::Zeros { stamp, end } => return Some((describe_zero_groups(&(index..end), stamp), end)),
+            }
+        }
+    }
+
+    pub fn load_group(&mut self, entry: &messages::PutGroup) {
+        let update = |group: &mut Group| {
+            let (regions, _) = entry.regions.as_chunks::<{ 1 + REGION_ENTRY_BYTES }>();
+            if group.pending_regions.is_empty() {
+                group.pending_regions.reserve_exact(regions.len());
+            }
+            for [index, region @ ..] in regions {
+                group.set_region((*index).into(), Region::decode(region));
+            }
+            (group.max_stamp, group.block_count) = (SequenceNumber(entry.max_stamp), entry.block_count);
+        };
+        let base = match entry.base {
+            // If the group is missing, a later entry of the same sweep has all of it.
+            None => {
+                self.update_group(entry.index, update);
+                return;
+            }
+            Some(messages::GroupBase::ZerosStamp(stamp)) => GroupBase::Zeros { stamp: SequenceNumber(stamp) },
+            Some(messages::GroupBase::Page(messages::PagePointer { address, checksum })) => {
+                GroupBase::Page(PagePointer { address, checksum })
+            }
+        };
+        let mut group = Group { base, ..Group::new_zeros(SequenceNumber(0)) };
+        update(&mut group);
+        self.insert_group(entry.index, group);
+    }
+}
+
+fn describe_zero_groups(groups: &Range<u64>, stamp: SequenceNumber) -> CatalogChange {
+    CatalogChange::ZeroGroups(messages::ZeroGroups { groups: groups.into(), stamp: stamp.0 })
+}

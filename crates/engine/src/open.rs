@@ -1,0 +1,259 @@
+//! Creating and opening a store. This blocks.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use voldrain_disk_io::{Buffer, DirectoryHandle, FileHandle, OpenMode};
+use voldrain_storage::{Operation, Record, ReplicaStore};
+use voldrain_types::{BLOCK_SIZE, ReplicaId, SequenceNumber};
+
+use crate::admission::log_action;
+use crate::cache::Cache;
+use crate::catalog::{self, Catalog, Contents};
+use crate::checkpoint::Checkpointer;
+use crate::containers::{self, Containers};
+use crate::context::Context;
+use crate::format::frame::{FrameKind, FrameReader};
+use crate::format::messages::{self, Summary};
+use crate::format::pages::ADDRESS_LIMIT;
+use crate::format::{BLOCK_BYTES, EXTENT_BYTES, FORMAT_VERSION, get_length};
+use crate::io::Io;
+use crate::log::{self, Log};
+use crate::map::{MapId, Owner};
+use crate::media::Media;
+use crate::record::{Action, Bypass, DataSource, decode_entry, decode_state};
+use crate::replay::{RecoveredLog, create_placeholder};
+use crate::replica::{Health, Replica, Replicas};
+use crate::tree::Tree;
+use crate::{Disk, Store, StoreConfig, StoreError};
+
+struct Files {
+    log: [FileHandle; 2],
+    catalog: [[FileHandle; 2]; 2],
+}
+
+impl Files {
+    /// Opens the log and the catalog. A missing file is created empty.
+    fn open_files(directory: &DirectoryHandle) -> io::Result<Self> {
+        let open_pair = |[first, second]: [&str; 2]| -> io::Result<_> {
+            Ok([directory.open_file(first, OpenMode::CreateIfMissing)?, directory.open_file(second, OpenMode::CreateIfMissing)?])
+        };
+        let files = Self { log: open_pair(log::FILE_NAMES)?, catalog: [open_pair(catalog::FILE_NAMES[0])?, open_pair(catalog::FILE_NAMES[1])?] };
+        directory.sync()?;
+        Ok(files)
+    }
+
+    /// Returns the store id in most of the files, so that one foreign file is outvoted.
+    fn find_store_id(&self) -> Result<Option<u64>, StoreError> {
+        let catalog_files = self.catalog.as_flattened().iter().map(|file| (file, FrameKind::Catalog));
+        let mut votes = BTreeMap::<u64, u32>::new();
+        for (file, kind) in catalog_files.chain(self.log.iter().map(|file| (file, FrameKind::Log))) {
+            let Some(stored) = FrameReader::new(file.clone(), kind)?.read_header(0) else { continue };
+            if stored.version != FORMAT_VERSION {
+                return Err(StoreError::UnsupportedVersion { file: file.get_name().to_owned(), version: stored.version });
+            }
+            *votes.entry(stored.header.store_id).or_default() += 1;
+        }
+        Ok(votes.into_iter().max_by_key(|(_, count)| *count).map(|(id, _)| id))
+    }
+
+    /// Writes an empty store. It exists once either copy of the catalog has its first frame.
+    fn format_store(&self, store_id: u64, config: &StoreConfig, io: &Io) -> io::Result<()> {
+        for file in &self.log {
+            file.write_durably_at(&[Buffer::new_zeroed(log::GROWTH_BYTES as usize).freeze()], 0)?;
+        }
+        for file in self.catalog.as_flattened() {
+            file.allocate(0..catalog::INITIAL_FILE_BYTES)?;
+        }
+        let container_extent_count = (config.container_bytes.min(ADDRESS_LIMIT * BLOCK_BYTES) / EXTENT_BYTES).max(1) as u32;
+        let summary = Summary { container_extent_count, ..Summary::default() };
+        let writes = Catalog::new(store_id, self.catalog.clone()).build_writes(Vec::new(), summary, true, &io.pool);
+        writes.into_iter().try_for_each(|write| write.execute().map(drop))
+    }
+}
+
+impl Store {
+    /// Opens the store in `directory`, and recovers it after a crash. `disk` is shared with the other stores
+    /// on the same device.
+    pub fn open(directory: DirectoryHandle, disk: Arc<Disk>, config: StoreConfig) -> Result<Self, StoreError> {
+        Self::open_with(directory, disk, config, false)
+    }
+
+    /// Like `open`, but creates an empty store if `directory` has none.
+    pub fn open_or_create(directory: DirectoryHandle, disk: Arc<Disk>, config: StoreConfig) -> Result<Self, StoreError> {
+        Self::open_with(directory, disk, config, true)
+    }
+
+    /// Whether a file with this name belongs to a store.
+    pub fn is_store_file(name: &str) -> bool {
+        name.starts_with(containers::FILE_PREFIX) || log::FILE_NAMES.contains(&name) || catalog::FILE_NAMES.as_flattened().contains(&name)
+    }
+
+    fn open_with(directory: DirectoryHandle, disk: Arc<Disk>, config: StoreConfig, should_create: bool) -> Result<Self, StoreError> {
+        let lock = directory.lock().map_err(|error| match error.kind() {
+            ErrorKind::WouldBlock => StoreError::Locked,
+            _ => error.into(),
+        })?;
+        let names = directory.list_files()?;
+        if !should_create && !names.iter().any(|name| Self::is_store_file(name)) {
+            return Err(StoreError::NotFormatted);
+        }
+        let io = Io::new(disk, config.max_host_read_count);
+        let files = Files::open_files(&directory)?;
+        let new_lost_catalog_error = || StoreError::new_corrupt(catalog::FILE_NAMES[0][0], "both copies of the catalog are lost");
+        let store_id = match files.find_store_id()? {
+            Some(store_id) => store_id,
+            None if names.iter().any(|name| name.starts_with(containers::FILE_PREFIX)) => return Err(new_lost_catalog_error()),
+            None if !should_create => return Err(StoreError::NotFormatted),
+            None => {
+                let store_id = directory.generate_salt();
+                files.format_store(store_id, &config, &io)?;
+                store_id
+            }
+        };
+        let mut catalog = Catalog::new(store_id, files.catalog);
+        let Contents { maps, mut allocator, summary, mut damage } = catalog.load_contents(&io.pool)?.ok_or_else(new_lost_catalog_error)?;
+
+        summary.unreferenced.iter().for_each(|run| allocator.free_run(run.into()));
+        let mut containers = Containers::new(directory, store_id, summary.container_extent_count);
+        for container in &summary.containers {
+            damage.extend(containers.open_container(container.index, container.generation, &mut allocator)?);
+        }
+        let recovered_log = RecoveredLog::read_log(store_id, &files.log, &summary, &io.pool)?;
+        let [first_file, second_file] = files.log.map(|file| file.get_length().map(|length| (file, length / BLOCK_BYTES * BLOCK_BYTES)));
+        let mut context = Context {
+            media: Media::new(io, containers, allocator, Cache::new(&config)),
+            tree: Tree::new(maps, config.min_sweep_bytes),
+            log: Log::new(store_id, [first_file?, second_file?], recovered_log.head, &config),
+            replicas: Replicas::default(),
+            events: VecDeque::new(),
+            checkpoint_reserved_block_count: 0,
+            has_more_work: false,
+            config,
+        };
+        load_replicas(&mut context)?;
+        let mut store = Self::new(context, Checkpointer::new(catalog), lock);
+        store.damage = damage;
+        let outcome = recovered_log.replay_frames(&mut store)?;
+        for id in store.list_replicas() {
+            store.check_replica(id, outcome.changed_replicas.contains(&id));
+        }
+        store.begin_run(summary)?;
+        if outcome.has_hole {
+            // The log cannot be replayed in the same way once new records follow the hole.
+            store.request_checkpoint();
+            store.run_requests();
+            store.check_progress(store.checkpointer.is_idle())?;
+        }
+        Ok(store)
+    }
+
+    /// Fails a damaged replica, and loads the data of the tail of any other.
+    fn check_replica(&mut self, id: ReplicaId, is_changed: bool) {
+        let Context { media, tree, replicas, .. } = &mut self.context;
+        let Some(replica) = replicas.get_replica_mut(id) else { return };
+        if let Some(reason) = replica.damage.clone() {
+            return self.fail_replica(id, Health::Damaged, &reason);
+        }
+        if let Some(index) = tree.maps[&replica.map].containers.iter().find(|index| media.containers.is_damaged(**index)) {
+            let reason = format!("{} is damaged", containers::get_file_name(*index));
+            // Its logged changes are dropped, so putting the file back would not restore the replica.
+            if is_changed {
+                log_action(&mut self.context, id, None, &Action::MarkDamaged(reason.clone()), DataSource::Logged);
+            }
+            return self.fail_replica(id, Health::Damaged, &reason);
+        }
+        let first_damaged = replica.state.tail.iter_mut().find_map(|entry| {
+            let is_intact = match (replica.tail_sources.get(&entry.position.sequence), &mut entry.operation) {
+                (Some(DataSource::Bypassed(bypass)), Operation::Write { data, .. }) => {
+                    *data = read_runs(media, bypass);
+                    matches!(DataSource::check_data(data, &bypass.checksums), DataSource::Logged)
+                }
+                (source, _) => source.is_none(),
+            };
+            (!is_intact).then_some(entry.position.sequence)
+        });
+        if let Some(sequence) = first_damaged {
+            self.damage.push(format!("the data of the uncommitted entry {sequence} of replica {id} is corrupt"));
+            for action in [Action::MarkLostRecords, Action::Apply(Record::Truncate(SequenceNumber(sequence.0 - 1)))] {
+                log_action(&mut self.context, id, None, &action, DataSource::Logged);
+            }
+        }
+    }
+
+    /// Writes a frame to the log and then to the catalog. Each overwrites a torn frame, which a later
+    /// torn write could otherwise complete. The catalog also learns that the log is in use.
+    fn begin_run(&mut self, summary: Summary) -> Result<(), StoreError> {
+        self.context.log.request_frame();
+        self.context.log.start_requests(&mut self.context.media.io);
+        while let Some(request) = self.context.media.io.poll_request() {
+            self.handle_completion(request.execute());
+            if self.get_failure().is_none() {
+                self.context.log.start_requests(&mut self.context.media.io);
+            }
+        }
+        self.check_progress(self.context.log.is_idle())?;
+        let summary = Summary { durable_frame_end: self.context.log.get_durable_frame_end(), ..summary };
+        let writes = self.checkpointer.catalog.build_writes(Vec::new(), summary, false, &self.context.media.io.pool);
+        Ok(writes.into_iter().try_for_each(|write| write.execute().map(drop))?)
+    }
+
+    fn check_progress(&self, is_finished: bool) -> io::Result<()> {
+        match self.get_failure() {
+            Some(reason) => Err(io::Error::other(reason.to_owned())),
+            None if is_finished => Ok(()),
+            None => Err(io::Error::new(ErrorKind::StorageFull, "the disk has no space to recover the store")),
+        }
+    }
+}
+
+/// Returns the blocks at the addresses of `bypass`. What cannot be read is zeros.
+fn read_runs(media: &Media, bypass: &Bypass) -> Bytes {
+    let mut buffer = Buffer::new_zeroed(bypass.runs.iter().map(get_length).sum::<u64>() as usize * BLOCK_SIZE);
+    let mut run_offset = 0;
+    for run in &bypass.runs {
+        for part in media.containers.list_intact_parts(run.clone()) {
+            let start = (run_offset + part.start - run.start) as usize * BLOCK_SIZE;
+            let data = &mut buffer[start..start + get_length(&part) as usize * BLOCK_SIZE];
+            if media.containers.locate_block(part.start).is_none_or(|(file, offset)| file.read_at(data, offset).is_err()) {
+                data.fill(0);
+            }
+        }
+        run_offset += get_length(run);
+    }
+    buffer.freeze()
+}
+
+fn load_replica(media: &Media, map: MapId, stored: &messages::Replica) -> Option<Replica> {
+    let (mut state, mut sources) = (decode_state(stored), BTreeMap::new());
+    for entry in &stored.tail {
+        let bypass = Bypass { runs: entry.runs.iter().map(Into::into).collect(), checksums: entry.checksums.clone() };
+        let (data, source) = if entry.is_copy {
+            let data = read_runs(media, &bypass);
+            let source = DataSource::check_data(&data, &bypass.checksums);
+            (data, source)
+        } else {
+            (create_placeholder(&bypass), DataSource::Bypassed(bypass))
+        };
+        let entry = decode_entry(&entry.entry, data)?;
+        if !matches!(source, DataSource::Logged) {
+            sources.insert(entry.position.sequence, source);
+        }
+        state.tail.push_back(entry);
+    }
+    Some(Replica::new(map, state, sources, stored.damage.clone()))
+}
+
+fn load_replicas(context: &mut Context) -> Result<(), StoreError> {
+    for (id, map) in &context.tree.maps {
+        if let Owner::Replica(stored) = &map.owner {
+            let replica = load_replica(&context.media, *id, stored).ok_or_else(|| {
+                StoreError::new_corrupt(catalog::FILE_NAMES[0][0], "an entry has a kind that this build does not know")
+            })?;
+            context.replicas.insert_replica(ReplicaId(stored.id), replica);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,401 @@
+//! Reads and scans.
+//!
+//! A query finds the versions of its blocks, loading pages as needed, and then reads and checks their data.
+//! Writeback may replace a block meanwhile. So a block is reported as corrupt only if the version that
+//! failed its checksum is still the current one.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rustc_hash::{FxHashMap, FxHashSet};
+use voldrain_disk_io::Output;
+use voldrain_storage::{Extent, ExtentContent, ScanMode, ScanResult, StoreEvent};
+use voldrain_types::{BLOCK_SIZE, ReplicaId, SequenceNumber};
+
+use crate::admission::Admission;
+use crate::changes::ChangeMap;
+use crate::context::Context;
+use crate::format::checksum::compute_data_checksum;
+use crate::format::{Address, get_length};
+use crate::io::{Lane, Purpose};
+use crate::map::MapId;
+use crate::media::{LoadedPage, Media, PageKey, Pins, Waiter};
+use crate::view::{Lookup, Piece, Source, View};
+
+/// Limits of one scan result, beside its `max_bytes`.
+const MAX_SCAN_CHANGES: usize = 512;
+const MAX_SCAN_LOOKUPS: usize = 16_384;
+const MAX_SCAN_PIECES: usize = 4096;
+const MAX_SCAN_LEAVES: usize = 128;
+/// A scan loads at most this many pages at once, this many times.
+const MAX_SCAN_PAGE_LOADS: usize = 32;
+const MAX_SCAN_ROUNDS: u32 = 6;
+const MAX_RUNNING_SCANS: usize = 8;
+/// The largest read of a scan. A host's request can be queued behind it.
+const MAX_SCAN_READ_BLOCKS: u64 = 64;
+
+#[derive(Clone, Copy)]
+pub enum QueryKind {
+    Read,
+    Scan { mode: ScanMode, max_bytes: usize },
+}
+
+/// The versions of a prefix of a query's blocks.
+#[derive(Default)]
+struct Selection {
+    pieces: Vec<Piece>,
+    next_block: u64,
+}
+
+enum Stage {
+    /// `map_change_count` tells whether data that was read beside its leaf still belongs to that leaf.
+    LoadingPages { map_change_count: u64 },
+    ReadingData(Selection),
+}
+
+struct Query {
+    tag: u64,
+    replica: ReplicaId,
+    map: MapId,
+    blocks: Range<u64>,
+    kind: QueryKind,
+    stage: Stage,
+    pins: Pins,
+    round_count: u32,
+    read_count: usize,
+    /// Unchecked data, by its first address.
+    fetched: BTreeMap<Address, Bytes>,
+    /// The address, stamp and checksum of each version that could not be read.
+    failed_versions: FxHashSet<(Address, SequenceNumber, u32)>,
+}
+
+/// What a query needs before it can select its blocks.
+#[derive(Default)]
+struct MissingPages {
+    keys: Vec<PageKey>,
+    /// Where the map says that some of the requested blocks are.
+    expected_addresses: Vec<Address>,
+}
+
+fn select_for_read(mut view: View) -> Result<Selection, MissingPages> {
+    let (mut pieces, mut missing) = (Vec::new(), MissingPages::default());
+    let mut block = view.blocks.start;
+    while block < view.blocks.end {
+        let (lookup, end) = view.find_blocks(block, None);
+        match lookup {
+            Lookup::Found(stamp, source) => pieces.push(Piece { blocks: block..end, stamp, source }),
+            Lookup::Missing(key, leaf) => {
+                missing.keys.push(key);
+                missing.expected_addresses.extend((block..end).filter_map(|block| leaf?.longest_run.find_address(block)));
+            }
+            Lookup::Skipped => unreachable!("a read skips no block"),
+        }
+        block = end;
+    }
+    if missing.keys.is_empty() { Ok(Selection { pieces, next_block: block }) } else { Err(missing) }
+}
+
+/// Unless `can_load_more`, the selection ends at the first missing page if it is not empty then.
+fn select_for_scan(mut view: View, mode: ScanMode, max_bytes: usize, can_load_more: bool) -> Result<Selection, MissingPages> {
+    let (after, through) = match mode {
+        ScanMode::Changes { after, through } => (Some(after), through),
+        ScanMode::Contents => (None, SequenceNumber(u64::MAX)),
+        ScanMode::Checksums => (Some(SequenceNumber(0)), SequenceNumber(u64::MAX)),
+    };
+    let (mut pieces, mut missing) = (Vec::new(), MissingPages::default());
+    let mut remaining_length = (max_bytes / BLOCK_SIZE).max(1) * BLOCK_SIZE;
+    let mut block = view.blocks.start;
+    for _ in 0..MAX_SCAN_LOOKUPS {
+        if block == view.blocks.end || pieces.len() == MAX_SCAN_PIECES || view.leaf_count > MAX_SCAN_LEAVES || missing.keys.len() == MAX_SCAN_PAGE_LOADS {
+            break;
+        }
+        let (lookup, mut end) = view.find_blocks(block, after);
+        match lookup {
+            Lookup::Found(stamp, mut source)
+                if (Some(stamp) > after && stamp <= through) || (stamp.0 == 0 && matches!(source, Source::Corrupt)) =>
+            {
+                match &mut source {
+                    Source::Memory(_) | Source::Stored { .. } if remaining_length == 0 => break,
+                    Source::Memory(data) if data.len() > remaining_length => {
+                        data.truncate(remaining_length);
+                        end = block + (remaining_length / BLOCK_SIZE) as u64;
+                    }
+                    _ => {}
+                }
+                let piece = Piece { blocks: block..end, stamp, source };
+                remaining_length -= piece.get_data_length();
+                pieces.push(piece);
+            }
+            Lookup::Found(..) | Lookup::Skipped => {}
+            Lookup::Missing(..) if remaining_length == 0 || (!can_load_more && missing.keys.is_empty() && block > view.blocks.start) => break,
+            Lookup::Missing(key, leaf) => {
+                missing.keys.push(key);
+                // A scan for recent changes usually selects few blocks of a leaf.
+                let is_full_scan = after.is_none_or(|after| after.0 == 0);
+                let expected_count = leaf.filter(|_| is_full_scan).map_or(1, |leaf| leaf.stored_block_count.into());
+                remaining_length = remaining_length.saturating_sub(expected_count * BLOCK_SIZE);
+            }
+        }
+        block = end;
+    }
+    if missing.keys.is_empty() { Ok(Selection { pieces, next_block: block }) } else { Err(missing) }
+}
+
+fn find_fetched_block(fetched: &BTreeMap<Address, Bytes>, address: Address) -> Option<&[u8]> {
+    let (first_address, data) = fetched.range(..=address).next_back()?;
+    data.get((address - first_address) as usize * BLOCK_SIZE..)?.get(..BLOCK_SIZE)
+}
+
+impl Query {
+    fn get_lane(&self) -> Lane {
+        if matches!(self.kind, QueryKind::Read) { Lane::HostRead } else { Lane::Paced }
+    }
+
+    fn select_blocks(&self, context: &Context, admission: &Admission) -> Result<Selection, MissingPages> {
+        let replica = context.replicas.get_replica(self.replica).expect("a replica's queries end with it");
+        let map = &context.tree.maps[&self.map];
+        let mut blocks = self.blocks.clone();
+        if matches!(self.kind, QueryKind::Scan { .. }) {
+            let find_limit = |changes: &ChangeMap| changes.find_changes(self.blocks.clone()).nth(MAX_SCAN_CHANGES).map(|change| change.blocks.start);
+            blocks.end = [&map.frozen_changes, &replica.changes].into_iter().filter_map(find_limit).min().unwrap_or(blocks.end);
+        }
+        let changes = replica.changes.find_changes(blocks.clone()).chain(admission.list_queued_changes(self.replica));
+        let view = View::new(map, changes, blocks, &context.media, &self.pins);
+        match self.kind {
+            QueryKind::Read => select_for_read(view),
+            QueryKind::Scan { mode, max_bytes } => select_for_scan(view, mode, max_bytes, self.round_count < MAX_SCAN_ROUNDS),
+        }
+    }
+
+    fn read_data(&mut self, media: &mut Media, id: u64, addresses: &[Address]) {
+        let max_block_count = if self.get_lane() == Lane::Paced { MAX_SCAN_READ_BLOCKS } else { u64::MAX };
+        let mut runs: Vec<Range<Address>> = Vec::new();
+        for &address in addresses {
+            match runs.last_mut() {
+                Some(run) if media.containers.is_continuation(run.end, address) && get_length(run) < max_block_count => run.end += 1,
+                _ => runs.push(address..address + 1),
+            }
+        }
+        runs.into_iter().for_each(|run| self.read_run(media, id, run));
+    }
+
+    fn read_run(&mut self, media: &mut Media, id: u64, addresses: Range<Address>) {
+        self.read_count += 1;
+        media.read_blocks(addresses.clone(), self.get_lane(), Purpose::Data { query: id, addresses });
+    }
+
+    /// Takes from memory what is there, and returns the addresses that remain to be read.
+    fn find_unread_addresses(&self, media: &Media, pieces: &mut [Piece]) -> Vec<Address> {
+        let mut addresses = Vec::new();
+        for piece in pieces {
+            let Source::Stored { address, checksum } = piece.source else { continue };
+            // A scan verifies the device, so it does not use the cache.
+            let cached = media.cache.get_block(self.map, piece.blocks.start, piece.stamp, checksum).filter(|_| matches!(self.kind, QueryKind::Read));
+            if let Some(data) = cached.or_else(|| media.get_unwritten_block(address)) {
+                piece.source = Source::Memory(data.clone());
+            } else if media.containers.is_block_lost(address) || self.failed_versions.contains(&(address, piece.stamp, checksum)) {
+                piece.source = Source::Corrupt;
+            } else if find_fetched_block(&self.fetched, address).is_none() {
+                addresses.push(address);
+            }
+        }
+        addresses
+    }
+
+    /// Returns whether all the data that was read has its checksum.
+    fn check_data(&mut self, media: &mut Media, pieces: &[Piece]) -> bool {
+        let mut is_intact = true;
+        for piece in pieces {
+            let Source::Stored { address, checksum } = piece.source else { continue };
+            match find_fetched_block(&self.fetched, address).filter(|data| compute_data_checksum(data) == checksum) {
+                Some(data) if matches!(self.kind, QueryKind::Read) => {
+                    media.cache.insert_block(self.map, piece.blocks.start, piece.stamp, checksum, data);
+                }
+                Some(_) => {}
+                None => {
+                    self.failed_versions.insert((address, piece.stamp, checksum));
+                    is_intact = false;
+                }
+            }
+        }
+        is_intact
+    }
+
+    /// Returns the result, or starts the requests that the query then waits for.
+    fn advance(&mut self, context: &mut Context, admission: &Admission, id: u64) -> Option<StoreEvent> {
+        let map_change_count = context.tree.maps[&self.map].get_change_count();
+        while self.read_count == 0 && !self.pins.is_loading() {
+            match std::mem::replace(&mut self.stage, Stage::LoadingPages { map_change_count }) {
+                Stage::ReadingData(selection) if self.check_data(&mut context.media, &selection.pieces) => {
+                    return Some(self.build_event(selection));
+                }
+                Stage::LoadingPages { map_change_count: count } if count == map_change_count => {}
+                Stage::ReadingData(_) | Stage::LoadingPages { .. } => self.fetched.clear(),
+            }
+            let selection = self.select_blocks(context, admission);
+            let media = &mut context.media;
+            match selection {
+                Ok(mut selection) => {
+                    let addresses = self.find_unread_addresses(media, &mut selection.pieces);
+                    self.read_data(media, id, &addresses);
+                    self.stage = Stage::ReadingData(selection);
+                }
+                Err(MissingPages { mut keys, mut expected_addresses }) => {
+                    self.round_count += 1;
+                    keys.dedup();
+                    keys.into_iter().for_each(|key| media.load_page(key, self.get_lane(), Waiter::Query(id), &mut self.pins));
+                    expected_addresses.retain(|address| media.get_unwritten_block(*address).is_none() && !media.containers.is_block_lost(*address));
+                    self.fetched.clear();
+                    self.read_data(media, id, &expected_addresses);
+                }
+            }
+        }
+        None
+    }
+
+    /// Returns the data of consecutive pieces, none of which is corrupt. One buffer is shared, not copied.
+    fn join_data(&self, pieces: &[Piece]) -> Bytes {
+        let length = pieces.iter().map(|piece| get_length(&piece.blocks) as usize * BLOCK_SIZE).sum();
+        match pieces {
+            [Piece { source: Source::Memory(data), .. }] => return data.clone(),
+            [Piece { source: Source::Stored { address: first_address, .. }, .. }, ..] => {
+                let is_in_order = |(piece, expected): (&Piece, Address)| matches!(piece.source, Source::Stored { address, .. } if address == expected);
+                if let Some(data) = self.fetched.get(first_address).filter(|data| data.len() == length)
+                    && pieces.iter().zip(*first_address..).all(is_in_order)
+                {
+                    return data.clone();
+                }
+            }
+            _ => {}
+        }
+        let mut joined = Vec::with_capacity(length);
+        for piece in pieces {
+            match &piece.source {
+                Source::Memory(data) => joined.extend_from_slice(data),
+                Source::Stored { address, .. } => {
+                    joined.extend_from_slice(find_fetched_block(&self.fetched, *address).expect("the block was checked"));
+                }
+                Source::Zeros | Source::Corrupt => joined.resize(joined.len() + get_length(&piece.blocks) as usize * BLOCK_SIZE, 0),
+            }
+        }
+        joined.into()
+    }
+
+    fn build_event(&self, Selection { pieces, next_block }: Selection) -> StoreEvent {
+        let is_corrupt = |piece: &Piece| matches!(piece.source, Source::Corrupt);
+        let QueryKind::Scan { mode, .. } = self.kind else {
+            let corrupt_blocks: Vec<u64> = pieces.iter().filter(|piece| is_corrupt(piece)).flat_map(|piece| piece.blocks.clone()).collect();
+            let result = if corrupt_blocks.is_empty() { Ok(self.join_data(&pieces)) } else { Err(corrupt_blocks) };
+            return StoreEvent::ReadFinished { tag: self.tag, result };
+        };
+        let is_continuation = |first: &Piece, second: &Piece| {
+            first.blocks.end == second.blocks.start
+                && first.stamp == second.stamp
+                && is_corrupt(first) == is_corrupt(second)
+                && (first.get_data_length() == 0) == (second.get_data_length() == 0)
+        };
+        let build_extent = |run: &[Piece]| {
+            let content = match (&run[0].source, mode) {
+                (Source::Corrupt, _) => ExtentContent::Corrupt,
+                (Source::Zeros, _) => ExtentContent::Zeros,
+                (_, ScanMode::Checksums) => ExtentContent::Checksums(self.join_data(run).chunks(BLOCK_SIZE).map(compute_data_checksum).collect()),
+                (_, ScanMode::Changes { .. } | ScanMode::Contents) => ExtentContent::Data(self.join_data(run)),
+            };
+            Extent { blocks: run[0].blocks.start..run[run.len() - 1].blocks.end, stamp: run[0].stamp, content }
+        };
+        let extents = pieces.chunk_by(is_continuation).map(build_extent).collect();
+        StoreEvent::ScanFinished { tag: self.tag, result: ScanResult { extents, next_block } }
+    }
+}
+
+#[derive(Default)]
+pub struct Queries {
+    running: FxHashMap<u64, Query>,
+    waiting_scans: VecDeque<Query>,
+    running_scan_count: usize,
+    next_id: u64,
+    pub cached_read_count: u64,
+    pub disk_read_count: u64,
+}
+
+impl Queries {
+    pub fn submit_query(&mut self, context: &mut Context, admission: &Admission, tag: u64, replica: ReplicaId, blocks: Range<u64>, kind: QueryKind) {
+        let Some(map) = context.replicas.get_replica(replica).map(|replica| replica.map) else { return };
+        let query = Query {
+            tag,
+            replica,
+            map,
+            blocks,
+            kind,
+            stage: Stage::LoadingPages { map_change_count: 0 },
+            pins: Pins::default(),
+            round_count: 0,
+            read_count: 0,
+            fetched: BTreeMap::new(),
+            failed_versions: FxHashSet::default(),
+        };
+        if matches!(kind, QueryKind::Scan { .. }) {
+            self.waiting_scans.push_back(query);
+        } else if self.start_query(context, admission, query) {
+            self.cached_read_count += 1;
+        } else {
+            self.disk_read_count += 1;
+        }
+    }
+
+    /// Returns whether the query has finished.
+    fn start_query(&mut self, context: &mut Context, admission: &Admission, mut query: Query) -> bool {
+        self.next_id += 1;
+        if let Some(event) = query.advance(context, admission, self.next_id) {
+            context.events.push_back(event);
+            return true;
+        }
+        self.running_scan_count += usize::from(query.get_lane() == Lane::Paced);
+        self.running.insert(self.next_id, query);
+        false
+    }
+
+    /// Starts at most one scan, which bounds the time of the call.
+    pub fn start_next_scan(&mut self, context: &mut Context, admission: &Admission) {
+        if self.running_scan_count < MAX_RUNNING_SCANS
+            && let Some(query) = self.waiting_scans.pop_front()
+        {
+            self.start_query(context, admission, query);
+            context.has_more_work |= !self.waiting_scans.is_empty();
+        }
+    }
+
+    fn advance_query(&mut self, context: &mut Context, admission: &Admission, id: u64, update: impl FnOnce(&mut Query, &mut Media)) {
+        let Some(query) = self.running.get_mut(&id) else { return };
+        update(query, &mut context.media);
+        if let Some(event) = query.advance(context, admission, id) {
+            self.running_scan_count -= usize::from(query.get_lane() == Lane::Paced);
+            self.running.remove(&id);
+            context.events.push_back(event);
+        }
+    }
+
+    pub fn handle_page(&mut self, context: &mut Context, admission: &Admission, id: u64, loaded: &LoadedPage) {
+        self.advance_query(context, admission, id, |query, _| query.pins.add_page(loaded));
+    }
+
+    pub fn handle_data(&mut self, context: &mut Context, admission: &Admission, id: u64, addresses: Range<Address>, result: io::Result<Output>) {
+        self.advance_query(context, admission, id, |query, media| {
+            query.read_count -= 1;
+            match result {
+                Ok(output) => drop(query.fetched.insert(addresses.start, output.into_data().freeze())),
+                // One bad sector fails the whole read, so the blocks are read again one by one.
+                Err(_) if get_length(&addresses) > 1 && !media.containers.is_block_lost(addresses.start) => addresses.for_each(|address| query.read_run(media, id, address..address + 1)),
+                Err(_) => {}
+            }
+        });
+    }
+
+    pub fn cancel_queries(&mut self, is_cancelled: impl Fn(ReplicaId, QueryKind) -> bool) {
+        self.waiting_scans.retain(|query| !is_cancelled(query.replica, query.kind));
+        self.running.retain(|_, query| !is_cancelled(query.replica, query.kind));
+        self.running_scan_count = self.running.values().filter(|query| query.get_lane() == Lane::Paced).count();
+    }
+}

@@ -1,0 +1,236 @@
+//! Reads the log at start-up, and applies the records that the last checkpoint does not cover.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use voldrain_disk_io::{BufferPool, FileHandle};
+use voldrain_storage::{LogDamage, Record};
+use voldrain_types::{BLOCK_SIZE, Position, ReplicaId};
+
+use crate::admission::apply_logged_action;
+use crate::format::frame::{Frame, FrameHeader, FrameKind, FrameReader};
+use crate::format::messages::{LogRecord, Summary, decode_messages};
+use crate::format::{BLOCK_BYTES, get_length};
+use crate::log::{FILE_NAMES, LogPosition};
+use crate::record::{Action, Bypass, DataSource, validate_record};
+use crate::{Store, StoreError};
+
+/// How far beyond the last intact frame the next one is searched for. It exceeds the largest frame.
+const MAX_HOLE_BYTES: u64 = 4 << 20;
+
+static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
+
+/// Returns zeros in place of bypassed data, which is read only if its entry remains uncommitted.
+pub fn create_placeholder(bypass: &Bypass) -> Bytes {
+    let length = bypass.runs.iter().map(get_length).sum::<u64>() as usize * BLOCK_SIZE;
+    ZEROS.get(..length).map_or_else(|| vec![0; length].into(), Bytes::from_static)
+}
+
+struct DecodedRecord {
+    replica: ReplicaId,
+    action: Action,
+    source: DataSource,
+}
+
+fn new_corrupt_error(header: &FrameHeader, reason: &str) -> StoreError {
+    StoreError::new_corrupt(FILE_NAMES[(header.generation % 2) as usize], format!("frame {}: {reason}", header.number))
+}
+
+fn decode_frame(frame: &Frame) -> Result<Vec<DecodedRecord>, StoreError> {
+    let mut remaining_data = frame.data.clone();
+    let decode_record = |record: Result<LogRecord, String>| {
+        let LogRecord { replica, checksums, runs, action } = record?;
+        let (data, source) = if runs.is_empty() {
+            let length = checksums.len() / size_of::<u32>() * BLOCK_SIZE;
+            let data = (length <= remaining_data.len()).then(|| remaining_data.split_to(length)).ok_or("a record lacks its data")?;
+            let source = DataSource::check_data(&data, &checksums);
+            (data, source)
+        } else {
+            let bypass = Bypass { runs: runs.iter().map(Into::into).collect(), checksums: Bytes::copy_from_slice(&checksums) };
+            (create_placeholder(&bypass), DataSource::Bypassed(bypass))
+        };
+        let action = action.and_then(|action| Action::decode_action(action, data));
+        let action = action.ok_or("a record has a kind that this build does not know")?;
+        Ok(DecodedRecord { replica: ReplicaId(replica), action, source })
+    };
+    let records: Result<_, String> = decode_messages(frame.descriptor.clone()).map(decode_record).collect();
+    records.map_err(|reason| new_corrupt_error(&frame.header, &reason))
+}
+
+pub struct RecoveredLog {
+    frames: Vec<(FrameHeader, Vec<DecodedRecord>)>,
+    /// The position of the first frame that the checkpoint does not cover.
+    start: LogPosition,
+    /// The position of the next frame to write. Its number skips those of lost frames.
+    pub head: LogPosition,
+}
+
+pub struct ReplayOutcome {
+    pub changed_replicas: BTreeSet<ReplicaId>,
+    pub has_hole: bool,
+}
+
+impl RecoveredLog {
+    pub fn read_log(store_id: u64, files: &[FileHandle; 2], summary: &Summary, pool: &BufferPool) -> Result<Self, StoreError> {
+        let start = LogPosition { generation: summary.generation, number: summary.first_frame, offset: 0 };
+        let (mut frames, mut lengths): (Vec<Frame>, _) = (Vec::new(), [0; 2]);
+        for generation in [start.generation, start.generation + 1] {
+            let file_index = (generation % 2) as usize;
+            let mut reader = FrameReader::new(files[file_index].clone(), FrameKind::Log)?;
+            lengths[file_index] = reader.length;
+            if let Some(header) = reader.read_header(0).map(|stored| stored.header)
+                && header.store_id == store_id
+                && header.generation > start.generation + 1
+            {
+                return Err(new_corrupt_error(&header, "it is newer than both copies of the catalog"));
+            }
+            let (mut offset, mut search_end) = (0, MAX_HOLE_BYTES);
+            while offset < search_end.min(reader.length) {
+                let min_number = frames.last().map_or(start.number, |frame| frame.header.number + 1);
+                let is_expected = |header: &FrameHeader| (header.store_id, header.generation) == (store_id, generation) && header.number >= min_number;
+                let Some(frame) = reader.read_frame(offset, is_expected) else {
+                    offset += BLOCK_BYTES;
+                    continue;
+                };
+                offset = frame.offsets.end;
+                search_end = if frame.header.is_last { 0 } else { offset + MAX_HOLE_BYTES };
+                frames.push(frame);
+            }
+        }
+        let mut decoded = frames.iter().map(|frame| Ok((frame.header, decode_frame(frame)?))).collect::<Result<Vec<_>, StoreError>>()?;
+        let mut head = start;
+        if let (Some(frame), Some((header, records))) = (frames.last(), decoded.last()) {
+            head = LogPosition { generation: header.generation, number: header.number, offset: frame.offsets.start };
+            let is_known_durable = header.number < summary.durable_frame_end;
+            if !is_known_durable && records.iter().any(|record| matches!(record.source, DataSource::Damaged(_))) {
+                // The frame is torn, so it was never reported durable.
+                decoded.pop();
+            } else {
+                if !is_known_durable {
+                    // The write that made the frame visible may not have been durable.
+                    let data = [header.encode_prefix(&frame.descriptor, pool), frame.data.clone()];
+                    files[head.get_file_index()].write_durably_at(&data[..1 + usize::from(!frame.data.is_empty())], head.offset)?;
+                }
+                head = head.get_successor(get_length(&frame.offsets), header.is_last);
+            }
+        }
+        if head.generation > start.generation + 1 {
+            return Err(StoreError::new_corrupt(FILE_NAMES[head.get_file_index()], "it is newer than both copies of the catalog"));
+        }
+        // A file is never empty, so frames may have been lost with its contents.
+        head.number += u64::from(head.generation > start.generation && lengths[head.get_file_index()] == 0);
+        head.number = head.number.max(summary.durable_frame_end);
+        Ok(Self { frames: decoded, start, head })
+    }
+
+    pub fn replay_frames(self, store: &mut Store) -> Result<ReplayOutcome, StoreError> {
+        let mut replayer = Replayer {
+            store,
+            next: self.start,
+            damage: LogDamage::default(),
+            sources: FxHashMap::default(),
+            changed_replicas: BTreeSet::new(),
+        };
+        for (header, records) in self.frames {
+            replayer.advance_to(header.generation, header.number);
+            for record in records {
+                replayer.replay_record(&header, record)?;
+            }
+            replayer.next.number += 1;
+        }
+        replayer.advance_to(self.head.generation, self.head.number);
+        let Replayer { damage, changed_replicas, .. } = replayer;
+        let has_hole = damage.reason.is_some();
+        store.damage.extend(damage.reason);
+        Ok(ReplayOutcome { changed_replicas, has_hole })
+    }
+}
+
+struct Replayer<'a> {
+    store: &'a mut Store,
+    /// The generation and the number of the frame that should come next.
+    next: LogPosition,
+    damage: LogDamage,
+    /// The sources of entries that `damage` holds back.
+    sources: FxHashMap<(ReplicaId, Position), DataSource>,
+    changed_replicas: BTreeSet<ReplicaId>,
+}
+
+impl Replayer<'_> {
+    /// Handles lost frames and the end of a generation before the frame `number`.
+    fn advance_to(&mut self, generation: u64, number: u64) {
+        let context = &mut self.store.context;
+        let generation_start = LogPosition { generation, number: self.next.number, offset: 0 };
+        // The marks of a hole go into the generation after it, which the checkpoint in `open` ends. The
+        // hole stays in the log until then.
+        if generation != self.next.generation {
+            self.store.checkpointer.start_checkpoint(context, generation_start);
+        }
+        if number != self.next.number {
+            let file_name = FILE_NAMES[self.next.get_file_index()];
+            let reason = format!("{file_name} is damaged: frames {} to {} are lost", self.next.number, number - 1);
+            self.damage.add_hole(reason, context.replicas.list_states_mut());
+            for id in context.replicas.list_ids() {
+                context.replicas.mark_changed(context.media.io.now, id, 0);
+            }
+        }
+        self.next = LogPosition { generation, number, offset: 0 };
+    }
+
+    fn replay_record(&mut self, header: &FrameHeader, DecodedRecord { replica, action, source }: DecodedRecord) -> Result<(), StoreError> {
+        self.changed_replicas.insert(replica);
+        if matches!(source, DataSource::Damaged(_)) {
+            let file_name = FILE_NAMES[self.next.get_file_index()];
+            self.store.damage.push(format!("{file_name} is damaged: frame {} has corrupt data of replica {replica}", header.number));
+        }
+        let has_hole = self.damage.reason.is_some();
+        let state = self.store.context.replicas.get_replica(replica).map(|replica| &replica.state);
+        match (action, state) {
+            (action @ (Action::Create(_) | Action::Delete), _) => {
+                self.damage.remove_replica(replica);
+                self.apply_action(header, replica, &action, source)
+            }
+            (_, None) if has_hole => Ok(()),
+            (_, None) => Err(new_corrupt_error(header, &format!("replica {replica} does not exist"))),
+            (Action::Apply(record), Some(state)) if has_hole => {
+                let mut install_source = None;
+                match &record {
+                    Record::Append { entry, .. } => drop(self.sources.insert((replica, entry.position), source)),
+                    _ => install_source = Some(source),
+                }
+                for record in self.damage.translate_record(replica, state, record) {
+                    let source = match &record {
+                        Record::Append { entry, .. } => self.sources.remove(&(replica, entry.position)),
+                        _ => install_source.take(),
+                    };
+                    self.apply_action(header, replica, &Action::Apply(record), source.unwrap_or(DataSource::Logged))?;
+                }
+                Ok(())
+            }
+            (action, Some(_)) => self.apply_action(header, replica, &action, source),
+        }
+    }
+
+    fn apply_action(&mut self, header: &FrameHeader, id: ReplicaId, action: &Action, source: DataSource) -> Result<(), StoreError> {
+        let context = &mut self.store.context;
+        if let (Action::Apply(record), Some(replica)) = (action, context.replicas.get_replica(id))
+            && let Err(reason) = validate_record(&replica.state, record)
+        {
+            // After a hole, the replica is marked already.
+            return if replica.state.has_lost_records { Ok(()) } else { Err(new_corrupt_error(header, &reason)) };
+        }
+        if let DataSource::Bypassed(bypass) = &source {
+            let media = &mut context.media;
+            for run in &bypass.runs {
+                let index = media.containers.get_index(run.start);
+                self.store.damage.extend(media.containers.open_container(index, 0, &mut media.allocator)?);
+                if !media.containers.is_damaged(index) && !media.allocator.mark_used(run.clone()) {
+                    return Err(new_corrupt_error(header, &format!("the blocks {run:?} are in use already")));
+                }
+            }
+        }
+        apply_logged_action(context, id, action, source);
+        Ok(())
+    }
+}

@@ -1,0 +1,239 @@
+//! The replicas as of the last record in the log. Submitted and replayed records take the same path.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use voldrain_storage::{Entry, Operation, Record, ReplicaState};
+use voldrain_types::{ReplicaId, SequenceNumber, Timestamp};
+
+use crate::changes::ChangeMap;
+use crate::containers::Containers;
+use crate::format::{Address, count_regions, get_length, messages, push_range};
+use crate::map::{MapId, Owner};
+use crate::record::{Action, DataSource, encode_state};
+use crate::tree::Tree;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Usable,
+    /// It takes no records, but its data is intact.
+    Failed,
+    Damaged,
+}
+
+pub struct Replica {
+    pub map: MapId,
+    pub state: ReplicaState,
+    pub health: Health,
+    /// Why the replica is damaged for good.
+    pub damage: Option<String>,
+    /// The sources of the tail's entries, apart from those that are intact in the log.
+    pub tail_sources: BTreeMap<SequenceNumber, DataSource>,
+    tail_reserved_block_count: u64,
+    /// The changes of the current generation.
+    pub changes: ChangeMap,
+    /// The replica's share of the current generation, if it has a record there.
+    pub generation_bytes: Option<u64>,
+}
+
+/// Returns the most blocks that an uncommitted entry needs: a checkpoint may copy its data, and its commit
+/// may need new blocks, leaves and group pages.
+pub fn count_reserved_blocks(entry: &Entry, is_bypassed: bool) -> u64 {
+    let blocks = entry.operation.get_blocks();
+    match entry.operation {
+        Operation::StartEpoch => 0,
+        Operation::Zero { .. } => 4,
+        Operation::Write { .. } => count_regions(&blocks) + 2 + if is_bypassed { 0 } else { 2 * get_length(&blocks) },
+    }
+}
+
+impl Replica {
+    pub fn new(map: MapId, state: ReplicaState, tail_sources: BTreeMap<SequenceNumber, DataSource>, damage: Option<String>) -> Self {
+        let mut replica = Self {
+            map,
+            state,
+            health: Health::Usable,
+            damage,
+            tail_sources,
+            tail_reserved_block_count: 0,
+            changes: ChangeMap::default(),
+            generation_bytes: None,
+        };
+        replica.recount_tail_reservation();
+        replica
+    }
+
+    fn recount_tail_reservation(&mut self) {
+        let is_bypassed = |entry: &Entry| matches!(self.tail_sources.get(&entry.position.sequence), Some(DataSource::Bypassed(_)));
+        self.tail_reserved_block_count = self.state.tail.iter().map(|entry| count_reserved_blocks(entry, is_bypassed(entry))).sum();
+    }
+
+    fn get_reserved_block_count(&self) -> u64 {
+        self.tail_reserved_block_count + self.changes.get_reserved_block_count()
+    }
+
+    fn apply_record(&mut self, record: &Record, source: DataSource, freed: &mut Vec<Range<Address>>) {
+        match (record, source) {
+            (Record::Append { entry, .. }, source) => {
+                self.tail_reserved_block_count += count_reserved_blocks(entry, matches!(source, DataSource::Bypassed(_)));
+                if !matches!(source, DataSource::Logged) {
+                    self.tail_sources.insert(entry.position.sequence, source);
+                }
+            }
+            (Record::Install { extents, .. }, source) => {
+                source.list_install_changes(extents, &mut |change| self.changes.insert_change(change, freed));
+            }
+            _ => {}
+        }
+        self.state.apply(record, |entry| {
+            let source = self.tail_sources.remove(&entry.position.sequence).unwrap_or(DataSource::Logged);
+            self.tail_reserved_block_count -= count_reserved_blocks(&entry, matches!(source, DataSource::Bypassed(_)));
+            source.list_entry_changes(entry, &mut |change| self.changes.insert_change(change, freed));
+        });
+        if matches!(record, Record::Truncate(_) | Record::Skip { .. }) {
+            let first_dropped = self.state.tail.back().map_or(SequenceNumber(0), |entry| entry.position.sequence.next());
+            free_sources(self.tail_sources.split_off(&first_dropped), freed);
+            self.recount_tail_reservation();
+        }
+    }
+}
+
+fn free_sources(sources: BTreeMap<SequenceNumber, DataSource>, freed: &mut Vec<Range<Address>>) {
+    for source in sources.into_values() {
+        if let DataSource::Bypassed(bypass) = source {
+            freed.extend(bypass.runs);
+        }
+    }
+}
+
+/// What has happened since the last checkpoint started.
+#[derive(Default)]
+pub struct Generation {
+    /// The time of the first record.
+    pub start_time: Option<Timestamp>,
+    /// The replicas with records. A deleted one stays listed.
+    pub changed_replicas: Vec<ReplicaId>,
+    deleted_maps: Vec<MapId>,
+    /// The addresses of all data that bypassed the log, and of such data that is obsolete.
+    pub bypassed: Vec<Range<Address>>,
+    freed: Vec<Range<Address>>,
+    /// Stands for the work of records that take little log.
+    pub unlogged_bytes: u64,
+}
+
+/// A replica's state at the end of a generation.
+pub struct FrozenReplica {
+    pub map: MapId,
+    /// Lacks the tail.
+    pub state: messages::Replica,
+    pub tail: Vec<(Entry, DataSource)>,
+}
+
+#[derive(Default)]
+pub struct Replicas {
+    table: FxHashMap<ReplicaId, Replica>,
+    pub generation: Generation,
+    reserved_block_count: u64,
+}
+
+impl Replicas {
+    pub fn get_replica(&self, id: ReplicaId) -> Option<&Replica> {
+        self.table.get(&id)
+    }
+
+    pub fn get_replica_mut(&mut self, id: ReplicaId) -> Option<&mut Replica> {
+        self.table.get_mut(&id)
+    }
+
+    pub fn list_ids(&self) -> Vec<ReplicaId> {
+        let mut ids: Vec<_> = self.table.keys().copied().collect();
+        ids.sort_unstable();
+        ids
+    }
+
+    pub fn list_states_mut(&mut self) -> impl Iterator<Item = (ReplicaId, &mut ReplicaState)> {
+        self.table.iter_mut().map(|(id, replica)| (*id, &mut replica.state))
+    }
+
+    /// Returns the number of new blocks that the tails and the current generation may need.
+    pub fn get_reserved_block_count(&self) -> u64 {
+        self.reserved_block_count
+    }
+
+    pub fn count_logged_blocks(&self) -> u64 {
+        self.table.values().map(|replica| replica.changes.get_logged_block_count()).sum()
+    }
+
+    pub fn insert_replica(&mut self, id: ReplicaId, replica: Replica) {
+        self.remove_replica(id);
+        self.reserved_block_count += replica.get_reserved_block_count();
+        self.table.insert(id, replica);
+    }
+
+    fn remove_replica(&mut self, id: ReplicaId) {
+        let Some(mut replica) = self.table.remove(&id) else { return };
+        self.reserved_block_count -= replica.get_reserved_block_count();
+        replica.changes.discard_all(&mut self.generation.freed);
+        free_sources(replica.tail_sources, &mut self.generation.freed);
+        self.generation.deleted_maps.push(replica.map);
+    }
+
+    /// Makes the next checkpoint save the replica, and adds `size_bytes` to its share of the generation.
+    pub fn mark_changed(&mut self, now: Timestamp, id: ReplicaId, size_bytes: u64) {
+        self.generation.start_time.get_or_insert(now);
+        let Some(replica) = self.table.get_mut(&id) else { return };
+        if replica.generation_bytes.is_none() {
+            self.generation.changed_replicas.push(id);
+        }
+        *replica.generation_bytes.get_or_insert(0) += size_bytes;
+    }
+
+    /// The caller also calls `mark_changed`.
+    pub fn apply_action(&mut self, tree: &mut Tree, containers: &Containers, id: ReplicaId, action: &Action, source: DataSource) {
+        match action {
+            Action::Create(volume) => {
+                let state = ReplicaState { volume: *volume, ..ReplicaState::default() };
+                return self.insert_replica(id, Replica::new(tree.create_map(), state, BTreeMap::new(), None));
+            }
+            Action::Delete => return self.remove_replica(id),
+            _ => {}
+        }
+        let replica = self.table.get_mut(&id).expect("a record's replica exists");
+        if let DataSource::Bypassed(bypass) = &source {
+            for run in &bypass.runs {
+                tree.get_map_mut(replica.map).containers.insert(containers.get_index(run.start));
+                push_range(&mut self.generation.bypassed, run.clone());
+            }
+        }
+        self.reserved_block_count -= replica.get_reserved_block_count();
+        match action {
+            Action::Apply(record) => replica.apply_record(record, source, &mut self.generation.freed),
+            Action::MarkLostRecords => replica.state.has_lost_records = true,
+            Action::ImportState(state) => replica.state = (**state).clone(),
+            Action::MarkDamaged(reason) => replica.damage = Some(reason.clone()),
+            Action::Create(_) | Action::Delete => {}
+        }
+        self.reserved_block_count += replica.get_reserved_block_count();
+    }
+
+    /// Ends the generation: moves its changes to the maps, and returns the states to save.
+    pub fn freeze_generation(&mut self, tree: &mut Tree) -> Vec<FrozenReplica> {
+        let Generation { changed_replicas, deleted_maps, freed, .. } = std::mem::take(&mut self.generation);
+        tree.freed.extend(freed);
+        deleted_maps.into_iter().for_each(|map| tree.set_owner(map, Owner::Garbage));
+        let freeze_replica = |id| {
+            let replica = self.table.get_mut(&id)?;
+            replica.generation_bytes.take()?;
+            self.reserved_block_count -= replica.changes.get_reserved_block_count();
+            tree.get_map_mut(replica.map).frozen_changes = std::mem::take(&mut replica.changes);
+            let get_source = |entry: &Entry| replica.tail_sources.get(&entry.position.sequence).cloned().unwrap_or(DataSource::Logged);
+            Some(FrozenReplica {
+                map: replica.map,
+                state: encode_state(id, &replica.state, replica.damage.clone()),
+                tail: replica.state.tail.iter().map(|entry| (entry.clone(), get_source(entry))).collect(),
+            })
+        };
+        changed_replicas.into_iter().filter_map(freeze_replica).collect()
+    }
+}

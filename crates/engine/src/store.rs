@@ -1,0 +1,473 @@
+//! The store's state machine. After `open` it performs no I/O of its own.
+//!
+//! Invariant: after a failed write or flush nothing more is written, so the log and the last checkpoint
+//! stay valid.
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use voldrain_disk_io::{Completion, DirectoryLock, IoQueue, Output, Request};
+use voldrain_storage::{LogIndex, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent};
+use voldrain_types::{ReplicaId, SequenceNumber, Timestamp, VolumeId};
+
+use crate::admission::{Admission, log_action};
+use crate::cache::Cache;
+use crate::checkpoint::Checkpointer;
+use crate::containers;
+use crate::context::Context;
+use crate::disk::StoreReport;
+use crate::format::{BLOCK_BYTES, EXTENT_BYTES};
+use crate::io::Purpose;
+use crate::media::Waiter;
+use crate::query::{Queries, QueryKind};
+use crate::reclaim::Reclaimer;
+use crate::record::{Action, DataSource, align_record_data, validate_record};
+use crate::replica::Health;
+use crate::{SpaceUsage, StoreStatistics};
+
+enum Lifecycle {
+    Running,
+    Stopping,
+    Failed { reason: String },
+}
+
+/// The replicas of one shard on one disk.
+///
+/// In each iteration the event loop calls `set_time`, passes completions and changes, drains
+/// `poll_event` and `poll_request`, and sleeps for at most `get_timeout`.
+pub struct Store {
+    pub(crate) context: Context,
+    pub(crate) checkpointer: Checkpointer,
+    /// The damage that has been found.
+    pub(crate) damage: Vec<String>,
+    admission: Admission,
+    queries: Queries,
+    reclaimer: Reclaimer,
+    lifecycle: Lifecycle,
+    last_index: LogIndex,
+    /// Whether anything has happened since `advance` last ran.
+    has_input: bool,
+    /// Whether a copy has used the disk's budget, and the caller has yet to be woken when it is available.
+    is_copy_paced: bool,
+    report_key: u64,
+    /// Whether any store of the disk is full.
+    is_disk_full: bool,
+    _directory_lock: DirectoryLock,
+}
+
+impl Store {
+    pub(crate) fn new(context: Context, checkpointer: Checkpointer, directory_lock: DirectoryLock) -> Self {
+        Self {
+            report_key: context.media.io.disk.add_store(),
+            context,
+            checkpointer,
+            damage: Vec::new(),
+            admission: Admission::default(),
+            queries: Queries::default(),
+            reclaimer: Reclaimer::default(),
+            lifecycle: Lifecycle::Running,
+            last_index: LogIndex(0),
+            has_input: true,
+            is_copy_paced: false,
+            is_disk_full: false,
+            _directory_lock: directory_lock,
+        }
+    }
+
+    pub fn set_time(&mut self, now: Timestamp) {
+        self.context.media.io.now = self.context.media.io.now.max(now);
+        self.has_input = true;
+    }
+
+    pub fn poll_request(&mut self) -> Option<Request> {
+        // Reads go out before any background work is planned.
+        if let Some(request) = self.context.media.io.poll_request() {
+            return Some(request);
+        }
+        if std::mem::take(&mut self.has_input) {
+            self.advance();
+            if let Some(request) = self.context.media.io.poll_request() {
+                return Some(request);
+            }
+        }
+        self.publish_report();
+        None
+    }
+
+    /// Returns how long the caller may sleep if no completion arrives. Zero means that work remains.
+    pub fn get_timeout(&self) -> Option<Duration> {
+        let Context { media, log, events, has_more_work, .. } = &self.context;
+        if self.has_input || *has_more_work || !events.is_empty() {
+            return Some(Duration::ZERO);
+        }
+        let deadlines = [
+            media.io.get_next_deadline(),
+            media.containers.get_next_deadline(),
+            log.get_next_deadline(),
+            self.checkpointer.get_next_deadline(&self.context),
+            self.is_copy_paced.then(|| media.io.disk.get_start_time(media.io.now)),
+        ];
+        let deadline = deadlines.into_iter().flatten().min().filter(|_| self.get_failure().is_none())?;
+        Some(deadline.saturating_sub(media.io.now))
+    }
+
+    fn advance(&mut self) {
+        let context = &mut self.context;
+        context.has_more_work = false;
+        let is_stopping = match self.lifecycle {
+            Lifecycle::Running => false,
+            Lifecycle::Stopping => true,
+            Lifecycle::Failed { .. } => return self.queries.start_next_scan(context, &self.admission),
+        };
+        self.admission.writeback_progress = self.checkpointer.get_progress();
+        let mut pressure = self.admission.advance(context);
+        if is_stopping && self.admission.get_waiting_replica_count() == 0 && context.log.get_generation_bytes() > 0 {
+            self.checkpointer.request_checkpoint();
+        }
+        self.checkpointer.advance(context, &self.admission, pressure, is_stopping);
+        let progress = self.checkpointer.get_progress();
+        context.has_more_work |= progress != self.admission.writeback_progress && self.admission.get_waiting_replica_count() > 0;
+        self.admission.writeback_progress = progress;
+        if !is_stopping {
+            self.reclaimer.advance(context);
+            self.queries.start_next_scan(context, &self.admission);
+        }
+        pressure.space.block_count += self.checkpointer.required_block_count;
+        let balance = context.get_space_balance(pressure.space);
+        let media = &mut context.media;
+        media.containers.balance_space(&mut media.io, &mut media.allocator, balance, self.is_disk_full);
+        context.log.start_requests(&mut media.io);
+        self.is_copy_paced = self.is_copy_paced && media.io.disk.get_start_time(media.io.now) > media.io.now;
+    }
+
+    pub fn handle_completion(&mut self, completion: Completion) {
+        self.has_input = true;
+        let Some((purpose, result)) = self.context.media.io.finish_request(completion) else { return };
+        let is_read = matches!(purpose, Purpose::Page { .. } | Purpose::Data { .. });
+        if !is_read && self.get_failure().is_some() {
+            return self.context.media.io.cancel_queued_changes();
+        }
+        if let Err(error) = self.dispatch_result(purpose, result) {
+            self.fail_store(error.to_string());
+        }
+    }
+
+    fn dispatch_result(&mut self, purpose: Purpose, result: io::Result<Output>) -> io::Result<()> {
+        let context = &mut self.context;
+        let media = &mut context.media;
+        match purpose {
+            Purpose::LogFrame => result.map(|_| context.log.finish_write(&mut context.events))?,
+            Purpose::LogResize { file_index } => context.log.finish_resize(media.io.now, file_index, result)?,
+            Purpose::CatalogFrame | Purpose::ContainerSync => result.map(|_| self.checkpointer.finish_request())?,
+            Purpose::CatalogGrowth | Purpose::ContainerClose => {}
+            Purpose::ContainerProbe { index } => {
+                self.checkpointer.finish_request();
+                if result.is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+                    self.handle_removed_container(index);
+                }
+            }
+            Purpose::ContainerResize => media.containers.handle_resize_result(&mut media.io, &mut media.allocator, result)?,
+            Purpose::Writeback { addresses } => result.map(|_| media.finish_write(addresses))?,
+            Purpose::Bypass { bypass_id } => result.map(|_| self.admission.finish_bypass_write(context, bypass_id))?,
+            Purpose::Data { query, addresses } => self.queries.handle_data(context, &self.admission, query, addresses, result),
+            Purpose::Page { pointer, lane, attempt_count } => {
+                let Some((loaded, waiters)) = media.finish_page_read(pointer, lane, attempt_count, result) else { return Ok(()) };
+                for waiter in waiters {
+                    match waiter {
+                        Waiter::Query(id) => self.queries.handle_page(context, &self.admission, id, &loaded),
+                        Waiter::WritebackStep(id) => self.checkpointer.handle_page(id, &loaded),
+                        Waiter::Reclaim => self.reclaimer.handle_page(&loaded),
+                        Waiter::Admission(replica) => self.admission.handle_page(replica, &loaded),
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_removed_container(&mut self, index: u32) {
+        let media = &mut self.context.media;
+        media.containers.abandon_container(&mut media.io, &mut media.allocator, index);
+        self.checkpointer.drop_lost_blocks(&self.context);
+        let reason = format!("{} was removed", containers::get_file_name(index));
+        for id in self.list_replicas() {
+            let Context { media, tree, replicas, .. } = &mut self.context;
+            let Some(replica) = replicas.get_replica(id) else { continue };
+            let used_containers = &mut tree.get_map_mut(replica.map).containers;
+            used_containers.extend(self.admission.list_queued_runs(id).map(|run| media.containers.get_index(run.start)));
+            if used_containers.contains(&index) {
+                log_action(&mut self.context, id, None, &Action::MarkDamaged(reason.clone()), DataSource::Logged);
+                self.fail_replica(id, Health::Damaged, &reason);
+            }
+        }
+        self.damage.push(reason);
+    }
+
+    pub(crate) fn fail_replica(&mut self, id: ReplicaId, health: Health, reason: &str) {
+        if let Some(replica) = self.context.replicas.get_replica_mut(id).filter(|replica| replica.health == Health::Usable) {
+            replica.health = health;
+            self.context.events.push_back(StoreEvent::Failed { replica: id, reason: reason.to_owned() });
+        }
+    }
+
+    fn fail_store(&mut self, reason: String) {
+        self.context.media.io.cancel_queued_changes();
+        self.list_replicas().into_iter().for_each(|replica| self.fail_replica(replica, Health::Failed, &reason));
+        self.lifecycle = Lifecycle::Failed { reason };
+    }
+
+    /// Returns why the whole store has failed. It takes no more changes until it is opened again.
+    pub fn get_failure(&self) -> Option<&str> {
+        match &self.lifecycle {
+            Lifecycle::Failed { reason } => Some(reason),
+            Lifecycle::Running | Lifecycle::Stopping => None,
+        }
+    }
+
+    /// Describes each damaged file that has been found, at start-up or later.
+    pub fn list_damage(&self) -> &[String] {
+        &self.damage
+    }
+
+    fn generate_index(&mut self) -> LogIndex {
+        self.has_input = true;
+        self.last_index.0 += 1;
+        self.last_index
+    }
+
+    fn is_usable(&self, id: ReplicaId) -> bool {
+        self.context.replicas.get_replica(id).is_some_and(|replica| replica.health == Health::Usable)
+    }
+
+    fn submit_action(&mut self, id: ReplicaId, action: Action) -> LogIndex {
+        if self.is_usable(id) {
+            let index = self.generate_index();
+            self.admission.submit_action(&mut self.context, id, index, action);
+        }
+        self.last_index
+    }
+
+    /// Replaces the replica's state, with its tail, and leaves its blocks. A crash before the returned index
+    /// is durable may leave a part of the tail.
+    pub fn import_state(&mut self, replica: ReplicaId, mut state: ReplicaState) -> LogIndex {
+        let (tail, committed) = (std::mem::take(&mut state.tail), state.committed.sequence);
+        self.submit_record(replica, Record::Truncate(SequenceNumber(0)));
+        self.submit_action(replica, Action::ImportState(Box::new(state)));
+        for entry in tail {
+            self.submit_record(replica, Record::Append { entry, committed });
+        }
+        self.last_index
+    }
+
+    /// Makes the replica fail as damaged, now and after each restart.
+    pub fn mark_damaged(&mut self, replica: ReplicaId, reason: &str) -> LogIndex {
+        let index = self.submit_action(replica, Action::MarkDamaged(reason.to_owned()));
+        self.fail_replica(replica, Health::Damaged, reason);
+        index
+    }
+
+    /// Writes back everything that is in the log, at full speed.
+    pub fn request_checkpoint(&mut self) {
+        self.has_input = true;
+        self.checkpointer.request_checkpoint();
+    }
+
+    /// Ends background work, and makes every submitted change durable and the log unnecessary.
+    pub fn begin_shutdown(&mut self) {
+        if self.get_failure().is_none() {
+            self.lifecycle = Lifecycle::Stopping;
+            self.has_input = true;
+            self.queries.cancel_queries(|_, kind| matches!(kind, QueryKind::Scan { .. }));
+        }
+    }
+
+    /// Whether no request is queued or in flight and nothing remains to be done at once. Records may still
+    /// wait, if the disk is full.
+    pub fn is_idle(&self) -> bool {
+        !self.has_input && !self.context.has_more_work && self.context.media.io.is_idle()
+    }
+
+    /// Whether a shutdown has finished, or can get no further because the disk is full or has failed.
+    pub fn is_stopped(&self) -> bool {
+        let is_blocked = self.context.media.containers.is_full() || self.context.media.io.is_waiting_for_space();
+        self.is_idle()
+            && match self.lifecycle {
+                Lifecycle::Running => false,
+                Lifecycle::Stopping => (self.checkpointer.is_idle() || is_blocked) && (self.context.log.is_idle() || is_blocked),
+                Lifecycle::Failed { .. } => true,
+            }
+    }
+
+    /// Runs requests on this thread until only the passing of time can bring more.
+    pub fn run_requests(&mut self) {
+        loop {
+            self.has_input = true;
+            match self.poll_request() {
+                Some(request) => self.handle_completion(request.execute()),
+                None if self.context.has_more_work => {}
+                None => return,
+            }
+        }
+    }
+
+    /// Like `run_requests`, but the requests run concurrently on `queue`, which must have no others.
+    pub fn run_until_idle(&mut self, queue: &mut dyn IoQueue) {
+        loop {
+            self.has_input = true;
+            while let Some(request) = self.poll_request() {
+                queue.push(request);
+            }
+            if self.context.has_more_work {
+                continue;
+            }
+            let Some(completion) = queue.wait_for_completion() else { return };
+            self.handle_completion(completion);
+            while let Some(completion) = queue.poll_completion() {
+                self.handle_completion(completion);
+            }
+        }
+    }
+
+    /// Returns the space that the replica's blocks and leaves take, as of their last writeback.
+    pub fn get_replica_bytes(&self, replica: ReplicaId) -> Option<u64> {
+        let map = self.context.replicas.get_replica(replica)?.map;
+        Some(self.context.tree.maps[&map].get_block_count() * BLOCK_BYTES)
+    }
+
+    /// Empties the caches, so that the next reads go to the device.
+    pub fn evict_caches(&mut self) {
+        self.context.media.cache = Cache::new(&self.context.config);
+    }
+
+    fn get_space_usage(&self) -> SpaceUsage {
+        let Context { media, tree, log, .. } = &self.context;
+        let container_bytes = media.allocator.get_backed_extent_count() * EXTENT_BYTES;
+        SpaceUsage {
+            allocated_bytes: container_bytes + log.get_allocated_bytes() + self.checkpointer.catalog.get_allocated_bytes(),
+            used_bytes: media.allocator.get_used_block_count() * BLOCK_BYTES,
+            free_bytes: media.allocator.get_free_block_count() * BLOCK_BYTES,
+            fragmented_bytes: media.allocator.get_fragmented_block_count() * BLOCK_BYTES,
+            reclaimable_bytes: tree.garbage.iter().map(|id| tree.maps[id].get_block_count() * BLOCK_BYTES).sum(),
+        }
+    }
+
+    fn get_backlog_bytes(&self) -> u64 {
+        self.admission.get_queued_bytes() + self.context.log.get_backlog_bytes()
+    }
+
+    fn publish_report(&mut self) {
+        let media = &self.context.media;
+        let report = StoreReport {
+            space: self.get_space_usage(),
+            is_full: media.containers.is_full(),
+            backlog_bytes: self.get_backlog_bytes(),
+            oldest_request_time: media.io.get_oldest_start_time(),
+        };
+        self.is_disk_full = media.io.disk.publish_report(self.report_key, report);
+    }
+
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let Context { media, tree, log, replicas, .. } = &self.context;
+        let frozen_block_count: u64 = tree.maps.values().map(|map| map.frozen_changes.get_logged_block_count()).sum();
+        StoreStatistics {
+            io: media.io.counts,
+            log_sync_count: log.sync_count,
+            checkpoint_count: self.checkpointer.checkpoint_count,
+            cached_read_count: self.queries.cached_read_count,
+            disk_read_count: self.queries.disk_read_count,
+            throttled_record_count: self.admission.throttled_record_count,
+            bypassed_bytes: self.admission.bypassed_bytes,
+            corrected_page_count: media.corrected_page_count,
+            dirty_bytes: (replicas.count_logged_blocks() + frozen_block_count) * BLOCK_BYTES,
+            backlog_bytes: self.get_backlog_bytes(),
+            waiting_replica_count: self.admission.get_waiting_replica_count() as u64,
+            is_full: media.containers.is_full(),
+            in_flight_count: media.io.get_in_flight_count() as u64,
+            oldest_request_age: media.io.get_oldest_start_time().map(|time| media.io.now.saturating_sub(time)),
+            space: self.get_space_usage(),
+        }
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.context.media.io.disk.remove_store(self.report_key);
+    }
+}
+
+impl ReplicaStore for Store {
+    fn list_replicas(&self) -> Vec<ReplicaId> {
+        self.context.replicas.list_ids()
+    }
+
+    fn get_state(&self, replica: ReplicaId) -> Option<&ReplicaState> {
+        let logged_state = &self.context.replicas.get_replica(replica)?.state;
+        Some(self.admission.get_queued_state(replica).unwrap_or(logged_state))
+    }
+
+    fn is_file_missing(&self, _replica: ReplicaId) -> bool {
+        false
+    }
+
+    fn is_damaged(&self, replica: ReplicaId) -> bool {
+        self.context.replicas.get_replica(replica).is_some_and(|replica| replica.health == Health::Damaged)
+    }
+
+    fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId) {
+        if self.context.replicas.get_replica(replica).is_none() {
+            let index = self.generate_index();
+            log_action(&mut self.context, replica, Some(index), &Action::Create(volume), DataSource::Logged);
+            if let Some(reason) = self.get_failure().map(str::to_owned) {
+                self.fail_replica(replica, Health::Failed, &reason);
+            }
+        }
+    }
+
+    fn delete_replica(&mut self, replica: ReplicaId) {
+        if self.context.replicas.get_replica(replica).is_some() {
+            self.queries.cancel_queries(|query_replica, _| query_replica == replica);
+            self.admission.remove_queue(&mut self.context, replica);
+            let index = self.generate_index();
+            log_action(&mut self.context, replica, Some(index), &Action::Delete, DataSource::Logged);
+        }
+    }
+
+    fn submit_record(&mut self, replica: ReplicaId, mut record: Record) -> LogIndex {
+        let Some(state) = self.get_state(replica).filter(|_| self.is_usable(replica)) else { return self.last_index };
+        // In the log, an invalid record would make every later replay fail.
+        if let Err(reason) = validate_record(state, &record) {
+            self.fail_replica(replica, Health::Failed, &reason);
+            return self.last_index;
+        }
+        let io = &self.context.media.io;
+        if let Record::Install { extents, .. } = &record {
+            let data_bytes = extents.iter().map(|extent| extent.get_data_length() as u64).sum();
+            io.disk.charge_optional_work(io.now, 1, data_bytes);
+            self.is_copy_paced = true;
+        }
+        align_record_data(&mut record, &io.pool);
+        self.submit_action(replica, Action::Apply(record))
+    }
+
+    fn start_read(&mut self, tag: u64, replica: ReplicaId, blocks: Range<u64>) {
+        self.queries.submit_query(&mut self.context, &self.admission, tag, replica, blocks, QueryKind::Read);
+    }
+
+    fn start_scan(&mut self, tag: u64, replica: ReplicaId, blocks: Range<u64>, mode: ScanMode, max_bytes: usize) {
+        self.has_input = true;
+        self.queries.submit_query(&mut self.context, &self.admission, tag, replica, blocks, QueryKind::Scan { mode, max_bytes });
+    }
+
+    fn is_congested(&self) -> bool {
+        let io = &self.context.media.io;
+        self.get_failure().is_none()
+            && (io.disk.get_start_time(io.now) > io.now
+                || self.context.log.has_full_frame()
+                || self.admission.is_writeback_behind(&self.context))
+    }
+
+    fn poll_event(&mut self) -> Option<StoreEvent> {
+        self.context.events.pop_front()
+    }
+}

@@ -1,0 +1,178 @@
+//! The block maps of a store, and the catalog entries that make their changes durable.
+//!
+//! Each change of a map adds an entry to the next catalog frame. A *sweep* adds entries for the unchanged
+//! state, a little at a time, so that older frames become obsolete without a burst of writes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use voldrain_types::SequenceNumber;
+
+use crate::allocator::Allocator;
+use crate::format::messages::{CatalogChange, CatalogEntry, Empty, append_message};
+use crate::format::{Address, push_range};
+use crate::map::{BlockMap, Group, MapId, Owner};
+
+/// The sweep writes this many bytes for each byte of changes, so a catalog file has at most 1.5 times the
+/// size of the state.
+const SWEEP_RATIO: usize = 2;
+
+/// The next thing that the sweep describes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum SweepCursor {
+    Map(MapId),
+    Groups(MapId, u64),
+    Extents(u32),
+    Finished,
+}
+
+pub struct Tree {
+    pub maps: BTreeMap<MapId, BlockMap>,
+    next_map: MapId,
+    pub garbage: BTreeSet<MapId>,
+    /// Addresses that the maps no longer refer to. The last checkpoint may, so they are free only after
+    /// the next one.
+    pub freed: Vec<Range<Address>>,
+    /// The descriptor of the next catalog frame.
+    entries: Vec<u8>,
+    swept_bytes: usize,
+    sweep_cursor: SweepCursor,
+    min_sweep_bytes: usize,
+}
+
+impl Tree {
+    pub fn new(mut maps: BTreeMap<MapId, BlockMap>, min_sweep_bytes: u64) -> Self {
+        maps.retain(|_, map| !matches!(map.owner, Owner::NewReplica));
+        Self {
+            next_map: MapId(maps.last_key_value().map_or(0, |(id, _)| id.0 + 1)),
+            garbage: maps.iter().filter(|(_, map)| matches!(map.owner, Owner::Garbage)).map(|(id, _)| *id).collect(),
+            maps,
+            freed: Vec::new(),
+            entries: Vec::new(),
+            swept_bytes: 0,
+            sweep_cursor: SweepCursor::Map(MapId(0)),
+            min_sweep_bytes: min_sweep_bytes as usize,
+        }
+    }
+
+    pub fn get_map_mut(&mut self, id: MapId) -> &mut BlockMap {
+        self.maps.get_mut(&id).expect("a map exists until its blocks are freed")
+    }
+
+    pub fn create_map(&mut self) -> MapId {
+        let id = self.next_map;
+        self.next_map = MapId(id.0 + 1);
+        self.maps.insert(id, BlockMap::default());
+        id
+    }
+
+    pub fn add_entry(&mut self, map: MapId, change: CatalogChange) {
+        append_message(&CatalogEntry { map: map.0, change: Some(change) }, &mut self.entries);
+    }
+
+    /// Adds an entry that concerns no map.
+    pub fn add_store_entry(&mut self, change: CatalogChange) {
+        self.add_entry(MapId(0), change);
+    }
+
+    pub fn has_entries(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
+    pub fn set_owner(&mut self, id: MapId, owner: Owner) {
+        if matches!(owner, Owner::Garbage) {
+            self.garbage.insert(id);
+        }
+        let map = self.get_map_mut(id);
+        let old_owner = std::mem::replace(&mut map.owner, owner);
+        let change = map.describe_owner().expect("a map never becomes new again");
+        self.add_entry(id, change);
+        if let Owner::Replica(replica) = old_owner {
+            let copies = replica.tail.iter().filter(|entry| entry.is_copy);
+            copies.flat_map(|entry| &entry.runs).for_each(|run| self.free_later(run.into()));
+        }
+    }
+
+    pub fn remove_map(&mut self, id: MapId) {
+        self.maps.remove(&id);
+        self.garbage.remove(&id);
+        self.add_entry(id, CatalogChange::RemoveMap(Empty {}));
+    }
+
+    pub fn insert_group(&mut self, id: MapId, index: u64, group: Group) {
+        self.add_entry(id, group.describe_group(index));
+        self.get_map_mut(id).insert_group(index, group);
+    }
+
+    pub fn zero_groups(&mut self, id: MapId, groups: Range<u64>, stamp: SequenceNumber) {
+        let change = self.get_map_mut(id).zero_groups(groups, stamp);
+        self.add_entry(id, change);
+    }
+
+    /// Hands `group`, which was part of the map `source`, to the map `garbage`, which is created if needed.
+    pub fn discard_group(&mut self, source: MapId, garbage: &mut Option<MapId>, group: Group) {
+        let id = garbage.filter(|id| self.maps.contains_key(id)).unwrap_or_else(|| {
+            let id = self.create_map();
+            self.get_map_mut(id).containers = self.maps[&source].containers.clone();
+            self.set_owner(id, Owner::Garbage);
+            id
+        });
+        *garbage = Some(id);
+        self.insert_group(id, self.maps[&id].get_group_end(), group);
+    }
+
+    pub fn free_later(&mut self, addresses: Range<Address>) {
+        push_range(&mut self.freed, addresses);
+    }
+
+    /// Adds at most `max_entry_count` entries of the sweep. Returns whether it has then done its share.
+    pub fn advance_sweep(&mut self, allocator: &Allocator, max_entry_count: usize) -> bool {
+        for _ in 0..max_entry_count {
+            let length = self.entries.len();
+            let share_bytes = ((length - self.swept_bytes) * SWEEP_RATIO).max(self.min_sweep_bytes);
+            if self.sweep_cursor == SweepCursor::Finished || self.swept_bytes > share_bytes {
+                return true;
+            }
+            self.sweep_cursor = self.add_sweep_entry(allocator);
+            self.swept_bytes += self.entries.len() - length;
+        }
+        false
+    }
+
+    fn add_sweep_entry(&mut self, allocator: &Allocator) -> SweepCursor {
+        match self.sweep_cursor {
+            SweepCursor::Map(first_id) => {
+                let Some((&id, map)) = self.maps.range(first_id..).next() else { return SweepCursor::Extents(0) };
+                if let Some(change) = map.describe_owner() {
+                    self.add_entry(id, change);
+                }
+                SweepCursor::Groups(id, 0)
+            }
+            SweepCursor::Groups(id, index) => match self.maps.get(&id).and_then(|map| map.describe_next_groups(index)) {
+                Some((change, end)) => {
+                    self.add_entry(id, change);
+                    SweepCursor::Groups(id, end)
+                }
+                None => SweepCursor::Map(MapId(id.0 + 1)),
+            },
+            SweepCursor::Extents(start) => match allocator.describe_next_extents(start) {
+                Some((change, end)) => {
+                    self.add_store_entry(change);
+                    SweepCursor::Extents(end)
+                }
+                None => SweepCursor::Finished,
+            },
+            SweepCursor::Finished => SweepCursor::Finished,
+        }
+    }
+
+    /// Returns the descriptor of a catalog frame, and whether that frame finishes the sweep.
+    pub fn take_entries(&mut self) -> (Vec<u8>, bool) {
+        let is_finished = self.sweep_cursor == SweepCursor::Finished;
+        if is_finished {
+            self.sweep_cursor = SweepCursor::Map(MapId(0));
+        }
+        self.swept_bytes = 0;
+        (std::mem::take(&mut self.entries), is_finished)
+    }
+}

@@ -1,0 +1,154 @@
+//! Finds the current version of blocks, from the changes in memory and the block map.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use voldrain_types::{BLOCK_SIZE, SequenceNumber};
+
+use crate::cache::PageKind;
+use crate::changes::{Change, ChangeMap, Content, get_checksum};
+use crate::format::pages::{BlockContent, BlockEntry, LeafSummary, Region};
+use crate::format::{Address, GROUP_BLOCKS, REGION_BLOCKS, get_unit_blocks};
+use crate::map::{BlockMap, GroupLookup};
+use crate::media::{Media, PageKey, Pins};
+
+#[derive(Clone, Debug)]
+pub enum Source {
+    Zeros,
+    Corrupt,
+    Memory(Bytes),
+    /// One block in a container.
+    Stored { address: Address, checksum: u32 },
+}
+
+/// Consecutive blocks with one stamp and one source.
+#[derive(Clone, Debug)]
+pub struct Piece {
+    pub blocks: Range<u64>,
+    pub stamp: SequenceNumber,
+    pub source: Source,
+}
+
+impl Piece {
+    pub fn get_data_length(&self) -> usize {
+        match &self.source {
+            Source::Memory(data) => data.len(),
+            Source::Stored { .. } => BLOCK_SIZE,
+            Source::Zeros | Source::Corrupt => 0,
+        }
+    }
+}
+
+pub enum Lookup {
+    Found(SequenceNumber, Source),
+    /// No block has a stamp above the threshold.
+    Skipped,
+    /// A page must be loaded first. If it is a leaf, this is its summary.
+    Missing(PageKey, Option<LeafSummary>),
+}
+
+pub struct View<'a> {
+    map: &'a BlockMap,
+    media: &'a Media,
+    pins: &'a Pins,
+    changes: ChangeMap,
+    pub blocks: Range<u64>,
+    /// The leaf that was used last, with its region.
+    leaf: Option<(u64, &'a [u8])>,
+    /// The number of leaves that have been used.
+    pub leaf_count: usize,
+}
+
+impl<'a> View<'a> {
+    /// `later_changes` follow the frozen changes of `map`, in order.
+    pub fn new<'b>(
+        map: &'a BlockMap,
+        later_changes: impl Iterator<Item = &'b Change>,
+        blocks: Range<u64>,
+        media: &'a Media,
+        pins: &'a Pins,
+    ) -> Self {
+        let mut changes = ChangeMap::default();
+        changes.copy_changes(map.frozen_changes.find_changes(blocks.clone()), &blocks);
+        changes.copy_changes(later_changes, &blocks);
+        Self { map, media, pins, changes, blocks, leaf: None, leaf_count: 0 }
+    }
+
+    /// Returns what the blocks from `block` on hold, and where that ends. Blocks in the map whose stamps
+    /// are at most `skipped_through` may be skipped, unless their stamps are lost.
+    pub fn find_blocks(&mut self, block: u64, skipped_through: Option<SequenceNumber>) -> (Lookup, u64) {
+        let next_change = self.changes.find_changes(block..self.blocks.end).next();
+        let Some(change) = next_change.filter(|change| change.blocks.start <= block).cloned() else {
+            let limit = next_change.map_or(self.blocks.end, |change| change.blocks.start);
+            return self.find_in_map(block..limit, skipped_through);
+        };
+        let (lookup, end) = if change.is_conditional {
+            self.find_in_map(block..change.blocks.end, Some(change.get_max_replaced_stamp()))
+        } else {
+            (Lookup::Skipped, change.blocks.end)
+        };
+        match lookup {
+            Lookup::Missing(..) => return (lookup, end),
+            Lookup::Found(stamp, _) if !change.replaces_stamp(stamp) => return (lookup, end),
+            Lookup::Found(..) | Lookup::Skipped => {}
+        }
+        let (source, end) = match change.slice_blocks(block..end).content {
+            Content::Zeros => (Source::Zeros, end),
+            Content::Corrupt => (Source::Corrupt, end),
+            Content::Logged(data) => (Source::Memory(data), end),
+            Content::Bypassed { address, checksums } => {
+                (Source::Stored { address, checksum: get_checksum(&checksums, 0) }, block + 1)
+            }
+        };
+        (Lookup::Found(change.stamp, source), end)
+    }
+
+    fn find_in_map(&mut self, blocks: Range<u64>, skipped_through: Option<SequenceNumber>) -> (Lookup, u64) {
+        let region = blocks.start / REGION_BLOCKS;
+        let region_end = get_unit_blocks(region, REGION_BLOCKS).end.min(blocks.end);
+        if let Some((_, leaf)) = self.leaf.filter(|(leaf_region, _)| *leaf_region == region) {
+            return find_in_leaf(leaf, blocks.start..region_end, skipped_through);
+        }
+        let is_skipped = |max_stamp| Some(max_stamp) <= skipped_through;
+        let group_end = get_unit_blocks(blocks.start / GROUP_BLOCKS, GROUP_BLOCKS).end.min(blocks.end);
+        let group = match self.map.find_group(blocks.start / GROUP_BLOCKS) {
+            GroupLookup::Zeros { stamp, end } => {
+                return (Lookup::Found(stamp, Source::Zeros), end.saturating_mul(GROUP_BLOCKS).min(blocks.end));
+            }
+            GroupLookup::Mapped(group) if is_skipped(group.max_stamp) => return (Lookup::Skipped, group_end),
+            GroupLookup::Mapped(group) => group,
+        };
+        let unreadable = (Lookup::Found(SequenceNumber(0), Source::Corrupt), region_end);
+        match group.find_region(region, self.media, self.pins) {
+            Err(key) => (Lookup::Missing(key, None), group_end),
+            Ok(entry) if is_skipped(entry.get_max_stamp()) => (Lookup::Skipped, region_end),
+            Ok(Region::Zeros { stamp }) => (Lookup::Found(stamp, Source::Zeros), region_end),
+            Ok(Region::Unreadable { .. }) => unreadable,
+            Ok(Region::Leaf(summary)) => match self.media.find_page(self.pins, PageKind::Leaf, summary.page) {
+                Err(key) => (Lookup::Missing(key, Some(summary)), region_end),
+                Ok(None) => unreadable,
+                Ok(Some(leaf)) => {
+                    self.leaf = Some((region, leaf));
+                    self.leaf_count += 1;
+                    find_in_leaf(leaf, blocks.start..region_end, skipped_through)
+                }
+            },
+        }
+    }
+}
+
+fn find_in_leaf(leaf: &[u8], blocks: Range<u64>, skipped_through: Option<SequenceNumber>) -> (Lookup, u64) {
+    let get_entry = |block: u64| BlockEntry::read_from(leaf, (block % REGION_BLOCKS) as usize);
+    let is_skipped = |entry: BlockEntry| Some(entry.stamp) <= skipped_through && entry != BlockEntry::UNREADABLE;
+    let entry = get_entry(blocks.start);
+    let find_end = |is_same: &dyn Fn(BlockEntry) -> bool| {
+        (blocks.start + 1..blocks.end).find(|block| !is_same(get_entry(*block))).unwrap_or(blocks.end)
+    };
+    let (source, end) = match entry.content {
+        _ if is_skipped(entry) => return (Lookup::Skipped, find_end(&is_skipped)),
+        BlockContent::Stored { address, checksum } => (Source::Stored { address, checksum }, blocks.start + 1),
+        BlockContent::Zeros => (Source::Zeros, find_end(&|next| next == entry)),
+        BlockContent::Corrupt => (Source::Corrupt, find_end(&|next| next == entry)),
+    };
+    (Lookup::Found(entry.stamp, source), end)
+}

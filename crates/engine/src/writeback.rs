@@ -1,0 +1,389 @@
+//! Applies the frozen changes of a generation to the block maps, in steps of one region.
+//!
+//! Logged data overwrites its block in place, or goes to a new block. Leaves and group pages always go to
+//! new blocks, so the last checkpoint stays intact.
+//!
+//! Invariant: no step runs before the generation is durable in the log, which repairs a torn overwrite.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use voldrain_disk_io::Buffer;
+use voldrain_types::{BLOCK_SIZE, SequenceNumber};
+
+use crate::cache::PageKind;
+use crate::changes::{Change, Content, get_checksum};
+use crate::context::Context;
+use crate::format::checksum::compute_data_checksum;
+use crate::format::messages::CatalogChange;
+use crate::format::pages::{BlockContent, BlockEntry, LeafSummary, MAX_STAMP, Region, Run, list_block_entries};
+use crate::format::{GROUP_BLOCKS, GROUP_REGIONS, REGION_BLOCKS, count_whole_units, get_length, get_unit_blocks};
+use crate::io::Lane;
+use crate::map::{Group, GroupBase, GroupLookup, MapId};
+use crate::media::{LoadedPage, PageKey, Pins, Waiter};
+
+/// Bounds the time of one call of `advance`, in regions and ranges of groups.
+const MAX_UNITS_PER_CALL: usize = 64;
+/// Larger writes are not worth a place in the cache until they are read.
+const MAX_CACHED_WRITE_BLOCKS: u64 = 16;
+
+/// The changes within one region, or a range of zeros that spans several.
+struct Step {
+    map: MapId,
+    blocks: Range<u64>,
+    pins: Pins,
+}
+
+enum Obstacle {
+    Page(PageKey),
+    Space { block_count: u64 },
+}
+
+impl From<PageKey> for Obstacle {
+    fn from(key: PageKey) -> Self {
+        Self::Page(key)
+    }
+}
+
+pub struct Writeback {
+    /// The maps with changes that no step covers yet, and the first such block of the first map.
+    remaining_maps: VecDeque<MapId>,
+    next_block: u64,
+    steps: FxHashMap<u64, Step>,
+    ready_steps: VecDeque<u64>,
+    next_step_id: u64,
+    total_work: u64,
+    started_work: u64,
+    /// The map that takes what each map discards.
+    garbage_maps: FxHashMap<MapId, Option<MapId>>,
+    /// The free blocks that the first ready step waits for.
+    pub required_block_count: u64,
+}
+
+impl Writeback {
+    pub fn new(context: &mut Context, maps: impl Iterator<Item = MapId>) -> Self {
+        let remaining_maps: VecDeque<MapId> = maps.collect();
+        let list_changes = || remaining_maps.iter().map(|id| &context.tree.maps[id].frozen_changes);
+        let total_work = list_changes().map(|changes| changes.get_work()).sum();
+        context.checkpoint_reserved_block_count = list_changes().map(|changes| changes.get_reserved_block_count()).sum();
+        Self {
+            remaining_maps,
+            next_block: 0,
+            steps: FxHashMap::default(),
+            ready_steps: VecDeque::new(),
+            next_step_id: 0,
+            total_work,
+            started_work: 0,
+            garbage_maps: FxHashMap::default(),
+            required_block_count: 0,
+        }
+    }
+
+    pub fn get_progress(&self) -> f64 {
+        if self.remaining_maps.is_empty() { 1.0 } else { (self.started_work as f64 / self.total_work.max(1) as f64).min(1.0) }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.remaining_maps.is_empty() && self.steps.is_empty()
+    }
+
+    pub fn handle_page(&mut self, step_id: u64, loaded: &LoadedPage) {
+        let step = self.steps.get_mut(&step_id).expect("a step waits for its page");
+        step.pins.add_page(loaded);
+        self.ready_steps.push_back(step_id);
+    }
+
+    /// Runs steps, and starts new ones up to `target_progress`. At most `depth` steps wait for a page, and
+    /// about as many writes are queued.
+    pub fn advance(&mut self, context: &mut Context, target_progress: f64, depth: usize) {
+        self.required_block_count = 0;
+        for _ in 0..MAX_UNITS_PER_CALL {
+            if context.media.get_queued_write_count() >= depth {
+                return;
+            }
+            let is_due = target_progress >= 1.0 || self.get_progress() < target_progress;
+            if self.ready_steps.is_empty() && !(is_due && self.steps.len() < depth && self.start_step(context)) {
+                return;
+            }
+            let step_id = self.ready_steps[0];
+            let step = self.steps.get_mut(&step_id).expect("a ready step exists");
+            let reserved_count = context.tree.maps[&step.map].frozen_changes.get_reserved_block_count();
+            let result = apply_next_unit(context, step, self.garbage_maps.entry(step.map).or_default());
+            let changes = &context.tree.maps[&step.map].frozen_changes;
+            context.checkpoint_reserved_block_count -= reserved_count - changes.get_reserved_block_count();
+            match result {
+                Ok(()) if changes.find_changes(step.blocks.clone()).next().is_some() => continue,
+                Ok(()) => drop(self.steps.remove(&step_id)),
+                Err(Obstacle::Page(key)) => context.media.load_page(key, Lane::Writeback, Waiter::WritebackStep(step_id), &mut step.pins),
+                Err(Obstacle::Space { block_count }) => {
+                    self.required_block_count = block_count;
+                    return;
+                }
+            }
+            self.ready_steps.pop_front();
+        }
+        context.has_more_work = true;
+    }
+
+    fn start_step(&mut self, context: &mut Context) -> bool {
+        while let Some(&id) = self.remaining_maps.front() {
+            let map = context.tree.maps.get_mut(&id).expect("a frozen map exists");
+            if map.containers.iter().any(|index| context.media.containers.is_damaged(*index)) {
+                // The replica is marked as damaged, and its blocks may lie in a file that must not change.
+                context.checkpoint_reserved_block_count -= map.frozen_changes.get_reserved_block_count();
+                map.frozen_changes.discard_all(&mut context.tree.freed);
+            }
+            let Some(change) = map.frozen_changes.find_changes(self.next_block..u64::MAX).next() else {
+                self.remaining_maps.pop_front();
+                self.next_block = 0;
+                continue;
+            };
+            let mut blocks = get_unit_blocks(change.blocks.start.max(self.next_block) / REGION_BLOCKS, REGION_BLOCKS);
+            if matches!(change.content, Content::Zeros) && change.blocks.start <= blocks.start {
+                let whole_regions_end = count_whole_units(change.blocks.end, REGION_BLOCKS).saturating_mul(REGION_BLOCKS);
+                blocks.end = blocks.end.max(whole_regions_end);
+            }
+            for change in map.frozen_changes.find_changes(blocks.clone()) {
+                let block_count = change.blocks.end.min(blocks.end) - change.blocks.start.max(blocks.start);
+                self.started_work += u64::from(change.blocks.end <= blocks.end) + change.get_logged_block_count().min(block_count);
+            }
+            self.next_block = blocks.end;
+            self.next_step_id += 1;
+            self.steps.insert(self.next_step_id, Step { map: id, blocks, pins: Pins::default() });
+            self.ready_steps.push_back(self.next_step_id);
+            return true;
+        }
+        false
+    }
+}
+
+/// Applies the first remaining changes of `step`: to a range of whole groups, or else to one region.
+fn apply_next_unit(context: &mut Context, step: &Step, garbage: &mut Option<MapId>) -> Result<(), Obstacle> {
+    let map = &context.tree.maps[&step.map];
+    let Some(change) = map.frozen_changes.find_changes(step.blocks.clone()).next() else { return Ok(()) };
+    let change = change.slice_blocks(step.blocks.clone());
+    let groups = change.blocks.start / GROUP_BLOCKS..count_whole_units(change.blocks.end, GROUP_BLOCKS);
+    if matches!(change.content, Content::Zeros) && change.blocks.start.is_multiple_of(GROUP_BLOCKS) && !groups.is_empty() {
+        let (end, is_replaced) = match map.find_group(groups.start) {
+            GroupLookup::Zeros { stamp, end } => (end.min(groups.end), change.replaces_stamp(stamp)),
+            GroupLookup::Mapped(group) if change.replaces_stamp(group.max_stamp) => (groups.start + 1, true),
+            GroupLookup::Mapped(_) => return apply_to_region(context, step, &change, garbage),
+        };
+        let map = context.tree.get_map_mut(step.map);
+        map.frozen_changes.take_first_change(change.blocks.start..end.saturating_mul(GROUP_BLOCKS));
+        if is_replaced {
+            if let Some(group) = map.remove_group(groups.start) {
+                context.tree.discard_group(step.map, garbage, group);
+            }
+            context.tree.zero_groups(step.map, groups.start..end, change.stamp);
+        }
+        return Ok(());
+    }
+    apply_to_region(context, step, &change, garbage)
+}
+
+/// Applies the changes within the region of `first_change`.
+fn apply_to_region(context: &mut Context, step: &Step, first_change: &Change, garbage: &mut Option<MapId>) -> Result<(), Obstacle> {
+    let region = first_change.blocks.start / REGION_BLOCKS;
+    let (blocks, group_index) = (get_unit_blocks(region, REGION_BLOCKS), region / GROUP_REGIONS);
+    let (map, media) = (&context.tree.maps[&step.map], &context.media);
+    let (new_group, old_entry, group_page) = match map.find_group(group_index) {
+        GroupLookup::Zeros { stamp, .. } => (Some(Group::new_zeros(stamp)), Region::Zeros { stamp }, None),
+        GroupLookup::Mapped(group) => {
+            let page = match group.base {
+                GroupBase::Page(pointer) => media.find_page(&step.pins, PageKind::Group, pointer)?.cloned(),
+                GroupBase::Zeros { .. } => None,
+            };
+            (None, group.find_region(region, media, &step.pins)?, page)
+        }
+    };
+    let is_replaced_whole = first_change.blocks.start == blocks.start
+        && first_change.blocks.end >= blocks.end
+        && first_change.replaces_stamp(old_entry.get_max_stamp());
+    let is_zeroed_whole = is_replaced_whole && matches!(first_change.content, Content::Zeros);
+    // The old leaf is needed unless its blocks are all dropped, and it is not needed to free them.
+    let is_leaf_needed = !is_zeroed_whole
+        && !(is_replaced_whole
+            && matches!(first_change.content, Content::Bypassed { .. })
+            && matches!(old_entry, Region::Leaf(leaf) if leaf.get_all_addresses().is_some()));
+    let old_leaf = match old_entry {
+        Region::Leaf(leaf) if is_leaf_needed => media.find_page(&step.pins, PageKind::Leaf, leaf.page)?.cloned(),
+        _ => None,
+    };
+    let logged_changes = map.frozen_changes.find_changes(blocks.clone());
+    let block_count = logged_changes.map(Change::get_logged_block_count).sum::<u64>().min(REGION_BLOCKS) + 2;
+    if !media.can_allocate(block_count) {
+        return Err(Obstacle::Space { block_count });
+    }
+
+    if let Region::Leaf(leaf) = old_entry {
+        context.media.cache.remove_page(PageKind::Leaf, leaf.page);
+        match leaf.get_all_addresses() {
+            None if !is_leaf_needed => {
+                let mut group = Group::new_zeros(SequenceNumber(0));
+                group.set_region(region, old_entry);
+                group.block_count = old_entry.get_allocated_block_count() as u32;
+                context.tree.discard_group(step.map, garbage, group);
+            }
+            addresses => {
+                context.tree.free_later(leaf.page.address..leaf.page.address + 1);
+                // Without a readable leaf, the other blocks of the region cannot be found and stay allocated.
+                context.tree.free_later(addresses.filter(|_| old_leaf.is_none()).unwrap_or_default());
+            }
+        }
+    }
+    let entry = if is_zeroed_whole {
+        context.tree.get_map_mut(step.map).frozen_changes.take_first_change(blocks);
+        Region::Zeros { stamp: first_change.stamp }
+    } else {
+        let mut leaf = LeafBuilder::new(context, step.map, old_entry, old_leaf);
+        while let Some(change) = context.tree.get_map_mut(step.map).frozen_changes.take_first_change(blocks.clone()) {
+            leaf.apply_change(context, change);
+        }
+        leaf.write_leaf(context)
+    };
+
+    if let Some(group) = new_group {
+        context.tree.insert_group(step.map, group_index, group);
+    }
+    let map = context.tree.get_map_mut(step.map);
+    map.frozen_changes.release_page();
+    let is_group_finished = map.frozen_changes.find_changes(get_unit_blocks(group_index, GROUP_BLOCKS)).next().is_none();
+    let group = map.update_group(group_index, |group| {
+        group.set_region(region, entry);
+        group.block_count += entry.get_allocated_block_count() as u32;
+        group.block_count -= old_entry.get_allocated_block_count() as u32;
+    });
+    let group = group.expect("the group exists or was just inserted");
+    if is_group_finished && group.pending_regions.len() > context.config.max_pending_regions {
+        let group = group.clone();
+        rewrite_group_page(context, step.map, group_index, group, group_page);
+    } else {
+        let change = group.describe_regions(group_index, &[((region % GROUP_REGIONS) as u8, entry)]);
+        context.tree.add_entry(step.map, CatalogChange::PutGroup(change));
+    }
+    if is_group_finished {
+        context.tree.get_map_mut(step.map).frozen_changes.release_page();
+    }
+    Ok(())
+}
+
+fn rewrite_group_page(context: &mut Context, map: MapId, index: u64, group: Group, old_page: Option<Bytes>) {
+    let mut page = context.media.io.pool.allocate(BLOCK_SIZE);
+    let fill_page = |page: &mut [u8], entry: Region| (0..GROUP_REGIONS as usize).for_each(|index| entry.write_to(page, index));
+    match (group.base, old_page) {
+        (GroupBase::Zeros { stamp }, _) => fill_page(&mut page, Region::Zeros { stamp }),
+        (GroupBase::Page(_), Some(old_page)) => page.copy_from_slice(&old_page),
+        (GroupBase::Page(_), None) => fill_page(&mut page, Region::Unreadable { max_stamp: group.max_stamp }),
+    }
+    if let GroupBase::Page(pointer) = group.base {
+        context.media.cache.remove_page(PageKind::Group, pointer);
+        context.tree.free_later(pointer.address..pointer.address + 1);
+    }
+    group.pending_regions.iter().for_each(|(index, entry)| entry.write_to(&mut page, (*index).into()));
+    let stamps = (0..GROUP_REGIONS as usize).map(|index| Region::read_from(&page, index).get_max_stamp());
+    let max_stamp = stamps.max().unwrap_or(group.max_stamp);
+    let pointer = context.media.write_page(PageKind::Group, page);
+    context.tree.get_map_mut(map).containers.insert(context.media.containers.get_index(pointer.address));
+    let group = Group { base: GroupBase::Page(pointer), pending_regions: Vec::new(), max_stamp, ..group };
+    context.tree.insert_group(map, index, group);
+}
+
+/// The next version of a leaf.
+struct LeafBuilder {
+    map: MapId,
+    page: Buffer,
+    /// An upper bound of the stamps that are lost.
+    max_lost_stamp: SequenceNumber,
+    /// Blocks that need addresses, each with its index, stamp and checksum.
+    new_blocks: Vec<(usize, SequenceNumber, u32)>,
+    new_data: Vec<Bytes>,
+}
+
+impl LeafBuilder {
+    fn new(context: &Context, map: MapId, old_entry: Region, old_leaf: Option<Bytes>) -> Self {
+        let mut page = context.media.io.pool.allocate(BLOCK_SIZE);
+        let fill_page = |page: &mut [u8], entry: BlockEntry| (0..REGION_BLOCKS as usize).for_each(|index| entry.write_to(page, index));
+        match (old_entry, old_leaf) {
+            (_, Some(old_leaf)) => page.copy_from_slice(&old_leaf),
+            (Region::Zeros { stamp }, None) => fill_page(&mut page, BlockEntry { stamp, content: BlockContent::Zeros }),
+            (Region::Leaf(_) | Region::Unreadable { .. }, None) => fill_page(&mut page, BlockEntry::UNREADABLE),
+        }
+        Self { map, page, max_lost_stamp: old_entry.get_max_stamp(), new_blocks: Vec::new(), new_data: Vec::new() }
+    }
+
+    fn apply_change(&mut self, context: &mut Context, change: Change) {
+        let stamp = change.stamp;
+        for (offset, block) in (0..).zip(change.blocks.clone()) {
+            let index = (block % REGION_BLOCKS) as usize;
+            let old = BlockEntry::read_from(&self.page, index);
+            if !change.replaces_stamp(old.stamp) {
+                change.slice_blocks(block..block + 1).discard(&mut context.tree.freed);
+                continue;
+            }
+            let content = match &change.content {
+                Content::Zeros => BlockContent::Zeros,
+                Content::Corrupt => {
+                    if stamp == BlockEntry::UNREADABLE.stamp {
+                        self.max_lost_stamp = MAX_STAMP;
+                    }
+                    BlockContent::Corrupt
+                }
+                Content::Bypassed { address, checksums } => {
+                    BlockContent::Stored { address: address + offset, checksum: get_checksum(checksums, offset) }
+                }
+                Content::Logged(data) => {
+                    let data = data.slice(offset as usize * BLOCK_SIZE..(offset as usize + 1) * BLOCK_SIZE);
+                    let checksum = compute_data_checksum(&data);
+                    if get_length(&change.blocks) <= MAX_CACHED_WRITE_BLOCKS {
+                        context.media.cache.insert_block(self.map, block, stamp, checksum, &data);
+                    }
+                    let Some(address) = old.get_address() else {
+                        self.new_blocks.push((index, stamp, checksum));
+                        self.new_data.push(data);
+                        continue;
+                    };
+                    context.media.write_block(address, data);
+                    BlockContent::Stored { address, checksum }
+                }
+            };
+            let entry = BlockEntry { stamp, content };
+            if let Some(address) = old.get_address().filter(|address| Some(*address) != entry.get_address()) {
+                context.tree.free_later(address..address + 1);
+            }
+            entry.write_to(&mut self.page, index);
+        }
+    }
+
+    /// Writes the new blocks and the leaf, and returns the region's entry.
+    fn write_leaf(mut self, context: &mut Context) -> Region {
+        let (media, map) = (&mut context.media, context.tree.get_map_mut(self.map));
+        for (address, (index, stamp, checksum)) in media.write_new_blocks(self.new_data).into_iter().zip(self.new_blocks) {
+            map.containers.insert(media.containers.get_index(address));
+            BlockEntry { stamp, content: BlockContent::Stored { address, checksum } }.write_to(&mut self.page, index);
+        }
+        let first_entry = BlockEntry::read_from(&self.page, 0);
+        if first_entry.content == BlockContent::Zeros && list_block_entries(&self.page).all(|entry| entry == first_entry) {
+            return Region::Zeros { stamp: first_entry.stamp };
+        }
+        let (mut max_stamp, mut stored_block_count) = (SequenceNumber(0), 0);
+        let (mut run, mut longest_run) = (Run::default(), Run::default());
+        for (index, entry) in list_block_entries(&self.page).enumerate() {
+            max_stamp = max_stamp.max(if entry == BlockEntry::UNREADABLE { self.max_lost_stamp } else { entry.stamp });
+            let Some(address) = entry.get_address() else { continue };
+            stored_block_count += 1;
+            if run.get_addresses().end != address || usize::from(run.first_index) + usize::from(run.block_count) != index {
+                run = Run { address, first_index: index as u8, block_count: 0 };
+            }
+            run.block_count += 1;
+            if run.block_count > longest_run.block_count {
+                longest_run = run;
+            }
+        }
+        let page = media.write_page(PageKind::Leaf, self.page);
+        map.containers.insert(media.containers.get_index(page.address));
+        Region::Leaf(LeafSummary { page, max_stamp, stored_block_count, longest_run })
+    }
+}
