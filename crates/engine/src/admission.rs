@@ -84,7 +84,8 @@ fn get_cost(action: &Action, is_bypassed: bool) -> Cost {
         _ => (0, 0),
     };
     let data_bytes = block_count * BLOCK_BYTES;
-    let (logged_bytes, unlogged_bytes) = if is_bypassed { (0, data_bytes / BYPASS_DISCOUNT) } else { (data_bytes, 0) };
+    let (logged_bytes, unlogged_bytes) =
+        if is_bypassed { (0, data_bytes / BYPASS_DISCOUNT) } else { (data_bytes, 0) };
     Cost {
         log_bytes: logged_bytes + (part_count + 1) * DESCRIPTOR_BYTES + block_count * 8,
         // A part without data still changes a leaf.
@@ -102,15 +103,27 @@ pub fn apply_logged_action(context: &mut Context, id: ReplicaId, action: &Action
 }
 
 /// Logs and applies a record, whatever the limits.
-pub fn log_action(context: &mut Context, id: ReplicaId, index: Option<LogIndex>, action: &Action, source: DataSource) {
+pub fn log_action(
+    context: &mut Context,
+    id: ReplicaId,
+    index: Option<LogIndex>,
+    action: &Action,
+    source: DataSource,
+) {
     let volume = match action {
         Action::Create(volume) => *volume,
         _ => context.replicas.get_replica(id).map_or(VolumeId::default(), |replica| replica.state.volume),
     };
     let is_awaited = !matches!(action, Action::Apply(Record::Commit(_)));
-    let acknowledgement = index.filter(|_| is_awaited).map(|index| Acknowledgement { replica: id, volume, index });
+    let acknowledgement =
+        index.filter(|_| is_awaited).map(|index| Acknowledgement { replica: id, volume, index });
     let data = action.list_data().map(|(_, data)| data).filter(|_| matches!(source, DataSource::Logged));
-    context.log.append_record(context.media.io.now, &action.encode_record(id, &source), data, acknowledgement);
+    context.log.append_record(
+        context.media.io.now,
+        &action.encode_record(id, &source),
+        data,
+        acknowledgement,
+    );
     apply_logged_action(context, id, action, source);
 }
 
@@ -121,7 +134,9 @@ enum Obstacle {
     Bypass,
     Writeback,
     LogRoom,
-    Space { block_count: u64 },
+    Space {
+        block_count: u64,
+    },
 }
 
 /// What the waiting records need from the rest of the store.
@@ -180,7 +195,10 @@ impl Admission {
 
     pub fn submit_action(&mut self, context: &mut Context, id: ReplicaId, index: LogIndex, action: Action) {
         let route = choose_route(&action, context.config.min_bypass_bytes);
-        if route == Route::Log && !self.queues.contains_key(&id) && self.find_obstacle(context, id, &action, false).is_none() {
+        if route == Route::Log
+            && !self.queues.contains_key(&id)
+            && self.find_obstacle(context, id, &action, false).is_none()
+        {
             return log_action(context, id, Some(index), &action, DataSource::Logged);
         }
         let queue = self.queues.entry(id).or_insert_with(|| {
@@ -199,7 +217,9 @@ impl Admission {
                 if let Record::Install { extents, .. } = record {
                     DataSource::Logged.list_install_changes(extents, &mut add_change);
                 }
-                queue.state.apply(record, |entry| DataSource::Logged.list_entry_changes(entry, &mut add_change));
+                queue
+                    .state
+                    .apply(record, |entry| DataSource::Logged.list_entry_changes(entry, &mut add_change));
             }
             Action::ImportState(state) => queue.state = (**state).clone(),
             Action::MarkLostRecords => queue.state.has_lost_records = true,
@@ -228,11 +248,18 @@ impl Admission {
         if self.bypasses[&id].is_abandoned && self.bypasses[&id].remaining_write_count == 0 {
             let runs = self.bypasses.remove(&id).into_iter().flat_map(|write| write.bypass.runs);
             let media = &mut context.media;
-            runs.flat_map(|run| media.containers.list_intact_parts(run)).for_each(|run| media.allocator.free_run(run));
+            runs.flat_map(|run| media.containers.list_intact_parts(run))
+                .for_each(|run| media.allocator.free_run(run));
         }
     }
 
-    fn find_obstacle(&self, context: &mut Context, id: ReplicaId, action: &Action, is_bypassed: bool) -> Option<Obstacle> {
+    fn find_obstacle(
+        &self,
+        context: &mut Context,
+        id: ReplicaId,
+        action: &Action,
+        is_bypassed: bool,
+    ) -> Option<Obstacle> {
         let cost = get_cost(action, is_bypassed);
         if cost.reserved_block_count > 0 {
             if self.is_throttled(context, id, cost) {
@@ -253,7 +280,8 @@ impl Admission {
         let generation_bytes = context.get_generation_bytes();
         let max_bytes = context.config.get_max_generation_bytes();
         let writer_count = context.replicas.generation.changed_replicas.len() as u64;
-        let own_bytes = context.replicas.get_replica(id).and_then(|replica| replica.generation_bytes).unwrap_or(0);
+        let own_bytes =
+            context.replicas.get_replica(id).and_then(|replica| replica.generation_bytes).unwrap_or(0);
         let cost_bytes = cost.log_bytes + cost.unlogged_bytes;
         if (own_bytes + cost_bytes) * 2 * writer_count <= generation_bytes {
             // An empty generation takes a record of any size.
@@ -303,14 +331,18 @@ impl Admission {
         let record = &self.queues[&id].records[0];
         match record.route {
             Route::BypassPending => return Err(Obstacle::Bypass),
-            Route::Bypass { id } if self.bypasses[&id].remaining_write_count > 0 => return Err(Obstacle::Bypass),
+            Route::Bypass { id } if self.bypasses[&id].remaining_write_count > 0 => {
+                return Err(Obstacle::Bypass);
+            }
             Route::Bypass { .. } | Route::Log => {}
         }
         match self.find_obstacle(context, id, &record.action, record.route != Route::Log) {
             None => {}
             Some(obstacle @ Obstacle::Space { block_count }) if context.media.containers.is_full() => {
                 let log_bytes = get_cost(&record.action, record.route != Route::Log).log_bytes;
-                if context.get_available_block_count() < block_count as i64 || !self.check_overwrite(context, id) {
+                if context.get_available_block_count() < block_count as i64
+                    || !self.check_overwrite(context, id)
+                {
                     return Err(obstacle);
                 }
                 if !context.log.reserve_room(log_bytes) {
@@ -325,7 +357,9 @@ impl Admission {
         queue.pins = Pins::default();
         self.queued_bytes -= action.count_data_blocks() * BLOCK_BYTES;
         let source = match route {
-            Route::Bypass { id } => DataSource::Bypassed(self.bypasses.remove(&id).expect("it was just used").bypass),
+            Route::Bypass { id } => {
+                DataSource::Bypassed(self.bypasses.remove(&id).expect("it was just used").bypass)
+            }
             Route::Log | Route::BypassPending => DataSource::Logged,
         };
         log_action(context, id, Some(index), &action, source);
@@ -335,10 +369,19 @@ impl Admission {
     /// Whether the replica's first record writes only blocks that have space already. If a page is needed
     /// to tell, it starts to load it and returns false.
     fn check_overwrite(&mut self, context: &mut Context, id: ReplicaId) -> bool {
-        let (Some(queue), Some(replica)) = (self.queues.get_mut(&id), context.replicas.get_replica(id)) else { return false };
+        let (Some(queue), Some(replica)) = (self.queues.get_mut(&id), context.replicas.get_replica(id))
+        else {
+            return false;
+        };
         let map = &context.tree.maps[&replica.map];
         let first_unallocated = queue.records[0].action.list_data().find_map(|(blocks, _)| {
-            let mut view = View::new(map, replica.changes.find_changes(blocks.clone()), blocks.clone(), &context.media, &queue.pins);
+            let mut view = View::new(
+                map,
+                replica.changes.find_changes(blocks.clone()),
+                blocks.clone(),
+                &context.media,
+                &queue.pins,
+            );
             let mut block = blocks.start;
             while block < blocks.end {
                 match view.find_blocks(block, None) {
@@ -373,12 +416,18 @@ impl Admission {
             && let Some(id) = candidates.pop_front()
         {
             let queue = self.queues.get_mut(&id).expect("a replica with a turn has a queue");
-            let Some(record) = queue.records.iter_mut().find(|record| record.route == Route::BypassPending) else { continue };
+            let Some(record) = queue.records.iter_mut().find(|record| record.route == Route::BypassPending)
+            else {
+                continue;
+            };
             let block_count = record.action.count_data_blocks();
-            if context.has_space_for_new_data(block_count) && context.media.allocator.get_free_extent_count() >= block_count.div_ceil(EXTENT_BLOCKS) {
+            if context.has_space_for_new_data(block_count)
+                && context.media.allocator.get_free_extent_count() >= block_count.div_ceil(EXTENT_BLOCKS)
+            {
                 self.next_bypass_id += 1;
                 let bypass = write_bypass(context, self.next_bypass_id, &record.action);
-                let write = BypassWrite { remaining_write_count: bypass.runs.len(), bypass, is_abandoned: false };
+                let write =
+                    BypassWrite { remaining_write_count: bypass.runs.len(), bypass, is_abandoned: false };
                 self.bypasses.insert(self.next_bypass_id, write);
                 self.bypass_bytes_in_flight += block_count * BLOCK_BYTES;
                 self.bypassed_bytes += block_count * BLOCK_BYTES;
@@ -402,7 +451,8 @@ impl Admission {
         let write = self.bypasses.get_mut(&id).expect("a bypass lasts until its writes complete");
         write.remaining_write_count -= 1;
         if write.remaining_write_count == 0 {
-            self.bypass_bytes_in_flight -= write.bypass.runs.iter().map(get_length).sum::<u64>() * BLOCK_BYTES;
+            self.bypass_bytes_in_flight -=
+                write.bypass.runs.iter().map(get_length).sum::<u64>() * BLOCK_BYTES;
             self.free_abandoned_bypass(context, id);
         }
     }
@@ -424,11 +474,19 @@ fn write_bypass(context: &mut Context, bypass_id: u64, action: &Action) -> Bypas
     let media = &mut context.media;
     let mut parts: VecDeque<Bytes> = action.list_data().map(|(_, data)| data.clone()).collect();
     let checksums = compute_checksums(parts.iter());
-    let lane = if matches!(action, Action::Apply(Record::Append { .. })) { Lane::HostWrite } else { Lane::Writeback };
+    let lane = if matches!(action, Action::Apply(Record::Append { .. })) {
+        Lane::HostWrite
+    } else {
+        Lane::Writeback
+    };
     let (mut runs, mut remaining_block_count) = (Vec::new(), action.count_data_blocks());
     while remaining_block_count > 0 {
-        let min_block_count = if remaining_block_count >= EXTENT_BLOCKS { EXTENT_BLOCKS } else { MIN_BYPASS_RUN };
-        let run = media.allocator.allocate_run(remaining_block_count, min_block_count).expect("enough extents are free");
+        let min_block_count =
+            if remaining_block_count >= EXTENT_BLOCKS { EXTENT_BLOCKS } else { MIN_BYPASS_RUN };
+        let run = media
+            .allocator
+            .allocate_run(remaining_block_count, min_block_count)
+            .expect("enough extents are free");
         remaining_block_count -= get_length(&run);
         let (mut data, mut remaining_length) = (WriteData::new(), get_length(&run) as usize * BLOCK_SIZE);
         while remaining_length > 0 {
@@ -438,7 +496,11 @@ fn write_bypass(context: &mut Context, bypass_id: u64, action: &Action) -> Bypas
             remaining_length -= length;
         }
         let (file, offset) = media.containers.locate_for_write(run.start);
-        media.io.push_operation(lane, Purpose::Bypass { bypass_id }, Operation::WriteDurably { file, offset, data });
+        media.io.push_operation(
+            lane,
+            Purpose::Bypass { bypass_id },
+            Operation::WriteDurably { file, offset, data },
+        );
         runs.push(run);
     }
     Bypass { runs, checksums }

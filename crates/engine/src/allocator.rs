@@ -98,7 +98,9 @@ pub struct Allocator {
 }
 
 fn count_overlap(set: &RangeSet<u32>, extents: &Range<u32>) -> u64 {
-    set.overlapping(extents).map(|range| u64::from(range.end.min(extents.end) - range.start.max(extents.start))).sum()
+    set.overlapping(extents)
+        .map(|range| u64::from(range.end.min(extents.end) - range.start.max(extents.start)))
+        .sum()
 }
 
 fn get_extents(span: &Span) -> Range<u32> {
@@ -197,11 +199,19 @@ impl Allocator {
     /// Returns the partial extent with the shortest run of at least `block_count` free blocks, roughly.
     fn find_best_fit(&self, block_count: u64) -> Option<u32> {
         let classes = self.size_classes.iter().skip(block_count.ilog2() as usize);
-        classes.filter_map(BTreeSet::first).find(|extent| self.partial[extent].get_longest_run() >= block_count).copied()
+        classes
+            .filter_map(BTreeSet::first)
+            .find(|extent| self.partial[extent].get_longest_run() >= block_count)
+            .copied()
     }
 
     fn find_longest_fit(&self, min_block_count: u64) -> Option<u32> {
-        self.size_classes.iter().skip(min_block_count.ilog2() as usize).rev().find_map(BTreeSet::first).copied()
+        self.size_classes
+            .iter()
+            .skip(min_block_count.ilog2() as usize)
+            .rev()
+            .find_map(BTreeSet::first)
+            .copied()
     }
 
     /// Allocates a run of at most `block_count` blocks. It is shorter than both that and
@@ -255,7 +265,10 @@ impl Allocator {
         }
     }
 
-    pub fn list_absent_extents<'a>(&'a self, extents: &'a Range<u32>) -> impl Iterator<Item = Range<u32>> + 'a {
+    pub fn list_absent_extents<'a>(
+        &'a self,
+        extents: &'a Range<u32>,
+    ) -> impl Iterator<Item = Range<u32>> + 'a {
         self.backed.gaps(extents)
     }
 
@@ -265,28 +278,33 @@ impl Allocator {
 
     /// Returns the end of the last extent within `extents` that has a used block.
     pub fn find_used_end(&self, extents: &Range<u32>) -> Option<u32> {
-        let backed = self.backed.overlapping(extents).map(|range| range.start.max(extents.start)..range.end.min(extents.end));
+        let backed = self
+            .backed
+            .overlapping(extents)
+            .map(|range| range.start.max(extents.start)..range.end.min(extents.end));
         backed.filter_map(|range| self.free.gaps(&range).last().map(|used| used.end)).max()
     }
 
     /// Returns the catalog entry for a prefix of `extents`, and the end of that prefix.
     fn describe_extents(&self, extents: Range<u32>) -> (CatalogChange, u32) {
         let start = extents.start;
-        let get_next_start = |set: &RangeSet<u32>| set.overlapping(&extents).next().map_or(extents.end, |range| range.start);
-        let (build_change, end): (fn(Span) -> CatalogChange, u32) = match self.partial.range(extents.clone()).next() {
-            Some((&index, blocks)) if index == start => {
-                let extent = PartialExtent { index, free_blocks: blocks.encode().into() };
-                return (CatalogChange::PartialExtent(extent), start + 1);
-            }
-            next_partial => match (self.free.get(&start), self.backed.get(&start)) {
-                (Some(free), _) => (CatalogChange::FreeExtents, free.end),
-                (None, Some(backed)) => {
-                    let end = next_partial.map_or(backed.end, |(index, _)| backed.end.min(*index));
-                    (CatalogChange::FullExtents, end.min(get_next_start(&self.free)))
+        let get_next_start =
+            |set: &RangeSet<u32>| set.overlapping(&extents).next().map_or(extents.end, |range| range.start);
+        let (build_change, end): (fn(Span) -> CatalogChange, u32) =
+            match self.partial.range(extents.clone()).next() {
+                Some((&index, blocks)) if index == start => {
+                    let extent = PartialExtent { index, free_blocks: blocks.encode().into() };
+                    return (CatalogChange::PartialExtent(extent), start + 1);
                 }
-                (None, None) => (CatalogChange::AbsentExtents, get_next_start(&self.backed)),
-            },
-        };
+                next_partial => match (self.free.get(&start), self.backed.get(&start)) {
+                    (Some(free), _) => (CatalogChange::FreeExtents, free.end),
+                    (None, Some(backed)) => {
+                        let end = next_partial.map_or(backed.end, |(index, _)| backed.end.min(*index));
+                        (CatalogChange::FullExtents, end.min(get_next_start(&self.free)))
+                    }
+                    (None, None) => (CatalogChange::AbsentExtents, get_next_start(&self.backed)),
+                },
+            };
         let end = end.min(extents.end);
         (build_change(Span { start: start.into(), end: end.into() }), end)
     }
@@ -338,7 +356,10 @@ mod tests {
                 let block_count = 1 << random.random_range(0..9) >> random.random_range(0..9) | 1;
                 match allocator.allocate_run(block_count, 1) {
                     Some(run) => {
-                        assert!(get_length(&run) <= block_count && run.clone().all(|address| used.insert(address)));
+                        assert!(
+                            get_length(&run) <= block_count
+                                && run.clone().all(|address| used.insert(address))
+                        );
                         runs.push(run);
                     }
                     None => assert_eq!(used.len() as u64, 8 * EXTENT_BLOCKS),

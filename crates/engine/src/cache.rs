@@ -67,9 +67,17 @@ impl Cache {
     }
 
     /// Copies `data`, because a slice would retain its whole buffer.
-    pub fn insert_block(&mut self, map: MapId, block: u64, stamp: SequenceNumber, checksum: u32, data: &[u8]) {
+    pub fn insert_block(
+        &mut self,
+        map: MapId,
+        block: u64,
+        stamp: SequenceNumber,
+        checksum: u32,
+        data: &[u8],
+    ) {
         if self.has_block_capacity {
-            self.blocks.insert((map, block), CachedBlock { stamp, checksum, data: Bytes::copy_from_slice(data) });
+            self.blocks
+                .insert((map, block), CachedBlock { stamp, checksum, data: Bytes::copy_from_slice(data) });
         }
     }
 }

@@ -54,7 +54,10 @@ impl Contents {
                 }
                 CatalogChange::RemoveMap(_) => drop(self.maps.remove(&id)),
                 CatalogChange::ZeroGroups(zeros) => {
-                    self.maps.entry(id).or_default().zero_groups((&zeros.groups).into(), SequenceNumber(zeros.stamp));
+                    self.maps
+                        .entry(id)
+                        .or_default()
+                        .zero_groups((&zeros.groups).into(), SequenceNumber(zeros.stamp));
                 }
                 CatalogChange::PutGroup(group) => self.maps.entry(id).or_default().load_group(&group),
                 CatalogChange::Summary(summary) => self.summary = summary,
@@ -73,15 +76,22 @@ struct SweepFrames {
 }
 
 fn read_sweep(store_id: u64, files: &[FileHandle; 2]) -> Result<SweepFrames, StoreError> {
-    let mut readers = [FrameReader::new(files[0].clone(), FrameKind::Catalog)?, FrameReader::new(files[1].clone(), FrameKind::Catalog)?];
+    let mut readers = [
+        FrameReader::new(files[0].clone(), FrameKind::Catalog)?,
+        FrameReader::new(files[1].clone(), FrameKind::Catalog)?,
+    ];
     let mut sweep = SweepFrames { frames: Vec::new(), missing: Default::default() };
     while sweep.frames.last().is_none_or(|frame| !frame.header.is_last) {
         let previous = sweep.frames.last();
         let is_expected = |header: &FrameHeader| {
             header.store_id == store_id
-                && previous.is_none_or(|frame| (header.generation, header.number) == (frame.header.generation, frame.header.number + 1))
+                && previous.is_none_or(|frame| {
+                    (header.generation, header.number) == (frame.header.generation, frame.header.number + 1)
+                })
         };
-        let copies = readers.each_mut().map(|reader| reader.read_frame(previous.map_or(0, |frame| frame.offsets.end), is_expected));
+        let copies = readers
+            .each_mut()
+            .map(|reader| reader.read_frame(previous.map_or(0, |frame| frame.offsets.end), is_expected));
         let Some(number) = copies.iter().flatten().map(|frame| frame.header.number).max() else { break };
         for (copy, missing) in copies.iter().zip(&mut sweep.missing) {
             if copy.as_ref().is_none_or(|frame| frame.header.number != number || frame.is_corrected) {
@@ -96,7 +106,12 @@ fn read_sweep(store_id: u64, files: &[FileHandle; 2]) -> Result<SweepFrames, Sto
 impl SweepFrames {
     /// Gives both copies every frame. The last frame is rewritten in any case, because the write that
     /// made it visible may not have been durable.
-    fn repair_copies(&self, files: &[FileHandle; 2], pool: &BufferPool, damage: &mut Vec<String>) -> Result<(), StoreError> {
+    fn repair_copies(
+        &self,
+        files: &[FileHandle; 2],
+        pool: &BufferPool,
+        damage: &mut Vec<String>,
+    ) -> Result<(), StoreError> {
         let Some(last_index) = self.frames.len().checked_sub(1) else { return Ok(()) };
         for (file, missing) in files.iter().zip(&self.missing) {
             // A crash can leave the last frame in one copy.
@@ -105,7 +120,10 @@ impl SweepFrames {
             }
             for index in missing.iter().copied().filter(|index| *index != last_index).chain([last_index]) {
                 let frame = &self.frames[index];
-                match file.write_durably_at(&[frame.header.encode_prefix(&frame.descriptor, pool)], frame.offsets.start) {
+                match file.write_durably_at(
+                    &[frame.header.encode_prefix(&frame.descriptor, pool)],
+                    frame.offsets.start,
+                ) {
                     Err(error) if is_disk_full(&error) => damage.push(error.to_string()),
                     result => result?,
                 }
@@ -117,7 +135,12 @@ impl SweepFrames {
 
 impl Catalog {
     pub fn new(store_id: u64, files: [[FileHandle; 2]; 2]) -> Self {
-        Self { store_id, files, head: LogPosition { generation: 0, number: 0, offset: 0 }, file_bytes: INITIAL_FILE_BYTES }
+        Self {
+            store_id,
+            files,
+            head: LogPosition { generation: 0, number: 0, offset: 0 },
+            file_bytes: INITIAL_FILE_BYTES,
+        }
     }
 
     /// Reads and repairs the catalog. Returns `None` if it has no frame.
@@ -145,7 +168,9 @@ impl Catalog {
         }
         let mut contents = Contents::default();
         for frame in &frames {
-            contents.apply_frame(frame.descriptor.clone()).map_err(|reason| StoreError::new_corrupt(file_name, reason))?;
+            contents
+                .apply_frame(frame.descriptor.clone())
+                .map_err(|reason| StoreError::new_corrupt(file_name, reason))?;
         }
         for (index, sweep) in &sweeps {
             sweep.repair_copies(&self.files[*index], pool, &mut contents.damage)?;
@@ -161,10 +186,26 @@ impl Catalog {
     }
 
     /// Returns the writes of the next frame, one for each copy.
-    pub fn build_writes(&mut self, mut descriptor: Vec<u8>, summary: Summary, is_last: bool, pool: &BufferPool) -> [Operation; 2] {
-        append_message(&CatalogEntry { map: 0, change: Some(CatalogChange::Summary(summary)) }, &mut descriptor);
+    pub fn build_writes(
+        &mut self,
+        mut descriptor: Vec<u8>,
+        summary: Summary,
+        is_last: bool,
+        pool: &BufferPool,
+    ) -> [Operation; 2] {
+        append_message(
+            &CatalogEntry { map: 0, change: Some(CatalogChange::Summary(summary)) },
+            &mut descriptor,
+        );
         let position @ LogPosition { generation, number, offset } = self.head;
-        let header = FrameHeader { kind: FrameKind::Catalog, store_id: self.store_id, generation, number, is_last, data_block_count: 0 };
+        let header = FrameHeader {
+            kind: FrameKind::Catalog,
+            store_id: self.store_id,
+            generation,
+            number,
+            is_last,
+            data_block_count: 0,
+        };
         let frame = header.encode_prefix(&descriptor, pool);
         self.head = position.get_successor(frame.len() as u64, is_last);
         let files = self.files[position.get_file_index()].clone();

@@ -6,7 +6,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use voldrain_types::{BLOCK_SIZE, SequenceNumber};
 
-use crate::format::{Address, GROUP_BLOCKS, REGION_BLOCKS, count_regions, get_length, get_unit_blocks, push_range};
+use crate::format::{
+    Address, GROUP_BLOCKS, REGION_BLOCKS, count_regions, get_length, get_unit_blocks, push_range,
+};
 
 #[derive(Clone, Debug)]
 pub enum Content {
@@ -15,7 +17,10 @@ pub enum Content {
     /// Data that is in the log, and is aligned for direct writes.
     Logged(Bytes),
     /// Data that is durable at consecutive addresses, with four bytes of checksum for each block.
-    Bypassed { address: Address, checksums: Bytes },
+    Bypassed {
+        address: Address,
+        checksums: Bytes,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -190,7 +195,9 @@ impl ChangeMap {
 
     /// Inserts the parts of `later` that lie within `blocks`, without owning their addresses.
     pub fn copy_changes<'a>(&mut self, later: impl Iterator<Item = &'a Change>, blocks: &Range<u64>) {
-        for change in later.filter(|change| change.blocks.start < blocks.end && blocks.start < change.blocks.end) {
+        for change in
+            later.filter(|change| change.blocks.start < blocks.end && blocks.start < change.blocks.end)
+        {
             self.insert_change(change.slice_blocks(blocks.clone()), &mut Vec::new());
         }
     }

@@ -54,11 +54,16 @@ enum Phase {
     SavingStates,
     /// The last blocks are being written.
     Draining,
-    WritingHeaders { files: Vec<FileHandle> },
+    WritingHeaders {
+        files: Vec<FileHandle>,
+    },
     Flushing,
     /// The last catalog entries are being collected.
     Sealing,
-    WritingCatalog { freed: Vec<Range<Address>>, reset_containers: Vec<u32> },
+    WritingCatalog {
+        freed: Vec<Range<Address>>,
+        reset_containers: Vec<u32>,
+    },
 }
 
 struct Checkpoint {
@@ -135,7 +140,8 @@ impl Checkpointer {
     }
 
     fn get_start_deadline(&self, context: &Context) -> Option<Timestamp> {
-        let first_change_time = context.replicas.generation.start_time.into_iter().chain(self.entries_since).min()?;
+        let first_change_time =
+            context.replicas.generation.start_time.into_iter().chain(self.entries_since).min()?;
         Some(first_change_time + context.config.checkpoint_interval)
     }
 
@@ -143,7 +149,9 @@ impl Checkpointer {
         match &self.running {
             None => self.get_start_deadline(context),
             // Host I/O drives the pace. Once it has stopped, nothing is paced.
-            Some(Checkpoint { phase: Phase::WritingBack(_), .. }) => Some(context.media.io.now + HOST_IDLE_DURATION),
+            Some(Checkpoint { phase: Phase::WritingBack(_), .. }) => {
+                Some(context.media.io.now + HOST_IDLE_DURATION)
+            }
             Some(_) => None,
         }
     }
@@ -163,7 +171,13 @@ impl Checkpointer {
     }
 
     /// If `is_stopping`, the log needs no frame after the checkpoint.
-    pub fn advance(&mut self, context: &mut Context, admission: &Admission, pressure: Pressure, is_stopping: bool) {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        admission: &Admission,
+        pressure: Pressure,
+        is_stopping: bool,
+    ) {
         let first_kept = self.released.len().saturating_sub(MAX_ITEMS_PER_CALL);
         if !self.released.is_empty() {
             self.released.drain(first_kept..).for_each(|run| context.media.allocator.free_run(run));
@@ -199,10 +213,17 @@ impl Checkpointer {
     }
 
     /// Returns whether the checkpoint has reached its next phase.
-    fn advance_phase(&mut self, context: &mut Context, admission: &Admission, checkpoint: &mut Checkpoint) -> bool {
+    fn advance_phase(
+        &mut self,
+        context: &mut Context,
+        admission: &Admission,
+        checkpoint: &mut Checkpoint,
+    ) -> bool {
         let mut next_phase = None;
         match std::mem::replace(&mut checkpoint.phase, Phase::Draining) {
-            Phase::AwaitingLog(writeback) if context.log.get_durable_frame_end() >= checkpoint.durable_frame_end => {
+            Phase::AwaitingLog(writeback)
+                if context.log.get_durable_frame_end() >= checkpoint.durable_frame_end =>
+            {
                 next_phase = Some(Phase::WritingBack(writeback));
             }
             Phase::WritingBack(mut writeback) => {
@@ -211,7 +232,8 @@ impl Checkpointer {
                 writeback.advance(context, target_progress, depth.request_count);
                 let queued_count = context.media.get_queued_write_count();
                 context.media.start_writes(depth.request_count, depth.size_bytes);
-                context.has_more_work |= queued_count >= depth.request_count && context.media.get_queued_write_count() < depth.request_count;
+                context.has_more_work |= queued_count >= depth.request_count
+                    && context.media.get_queued_write_count() < depth.request_count;
                 context.tree.advance_sweep(&context.media.allocator, MAX_ITEMS_PER_CALL);
                 self.required_block_count = writeback.required_block_count;
                 next_phase = writeback.is_finished().then_some(Phase::SavingStates);
@@ -219,8 +241,11 @@ impl Checkpointer {
             }
             Phase::SavingStates => {
                 while let Some(replica) = checkpoint.replicas.pop_if(|replica| {
-                    let logged = replica.tail.iter().filter(|(_, source)| !matches!(source, DataSource::Bypassed(_)));
-                    let block_count = logged.map(|(entry, _)| entry.operation.get_data_length() / BLOCK_SIZE).sum::<usize>() as u64;
+                    let logged =
+                        replica.tail.iter().filter(|(_, source)| !matches!(source, DataSource::Bypassed(_)));
+                    let block_count = logged
+                        .map(|(entry, _)| entry.operation.get_data_length() / BLOCK_SIZE)
+                        .sum::<usize>() as u64;
                     let has_space = block_count == 0 || context.media.can_allocate(block_count);
                     self.required_block_count = if has_space { 0 } else { block_count };
                     has_space
@@ -245,7 +270,11 @@ impl Checkpointer {
             Phase::WritingHeaders { files } => {
                 checkpoint.request_count = files.len();
                 for file in files {
-                    context.media.io.push_operation(Lane::Writeback, Purpose::ContainerSync, Operation::Flush { file });
+                    context.media.io.push_operation(
+                        Lane::Writeback,
+                        Purpose::ContainerSync,
+                        Operation::Flush { file },
+                    );
                 }
                 next_phase = Some(Phase::Flushing);
             }
@@ -261,7 +290,12 @@ impl Checkpointer {
     }
 
     /// Collects more entries, and writes the catalog frame once it has them all.
-    fn write_catalog(&mut self, context: &mut Context, admission: &Admission, checkpoint: &mut Checkpoint) -> Option<Phase> {
+    fn write_catalog(
+        &mut self,
+        context: &mut Context,
+        admission: &Admission,
+        checkpoint: &mut Checkpoint,
+    ) -> Option<Phase> {
         let Context { media, tree, .. } = context;
         let mut reset_containers = media.containers.list_damaged();
         reset_containers.retain(|index| tree.maps.values().all(|map| !map.containers.contains(index)));
@@ -274,9 +308,11 @@ impl Checkpointer {
         {
             return None;
         }
-        let freed: Vec<_> = tree.freed.drain(..).flat_map(|run| media.containers.list_intact_parts(run)).collect();
+        let freed: Vec<_> =
+            tree.freed.drain(..).flat_map(|run| media.containers.list_intact_parts(run)).collect();
         let bypassed = context.replicas.generation.bypassed.iter().chain(admission.list_bypass_runs());
-        let bypassed: Vec<_> = bypassed.flat_map(|run| media.containers.list_intact_parts(run.clone())).collect();
+        let bypassed: Vec<_> =
+            bypassed.flat_map(|run| media.containers.list_intact_parts(run.clone())).collect();
         let summary = Summary {
             generation: checkpoint.log_position.generation,
             first_frame: checkpoint.log_position.number,
@@ -286,18 +322,24 @@ impl Checkpointer {
             unreferenced: freed.iter().chain(&self.released).chain(&bypassed).map(Span::from).collect(),
         };
         let (entries, is_sweep_finished) = tree.take_entries();
-        let frame_end = self.catalog.get_next_offset() + get_prefix_bytes(entries.len() + 16 * summary.unreferenced.len());
+        let frame_end = self.catalog.get_next_offset()
+            + get_prefix_bytes(entries.len() + 16 * summary.unreferenced.len());
         for operation in self.catalog.build_writes(entries, summary, is_sweep_finished, &media.io.pool) {
             media.io.push_operation(Lane::Writeback, Purpose::CatalogFrame, operation);
             checkpoint.request_count += 1;
         }
-        self.catalog.reserve_space(&mut media.io, frame_end, media.allocator.get_backed_extent_count() * EXTENT_BYTES);
+        self.catalog.reserve_space(
+            &mut media.io,
+            frame_end,
+            media.allocator.get_backed_extent_count() * EXTENT_BYTES,
+        );
         Some(Phase::WritingCatalog { freed, reset_containers })
     }
 
     /// Forgets the released blocks of containers that have become damaged.
     pub fn drop_lost_blocks(&mut self, context: &Context) {
-        self.released = self.released.drain(..).flat_map(|run| context.media.containers.list_intact_parts(run)).collect();
+        self.released =
+            self.released.drain(..).flat_map(|run| context.media.containers.list_intact_parts(run)).collect();
     }
 
     /// Takes the completion of a probe, a header write, a flush or a catalog write.
@@ -320,8 +362,10 @@ fn choose_pace(context: &Context, checkpoint: &Checkpoint, progress: f64) -> (f6
     }
     let is_reclaiming = context.tree.freed.len() >= MAX_FREED_RANGES && !context.tree.garbage.is_empty();
     let duration = context.config.checkpoint_interval / if is_reclaiming { 10 } else { 2 };
-    let time_fraction = io.now.saturating_sub(checkpoint.start_time).as_secs_f64() / duration.as_secs_f64().max(1e-9);
-    let fill_fraction = context.get_generation_bytes() as f64 / (context.config.get_max_generation_bytes() as f64 * FINISH_FRACTION);
+    let time_fraction =
+        io.now.saturating_sub(checkpoint.start_time).as_secs_f64() / duration.as_secs_f64().max(1e-9);
+    let fill_fraction = context.get_generation_bytes() as f64
+        / (context.config.get_max_generation_bytes() as f64 * FINISH_FRACTION);
     // Only a generation that fills faster than writeback proceeds justifies a deeper queue.
     let depth = match fill_fraction - progress {
         lag if lag > 0.15 => HIGH_DEPTH,
@@ -346,7 +390,8 @@ fn save_entry(context: &mut Context, map: MapId, entry: &Entry, source: DataSour
             if let DataSource::Damaged(offsets) = source {
                 offsets.into_iter().for_each(|offset| checksums[offset as usize * size_of::<u32>()] ^= 0xff);
             }
-            let blocks = (0..data.len()).step_by(BLOCK_SIZE).map(|offset| data.slice(offset..offset + BLOCK_SIZE));
+            let blocks =
+                (0..data.len()).step_by(BLOCK_SIZE).map(|offset| data.slice(offset..offset + BLOCK_SIZE));
             let mut runs = Vec::new();
             for address in context.media.write_new_blocks(blocks.collect()) {
                 context.tree.get_map_mut(map).containers.insert(context.media.containers.get_index(address));

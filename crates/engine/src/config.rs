@@ -84,7 +84,8 @@ impl StoreConfig {
         // than 1/128.
         let metadata_bytes = disk_bytes / 256 + disk_bytes / 128;
         // Reserved and not yet released blocks stay below the log's size, apart from the headroom.
-        let store_bytes = 2 * self.max_log_bytes + 2 * self.get_headroom_bytes(disk_bytes / store_count.max(1));
+        let store_bytes =
+            2 * self.max_log_bytes + 2 * self.get_headroom_bytes(disk_bytes / store_count.max(1));
         (metadata_bytes + store_count * store_bytes).min(disk_bytes)
     }
 

@@ -167,7 +167,13 @@ impl Containers {
     }
 
     /// Returns why `file` is not container `index` at `generation` or later, with `min_length` bytes.
-    fn check_file(&self, file: &FileHandle, index: u32, generation: u64, min_length: u64) -> Result<(), String> {
+    fn check_file(
+        &self,
+        file: &FileHandle,
+        index: u32,
+        generation: u64,
+        min_length: u64,
+    ) -> Result<(), String> {
         let length = file.get_length().map_err(|error| error.to_string())?;
         if length < min_length {
             return Err(format!("it has {length} bytes instead of at least {min_length}"));
@@ -189,7 +195,12 @@ impl Containers {
     }
 
     /// Opens a container at start-up, unless that has been done. Returns a description of its damage.
-    pub fn open_container(&mut self, index: u32, generation: u64, allocator: &mut Allocator) -> io::Result<Option<String>> {
+    pub fn open_container(
+        &mut self,
+        index: u32,
+        generation: u64,
+        allocator: &mut Allocator,
+    ) -> io::Result<Option<String>> {
         if self.intact.contains_key(&index) || self.is_damaged(index) {
             return Ok(None);
         }
@@ -240,7 +251,11 @@ impl Containers {
     /// but not a restart. Returns the number of requests.
     pub fn probe_files(&self, io: &mut Io) -> usize {
         for &index in &self.written {
-            let operation = Operation::Open { directory: self.directory.clone(), name: get_file_name(index), mode: OpenMode::Existing };
+            let operation = Operation::Open {
+                directory: self.directory.clone(),
+                name: get_file_name(index),
+                mode: OpenMode::Existing,
+            };
             io.push_operation(Lane::Writeback, Purpose::ContainerProbe { index }, operation);
         }
         self.written.len()
@@ -270,7 +285,13 @@ impl Containers {
     }
 
     /// Starts to grow or shrink the containers. If `is_disk_full`, a surplus is given back at once.
-    pub fn balance_space(&mut self, io: &mut Io, allocator: &mut Allocator, balance: SpaceBalance, is_disk_full: bool) {
+    pub fn balance_space(
+        &mut self,
+        io: &mut Io,
+        allocator: &mut Allocator,
+        balance: SpaceBalance,
+        is_disk_full: bool,
+    ) {
         match balance {
             SpaceBalance::Deficit { extent_count } => {
                 (self.surplus_period, self.punchable_extent_count) = (None, 0);
@@ -280,11 +301,13 @@ impl Containers {
             }
             SpaceBalance::Surplus { extent_count } => {
                 self.growth_retry_time = None;
-                let (end, lowest_count) = self.surplus_period.unwrap_or((io.now + SURPLUS_PERIOD, extent_count));
+                let (end, lowest_count) =
+                    self.surplus_period.unwrap_or((io.now + SURPLUS_PERIOD, extent_count));
                 self.surplus_period = (extent_count > 0).then_some((end, lowest_count.min(extent_count)));
                 if io.now >= end {
                     self.punchable_extent_count = lowest_count;
-                    self.surplus_period = (extent_count > 0).then_some((io.now + SURPLUS_PERIOD, extent_count));
+                    self.surplus_period =
+                        (extent_count > 0).then_some((io.now + SURPLUS_PERIOD, extent_count));
                 }
                 self.punchable_extent_count =
                     if is_disk_full { extent_count } else { self.punchable_extent_count.min(extent_count) };
@@ -354,14 +377,21 @@ impl Containers {
         self.resize = Some(resize);
     }
 
-    pub fn handle_resize_result(&mut self, io: &mut Io, allocator: &mut Allocator, result: io::Result<Output>) -> io::Result<()> {
+    pub fn handle_resize_result(
+        &mut self,
+        io: &mut Io,
+        allocator: &mut Allocator,
+        result: io::Result<Output>,
+    ) -> io::Result<()> {
         let mut resize = self.resize.take().expect("a resize is in flight");
         let step = resize.steps.pop_front().expect("a step is in flight");
         match result {
             Ok(Output::File(file)) => resize.file = Some(file),
             Ok(_) => {}
             // The extents keep their space, and a later growth takes them back.
-            Err(error) if !resize.is_growth && (is_disk_full(&error) || error.kind() == io::ErrorKind::Unsupported) => {}
+            Err(error)
+                if !resize.is_growth
+                    && (is_disk_full(&error) || error.kind() == io::ErrorKind::Unsupported) => {}
             Err(error) if is_disk_full(&error) && step != ResizeStep::Flush => {
                 self.max_growth_extents = (resize.extents.len() as u64 / 2).max(1);
                 if resize.extents.len() == 1 {
@@ -374,7 +404,9 @@ impl Containers {
         if !resize.steps.is_empty() {
             self.start_step(io, resize);
         } else if let (true, Some(file)) = (resize.is_growth, resize.file) {
-            self.intact.entry(resize.extents.start / self.extent_count).or_insert(Container { file, generation: 0 });
+            self.intact
+                .entry(resize.extents.start / self.extent_count)
+                .or_insert(Container { file, generation: 0 });
             allocator.set_extents(resize.extents, ExtentState::Free);
             self.max_growth_extents = (self.max_growth_extents * 2).min(MAX_GROWTH_EXTENTS);
             self.growth_retry_time = None;

@@ -72,9 +72,13 @@ impl Context {
         }
         if spare_count < headroom * 3 / 4 || free_extent_count < bypass_extent_count {
             let extent_count = ((headroom * 5 / 4 - spare_count).max(0) as u64).div_ceil(EXTENT_BLOCKS);
-            return SpaceBalance::Deficit { extent_count: extent_count.max((2 * bypass_extent_count).saturating_sub(free_extent_count)) };
+            return SpaceBalance::Deficit {
+                extent_count: extent_count.max((2 * bypass_extent_count).saturating_sub(free_extent_count)),
+            };
         }
         let extent_count = (spare_count - headroom * 3 / 2).max(0) as u64 / EXTENT_BLOCKS;
-        SpaceBalance::Surplus { extent_count: extent_count.min(free_extent_count.saturating_sub(2 * bypass_extent_count + 1)) }
+        SpaceBalance::Surplus {
+            extent_count: extent_count.min(free_extent_count.saturating_sub(2 * bypass_extent_count + 1)),
+        }
     }
 }

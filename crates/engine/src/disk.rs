@@ -51,8 +51,10 @@ impl LatencyMeter {
         if self.sample_count < MIN_WINDOW_SAMPLES {
             return false;
         }
-        let mean = std::mem::take(&mut self.total_seconds) / f64::from(std::mem::take(&mut self.sample_count));
-        let baseline = self.mean_and_baseline.map_or(mean, |(_, baseline)| mean.min(baseline * BASELINE_DRIFT));
+        let mean =
+            std::mem::take(&mut self.total_seconds) / f64::from(std::mem::take(&mut self.sample_count));
+        let baseline =
+            self.mean_and_baseline.map_or(mean, |(_, baseline)| mean.min(baseline * BASELINE_DRIFT));
         self.mean_and_baseline = Some((mean, baseline));
         mean > baseline * LATENCY_FACTOR + LATENCY_MARGIN_SECONDS
     }
@@ -219,7 +221,12 @@ impl Disk {
     }
 
     /// Records a finished request of a host. `latency` is `None` if the request is too large to compare.
-    pub(crate) fn record_host_request(&self, now: Timestamp, kind: HostRequestKind, latency: Option<Duration>) {
+    pub(crate) fn record_host_request(
+        &self,
+        now: Timestamp,
+        kind: HostRequestKind,
+        latency: Option<Duration>,
+    ) {
         if !self.is_paced {
             return;
         }

@@ -41,18 +41,33 @@ pub enum Lane {
 #[derive(Clone, Debug)]
 pub enum Purpose {
     LogFrame,
-    LogResize { file_index: usize },
+    LogResize {
+        file_index: usize,
+    },
     CatalogFrame,
     CatalogGrowth,
     ContainerResize,
     ContainerSync,
     /// Checks that the container's file still exists.
-    ContainerProbe { index: u32 },
+    ContainerProbe {
+        index: u32,
+    },
     ContainerClose,
-    Page { pointer: PagePointer, lane: Lane, attempt_count: u32 },
-    Data { query: u64, addresses: Range<Address> },
-    Writeback { addresses: Range<Address> },
-    Bypass { bypass_id: u64 },
+    Page {
+        pointer: PagePointer,
+        lane: Lane,
+        attempt_count: u32,
+    },
+    Data {
+        query: u64,
+        addresses: Range<Address>,
+    },
+    Writeback {
+        addresses: Range<Address>,
+    },
+    Bypass {
+        bypass_id: u64,
+    },
 }
 
 struct Pending {
@@ -178,7 +193,8 @@ impl Io {
         self.counts.add_operation(&operation);
         self.lane_depths[lane as usize] += 1;
         self.next_tag += 1;
-        self.in_flight.insert(self.next_tag, InFlight { purpose, lane, start_time: self.now, size_bytes, repetition });
+        self.in_flight
+            .insert(self.next_tag, InFlight { purpose, lane, start_time: self.now, size_bytes, repetition });
         let is_foreground = !matches!(lane, Lane::Writeback | Lane::Paced);
         let priority = if is_foreground { Priority::Foreground } else { Priority::Background };
         Some(Request { tag: self.next_tag, priority, operation })
@@ -192,7 +208,8 @@ impl Io {
         if let (Err(error), Some(operation)) = (&completion.result, repetition)
             && is_disk_full(error)
         {
-            self.repetitions.push_back((self.now + FULL_DISK_RETRY_DELAY, Pending { purpose, lane, operation }));
+            self.repetitions
+                .push_back((self.now + FULL_DISK_RETRY_DELAY, Pending { purpose, lane, operation }));
             return None;
         }
         let kind = match lane {
@@ -228,7 +245,10 @@ impl Io {
 
     /// Whether no request is queued or in flight, apart from writes that wait for space.
     pub fn is_idle(&self) -> bool {
-        self.in_flight.is_empty() && self.ready.is_empty() && self.host_reads.is_empty() && self.paced.is_empty()
+        self.in_flight.is_empty()
+            && self.ready.is_empty()
+            && self.host_reads.is_empty()
+            && self.paced.is_empty()
     }
 
     pub fn is_waiting_for_space(&self) -> bool {

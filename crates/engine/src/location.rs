@@ -41,13 +41,18 @@ impl Store {
         let pending = group.pending_regions.iter().find(|(index, _)| u64::from(*index) == region_index);
         let (region, group_page) = match (pending, group.base) {
             (Some((_, region)), _) => (*region, None),
-            (None, GroupBase::Page(page)) => {
-                (Region::read_from(&read_page(page.address)?, region_index as usize), locate_address(page.address))
-            }
+            (None, GroupBase::Page(page)) => (
+                Region::read_from(&read_page(page.address)?, region_index as usize),
+                locate_address(page.address),
+            ),
             (None, GroupBase::Zeros { .. }) => return None,
         };
         let Region::Leaf(leaf) = region else { return None };
         let entry = BlockEntry::read_from(&read_page(leaf.page.address)?, (block % REGION_BLOCKS) as usize);
-        Some(BlockLocation { data: locate_address(entry.get_address()?)?, leaf: locate_address(leaf.page.address)?, group_page })
+        Some(BlockLocation {
+            data: locate_address(entry.get_address()?)?,
+            leaf: locate_address(leaf.page.address)?,
+            group_page,
+        })
     }
 }

@@ -111,7 +111,12 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn new(store_id: u64, files: [(FileHandle, u64); 2], head: LogPosition, config: &StoreConfig) -> Self {
+    pub fn new(
+        store_id: u64,
+        files: [(FileHandle, u64); 2],
+        head: LogPosition,
+        config: &StoreConfig,
+    ) -> Self {
         Self {
             store_id,
             recent_generation_bytes: files[0].1.min(files[1].1) / 2,
@@ -170,7 +175,8 @@ impl Log {
 
     /// Whether a record of `size_bytes` fits in the current file. If not, the file grows.
     pub fn reserve_room(&mut self, size_bytes: u64) -> bool {
-        let has_room = self.get_generation_bytes() + size_bytes + SLACK_BYTES <= self.files[self.head.get_file_index()].length;
+        let has_room = self.get_generation_bytes() + size_bytes + SLACK_BYTES
+            <= self.files[self.head.get_file_index()].length;
         if !has_room {
             self.required_bytes = self.required_bytes.max(size_bytes);
         }
@@ -231,11 +237,14 @@ impl Log {
     }
 
     fn start_write(&mut self, io: &mut Io) {
-        let Some(ClosedFrame { position, is_last, content }) = self.closed_frames.front_mut().filter(|_| !self.is_writing) else {
+        let Some(ClosedFrame { position, is_last, content }) =
+            self.closed_frames.front_mut().filter(|_| !self.is_writing)
+        else {
             return;
         };
         // Only records without data may lie beyond the file's length.
-        let (file, end) = (&mut self.files[position.get_file_index()], position.offset + content.get_size_bytes());
+        let (file, end) =
+            (&mut self.files[position.get_file_index()], position.offset + content.get_size_bytes());
         if end > file.length && file.resized_length.is_some() {
             return;
         }
@@ -262,8 +271,12 @@ impl Log {
         self.closed_bytes -= content.data_bytes;
         self.sync_count += 1;
         // One event for each replica is enough.
-        content.acknowledgements.sort_unstable_by_key(|acknowledgement| (acknowledgement.replica, acknowledgement.index));
-        for acknowledgements in content.acknowledgements.chunk_by(|a, b| (a.replica, a.volume) == (b.replica, b.volume)) {
+        content
+            .acknowledgements
+            .sort_unstable_by_key(|acknowledgement| (acknowledgement.replica, acknowledgement.index));
+        for acknowledgements in
+            content.acknowledgements.chunk_by(|a, b| (a.replica, a.volume) == (b.replica, b.volume))
+        {
             let Acknowledgement { replica, volume, index } = acknowledgements[acknowledgements.len() - 1];
             events.push_back(StoreEvent::ReplicaDurable { replica, volume, index });
         }
@@ -271,7 +284,9 @@ impl Log {
 
     /// Keeps both files well ahead of the current generation, the current one first.
     fn start_growth(&mut self, io: &mut Io) {
-        if self.files.iter().any(|file| file.resized_length.is_some()) || self.growth_retry_time.is_some_and(|time| io.now < time) {
+        if self.files.iter().any(|file| file.resized_length.is_some())
+            || self.growth_retry_time.is_some_and(|time| io.now < time)
+        {
             return;
         }
         self.growth_retry_time = None;
@@ -280,18 +295,28 @@ impl Log {
         let expected_length = expected_bytes.min(self.max_generation_bytes) + SLACK_BYTES;
         let required_length = used_bytes + std::mem::take(&mut self.required_bytes) + SLACK_BYTES;
         let (file_index, size_bytes) = if self.files[current_index].length < required_length {
-            (current_index, (required_length - self.files[current_index].length).max(used_bytes).min(URGENT_GROWTH_BYTES))
-        } else if let Some(index) = [current_index, 1 - current_index].into_iter().find(|index| self.files[*index].length < expected_length) {
+            (
+                current_index,
+                (required_length - self.files[current_index].length).max(used_bytes).min(URGENT_GROWTH_BYTES),
+            )
+        } else if let Some(index) = [current_index, 1 - current_index]
+            .into_iter()
+            .find(|index| self.files[*index].length < expected_length)
+        {
             (index, GROWTH_BYTES)
         } else {
             return;
         };
         let file = &mut self.files[file_index];
-        let remaining_bytes = (self.max_generation_bytes + SLACK_BYTES).max(required_length).saturating_sub(file.length);
+        let remaining_bytes =
+            (self.max_generation_bytes + SLACK_BYTES).max(required_length).saturating_sub(file.length);
         let size_bytes = size_bytes.max(GROWTH_BYTES).min(remaining_bytes).next_multiple_of(BLOCK_BYTES);
         let zeros = self.zeros.get_or_insert_with(|| Buffer::new_zeroed(GROWTH_BYTES as usize).freeze());
-        let data = (0..size_bytes).step_by(GROWTH_BYTES as usize).map(|offset| zeros.slice(..(size_bytes - offset).min(GROWTH_BYTES) as usize));
-        let operation = Operation::WriteDurably { file: file.handle.clone(), offset: file.length, data: data.collect() };
+        let data = (0..size_bytes)
+            .step_by(GROWTH_BYTES as usize)
+            .map(|offset| zeros.slice(..(size_bytes - offset).min(GROWTH_BYTES) as usize));
+        let operation =
+            Operation::WriteDurably { file: file.handle.clone(), offset: file.length, data: data.collect() };
         file.resized_length = Some(file.length + size_bytes);
         io.push_operation(Lane::Writeback, Purpose::LogResize { file_index }, operation);
     }
@@ -300,7 +325,9 @@ impl Log {
     /// durable checkpoint must cover its generation.
     pub fn shrink_unused_file(&mut self, io: &mut Io) {
         let file_index = 1 - self.head.get_file_index();
-        let length = (2 * self.recent_generation_bytes.max(self.get_generation_bytes())).max(1).next_multiple_of(GROWTH_BYTES);
+        let length = (2 * self.recent_generation_bytes.max(self.get_generation_bytes()))
+            .max(1)
+            .next_multiple_of(GROWTH_BYTES);
         let file = &mut self.files[file_index];
         if file.resized_length.is_none() && file.length > 2 * length {
             (file.length, file.resized_length) = (length, Some(length));
@@ -309,7 +336,12 @@ impl Log {
         }
     }
 
-    pub fn finish_resize(&mut self, now: Timestamp, file_index: usize, result: io::Result<Output>) -> io::Result<()> {
+    pub fn finish_resize(
+        &mut self,
+        now: Timestamp,
+        file_index: usize,
+        result: io::Result<Output>,
+    ) -> io::Result<()> {
         let file = &mut self.files[file_index];
         let length = file.resized_length.take().expect("a resize is in flight");
         match result {

@@ -10,7 +10,7 @@ use crate::cache::PageKind;
 use crate::changes::ChangeMap;
 use crate::format::messages::{self, CatalogChange};
 use crate::format::pages::{PagePointer, REGION_ENTRY_BYTES, Region};
-use crate::format::{GROUP_REGIONS, Address};
+use crate::format::{Address, GROUP_REGIONS};
 use crate::media::{Media, PageKey, Pins};
 
 /// Identifies a map within a store. A replica's id would not do: a map outlives its replica until its
@@ -38,13 +38,20 @@ pub struct Group {
 
 impl Group {
     pub fn new_zeros(stamp: SequenceNumber) -> Self {
-        Self { base: GroupBase::Zeros { stamp }, pending_regions: Vec::new(), max_stamp: stamp, block_count: 0 }
+        Self {
+            base: GroupBase::Zeros { stamp },
+            pending_regions: Vec::new(),
+            max_stamp: stamp,
+            block_count: 0,
+        }
     }
 
     /// Returns the entry of `region`, which may be its index in the group or in the replica.
     pub fn find_region(&self, region: u64, media: &Media, pins: &Pins) -> Result<Region, PageKey> {
         let index = (region % GROUP_REGIONS) as u8;
-        if let Some((_, entry)) = self.pending_regions.iter().find(|(pending_index, _)| *pending_index == index) {
+        if let Some((_, entry)) =
+            self.pending_regions.iter().find(|(pending_index, _)| *pending_index == index)
+        {
             return Ok(*entry);
         }
         Ok(match self.base {
@@ -83,7 +90,13 @@ impl Group {
             bytes.push(*region_index);
             bytes.extend(entry.encode());
         }
-        messages::PutGroup { index, max_stamp: self.max_stamp.0, block_count: self.block_count, regions: bytes.into(), base: None }
+        messages::PutGroup {
+            index,
+            max_stamp: self.max_stamp.0,
+            block_count: self.block_count,
+            regions: bytes.into(),
+            base: None,
+        }
     }
 
     pub fn describe_group(&self, index: u64) -> CatalogChange {
@@ -93,7 +106,10 @@ impl Group {
                 messages::GroupBase::Page(messages::PagePointer { address, checksum })
             }
         };
-        CatalogChange::PutGroup(messages::PutGroup { base: Some(base), ..self.describe_regions(index, &self.pending_regions) })
+        CatalogChange::PutGroup(messages::PutGroup {
+            base: Some(base),
+            ..self.describe_regions(index, &self.pending_regions)
+        })
     }
 }
 
@@ -126,7 +142,10 @@ pub struct BlockMap {
 pub enum GroupLookup<'a> {
     Mapped(&'a Group),
     /// Zeros with one stamp, up to the group index `end`.
-    Zeros { stamp: SequenceNumber, end: u64 },
+    Zeros {
+        stamp: SequenceNumber,
+        end: u64,
+    },
 }
 
 impl BlockMap {
@@ -158,8 +177,13 @@ impl BlockMap {
             next => next.map_or(u64::MAX, |(next_index, _)| *next_index),
         };
         match self.zero_groups.overlapping(index..next_index).next() {
-            Some((groups, stamp)) if groups.start <= index => GroupLookup::Zeros { stamp: *stamp, end: groups.end },
-            next => GroupLookup::Zeros { stamp: SequenceNumber(0), end: next.map_or(next_index, |(groups, _)| groups.start) },
+            Some((groups, stamp)) if groups.start <= index => {
+                GroupLookup::Zeros { stamp: *stamp, end: groups.end }
+            }
+            next => GroupLookup::Zeros {
+                stamp: SequenceNumber(0),
+                end: next.map_or(next_index, |(groups, _)| groups.start),
+            },
         }
     }
 
@@ -207,7 +231,10 @@ impl BlockMap {
             Owner::Replica(replica) => Some(replica.clone()),
             Owner::Garbage => None,
         };
-        Some(CatalogChange::PutMap(messages::PutMap { replica, containers: self.containers.iter().copied().collect() }))
+        Some(CatalogChange::PutMap(messages::PutMap {
+            replica,
+            containers: self.containers.iter().copied().collect(),
+        }))
     }
 
     /// Returns the first catalog entry for the groups from `index` on, and the index after it.
@@ -217,7 +244,9 @@ impl BlockMap {
                 GroupLookup::Mapped(group) => return Some((group.describe_group(index), index + 1)),
                 GroupLookup::Zeros { stamp: SequenceNumber(0), end: u64::MAX } => return None,
                 GroupLookup::Zeros { stamp: SequenceNumber(0), end } => index = end,
-                GroupLookup::Zeros { stamp, end } => return Some((describe_zero_groups(&(index..end), stamp), end)),
+                GroupLookup::Zeros { stamp, end } => {
+                    return Some((describe_zero_groups(&(index..end), stamp), end));
+                }
             }
         }
     }

@@ -122,8 +122,15 @@ impl Media {
     }
 
     /// Returns the page, `None` if it is unreadable, or its key if it must be loaded first.
-    pub fn find_page<'a>(&'a self, pins: &'a Pins, kind: PageKind, pointer: PagePointer) -> Result<Option<&'a Bytes>, PageKey> {
-        if let Some(page) = self.cache.get_page(kind, pointer).or_else(|| self.unwritten.get(&pointer.address)) {
+    pub fn find_page<'a>(
+        &'a self,
+        pins: &'a Pins,
+        kind: PageKind,
+        pointer: PagePointer,
+    ) -> Result<Option<&'a Bytes>, PageKey> {
+        if let Some(page) =
+            self.cache.get_page(kind, pointer).or_else(|| self.unwritten.get(&pointer.address))
+        {
             return Ok(Some(page));
         }
         match pins.pages.get(&pointer) {
@@ -143,7 +150,11 @@ impl Media {
     }
 
     fn read_page(&mut self, pointer: PagePointer, lane: Lane, attempt_count: u32) {
-        self.read_blocks(pointer.address..pointer.address + 1, lane, Purpose::Page { pointer, lane, attempt_count });
+        self.read_blocks(
+            pointer.address..pointer.address + 1,
+            lane,
+            Purpose::Page { pointer, lane, attempt_count },
+        );
     }
 
     /// `addresses` must lie in one intact container.
@@ -161,7 +172,10 @@ impl Media {
         attempt_count: u32,
         result: io::Result<Output>,
     ) -> Option<(LoadedPage, SmallVec<[Waiter; 1]>)> {
-        if result.is_err() && attempt_count < MAX_PAGE_READ_ATTEMPTS && self.containers.locate_block(pointer.address).is_some() {
+        if result.is_err()
+            && attempt_count < MAX_PAGE_READ_ATTEMPTS
+            && self.containers.locate_block(pointer.address).is_some()
+        {
             self.read_page(pointer, lane, attempt_count + 1);
             return None;
         }
@@ -172,7 +186,8 @@ impl Media {
             (integrity != Integrity::Corrupt).then(|| buffer.freeze())
         });
         // Writeback replaces the leaf that it loads.
-        if let Some(page) = page.as_ref().filter(|_| lane != Lane::Writeback || load.kind == PageKind::Group) {
+        if let Some(page) = page.as_ref().filter(|_| lane != Lane::Writeback || load.kind == PageKind::Group)
+        {
             self.cache.insert_page(load.kind, pointer, page.clone());
         }
         Some((LoadedPage { pointer, page }, load.waiters))
@@ -245,12 +260,18 @@ impl Media {
     }
 
     fn insert_unwritten_block(&mut self, address: Address, block: Bytes) {
-        assert!(self.unwritten.insert(address, block).is_none(), "address {address} has two writes in flight");
+        assert!(
+            self.unwritten.insert(address, block).is_none(),
+            "address {address} has two writes in flight"
+        );
     }
 
     fn queue_write(&mut self, address: Address) {
         match self.queued_writes.back_mut() {
-            Some(last) if self.containers.is_continuation(last.end, address) && get_length(last) < MAX_WRITE_BLOCKS => {
+            Some(last)
+                if self.containers.is_continuation(last.end, address)
+                    && get_length(last) < MAX_WRITE_BLOCKS =>
+            {
                 last.end += 1;
             }
             _ => self.queued_writes.push_back(address..address + 1),
@@ -267,7 +288,11 @@ impl Media {
             let (file, offset) = self.containers.locate_for_write(addresses.start);
             self.write_count += 1;
             self.written_block_count += get_length(&addresses);
-            self.io.push_operation(Lane::Writeback, Purpose::Writeback { addresses }, Operation::Write { file, offset, data });
+            self.io.push_operation(
+                Lane::Writeback,
+                Purpose::Writeback { addresses },
+                Operation::Write { file, offset, data },
+            );
         }
     }
 

@@ -38,9 +38,15 @@ impl Files {
     /// Opens the log and the catalog. A missing file is created empty.
     fn open_files(directory: &DirectoryHandle) -> io::Result<Self> {
         let open_pair = |[first, second]: [&str; 2]| -> io::Result<_> {
-            Ok([directory.open_file(first, OpenMode::CreateIfMissing)?, directory.open_file(second, OpenMode::CreateIfMissing)?])
+            Ok([
+                directory.open_file(first, OpenMode::CreateIfMissing)?,
+                directory.open_file(second, OpenMode::CreateIfMissing)?,
+            ])
         };
-        let files = Self { log: open_pair(log::FILE_NAMES)?, catalog: [open_pair(catalog::FILE_NAMES[0])?, open_pair(catalog::FILE_NAMES[1])?] };
+        let files = Self {
+            log: open_pair(log::FILE_NAMES)?,
+            catalog: [open_pair(catalog::FILE_NAMES[0])?, open_pair(catalog::FILE_NAMES[1])?],
+        };
         directory.sync()?;
         Ok(files)
     }
@@ -52,7 +58,10 @@ impl Files {
         for (file, kind) in catalog_files.chain(self.log.iter().map(|file| (file, FrameKind::Log))) {
             let Some(stored) = FrameReader::new(file.clone(), kind)?.read_header(0) else { continue };
             if stored.version != FORMAT_VERSION {
-                return Err(StoreError::UnsupportedVersion { file: file.get_name().to_owned(), version: stored.version });
+                return Err(StoreError::UnsupportedVersion {
+                    file: file.get_name().to_owned(),
+                    version: stored.version,
+                });
             }
             *votes.entry(stored.header.store_id).or_default() += 1;
         }
@@ -67,9 +76,11 @@ impl Files {
         for file in self.catalog.as_flattened() {
             file.allocate(0..catalog::INITIAL_FILE_BYTES)?;
         }
-        let container_extent_count = (config.container_bytes.min(ADDRESS_LIMIT * BLOCK_BYTES) / EXTENT_BYTES).max(1) as u32;
+        let container_extent_count =
+            (config.container_bytes.min(ADDRESS_LIMIT * BLOCK_BYTES) / EXTENT_BYTES).max(1) as u32;
         let summary = Summary { container_extent_count, ..Summary::default() };
-        let writes = Catalog::new(store_id, self.catalog.clone()).build_writes(Vec::new(), summary, true, &io.pool);
+        let writes =
+            Catalog::new(store_id, self.catalog.clone()).build_writes(Vec::new(), summary, true, &io.pool);
         writes.into_iter().try_for_each(|write| write.execute().map(drop))
     }
 }
@@ -77,21 +88,36 @@ impl Files {
 impl Store {
     /// Opens the store in `directory`, and recovers it after a crash. `disk` is shared with the other stores
     /// on the same device.
-    pub fn open(directory: DirectoryHandle, disk: Arc<Disk>, config: StoreConfig) -> Result<Self, StoreError> {
+    pub fn open(
+        directory: DirectoryHandle,
+        disk: Arc<Disk>,
+        config: StoreConfig,
+    ) -> Result<Self, StoreError> {
         Self::open_with(directory, disk, config, false)
     }
 
     /// Like `open`, but creates an empty store if `directory` has none.
-    pub fn open_or_create(directory: DirectoryHandle, disk: Arc<Disk>, config: StoreConfig) -> Result<Self, StoreError> {
+    pub fn open_or_create(
+        directory: DirectoryHandle,
+        disk: Arc<Disk>,
+        config: StoreConfig,
+    ) -> Result<Self, StoreError> {
         Self::open_with(directory, disk, config, true)
     }
 
     /// Whether a file with this name belongs to a store.
     pub fn is_store_file(name: &str) -> bool {
-        name.starts_with(containers::FILE_PREFIX) || log::FILE_NAMES.contains(&name) || catalog::FILE_NAMES.as_flattened().contains(&name)
+        name.starts_with(containers::FILE_PREFIX)
+            || log::FILE_NAMES.contains(&name)
+            || catalog::FILE_NAMES.as_flattened().contains(&name)
     }
 
-    fn open_with(directory: DirectoryHandle, disk: Arc<Disk>, config: StoreConfig, should_create: bool) -> Result<Self, StoreError> {
+    fn open_with(
+        directory: DirectoryHandle,
+        disk: Arc<Disk>,
+        config: StoreConfig,
+        should_create: bool,
+    ) -> Result<Self, StoreError> {
         let lock = directory.lock().map_err(|error| match error.kind() {
             ErrorKind::WouldBlock => StoreError::Locked,
             _ => error.into(),
@@ -102,10 +128,13 @@ impl Store {
         }
         let io = Io::new(disk, config.max_host_read_count);
         let files = Files::open_files(&directory)?;
-        let new_lost_catalog_error = || StoreError::new_corrupt(catalog::FILE_NAMES[0][0], "both copies of the catalog are lost");
+        let new_lost_catalog_error =
+            || StoreError::new_corrupt(catalog::FILE_NAMES[0][0], "both copies of the catalog are lost");
         let store_id = match files.find_store_id()? {
             Some(store_id) => store_id,
-            None if names.iter().any(|name| name.starts_with(containers::FILE_PREFIX)) => return Err(new_lost_catalog_error()),
+            None if names.iter().any(|name| name.starts_with(containers::FILE_PREFIX)) => {
+                return Err(new_lost_catalog_error());
+            }
             None if !should_create => return Err(StoreError::NotFormatted),
             None => {
                 let store_id = directory.generate_salt();
@@ -114,15 +143,21 @@ impl Store {
             }
         };
         let mut catalog = Catalog::new(store_id, files.catalog);
-        let Contents { maps, mut allocator, summary, mut damage } = catalog.load_contents(&io.pool)?.ok_or_else(new_lost_catalog_error)?;
+        let Contents { maps, mut allocator, summary, mut damage } =
+            catalog.load_contents(&io.pool)?.ok_or_else(new_lost_catalog_error)?;
 
         summary.unreferenced.iter().for_each(|run| allocator.free_run(run.into()));
         let mut containers = Containers::new(directory, store_id, summary.container_extent_count);
         for container in &summary.containers {
-            damage.extend(containers.open_container(container.index, container.generation, &mut allocator)?);
+            damage.extend(containers.open_container(
+                container.index,
+                container.generation,
+                &mut allocator,
+            )?);
         }
         let recovered_log = RecoveredLog::read_log(store_id, &files.log, &summary, &io.pool)?;
-        let [first_file, second_file] = files.log.map(|file| file.get_length().map(|length| (file, length / BLOCK_BYTES * BLOCK_BYTES)));
+        let [first_file, second_file] =
+            files.log.map(|file| file.get_length().map(|length| (file, length / BLOCK_BYTES * BLOCK_BYTES)));
         let mut context = Context {
             media: Media::new(io, containers, allocator, Cache::new(&config)),
             tree: Tree::new(maps, config.min_sweep_bytes),
@@ -157,11 +192,19 @@ impl Store {
         if let Some(reason) = replica.damage.clone() {
             return self.fail_replica(id, Health::Damaged, &reason);
         }
-        if let Some(index) = tree.maps[&replica.map].containers.iter().find(|index| media.containers.is_damaged(**index)) {
+        if let Some(index) =
+            tree.maps[&replica.map].containers.iter().find(|index| media.containers.is_damaged(**index))
+        {
             let reason = format!("{} is damaged", containers::get_file_name(*index));
             // Its logged changes are dropped, so putting the file back would not restore the replica.
             if is_changed {
-                log_action(&mut self.context, id, None, &Action::MarkDamaged(reason.clone()), DataSource::Logged);
+                log_action(
+                    &mut self.context,
+                    id,
+                    None,
+                    &Action::MarkDamaged(reason.clone()),
+                    DataSource::Logged,
+                );
             }
             return self.fail_replica(id, Health::Damaged, &reason);
         }
@@ -176,8 +219,11 @@ impl Store {
             (!is_intact).then_some(entry.position.sequence)
         });
         if let Some(sequence) = first_damaged {
-            self.damage.push(format!("the data of the uncommitted entry {sequence} of replica {id} is corrupt"));
-            for action in [Action::MarkLostRecords, Action::Apply(Record::Truncate(SequenceNumber(sequence.0 - 1)))] {
+            self.damage
+                .push(format!("the data of the uncommitted entry {sequence} of replica {id} is corrupt"));
+            for action in
+                [Action::MarkLostRecords, Action::Apply(Record::Truncate(SequenceNumber(sequence.0 - 1)))]
+            {
                 log_action(&mut self.context, id, None, &action, DataSource::Logged);
             }
         }
@@ -196,7 +242,8 @@ impl Store {
         }
         self.check_progress(self.context.log.is_idle())?;
         let summary = Summary { durable_frame_end: self.context.log.get_durable_frame_end(), ..summary };
-        let writes = self.checkpointer.catalog.build_writes(Vec::new(), summary, false, &self.context.media.io.pool);
+        let writes =
+            self.checkpointer.catalog.build_writes(Vec::new(), summary, false, &self.context.media.io.pool);
         Ok(writes.into_iter().try_for_each(|write| write.execute().map(drop))?)
     }
 
@@ -211,13 +258,18 @@ impl Store {
 
 /// Returns the blocks at the addresses of `bypass`. What cannot be read is zeros.
 fn read_runs(media: &Media, bypass: &Bypass) -> Bytes {
-    let mut buffer = Buffer::new_zeroed(bypass.runs.iter().map(get_length).sum::<u64>() as usize * BLOCK_SIZE);
+    let mut buffer =
+        Buffer::new_zeroed(bypass.runs.iter().map(get_length).sum::<u64>() as usize * BLOCK_SIZE);
     let mut run_offset = 0;
     for run in &bypass.runs {
         for part in media.containers.list_intact_parts(run.clone()) {
             let start = (run_offset + part.start - run.start) as usize * BLOCK_SIZE;
             let data = &mut buffer[start..start + get_length(&part) as usize * BLOCK_SIZE];
-            if media.containers.locate_block(part.start).is_none_or(|(file, offset)| file.read_at(data, offset).is_err()) {
+            if media
+                .containers
+                .locate_block(part.start)
+                .is_none_or(|(file, offset)| file.read_at(data, offset).is_err())
+            {
                 data.fill(0);
             }
         }
@@ -229,7 +281,8 @@ fn read_runs(media: &Media, bypass: &Bypass) -> Bytes {
 fn load_replica(media: &Media, map: MapId, stored: &messages::Replica) -> Option<Replica> {
     let (mut state, mut sources) = (decode_state(stored), BTreeMap::new());
     for entry in &stored.tail {
-        let bypass = Bypass { runs: entry.runs.iter().map(Into::into).collect(), checksums: entry.checksums.clone() };
+        let bypass =
+            Bypass { runs: entry.runs.iter().map(Into::into).collect(), checksums: entry.checksums.clone() };
         let (data, source) = if entry.is_copy {
             let data = read_runs(media, &bypass);
             let source = DataSource::check_data(&data, &bypass.checksums);
@@ -250,7 +303,10 @@ fn load_replicas(context: &mut Context) -> Result<(), StoreError> {
     for (id, map) in &context.tree.maps {
         if let Owner::Replica(stored) = &map.owner {
             let replica = load_replica(&context.media, *id, stored).ok_or_else(|| {
-                StoreError::new_corrupt(catalog::FILE_NAMES[0][0], "an entry has a kind that this build does not know")
+                StoreError::new_corrupt(
+                    catalog::FILE_NAMES[0][0],
+                    "an entry has a kind that this build does not know",
+                )
             })?;
             context.replicas.insert_replica(ReplicaId(stored.id), replica);
         }

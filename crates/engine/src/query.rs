@@ -51,7 +51,9 @@ struct Selection {
 
 enum Stage {
     /// `map_change_count` tells whether data that was read beside its leaf still belongs to that leaf.
-    LoadingPages { map_change_count: u64 },
+    LoadingPages {
+        map_change_count: u64,
+    },
     ReadingData(Selection),
 }
 
@@ -88,7 +90,9 @@ fn select_for_read(mut view: View) -> Result<Selection, MissingPages> {
             Lookup::Found(stamp, source) => pieces.push(Piece { blocks: block..end, stamp, source }),
             Lookup::Missing(key, leaf) => {
                 missing.keys.push(key);
-                missing.expected_addresses.extend((block..end).filter_map(|block| leaf?.longest_run.find_address(block)));
+                missing
+                    .expected_addresses
+                    .extend((block..end).filter_map(|block| leaf?.longest_run.find_address(block)));
             }
             Lookup::Skipped => unreachable!("a read skips no block"),
         }
@@ -98,7 +102,12 @@ fn select_for_read(mut view: View) -> Result<Selection, MissingPages> {
 }
 
 /// Unless `can_load_more`, the selection ends at the first missing page if it is not empty then.
-fn select_for_scan(mut view: View, mode: ScanMode, max_bytes: usize, can_load_more: bool) -> Result<Selection, MissingPages> {
+fn select_for_scan(
+    mut view: View,
+    mode: ScanMode,
+    max_bytes: usize,
+    can_load_more: bool,
+) -> Result<Selection, MissingPages> {
     let (after, through) = match mode {
         ScanMode::Changes { after, through } => (Some(after), through),
         ScanMode::Contents => (None, SequenceNumber(u64::MAX)),
@@ -108,13 +117,18 @@ fn select_for_scan(mut view: View, mode: ScanMode, max_bytes: usize, can_load_mo
     let mut remaining_length = (max_bytes / BLOCK_SIZE).max(1) * BLOCK_SIZE;
     let mut block = view.blocks.start;
     for _ in 0..MAX_SCAN_LOOKUPS {
-        if block == view.blocks.end || pieces.len() == MAX_SCAN_PIECES || view.leaf_count > MAX_SCAN_LEAVES || missing.keys.len() == MAX_SCAN_PAGE_LOADS {
+        if block == view.blocks.end
+            || pieces.len() == MAX_SCAN_PIECES
+            || view.leaf_count > MAX_SCAN_LEAVES
+            || missing.keys.len() == MAX_SCAN_PAGE_LOADS
+        {
             break;
         }
         let (lookup, mut end) = view.find_blocks(block, after);
         match lookup {
             Lookup::Found(stamp, mut source)
-                if (Some(stamp) > after && stamp <= through) || (stamp.0 == 0 && matches!(source, Source::Corrupt)) =>
+                if (Some(stamp) > after && stamp <= through)
+                    || (stamp.0 == 0 && matches!(source, Source::Corrupt)) =>
             {
                 match &mut source {
                     Source::Memory(_) | Source::Stored { .. } if remaining_length == 0 => break,
@@ -129,12 +143,18 @@ fn select_for_scan(mut view: View, mode: ScanMode, max_bytes: usize, can_load_mo
                 pieces.push(piece);
             }
             Lookup::Found(..) | Lookup::Skipped => {}
-            Lookup::Missing(..) if remaining_length == 0 || (!can_load_more && missing.keys.is_empty() && block > view.blocks.start) => break,
+            Lookup::Missing(..)
+                if remaining_length == 0
+                    || (!can_load_more && missing.keys.is_empty() && block > view.blocks.start) =>
+            {
+                break;
+            }
             Lookup::Missing(key, leaf) => {
                 missing.keys.push(key);
                 // A scan for recent changes usually selects few blocks of a leaf.
                 let is_full_scan = after.is_none_or(|after| after.0 == 0);
-                let expected_count = leaf.filter(|_| is_full_scan).map_or(1, |leaf| leaf.stored_block_count.into());
+                let expected_count =
+                    leaf.filter(|_| is_full_scan).map_or(1, |leaf| leaf.stored_block_count.into());
                 remaining_length = remaining_length.saturating_sub(expected_count * BLOCK_SIZE);
             }
         }
@@ -158,14 +178,26 @@ impl Query {
         let map = &context.tree.maps[&self.map];
         let mut blocks = self.blocks.clone();
         if matches!(self.kind, QueryKind::Scan { .. }) {
-            let find_limit = |changes: &ChangeMap| changes.find_changes(self.blocks.clone()).nth(MAX_SCAN_CHANGES).map(|change| change.blocks.start);
-            blocks.end = [&map.frozen_changes, &replica.changes].into_iter().filter_map(find_limit).min().unwrap_or(blocks.end);
+            let find_limit = |changes: &ChangeMap| {
+                changes
+                    .find_changes(self.blocks.clone())
+                    .nth(MAX_SCAN_CHANGES)
+                    .map(|change| change.blocks.start)
+            };
+            blocks.end = [&map.frozen_changes, &replica.changes]
+                .into_iter()
+                .filter_map(find_limit)
+                .min()
+                .unwrap_or(blocks.end);
         }
-        let changes = replica.changes.find_changes(blocks.clone()).chain(admission.list_queued_changes(self.replica));
+        let changes =
+            replica.changes.find_changes(blocks.clone()).chain(admission.list_queued_changes(self.replica));
         let view = View::new(map, changes, blocks, &context.media, &self.pins);
         match self.kind {
             QueryKind::Read => select_for_read(view),
-            QueryKind::Scan { mode, max_bytes } => select_for_scan(view, mode, max_bytes, self.round_count < MAX_SCAN_ROUNDS),
+            QueryKind::Scan { mode, max_bytes } => {
+                select_for_scan(view, mode, max_bytes, self.round_count < MAX_SCAN_ROUNDS)
+            }
         }
     }
 
@@ -174,7 +206,12 @@ impl Query {
         let mut runs: Vec<Range<Address>> = Vec::new();
         for &address in addresses {
             match runs.last_mut() {
-                Some(run) if media.containers.is_continuation(run.end, address) && get_length(run) < max_block_count => run.end += 1,
+                Some(run)
+                    if media.containers.is_continuation(run.end, address)
+                        && get_length(run) < max_block_count =>
+                {
+                    run.end += 1
+                }
                 _ => runs.push(address..address + 1),
             }
         }
@@ -192,10 +229,15 @@ impl Query {
         for piece in pieces {
             let Source::Stored { address, checksum } = piece.source else { continue };
             // A scan verifies the device, so it does not use the cache.
-            let cached = media.cache.get_block(self.map, piece.blocks.start, piece.stamp, checksum).filter(|_| matches!(self.kind, QueryKind::Read));
+            let cached = media
+                .cache
+                .get_block(self.map, piece.blocks.start, piece.stamp, checksum)
+                .filter(|_| matches!(self.kind, QueryKind::Read));
             if let Some(data) = cached.or_else(|| media.get_unwritten_block(address)) {
                 piece.source = Source::Memory(data.clone());
-            } else if media.containers.is_block_lost(address) || self.failed_versions.contains(&(address, piece.stamp, checksum)) {
+            } else if media.containers.is_block_lost(address)
+                || self.failed_versions.contains(&(address, piece.stamp, checksum))
+            {
                 piece.source = Source::Corrupt;
             } else if find_fetched_block(&self.fetched, address).is_none() {
                 addresses.push(address);
@@ -209,7 +251,9 @@ impl Query {
         let mut is_intact = true;
         for piece in pieces {
             let Source::Stored { address, checksum } = piece.source else { continue };
-            match find_fetched_block(&self.fetched, address).filter(|data| compute_data_checksum(data) == checksum) {
+            match find_fetched_block(&self.fetched, address)
+                .filter(|data| compute_data_checksum(data) == checksum)
+            {
                 Some(data) if matches!(self.kind, QueryKind::Read) => {
                     media.cache.insert_block(self.map, piece.blocks.start, piece.stamp, checksum, data);
                 }
@@ -245,8 +289,13 @@ impl Query {
                 Err(MissingPages { mut keys, mut expected_addresses }) => {
                     self.round_count += 1;
                     keys.dedup();
-                    keys.into_iter().for_each(|key| media.load_page(key, self.get_lane(), Waiter::Query(id), &mut self.pins));
-                    expected_addresses.retain(|address| media.get_unwritten_block(*address).is_none() && !media.containers.is_block_lost(*address));
+                    keys.into_iter().for_each(|key| {
+                        media.load_page(key, self.get_lane(), Waiter::Query(id), &mut self.pins)
+                    });
+                    expected_addresses.retain(|address| {
+                        media.get_unwritten_block(*address).is_none()
+                            && !media.containers.is_block_lost(*address)
+                    });
                     self.fetched.clear();
                     self.read_data(media, id, &expected_addresses);
                 }
@@ -275,9 +324,13 @@ impl Query {
             match &piece.source {
                 Source::Memory(data) => joined.extend_from_slice(data),
                 Source::Stored { address, .. } => {
-                    joined.extend_from_slice(find_fetched_block(&self.fetched, *address).expect("the block was checked"));
+                    joined.extend_from_slice(
+                        find_fetched_block(&self.fetched, *address).expect("the block was checked"),
+                    );
                 }
-                Source::Zeros | Source::Corrupt => joined.resize(joined.len() + get_length(&piece.blocks) as usize * BLOCK_SIZE, 0),
+                Source::Zeros | Source::Corrupt => {
+                    joined.resize(joined.len() + get_length(&piece.blocks) as usize * BLOCK_SIZE, 0)
+                }
             }
         }
         joined.into()
@@ -286,8 +339,13 @@ impl Query {
     fn build_event(&self, Selection { pieces, next_block }: Selection) -> StoreEvent {
         let is_corrupt = |piece: &Piece| matches!(piece.source, Source::Corrupt);
         let QueryKind::Scan { mode, .. } = self.kind else {
-            let corrupt_blocks: Vec<u64> = pieces.iter().filter(|piece| is_corrupt(piece)).flat_map(|piece| piece.blocks.clone()).collect();
-            let result = if corrupt_blocks.is_empty() { Ok(self.join_data(&pieces)) } else { Err(corrupt_blocks) };
+            let corrupt_blocks: Vec<u64> = pieces
+                .iter()
+                .filter(|piece| is_corrupt(piece))
+                .flat_map(|piece| piece.blocks.clone())
+                .collect();
+            let result =
+                if corrupt_blocks.is_empty() { Ok(self.join_data(&pieces)) } else { Err(corrupt_blocks) };
             return StoreEvent::ReadFinished { tag: self.tag, result };
         };
         let is_continuation = |first: &Piece, second: &Piece| {
@@ -300,10 +358,18 @@ impl Query {
             let content = match (&run[0].source, mode) {
                 (Source::Corrupt, _) => ExtentContent::Corrupt,
                 (Source::Zeros, _) => ExtentContent::Zeros,
-                (_, ScanMode::Checksums) => ExtentContent::Checksums(self.join_data(run).chunks(BLOCK_SIZE).map(compute_data_checksum).collect()),
-                (_, ScanMode::Changes { .. } | ScanMode::Contents) => ExtentContent::Data(self.join_data(run)),
+                (_, ScanMode::Checksums) => ExtentContent::Checksums(
+                    self.join_data(run).chunks(BLOCK_SIZE).map(compute_data_checksum).collect(),
+                ),
+                (_, ScanMode::Changes { .. } | ScanMode::Contents) => {
+                    ExtentContent::Data(self.join_data(run))
+                }
             };
-            Extent { blocks: run[0].blocks.start..run[run.len() - 1].blocks.end, stamp: run[0].stamp, content }
+            Extent {
+                blocks: run[0].blocks.start..run[run.len() - 1].blocks.end,
+                stamp: run[0].stamp,
+                content,
+            }
         };
         let extents = pieces.chunk_by(is_continuation).map(build_extent).collect();
         StoreEvent::ScanFinished { tag: self.tag, result: ScanResult { extents, next_block } }
@@ -321,7 +387,15 @@ pub struct Queries {
 }
 
 impl Queries {
-    pub fn submit_query(&mut self, context: &mut Context, admission: &Admission, tag: u64, replica: ReplicaId, blocks: Range<u64>, kind: QueryKind) {
+    pub fn submit_query(
+        &mut self,
+        context: &mut Context,
+        admission: &Admission,
+        tag: u64,
+        replica: ReplicaId,
+        blocks: Range<u64>,
+        kind: QueryKind,
+    ) {
         let Some(map) = context.replicas.get_replica(replica).map(|replica| replica.map) else { return };
         let query = Query {
             tag,
@@ -367,7 +441,13 @@ impl Queries {
         }
     }
 
-    fn advance_query(&mut self, context: &mut Context, admission: &Admission, id: u64, update: impl FnOnce(&mut Query, &mut Media)) {
+    fn advance_query(
+        &mut self,
+        context: &mut Context,
+        admission: &Admission,
+        id: u64,
+        update: impl FnOnce(&mut Query, &mut Media),
+    ) {
         let Some(query) = self.running.get_mut(&id) else { return };
         update(query, &mut context.media);
         if let Some(event) = query.advance(context, admission, id) {
@@ -377,17 +457,32 @@ impl Queries {
         }
     }
 
-    pub fn handle_page(&mut self, context: &mut Context, admission: &Admission, id: u64, loaded: &LoadedPage) {
+    pub fn handle_page(
+        &mut self,
+        context: &mut Context,
+        admission: &Admission,
+        id: u64,
+        loaded: &LoadedPage,
+    ) {
         self.advance_query(context, admission, id, |query, _| query.pins.add_page(loaded));
     }
 
-    pub fn handle_data(&mut self, context: &mut Context, admission: &Admission, id: u64, addresses: Range<Address>, result: io::Result<Output>) {
+    pub fn handle_data(
+        &mut self,
+        context: &mut Context,
+        admission: &Admission,
+        id: u64,
+        addresses: Range<Address>,
+        result: io::Result<Output>,
+    ) {
         self.advance_query(context, admission, id, |query, media| {
             query.read_count -= 1;
             match result {
                 Ok(output) => drop(query.fetched.insert(addresses.start, output.into_data().freeze())),
                 // One bad sector fails the whole read, so the blocks are read again one by one.
-                Err(_) if get_length(&addresses) > 1 && !media.containers.is_block_lost(addresses.start) => addresses.for_each(|address| query.read_run(media, id, address..address + 1)),
+                Err(_) if get_length(&addresses) > 1 && !media.containers.is_block_lost(addresses.start) => {
+                    addresses.for_each(|address| query.read_run(media, id, address..address + 1))
+                }
                 Err(_) => {}
             }
         });
@@ -396,6 +491,7 @@ impl Queries {
     pub fn cancel_queries(&mut self, is_cancelled: impl Fn(ReplicaId, QueryKind) -> bool) {
         self.waiting_scans.retain(|query| !is_cancelled(query.replica, query.kind));
         self.running.retain(|_, query| !is_cancelled(query.replica, query.kind));
-        self.running_scan_count = self.running.values().filter(|query| query.get_lane() == Lane::Paced).count();
+        self.running_scan_count =
+            self.running.values().filter(|query| query.get_lane() == Lane::Paced).count();
     }
 }

@@ -27,7 +27,9 @@ fn list_addresses(group: &Group, media: &Media, pins: &Pins) -> Result<Vec<Range
     let mut pages: Vec<Address> = group.get_page_address().into_iter().collect();
     let (mut runs, mut missing_keys) = (Vec::new(), Vec::new());
     for region in 0..GROUP_REGIONS {
-        let Region::Leaf(leaf) = group.find_region(region, media, pins).map_err(|key| vec![key])? else { continue };
+        let Region::Leaf(leaf) = group.find_region(region, media, pins).map_err(|key| vec![key])? else {
+            continue;
+        };
         pages.push(leaf.page.address);
         if let Some(addresses) = leaf.get_all_addresses() {
             push_range(&mut runs, addresses);
@@ -36,7 +38,9 @@ fn list_addresses(group: &Group, media: &Media, pins: &Pins) -> Result<Vec<Range
         match media.find_page(pins, PageKind::Leaf, leaf.page) {
             Ok(page) => {
                 let entries = page.into_iter().flat_map(|page| list_block_entries(page));
-                entries.filter_map(BlockEntry::get_address).for_each(|address| push_range(&mut runs, address..address + 1));
+                entries
+                    .filter_map(BlockEntry::get_address)
+                    .for_each(|address| push_range(&mut runs, address..address + 1));
             }
             Err(key) => missing_keys.push(key),
         }
@@ -67,7 +71,9 @@ impl Reclaimer {
                 Err(keys) => {
                     // On a full disk, hosts may be waiting for this space.
                     let lane = if media.containers.is_full() { Lane::Writeback } else { Lane::Paced };
-                    return keys.into_iter().for_each(|key| media.load_page(key, lane, Waiter::Reclaim, &mut self.pins));
+                    return keys
+                        .into_iter()
+                        .for_each(|key| media.load_page(key, lane, Waiter::Reclaim, &mut self.pins));
                 }
             }
         }

@@ -48,7 +48,8 @@ impl DataSource {
     /// Returns the source of `data`, which was read back and should have `checksums`.
     pub fn check_data(data: &[u8], checksums: &[u8]) -> Self {
         let blocks = (0..).zip(data.chunks(BLOCK_SIZE));
-        let damaged = blocks.filter(|(offset, block)| compute_data_checksum(block) != get_checksum(checksums, *offset));
+        let damaged =
+            blocks.filter(|(offset, block)| compute_data_checksum(block) != get_checksum(checksums, *offset));
         let offsets: Vec<u64> = damaged.map(|(offset, _)| offset).collect();
         if offsets.is_empty() { Self::Logged } else { Self::Damaged(offsets) }
     }
@@ -61,12 +62,17 @@ impl DataSource {
             Self::Logged => add_change(logged),
             Self::Damaged(offsets) => (data_offset..data_end).for_each(|offset| {
                 let change = logged.slice_blocks(get_block(offset)..get_block(offset) + 1);
-                add_change(if offsets.contains(&offset) { Change { content: Content::Corrupt, ..change } } else { change });
+                add_change(if offsets.contains(&offset) {
+                    Change { content: Content::Corrupt, ..change }
+                } else {
+                    change
+                });
             }),
             Self::Bypassed(Bypass { runs, checksums }) => {
                 let mut run_offset = 0;
                 for run in runs {
-                    let (start, end) = (run_offset.max(data_offset), (run_offset + get_length(run)).min(data_end));
+                    let (start, end) =
+                        (run_offset.max(data_offset), (run_offset + get_length(run)).min(data_end));
                     if start < end {
                         let content = Content::Bypassed {
                             address: run.start + (start - run_offset),
@@ -82,18 +88,26 @@ impl DataSource {
 
     pub fn list_entry_changes(&self, entry: Entry, add_change: &mut impl FnMut(Change)) {
         let blocks = entry.operation.get_blocks();
-        let change = Change { blocks, stamp: entry.position.sequence, content: Content::Zeros, is_conditional: false };
+        let change =
+            Change { blocks, stamp: entry.position.sequence, content: Content::Zeros, is_conditional: false };
         match entry.operation {
             Operation::StartEpoch => {}
             Operation::Zero { .. } => add_change(change),
-            Operation::Write { data, .. } => self.list_changes(Change { content: Content::Logged(data), ..change }, 0, add_change),
+            Operation::Write { data, .. } => {
+                self.list_changes(Change { content: Content::Logged(data), ..change }, 0, add_change)
+            }
         }
     }
 
     pub fn list_install_changes(&self, extents: &[Extent], add_change: &mut impl FnMut(Change)) {
         let mut data_offset = 0;
         for extent in extents {
-            let build_change = |content| Change { blocks: extent.blocks.clone(), stamp: extent.stamp, content, is_conditional: true };
+            let build_change = |content| Change {
+                blocks: extent.blocks.clone(),
+                stamp: extent.stamp,
+                content,
+                is_conditional: true,
+            };
             match &extent.content {
                 ExtentContent::Data(data) => {
                     self.list_changes(build_change(Content::Logged(data.clone())), data_offset, add_change);
@@ -123,10 +137,16 @@ pub fn compute_checksums<'a>(data: impl Iterator<Item = &'a Bytes>) -> Bytes {
 /// retain the whole buffer.
 pub fn align_record_data(record: &mut Record, pool: &BufferPool) {
     let align_data = |data: &mut Bytes| {
-        *data = if data.len() < MIN_SHARED_BYTES { pool.copy_from(data).freeze() } else { pool.align(data.clone()) };
+        *data = if data.len() < MIN_SHARED_BYTES {
+            pool.copy_from(data).freeze()
+        } else {
+            pool.align(data.clone())
+        };
     };
     match record {
-        Record::Append { entry: Entry { operation: Operation::Write { data, .. }, .. }, .. } => align_data(data),
+        Record::Append { entry: Entry { operation: Operation::Write { data, .. }, .. }, .. } => {
+            align_data(data)
+        }
         Record::Install { extents, .. } => {
             for extent in extents {
                 if let ExtentContent::Data(data) = &mut extent.content {
@@ -142,15 +162,23 @@ pub fn align_record_data(record: &mut Record, pool: &BufferPool) {
 pub fn validate_record(state: &ReplicaState, record: &Record) -> Result<(), String> {
     let check_blocks = |first_block: u64, block_count: u64, data: Option<&Bytes>| {
         if first_block.checked_add(block_count).is_none() {
-            return Err(format!("{block_count} blocks from block {first_block} exceed the block index range"));
+            return Err(format!(
+                "{block_count} blocks from block {first_block} exceed the block index range"
+            ));
         }
         match data.filter(|data| block_count.checked_mul(BLOCK_SIZE as u64) != Some(data.len() as u64)) {
-            Some(data) => Err(format!("data of {} bytes does not fill {block_count} blocks exactly", data.len())),
+            Some(data) => {
+                Err(format!("data of {} bytes does not fill {block_count} blocks exactly", data.len()))
+            }
             None => Ok(()),
         }
     };
     let check_stamp = |stamp: SequenceNumber| {
-        if stamp < MAX_STAMP { Ok(()) } else { Err(format!("sequence number {stamp} is not below {MAX_STAMP}")) }
+        if stamp < MAX_STAMP {
+            Ok(())
+        } else {
+            Err(format!("sequence number {stamp} is not below {MAX_STAMP}"))
+        }
     };
     match record {
         Record::Append { entry, .. } => {
@@ -160,15 +188,20 @@ pub fn validate_record(state: &ReplicaState, record: &Record) -> Result<(), Stri
             }
             check_stamp(sequence)?;
             match &entry.operation {
-                Operation::Write { first_block, data } => check_blocks(*first_block, (data.len() / BLOCK_SIZE) as u64, Some(data)),
-                Operation::Zero { first_block, block_count } => check_blocks(*first_block, *block_count, None),
+                Operation::Write { first_block, data } => {
+                    check_blocks(*first_block, (data.len() / BLOCK_SIZE) as u64, Some(data))
+                }
+                Operation::Zero { first_block, block_count } => {
+                    check_blocks(*first_block, *block_count, None)
+                }
                 Operation::StartEpoch => Ok(()),
             }
         }
         Record::Install { extents, .. } => extents.iter().try_for_each(|extent| {
             check_stamp(extent.stamp)?;
             let Range { start, end } = extent.blocks;
-            let block_count = end.checked_sub(start).ok_or_else(|| format!("blocks {start}..{end} are reversed"))?;
+            let block_count =
+                end.checked_sub(start).ok_or_else(|| format!("blocks {start}..{end} are reversed"))?;
             match &extent.content {
                 ExtentContent::Data(data) => check_blocks(start, block_count, Some(data)),
                 ExtentContent::Corrupt if block_count > GROUP_BLOCKS => {
@@ -203,7 +236,9 @@ impl Action {
 
     pub fn encode_record(&self, replica: ReplicaId, source: &DataSource) -> messages::LogRecord {
         let (checksums, runs) = match source {
-            DataSource::Bypassed(bypass) => (bypass.checksums.clone(), bypass.runs.iter().map(Span::from).collect()),
+            DataSource::Bypassed(bypass) => {
+                (bypass.checksums.clone(), bypass.runs.iter().map(Span::from).collect())
+            }
             _ => (compute_checksums(self.list_data().map(|(_, data)| data)), Vec::new()),
         };
         use messages::Action as Stored;
@@ -219,9 +254,10 @@ impl Action {
             }
             Self::Apply(Record::Commit(sequence)) => Stored::Commit(sequence.0),
             Self::Apply(Record::Truncate(sequence)) => Stored::Truncate(sequence.0),
-            Self::Apply(Record::Skip { to, delta_start }) => {
-                Stored::Skip(messages::Skip { to: encode_position(*to), delta_start: delta_start.map(encode_position) })
-            }
+            Self::Apply(Record::Skip { to, delta_start }) => Stored::Skip(messages::Skip {
+                to: encode_position(*to),
+                delta_start: delta_start.map(encode_position),
+            }),
             Self::Apply(Record::Install { extents, progress }) => Stored::Install(messages::Install {
                 extents: extents.iter().filter_map(encode_extent).collect(),
                 progress: progress.as_ref().map(encode_gap),
@@ -242,14 +278,22 @@ impl Action {
             Stored::MarkDamaged(reason) => return Some(Self::MarkDamaged(reason)),
             Stored::ImportState(state) => return Some(Self::ImportState(Box::new(decode_state(&state)))),
             Stored::Fence(epoch) => Record::Fence(Epoch(epoch)),
-            Stored::Append(append) => {
-                Record::Append { entry: decode_entry(&append.entry, data)?, committed: SequenceNumber(append.committed) }
-            }
+            Stored::Append(append) => Record::Append {
+                entry: decode_entry(&append.entry, data)?,
+                committed: SequenceNumber(append.committed),
+            },
             Stored::Commit(sequence) => Record::Commit(SequenceNumber(sequence)),
             Stored::Truncate(sequence) => Record::Truncate(SequenceNumber(sequence)),
-            Stored::Skip(skip) => Record::Skip { to: decode_position(skip.to), delta_start: skip.delta_start.map(decode_position) },
+            Stored::Skip(skip) => Record::Skip {
+                to: decode_position(skip.to),
+                delta_start: skip.delta_start.map(decode_position),
+            },
             Stored::Install(install) => Record::Install {
-                extents: install.extents.iter().map(|extent| decode_extent(extent, &mut data)).collect::<Option<_>>()?,
+                extents: install
+                    .extents
+                    .iter()
+                    .map(|extent| decode_extent(extent, &mut data))
+                    .collect::<Option<_>>()?,
                 progress: install.progress.as_ref().map(decode_gap),
             },
             Stored::ConvertDelta(is_backfilled) => Record::ConvertDelta { is_backfilled },
@@ -320,7 +364,16 @@ fn decode_extent(extent: &messages::Extent, data: &mut Bytes) -> Option<Extent> 
 
 /// Returns the message for `state`, without its tail.
 pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>) -> messages::Replica {
-    let ReplicaState { volume, fenced_epoch, committed, tail: _, delta_start, gaps, gap_end, has_lost_records } = state;
+    let ReplicaState {
+        volume,
+        fenced_epoch,
+        committed,
+        tail: _,
+        delta_start,
+        gaps,
+        gap_end,
+        has_lost_records,
+    } = state;
     messages::Replica {
         id: id.0,
         volume: volume.0,

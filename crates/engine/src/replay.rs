@@ -34,7 +34,10 @@ struct DecodedRecord {
 }
 
 fn new_corrupt_error(header: &FrameHeader, reason: &str) -> StoreError {
-    StoreError::new_corrupt(FILE_NAMES[(header.generation % 2) as usize], format!("frame {}: {reason}", header.number))
+    StoreError::new_corrupt(
+        FILE_NAMES[(header.generation % 2) as usize],
+        format!("frame {}: {reason}", header.number),
+    )
 }
 
 fn decode_frame(frame: &Frame) -> Result<Vec<DecodedRecord>, StoreError> {
@@ -43,11 +46,16 @@ fn decode_frame(frame: &Frame) -> Result<Vec<DecodedRecord>, StoreError> {
         let LogRecord { replica, checksums, runs, action } = record?;
         let (data, source) = if runs.is_empty() {
             let length = checksums.len() / size_of::<u32>() * BLOCK_SIZE;
-            let data = (length <= remaining_data.len()).then(|| remaining_data.split_to(length)).ok_or("a record lacks its data")?;
+            let data = (length <= remaining_data.len())
+                .then(|| remaining_data.split_to(length))
+                .ok_or("a record lacks its data")?;
             let source = DataSource::check_data(&data, &checksums);
             (data, source)
         } else {
-            let bypass = Bypass { runs: runs.iter().map(Into::into).collect(), checksums: Bytes::copy_from_slice(&checksums) };
+            let bypass = Bypass {
+                runs: runs.iter().map(Into::into).collect(),
+                checksums: Bytes::copy_from_slice(&checksums),
+            };
             (create_placeholder(&bypass), DataSource::Bypassed(bypass))
         };
         let action = action.and_then(|action| Action::decode_action(action, data));
@@ -72,7 +80,12 @@ pub struct ReplayOutcome {
 }
 
 impl RecoveredLog {
-    pub fn read_log(store_id: u64, files: &[FileHandle; 2], summary: &Summary, pool: &BufferPool) -> Result<Self, StoreError> {
+    pub fn read_log(
+        store_id: u64,
+        files: &[FileHandle; 2],
+        summary: &Summary,
+        pool: &BufferPool,
+    ) -> Result<Self, StoreError> {
         let start = LogPosition { generation: summary.generation, number: summary.first_frame, offset: 0 };
         let (mut frames, mut lengths): (Vec<Frame>, _) = (Vec::new(), [0; 2]);
         for generation in [start.generation, start.generation + 1] {
@@ -88,7 +101,10 @@ impl RecoveredLog {
             let (mut offset, mut search_end) = (0, MAX_HOLE_BYTES);
             while offset < search_end.min(reader.length) {
                 let min_number = frames.last().map_or(start.number, |frame| frame.header.number + 1);
-                let is_expected = |header: &FrameHeader| (header.store_id, header.generation) == (store_id, generation) && header.number >= min_number;
+                let is_expected = |header: &FrameHeader| {
+                    (header.store_id, header.generation) == (store_id, generation)
+                        && header.number >= min_number
+                };
                 let Some(frame) = reader.read_frame(offset, is_expected) else {
                     offset += BLOCK_BYTES;
                     continue;
@@ -98,25 +114,38 @@ impl RecoveredLog {
                 frames.push(frame);
             }
         }
-        let mut decoded = frames.iter().map(|frame| Ok((frame.header, decode_frame(frame)?))).collect::<Result<Vec<_>, StoreError>>()?;
+        let mut decoded = frames
+            .iter()
+            .map(|frame| Ok((frame.header, decode_frame(frame)?)))
+            .collect::<Result<Vec<_>, StoreError>>()?;
         let mut head = start;
         if let (Some(frame), Some((header, records))) = (frames.last(), decoded.last()) {
-            head = LogPosition { generation: header.generation, number: header.number, offset: frame.offsets.start };
+            head = LogPosition {
+                generation: header.generation,
+                number: header.number,
+                offset: frame.offsets.start,
+            };
             let is_known_durable = header.number < summary.durable_frame_end;
-            if !is_known_durable && records.iter().any(|record| matches!(record.source, DataSource::Damaged(_))) {
+            if !is_known_durable
+                && records.iter().any(|record| matches!(record.source, DataSource::Damaged(_)))
+            {
                 // The frame is torn, so it was never reported durable.
                 decoded.pop();
             } else {
                 if !is_known_durable {
                     // The write that made the frame visible may not have been durable.
                     let data = [header.encode_prefix(&frame.descriptor, pool), frame.data.clone()];
-                    files[head.get_file_index()].write_durably_at(&data[..1 + usize::from(!frame.data.is_empty())], head.offset)?;
+                    files[head.get_file_index()]
+                        .write_durably_at(&data[..1 + usize::from(!frame.data.is_empty())], head.offset)?;
                 }
                 head = head.get_successor(get_length(&frame.offsets), header.is_last);
             }
         }
         if head.generation > start.generation + 1 {
-            return Err(StoreError::new_corrupt(FILE_NAMES[head.get_file_index()], "it is newer than both copies of the catalog"));
+            return Err(StoreError::new_corrupt(
+                FILE_NAMES[head.get_file_index()],
+                "it is newer than both copies of the catalog",
+            ));
         }
         // A file is never empty, so frames may have been lost with its contents.
         head.number += u64::from(head.generation > start.generation && lengths[head.get_file_index()] == 0);
@@ -169,7 +198,8 @@ impl Replayer<'_> {
         }
         if number != self.next.number {
             let file_name = FILE_NAMES[self.next.get_file_index()];
-            let reason = format!("{file_name} is damaged: frames {} to {} are lost", self.next.number, number - 1);
+            let reason =
+                format!("{file_name} is damaged: frames {} to {} are lost", self.next.number, number - 1);
             self.damage.add_hole(reason, context.replicas.list_states_mut());
             for id in context.replicas.list_ids() {
                 context.replicas.mark_changed(context.media.io.now, id, 0);
@@ -178,11 +208,18 @@ impl Replayer<'_> {
         self.next = LogPosition { generation, number, offset: 0 };
     }
 
-    fn replay_record(&mut self, header: &FrameHeader, DecodedRecord { replica, action, source }: DecodedRecord) -> Result<(), StoreError> {
+    fn replay_record(
+        &mut self,
+        header: &FrameHeader,
+        DecodedRecord { replica, action, source }: DecodedRecord,
+    ) -> Result<(), StoreError> {
         self.changed_replicas.insert(replica);
         if matches!(source, DataSource::Damaged(_)) {
             let file_name = FILE_NAMES[self.next.get_file_index()];
-            self.store.damage.push(format!("{file_name} is damaged: frame {} has corrupt data of replica {replica}", header.number));
+            self.store.damage.push(format!(
+                "{file_name} is damaged: frame {} has corrupt data of replica {replica}",
+                header.number
+            ));
         }
         let has_hole = self.damage.reason.is_some();
         let state = self.store.context.replicas.get_replica(replica).map(|replica| &replica.state);
@@ -196,7 +233,9 @@ impl Replayer<'_> {
             (Action::Apply(record), Some(state)) if has_hole => {
                 let mut install_source = None;
                 match &record {
-                    Record::Append { entry, .. } => drop(self.sources.insert((replica, entry.position), source)),
+                    Record::Append { entry, .. } => {
+                        drop(self.sources.insert((replica, entry.position), source))
+                    }
                     _ => install_source = Some(source),
                 }
                 for record in self.damage.translate_record(replica, state, record) {
@@ -204,7 +243,12 @@ impl Replayer<'_> {
                         Record::Append { entry, .. } => self.sources.remove(&(replica, entry.position)),
                         _ => install_source.take(),
                     };
-                    self.apply_action(header, replica, &Action::Apply(record), source.unwrap_or(DataSource::Logged))?;
+                    self.apply_action(
+                        header,
+                        replica,
+                        &Action::Apply(record),
+                        source.unwrap_or(DataSource::Logged),
+                    )?;
                 }
                 Ok(())
             }
@@ -212,13 +256,23 @@ impl Replayer<'_> {
         }
     }
 
-    fn apply_action(&mut self, header: &FrameHeader, id: ReplicaId, action: &Action, source: DataSource) -> Result<(), StoreError> {
+    fn apply_action(
+        &mut self,
+        header: &FrameHeader,
+        id: ReplicaId,
+        action: &Action,
+        source: DataSource,
+    ) -> Result<(), StoreError> {
         let context = &mut self.store.context;
         if let (Action::Apply(record), Some(replica)) = (action, context.replicas.get_replica(id))
             && let Err(reason) = validate_record(&replica.state, record)
         {
             // After a hole, the replica is marked already.
-            return if replica.state.has_lost_records { Ok(()) } else { Err(new_corrupt_error(header, &reason)) };
+            return if replica.state.has_lost_records {
+                Ok(())
+            } else {
+                Err(new_corrupt_error(header, &reason))
+            };
         }
         if let DataSource::Bypassed(bypass) = &source {
             let media = &mut context.media;

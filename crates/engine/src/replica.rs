@@ -44,12 +44,19 @@ pub fn count_reserved_blocks(entry: &Entry, is_bypassed: bool) -> u64 {
     match entry.operation {
         Operation::StartEpoch => 0,
         Operation::Zero { .. } => 4,
-        Operation::Write { .. } => count_regions(&blocks) + 2 + if is_bypassed { 0 } else { 2 * get_length(&blocks) },
+        Operation::Write { .. } => {
+            count_regions(&blocks) + 2 + if is_bypassed { 0 } else { 2 * get_length(&blocks) }
+        }
     }
 }
 
 impl Replica {
-    pub fn new(map: MapId, state: ReplicaState, tail_sources: BTreeMap<SequenceNumber, DataSource>, damage: Option<String>) -> Self {
+    pub fn new(
+        map: MapId,
+        state: ReplicaState,
+        tail_sources: BTreeMap<SequenceNumber, DataSource>,
+        damage: Option<String>,
+    ) -> Self {
         let mut replica = Self {
             map,
             state,
@@ -65,8 +72,11 @@ impl Replica {
     }
 
     fn recount_tail_reservation(&mut self) {
-        let is_bypassed = |entry: &Entry| matches!(self.tail_sources.get(&entry.position.sequence), Some(DataSource::Bypassed(_)));
-        self.tail_reserved_block_count = self.state.tail.iter().map(|entry| count_reserved_blocks(entry, is_bypassed(entry))).sum();
+        let is_bypassed = |entry: &Entry| {
+            matches!(self.tail_sources.get(&entry.position.sequence), Some(DataSource::Bypassed(_)))
+        };
+        self.tail_reserved_block_count =
+            self.state.tail.iter().map(|entry| count_reserved_blocks(entry, is_bypassed(entry))).sum();
     }
 
     fn get_reserved_block_count(&self) -> u64 {
@@ -76,7 +86,8 @@ impl Replica {
     fn apply_record(&mut self, record: &Record, source: DataSource, freed: &mut Vec<Range<Address>>) {
         match (record, source) {
             (Record::Append { entry, .. }, source) => {
-                self.tail_reserved_block_count += count_reserved_blocks(entry, matches!(source, DataSource::Bypassed(_)));
+                self.tail_reserved_block_count +=
+                    count_reserved_blocks(entry, matches!(source, DataSource::Bypassed(_)));
                 if !matches!(source, DataSource::Logged) {
                     self.tail_sources.insert(entry.position.sequence, source);
                 }
@@ -88,11 +99,13 @@ impl Replica {
         }
         self.state.apply(record, |entry| {
             let source = self.tail_sources.remove(&entry.position.sequence).unwrap_or(DataSource::Logged);
-            self.tail_reserved_block_count -= count_reserved_blocks(&entry, matches!(source, DataSource::Bypassed(_)));
+            self.tail_reserved_block_count -=
+                count_reserved_blocks(&entry, matches!(source, DataSource::Bypassed(_)));
             source.list_entry_changes(entry, &mut |change| self.changes.insert_change(change, freed));
         });
         if matches!(record, Record::Truncate(_) | Record::Skip { .. }) {
-            let first_dropped = self.state.tail.back().map_or(SequenceNumber(0), |entry| entry.position.sequence.next());
+            let first_dropped =
+                self.state.tail.back().map_or(SequenceNumber(0), |entry| entry.position.sequence.next());
             free_sources(self.tail_sources.split_off(&first_dropped), freed);
             self.recount_tail_reservation();
         }
@@ -190,11 +203,19 @@ impl Replicas {
     }
 
     /// The caller also calls `mark_changed`.
-    pub fn apply_action(&mut self, tree: &mut Tree, containers: &Containers, id: ReplicaId, action: &Action, source: DataSource) {
+    pub fn apply_action(
+        &mut self,
+        tree: &mut Tree,
+        containers: &Containers,
+        id: ReplicaId,
+        action: &Action,
+        source: DataSource,
+    ) {
         match action {
             Action::Create(volume) => {
                 let state = ReplicaState { volume: *volume, ..ReplicaState::default() };
-                return self.insert_replica(id, Replica::new(tree.create_map(), state, BTreeMap::new(), None));
+                return self
+                    .insert_replica(id, Replica::new(tree.create_map(), state, BTreeMap::new(), None));
             }
             Action::Delete => return self.remove_replica(id),
             _ => {}
@@ -227,7 +248,9 @@ impl Replicas {
             replica.generation_bytes.take()?;
             self.reserved_block_count -= replica.changes.get_reserved_block_count();
             tree.get_map_mut(replica.map).frozen_changes = std::mem::take(&mut replica.changes);
-            let get_source = |entry: &Entry| replica.tail_sources.get(&entry.position.sequence).cloned().unwrap_or(DataSource::Logged);
+            let get_source = |entry: &Entry| {
+                replica.tail_sources.get(&entry.position.sequence).cloned().unwrap_or(DataSource::Logged)
+            };
             Some(FrozenReplica {
                 map: replica.map,
                 state: encode_state(id, &replica.state, replica.damage.clone()),

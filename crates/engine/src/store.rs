@@ -122,12 +122,16 @@ impl Store {
         };
         self.admission.writeback_progress = self.checkpointer.get_progress();
         let mut pressure = self.admission.advance(context);
-        if is_stopping && self.admission.get_waiting_replica_count() == 0 && context.log.get_generation_bytes() > 0 {
+        if is_stopping
+            && self.admission.get_waiting_replica_count() == 0
+            && context.log.get_generation_bytes() > 0
+        {
             self.checkpointer.request_checkpoint();
         }
         self.checkpointer.advance(context, &self.admission, pressure, is_stopping);
         let progress = self.checkpointer.get_progress();
-        context.has_more_work |= progress != self.admission.writeback_progress && self.admission.get_waiting_replica_count() > 0;
+        context.has_more_work |=
+            progress != self.admission.writeback_progress && self.admission.get_waiting_replica_count() > 0;
         self.admission.writeback_progress = progress;
         if !is_stopping {
             self.reclaimer.advance(context);
@@ -158,8 +162,12 @@ impl Store {
         let media = &mut context.media;
         match purpose {
             Purpose::LogFrame => result.map(|_| context.log.finish_write(&mut context.events))?,
-            Purpose::LogResize { file_index } => context.log.finish_resize(media.io.now, file_index, result)?,
-            Purpose::CatalogFrame | Purpose::ContainerSync => result.map(|_| self.checkpointer.finish_request())?,
+            Purpose::LogResize { file_index } => {
+                context.log.finish_resize(media.io.now, file_index, result)?
+            }
+            Purpose::CatalogFrame | Purpose::ContainerSync => {
+                result.map(|_| self.checkpointer.finish_request())?
+            }
             Purpose::CatalogGrowth | Purpose::ContainerClose => {}
             Purpose::ContainerProbe { index } => {
                 self.checkpointer.finish_request();
@@ -167,12 +175,21 @@ impl Store {
                     self.handle_removed_container(index);
                 }
             }
-            Purpose::ContainerResize => media.containers.handle_resize_result(&mut media.io, &mut media.allocator, result)?,
+            Purpose::ContainerResize => {
+                media.containers.handle_resize_result(&mut media.io, &mut media.allocator, result)?
+            }
             Purpose::Writeback { addresses } => result.map(|_| media.finish_write(addresses))?,
-            Purpose::Bypass { bypass_id } => result.map(|_| self.admission.finish_bypass_write(context, bypass_id))?,
-            Purpose::Data { query, addresses } => self.queries.handle_data(context, &self.admission, query, addresses, result),
+            Purpose::Bypass { bypass_id } => {
+                result.map(|_| self.admission.finish_bypass_write(context, bypass_id))?
+            }
+            Purpose::Data { query, addresses } => {
+                self.queries.handle_data(context, &self.admission, query, addresses, result)
+            }
             Purpose::Page { pointer, lane, attempt_count } => {
-                let Some((loaded, waiters)) = media.finish_page_read(pointer, lane, attempt_count, result) else { return Ok(()) };
+                let Some((loaded, waiters)) = media.finish_page_read(pointer, lane, attempt_count, result)
+                else {
+                    return Ok(());
+                };
                 for waiter in waiters {
                     match waiter {
                         Waiter::Query(id) => self.queries.handle_page(context, &self.admission, id, &loaded),
@@ -195,9 +212,16 @@ impl Store {
             let Context { media, tree, replicas, .. } = &mut self.context;
             let Some(replica) = replicas.get_replica(id) else { continue };
             let used_containers = &mut tree.get_map_mut(replica.map).containers;
-            used_containers.extend(self.admission.list_queued_runs(id).map(|run| media.containers.get_index(run.start)));
+            used_containers
+                .extend(self.admission.list_queued_runs(id).map(|run| media.containers.get_index(run.start)));
             if used_containers.contains(&index) {
-                log_action(&mut self.context, id, None, &Action::MarkDamaged(reason.clone()), DataSource::Logged);
+                log_action(
+                    &mut self.context,
+                    id,
+                    None,
+                    &Action::MarkDamaged(reason.clone()),
+                    DataSource::Logged,
+                );
                 self.fail_replica(id, Health::Damaged, &reason);
             }
         }
@@ -205,7 +229,9 @@ impl Store {
     }
 
     pub(crate) fn fail_replica(&mut self, id: ReplicaId, health: Health, reason: &str) {
-        if let Some(replica) = self.context.replicas.get_replica_mut(id).filter(|replica| replica.health == Health::Usable) {
+        if let Some(replica) =
+            self.context.replicas.get_replica_mut(id).filter(|replica| replica.health == Health::Usable)
+        {
             replica.health = health;
             self.context.events.push_back(StoreEvent::Failed { replica: id, reason: reason.to_owned() });
         }
@@ -213,7 +239,9 @@ impl Store {
 
     fn fail_store(&mut self, reason: String) {
         self.context.media.io.cancel_queued_changes();
-        self.list_replicas().into_iter().for_each(|replica| self.fail_replica(replica, Health::Failed, &reason));
+        self.list_replicas()
+            .into_iter()
+            .for_each(|replica| self.fail_replica(replica, Health::Failed, &reason));
         self.lifecycle = Lifecycle::Failed { reason };
     }
 
@@ -290,11 +318,14 @@ impl Store {
 
     /// Whether a shutdown has finished, or can get no further because the disk is full or has failed.
     pub fn is_stopped(&self) -> bool {
-        let is_blocked = self.context.media.containers.is_full() || self.context.media.io.is_waiting_for_space();
+        let is_blocked =
+            self.context.media.containers.is_full() || self.context.media.io.is_waiting_for_space();
         self.is_idle()
             && match self.lifecycle {
                 Lifecycle::Running => false,
-                Lifecycle::Stopping => (self.checkpointer.is_idle() || is_blocked) && (self.context.log.is_idle() || is_blocked),
+                Lifecycle::Stopping => {
+                    (self.checkpointer.is_idle() || is_blocked) && (self.context.log.is_idle() || is_blocked)
+                }
                 Lifecycle::Failed { .. } => true,
             }
     }
@@ -344,11 +375,17 @@ impl Store {
         let Context { media, tree, log, .. } = &self.context;
         let container_bytes = media.allocator.get_backed_extent_count() * EXTENT_BYTES;
         SpaceUsage {
-            allocated_bytes: container_bytes + log.get_allocated_bytes() + self.checkpointer.catalog.get_allocated_bytes(),
+            allocated_bytes: container_bytes
+                + log.get_allocated_bytes()
+                + self.checkpointer.catalog.get_allocated_bytes(),
             used_bytes: media.allocator.get_used_block_count() * BLOCK_BYTES,
             free_bytes: media.allocator.get_free_block_count() * BLOCK_BYTES,
             fragmented_bytes: media.allocator.get_fragmented_block_count() * BLOCK_BYTES,
-            reclaimable_bytes: tree.garbage.iter().map(|id| tree.maps[id].get_block_count() * BLOCK_BYTES).sum(),
+            reclaimable_bytes: tree
+                .garbage
+                .iter()
+                .map(|id| tree.maps[id].get_block_count() * BLOCK_BYTES)
+                .sum(),
         }
     }
 
@@ -369,7 +406,8 @@ impl Store {
 
     pub fn get_statistics(&self) -> StoreStatistics {
         let Context { media, tree, log, replicas, .. } = &self.context;
-        let frozen_block_count: u64 = tree.maps.values().map(|map| map.frozen_changes.get_logged_block_count()).sum();
+        let frozen_block_count: u64 =
+            tree.maps.values().map(|map| map.frozen_changes.get_logged_block_count()).sum();
         StoreStatistics {
             io: media.io.counts,
             log_sync_count: log.sync_count,
@@ -384,7 +422,10 @@ impl Store {
             waiting_replica_count: self.admission.get_waiting_replica_count() as u64,
             is_full: media.containers.is_full(),
             in_flight_count: media.io.get_in_flight_count() as u64,
-            oldest_request_age: media.io.get_oldest_start_time().map(|time| media.io.now.saturating_sub(time)),
+            oldest_request_age: media
+                .io
+                .get_oldest_start_time()
+                .map(|time| media.io.now.saturating_sub(time)),
             space: self.get_space_usage(),
         }
     }
@@ -424,17 +465,19 @@ impl ReplicaStore for Store {
         }
     }
 
-    fn delete_replica(&mut self, replica: ReplicaId) {
-        if self.context.replicas.get_replica(replica).is_some() {
-            self.queries.cancel_queries(|query_replica, _| query_replica == replica);
-            self.admission.remove_queue(&mut self.context, replica);
-            let index = self.generate_index();
-            log_action(&mut self.context, replica, Some(index), &Action::Delete, DataSource::Logged);
-        }
+    fn delete_replica(&mut self, replica: ReplicaId) -> Option<LogIndex> {
+        self.context.replicas.get_replica(replica)?;
+        self.queries.cancel_queries(|query_replica, _| query_replica == replica);
+        self.admission.remove_queue(&mut self.context, replica);
+        let index = self.generate_index();
+        log_action(&mut self.context, replica, Some(index), &Action::Delete, DataSource::Logged);
+        self.get_failure().is_none().then_some(index)
     }
 
     fn submit_record(&mut self, replica: ReplicaId, mut record: Record) -> LogIndex {
-        let Some(state) = self.get_state(replica).filter(|_| self.is_usable(replica)) else { return self.last_index };
+        let Some(state) = self.get_state(replica).filter(|_| self.is_usable(replica)) else {
+            return self.last_index;
+        };
         // In the log, an invalid record would make every later replay fail.
         if let Err(reason) = validate_record(state, &record) {
             self.fail_replica(replica, Health::Failed, &reason);
@@ -454,9 +497,23 @@ impl ReplicaStore for Store {
         self.queries.submit_query(&mut self.context, &self.admission, tag, replica, blocks, QueryKind::Read);
     }
 
-    fn start_scan(&mut self, tag: u64, replica: ReplicaId, blocks: Range<u64>, mode: ScanMode, max_bytes: usize) {
+    fn start_scan(
+        &mut self,
+        tag: u64,
+        replica: ReplicaId,
+        blocks: Range<u64>,
+        mode: ScanMode,
+        max_bytes: usize,
+    ) {
         self.has_input = true;
-        self.queries.submit_query(&mut self.context, &self.admission, tag, replica, blocks, QueryKind::Scan { mode, max_bytes });
+        self.queries.submit_query(
+            &mut self.context,
+            &self.admission,
+            tag,
+            replica,
+            blocks,
+            QueryKind::Scan { mode, max_bytes },
+        );
     }
 
     fn is_congested(&self) -> bool {

@@ -45,7 +45,11 @@ impl Tree {
         maps.retain(|_, map| !matches!(map.owner, Owner::NewReplica));
         Self {
             next_map: MapId(maps.last_key_value().map_or(0, |(id, _)| id.0 + 1)),
-            garbage: maps.iter().filter(|(_, map)| matches!(map.owner, Owner::Garbage)).map(|(id, _)| *id).collect(),
+            garbage: maps
+                .iter()
+                .filter(|(_, map)| matches!(map.owner, Owner::Garbage))
+                .map(|(id, _)| *id)
+                .collect(),
             maps,
             freed: Vec::new(),
             entries: Vec::new(),
@@ -142,19 +146,23 @@ impl Tree {
     fn add_sweep_entry(&mut self, allocator: &Allocator) -> SweepCursor {
         match self.sweep_cursor {
             SweepCursor::Map(first_id) => {
-                let Some((&id, map)) = self.maps.range(first_id..).next() else { return SweepCursor::Extents(0) };
+                let Some((&id, map)) = self.maps.range(first_id..).next() else {
+                    return SweepCursor::Extents(0);
+                };
                 if let Some(change) = map.describe_owner() {
                     self.add_entry(id, change);
                 }
                 SweepCursor::Groups(id, 0)
             }
-            SweepCursor::Groups(id, index) => match self.maps.get(&id).and_then(|map| map.describe_next_groups(index)) {
-                Some((change, end)) => {
-                    self.add_entry(id, change);
-                    SweepCursor::Groups(id, end)
+            SweepCursor::Groups(id, index) => {
+                match self.maps.get(&id).and_then(|map| map.describe_next_groups(index)) {
+                    Some((change, end)) => {
+                        self.add_entry(id, change);
+                        SweepCursor::Groups(id, end)
+                    }
+                    None => SweepCursor::Map(MapId(id.0 + 1)),
                 }
-                None => SweepCursor::Map(MapId(id.0 + 1)),
-            },
+            }
             SweepCursor::Extents(start) => match allocator.describe_next_extents(start) {
                 Some((change, end)) => {
                     self.add_store_entry(change);

@@ -18,7 +18,10 @@ pub enum Source {
     Corrupt,
     Memory(Bytes),
     /// One block in a container.
-    Stored { address: Address, checksum: u32 },
+    Stored {
+        address: Address,
+        checksum: u32,
+    },
 }
 
 /// Consecutive blocks with one stamp and one source.
@@ -113,7 +116,10 @@ impl<'a> View<'a> {
         let group_end = get_unit_blocks(blocks.start / GROUP_BLOCKS, GROUP_BLOCKS).end.min(blocks.end);
         let group = match self.map.find_group(blocks.start / GROUP_BLOCKS) {
             GroupLookup::Zeros { stamp, end } => {
-                return (Lookup::Found(stamp, Source::Zeros), end.saturating_mul(GROUP_BLOCKS).min(blocks.end));
+                return (
+                    Lookup::Found(stamp, Source::Zeros),
+                    end.saturating_mul(GROUP_BLOCKS).min(blocks.end),
+                );
             }
             GroupLookup::Mapped(group) if is_skipped(group.max_stamp) => return (Lookup::Skipped, group_end),
             GroupLookup::Mapped(group) => group,
@@ -124,29 +130,34 @@ impl<'a> View<'a> {
             Ok(entry) if is_skipped(entry.get_max_stamp()) => (Lookup::Skipped, region_end),
             Ok(Region::Zeros { stamp }) => (Lookup::Found(stamp, Source::Zeros), region_end),
             Ok(Region::Unreadable { .. }) => unreadable,
-            Ok(Region::Leaf(summary)) => match self.media.find_page(self.pins, PageKind::Leaf, summary.page) {
-                Err(key) => (Lookup::Missing(key, Some(summary)), region_end),
-                Ok(None) => unreadable,
-                Ok(Some(leaf)) => {
-                    self.leaf = Some((region, leaf));
-                    self.leaf_count += 1;
-                    find_in_leaf(leaf, blocks.start..region_end, skipped_through)
+            Ok(Region::Leaf(summary)) => {
+                match self.media.find_page(self.pins, PageKind::Leaf, summary.page) {
+                    Err(key) => (Lookup::Missing(key, Some(summary)), region_end),
+                    Ok(None) => unreadable,
+                    Ok(Some(leaf)) => {
+                        self.leaf = Some((region, leaf));
+                        self.leaf_count += 1;
+                        find_in_leaf(leaf, blocks.start..region_end, skipped_through)
+                    }
                 }
-            },
+            }
         }
     }
 }
 
 fn find_in_leaf(leaf: &[u8], blocks: Range<u64>, skipped_through: Option<SequenceNumber>) -> (Lookup, u64) {
     let get_entry = |block: u64| BlockEntry::read_from(leaf, (block % REGION_BLOCKS) as usize);
-    let is_skipped = |entry: BlockEntry| Some(entry.stamp) <= skipped_through && entry != BlockEntry::UNREADABLE;
+    let is_skipped =
+        |entry: BlockEntry| Some(entry.stamp) <= skipped_through && entry != BlockEntry::UNREADABLE;
     let entry = get_entry(blocks.start);
     let find_end = |is_same: &dyn Fn(BlockEntry) -> bool| {
         (blocks.start + 1..blocks.end).find(|block| !is_same(get_entry(*block))).unwrap_or(blocks.end)
     };
     let (source, end) = match entry.content {
         _ if is_skipped(entry) => return (Lookup::Skipped, find_end(&is_skipped)),
-        BlockContent::Stored { address, checksum } => (Source::Stored { address, checksum }, blocks.start + 1),
+        BlockContent::Stored { address, checksum } => {
+            (Source::Stored { address, checksum }, blocks.start + 1)
+        }
         BlockContent::Zeros => (Source::Zeros, find_end(&|next| next == entry)),
         BlockContent::Corrupt => (Source::Corrupt, find_end(&|next| next == entry)),
     };

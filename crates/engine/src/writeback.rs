@@ -18,8 +18,12 @@ use crate::changes::{Change, Content, get_checksum};
 use crate::context::Context;
 use crate::format::checksum::compute_data_checksum;
 use crate::format::messages::CatalogChange;
-use crate::format::pages::{BlockContent, BlockEntry, LeafSummary, MAX_STAMP, Region, Run, list_block_entries};
-use crate::format::{GROUP_BLOCKS, GROUP_REGIONS, REGION_BLOCKS, count_whole_units, get_length, get_unit_blocks};
+use crate::format::pages::{
+    BlockContent, BlockEntry, LeafSummary, MAX_STAMP, Region, Run, list_block_entries,
+};
+use crate::format::{
+    GROUP_BLOCKS, GROUP_REGIONS, REGION_BLOCKS, count_whole_units, get_length, get_unit_blocks,
+};
 use crate::io::Lane;
 use crate::map::{Group, GroupBase, GroupLookup, MapId};
 use crate::media::{LoadedPage, PageKey, Pins, Waiter};
@@ -67,7 +71,8 @@ impl Writeback {
         let remaining_maps: VecDeque<MapId> = maps.collect();
         let list_changes = || remaining_maps.iter().map(|id| &context.tree.maps[id].frozen_changes);
         let total_work = list_changes().map(|changes| changes.get_work()).sum();
-        context.checkpoint_reserved_block_count = list_changes().map(|changes| changes.get_reserved_block_count()).sum();
+        context.checkpoint_reserved_block_count =
+            list_changes().map(|changes| changes.get_reserved_block_count()).sum();
         Self {
             remaining_maps,
             next_block: 0,
@@ -82,7 +87,11 @@ impl Writeback {
     }
 
     pub fn get_progress(&self) -> f64 {
-        if self.remaining_maps.is_empty() { 1.0 } else { (self.started_work as f64 / self.total_work.max(1) as f64).min(1.0) }
+        if self.remaining_maps.is_empty() {
+            1.0
+        } else {
+            (self.started_work as f64 / self.total_work.max(1) as f64).min(1.0)
+        }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -104,7 +113,9 @@ impl Writeback {
                 return;
             }
             let is_due = target_progress >= 1.0 || self.get_progress() < target_progress;
-            if self.ready_steps.is_empty() && !(is_due && self.steps.len() < depth && self.start_step(context)) {
+            if self.ready_steps.is_empty()
+                && !(is_due && self.steps.len() < depth && self.start_step(context))
+            {
                 return;
             }
             let step_id = self.ready_steps[0];
@@ -116,7 +127,12 @@ impl Writeback {
             match result {
                 Ok(()) if changes.find_changes(step.blocks.clone()).next().is_some() => continue,
                 Ok(()) => drop(self.steps.remove(&step_id)),
-                Err(Obstacle::Page(key)) => context.media.load_page(key, Lane::Writeback, Waiter::WritebackStep(step_id), &mut step.pins),
+                Err(Obstacle::Page(key)) => context.media.load_page(
+                    key,
+                    Lane::Writeback,
+                    Waiter::WritebackStep(step_id),
+                    &mut step.pins,
+                ),
                 Err(Obstacle::Space { block_count }) => {
                     self.required_block_count = block_count;
                     return;
@@ -140,14 +156,17 @@ impl Writeback {
                 self.next_block = 0;
                 continue;
             };
-            let mut blocks = get_unit_blocks(change.blocks.start.max(self.next_block) / REGION_BLOCKS, REGION_BLOCKS);
+            let mut blocks =
+                get_unit_blocks(change.blocks.start.max(self.next_block) / REGION_BLOCKS, REGION_BLOCKS);
             if matches!(change.content, Content::Zeros) && change.blocks.start <= blocks.start {
-                let whole_regions_end = count_whole_units(change.blocks.end, REGION_BLOCKS).saturating_mul(REGION_BLOCKS);
+                let whole_regions_end =
+                    count_whole_units(change.blocks.end, REGION_BLOCKS).saturating_mul(REGION_BLOCKS);
                 blocks.end = blocks.end.max(whole_regions_end);
             }
             for change in map.frozen_changes.find_changes(blocks.clone()) {
                 let block_count = change.blocks.end.min(blocks.end) - change.blocks.start.max(blocks.start);
-                self.started_work += u64::from(change.blocks.end <= blocks.end) + change.get_logged_block_count().min(block_count);
+                self.started_work += u64::from(change.blocks.end <= blocks.end)
+                    + change.get_logged_block_count().min(block_count);
             }
             self.next_block = blocks.end;
             self.next_step_id += 1;
@@ -165,7 +184,10 @@ fn apply_next_unit(context: &mut Context, step: &Step, garbage: &mut Option<MapI
     let Some(change) = map.frozen_changes.find_changes(step.blocks.clone()).next() else { return Ok(()) };
     let change = change.slice_blocks(step.blocks.clone());
     let groups = change.blocks.start / GROUP_BLOCKS..count_whole_units(change.blocks.end, GROUP_BLOCKS);
-    if matches!(change.content, Content::Zeros) && change.blocks.start.is_multiple_of(GROUP_BLOCKS) && !groups.is_empty() {
+    if matches!(change.content, Content::Zeros)
+        && change.blocks.start.is_multiple_of(GROUP_BLOCKS)
+        && !groups.is_empty()
+    {
         let (end, is_replaced) = match map.find_group(groups.start) {
             GroupLookup::Zeros { stamp, end } => (end.min(groups.end), change.replaces_stamp(stamp)),
             GroupLookup::Mapped(group) if change.replaces_stamp(group.max_stamp) => (groups.start + 1, true),
@@ -185,7 +207,12 @@ fn apply_next_unit(context: &mut Context, step: &Step, garbage: &mut Option<MapI
 }
 
 /// Applies the changes within the region of `first_change`.
-fn apply_to_region(context: &mut Context, step: &Step, first_change: &Change, garbage: &mut Option<MapId>) -> Result<(), Obstacle> {
+fn apply_to_region(
+    context: &mut Context,
+    step: &Step,
+    first_change: &Change,
+    garbage: &mut Option<MapId>,
+) -> Result<(), Obstacle> {
     let region = first_change.blocks.start / REGION_BLOCKS;
     let (blocks, group_index) = (get_unit_blocks(region, REGION_BLOCKS), region / GROUP_REGIONS);
     let (map, media) = (&context.tree.maps[&step.map], &context.media);
@@ -209,7 +236,9 @@ fn apply_to_region(context: &mut Context, step: &Step, first_change: &Change, ga
             && matches!(first_change.content, Content::Bypassed { .. })
             && matches!(old_entry, Region::Leaf(leaf) if leaf.get_all_addresses().is_some()));
     let old_leaf = match old_entry {
-        Region::Leaf(leaf) if is_leaf_needed => media.find_page(&step.pins, PageKind::Leaf, leaf.page)?.cloned(),
+        Region::Leaf(leaf) if is_leaf_needed => {
+            media.find_page(&step.pins, PageKind::Leaf, leaf.page)?.cloned()
+        }
         _ => None,
     };
     let logged_changes = map.frozen_changes.find_changes(blocks.clone());
@@ -239,7 +268,9 @@ fn apply_to_region(context: &mut Context, step: &Step, first_change: &Change, ga
         Region::Zeros { stamp: first_change.stamp }
     } else {
         let mut leaf = LeafBuilder::new(context, step.map, old_entry, old_leaf);
-        while let Some(change) = context.tree.get_map_mut(step.map).frozen_changes.take_first_change(blocks.clone()) {
+        while let Some(change) =
+            context.tree.get_map_mut(step.map).frozen_changes.take_first_change(blocks.clone())
+        {
             leaf.apply_change(context, change);
         }
         leaf.write_leaf(context)
@@ -250,7 +281,8 @@ fn apply_to_region(context: &mut Context, step: &Step, first_change: &Change, ga
     }
     let map = context.tree.get_map_mut(step.map);
     map.frozen_changes.release_page();
-    let is_group_finished = map.frozen_changes.find_changes(get_unit_blocks(group_index, GROUP_BLOCKS)).next().is_none();
+    let is_group_finished =
+        map.frozen_changes.find_changes(get_unit_blocks(group_index, GROUP_BLOCKS)).next().is_none();
     let group = map.update_group(group_index, |group| {
         group.set_region(region, entry);
         group.block_count += entry.get_allocated_block_count() as u32;
@@ -272,7 +304,9 @@ fn apply_to_region(context: &mut Context, step: &Step, first_change: &Change, ga
 
 fn rewrite_group_page(context: &mut Context, map: MapId, index: u64, group: Group, old_page: Option<Bytes>) {
     let mut page = context.media.io.pool.allocate(BLOCK_SIZE);
-    let fill_page = |page: &mut [u8], entry: Region| (0..GROUP_REGIONS as usize).for_each(|index| entry.write_to(page, index));
+    let fill_page = |page: &mut [u8], entry: Region| {
+        (0..GROUP_REGIONS as usize).for_each(|index| entry.write_to(page, index))
+    };
     match (group.base, old_page) {
         (GroupBase::Zeros { stamp }, _) => fill_page(&mut page, Region::Zeros { stamp }),
         (GroupBase::Page(_), Some(old_page)) => page.copy_from_slice(&old_page),
@@ -305,13 +339,25 @@ struct LeafBuilder {
 impl LeafBuilder {
     fn new(context: &Context, map: MapId, old_entry: Region, old_leaf: Option<Bytes>) -> Self {
         let mut page = context.media.io.pool.allocate(BLOCK_SIZE);
-        let fill_page = |page: &mut [u8], entry: BlockEntry| (0..REGION_BLOCKS as usize).for_each(|index| entry.write_to(page, index));
+        let fill_page = |page: &mut [u8], entry: BlockEntry| {
+            (0..REGION_BLOCKS as usize).for_each(|index| entry.write_to(page, index))
+        };
         match (old_entry, old_leaf) {
             (_, Some(old_leaf)) => page.copy_from_slice(&old_leaf),
-            (Region::Zeros { stamp }, None) => fill_page(&mut page, BlockEntry { stamp, content: BlockContent::Zeros }),
-            (Region::Leaf(_) | Region::Unreadable { .. }, None) => fill_page(&mut page, BlockEntry::UNREADABLE),
+            (Region::Zeros { stamp }, None) => {
+                fill_page(&mut page, BlockEntry { stamp, content: BlockContent::Zeros })
+            }
+            (Region::Leaf(_) | Region::Unreadable { .. }, None) => {
+                fill_page(&mut page, BlockEntry::UNREADABLE)
+            }
         }
-        Self { map, page, max_lost_stamp: old_entry.get_max_stamp(), new_blocks: Vec::new(), new_data: Vec::new() }
+        Self {
+            map,
+            page,
+            max_lost_stamp: old_entry.get_max_stamp(),
+            new_blocks: Vec::new(),
+            new_data: Vec::new(),
+        }
     }
 
     fn apply_change(&mut self, context: &mut Context, change: Change) {
@@ -331,9 +377,10 @@ impl LeafBuilder {
                     }
                     BlockContent::Corrupt
                 }
-                Content::Bypassed { address, checksums } => {
-                    BlockContent::Stored { address: address + offset, checksum: get_checksum(checksums, offset) }
-                }
+                Content::Bypassed { address, checksums } => BlockContent::Stored {
+                    address: address + offset,
+                    checksum: get_checksum(checksums, offset),
+                },
                 Content::Logged(data) => {
                     let data = data.slice(offset as usize * BLOCK_SIZE..(offset as usize + 1) * BLOCK_SIZE);
                     let checksum = compute_data_checksum(&data);
@@ -360,21 +407,32 @@ impl LeafBuilder {
     /// Writes the new blocks and the leaf, and returns the region's entry.
     fn write_leaf(mut self, context: &mut Context) -> Region {
         let (media, map) = (&mut context.media, context.tree.get_map_mut(self.map));
-        for (address, (index, stamp, checksum)) in media.write_new_blocks(self.new_data).into_iter().zip(self.new_blocks) {
+        for (address, (index, stamp, checksum)) in
+            media.write_new_blocks(self.new_data).into_iter().zip(self.new_blocks)
+        {
             map.containers.insert(media.containers.get_index(address));
-            BlockEntry { stamp, content: BlockContent::Stored { address, checksum } }.write_to(&mut self.page, index);
+            BlockEntry { stamp, content: BlockContent::Stored { address, checksum } }
+                .write_to(&mut self.page, index);
         }
         let first_entry = BlockEntry::read_from(&self.page, 0);
-        if first_entry.content == BlockContent::Zeros && list_block_entries(&self.page).all(|entry| entry == first_entry) {
+        if first_entry.content == BlockContent::Zeros
+            && list_block_entries(&self.page).all(|entry| entry == first_entry)
+        {
             return Region::Zeros { stamp: first_entry.stamp };
         }
         let (mut max_stamp, mut stored_block_count) = (SequenceNumber(0), 0);
         let (mut run, mut longest_run) = (Run::default(), Run::default());
         for (index, entry) in list_block_entries(&self.page).enumerate() {
-            max_stamp = max_stamp.max(if entry == BlockEntry::UNREADABLE { self.max_lost_stamp } else { entry.stamp });
+            max_stamp = max_stamp.max(if entry == BlockEntry::UNREADABLE {
+                self.max_lost_stamp
+            } else {
+                entry.stamp
+            });
             let Some(address) = entry.get_address() else { continue };
             stored_block_count += 1;
-            if run.get_addresses().end != address || usize::from(run.first_index) + usize::from(run.block_count) != index {
+            if run.get_addresses().end != address
+                || usize::from(run.first_index) + usize::from(run.block_count) != index
+            {
                 run = Run { address, first_index: index as u8, block_count: 0 };
             }
             run.block_count += 1;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use voldrain_storage::{LogIndex, ReplicaStore};
+use voldrain_storage::ReplicaStore;
 use voldrain_types::{Epoch, HostError, HostResponse, Member, NodeId, SequenceNumber, Timestamp, VolumeId};
 
 use crate::links::Links;
@@ -52,10 +52,6 @@ pub(crate) struct Context<S: ?Sized = dyn ReplicaStore> {
     /// Requests and replies between this shard's own targets and replicas.
     pub local_requests: VecDeque<Request>,
     pub local_replies: VecDeque<Reply>,
-    /// Volumes with a reply that waits for the log.
-    pub durability_waiters: VecDeque<(LogIndex, VolumeId)>,
-    /// The last index that the store reported durable.
-    pub durable_index: LogIndex,
     pub reads: FxHashMap<u64, VolumeId>,
     /// Set during `Engine::process_without_reads`.
     pub defers_reads: bool,
@@ -81,8 +77,6 @@ impl<S> Context<S> {
             outputs: VecDeque::new(),
             local_requests: VecDeque::new(),
             local_replies: VecDeque::new(),
-            durability_waiters: VecDeque::new(),
-            durable_index: LogIndex::default(),
             reads: FxHashMap::default(),
             defers_reads: false,
             deferred_readers: Vec::new(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use voldrain_storage::LogIndex;
-use voldrain_types::{BLOCK_SIZE, Role, VolumeId};
+use voldrain_types::{BLOCK_SIZE, ReplicaId, Role, VolumeId};
 
 use crate::context::Context;
 use crate::volume::Volume;
@@ -21,7 +21,7 @@ pub(crate) struct CopyScheduler {
     /// Volumes that may have something to copy. Repairs come first, then the fewest in-sync members.
     queue: BTreeSet<(usize, VolumeId)>,
     requested_tags: Vec<u64>,
-    undurable_indexes: VecDeque<LogIndex>,
+    undurable_indexes: VecDeque<(ReplicaId, LogIndex)>,
 }
 
 impl CopyScheduler {
@@ -41,13 +41,13 @@ impl CopyScheduler {
     }
 
     /// Ends the request `tag`. Its slot stays taken until `installed_index` is durable.
-    pub fn finish_request(&mut self, tag: u64, installed_index: Option<LogIndex>) {
+    pub fn finish_request(&mut self, tag: u64, installed_index: Option<(ReplicaId, LogIndex)>) {
         self.requested_tags.retain(|requested| *requested != tag);
         self.undurable_indexes.extend(installed_index);
     }
 
-    pub fn handle_durable(&mut self, durable: LogIndex) {
-        self.undurable_indexes.retain(|index| *index > durable);
+    pub fn handle_durable(&mut self, replica: ReplicaId, durable: LogIndex) {
+        self.undurable_indexes.retain(|(id, index)| *id != replica || *index > durable);
     }
 
     /// Starts copies while slots are free. Returns the volumes whose catch-up state changed.

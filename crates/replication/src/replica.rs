@@ -205,14 +205,14 @@ impl Replica {
                     context.send_reply(connection, Reply::Session { volume: self.volume, session: id, body });
                 }
                 self.submit(context, Record::Append { entry, committed });
-                self.queue_reply(context, SessionReply::Durable(last.next()));
+                self.queue_reply(SessionReply::Durable(last.next()));
                 self.check_completion(context);
             }
             SessionRequest::Append { entry, .. }
                 if entry.position.sequence <= last
                     && !context.config.has_safeguard(Safeguard::TailTruncation) =>
             {
-                self.queue_reply(context, SessionReply::Durable(entry.position.sequence));
+                self.queue_reply(SessionReply::Durable(entry.position.sequence));
             }
             SessionRequest::Commit(sequence) => {
                 context.store.submit_record(self.id, Record::Commit(sequence));
@@ -290,7 +290,7 @@ impl Replica {
             pending_replies: VecDeque::new(),
         });
         self.submit(context, Record::Fence(epoch));
-        self.queue_reply(context, SessionReply::Opened(Box::new(summary)));
+        self.queue_reply(SessionReply::Opened(Box::new(summary)));
     }
 
     fn build_summary(&self, state: &ReplicaState, mode: OpenMode) -> LogSummary {
@@ -308,7 +308,7 @@ impl Replica {
         if let Some(session) = &mut self.session {
             session.phase = SessionPhase::Converging { complete_at };
         }
-        self.queue_reply(context, SessionReply::Durable(last));
+        self.queue_reply(SessionReply::Durable(last));
         self.check_completion(context);
     }
 
@@ -326,7 +326,7 @@ impl Replica {
             if !self.is_trusted() {
                 self.set_trusted(true);
             }
-            self.queue_reply(context, SessionReply::Complete { delta_start });
+            self.queue_reply(SessionReply::Complete { delta_start });
             if let Some(session) = &mut self.session {
                 session.phase = SessionPhase::Complete;
             }
@@ -334,10 +334,9 @@ impl Replica {
     }
 
     /// Queues `reply` behind the last record submitted, which must be from the same call.
-    fn queue_reply(&mut self, context: &mut Context, reply: SessionReply) {
+    fn queue_reply(&mut self, reply: SessionReply) {
         if let Some(session) = &mut self.session {
             session.pending_replies.push_back((self.last_index, reply));
-            context.durability_waiters.push_back((self.last_index, self.volume));
         }
     }
 

@@ -117,7 +117,8 @@ impl FrameReader {
             self.buffer_offset = offset;
             self.buffer = self.file.read_bytes(offset, read_length).unwrap_or_else(|_| {
                 let mut buffer = voldrain_disk_io::Buffer::new_zeroed(read_length);
-                for (block, block_offset) in buffer.chunks_mut(BLOCK_SIZE).zip((offset..).step_by(BLOCK_SIZE)) {
+                for (block, block_offset) in buffer.chunks_mut(BLOCK_SIZE).zip((offset..).step_by(BLOCK_SIZE))
+                {
                     if self.file.read_at(block, block_offset).is_err() {
                         block.fill(0);
                     }

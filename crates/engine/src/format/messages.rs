@@ -313,7 +313,9 @@ pub fn append_message(message: &impl Message, descriptor: &mut Vec<u8>) {
     message.encode_length_delimited(descriptor).expect("a vector grows as needed");
 }
 
-pub fn decode_messages<T: Message + Default>(mut descriptor: Bytes) -> impl Iterator<Item = Result<T, String>> {
+pub fn decode_messages<T: Message + Default>(
+    mut descriptor: Bytes,
+) -> impl Iterator<Item = Result<T, String>> {
     std::iter::from_fn(move || {
         (!descriptor.is_empty())
             .then(|| T::decode_length_delimited(&mut descriptor).map_err(|error| error.to_string()))

@@ -25,7 +25,10 @@ pub struct PagePointer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BlockContent {
     Zeros,
-    Stored { address: Address, checksum: u32 },
+    Stored {
+        address: Address,
+        checksum: u32,
+    },
     /// The data is lost. So is the stamp, if it is 0.
     Corrupt,
 }
@@ -120,10 +123,14 @@ impl LeafSummary {
 /// An entry of a group page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Region {
-    Zeros { stamp: SequenceNumber },
+    Zeros {
+        stamp: SequenceNumber,
+    },
     Leaf(LeafSummary),
     /// The entry was lost with an earlier page.
-    Unreadable { max_stamp: SequenceNumber },
+    Unreadable {
+        max_stamp: SequenceNumber,
+    },
 }
 
 impl Region {

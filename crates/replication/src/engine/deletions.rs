@@ -3,7 +3,7 @@
 //! Nothing else deletes a replica. An order is confirmed once the deletion is durable, and the
 //! controller repeats it in every snapshot until then.
 
-use voldrain_storage::ReplicaStore;
+use voldrain_storage::{LogIndex, ReplicaStore};
 use voldrain_types::ReplicaId;
 use voldrain_types::control::{DeletionOrder, UnassignedReplica};
 
@@ -28,11 +28,11 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         }
     }
 
-    pub(super) fn confirm_durable_deletions(&mut self) {
-        let durable_index = self.context.durable_index;
-        let durable = self
-            .pending_deletions
-            .extract_if(.., |(_, index)| index.is_some_and(|index| index <= durable_index));
+    pub(super) fn confirm_durable_deletions(&mut self, replica: Option<ReplicaId>, durable_index: LogIndex) {
+        let durable = self.pending_deletions.extract_if(.., |(order, index)| {
+            replica.is_none_or(|replica| order.replica == replica)
+                && index.is_some_and(|index| index <= durable_index)
+        });
         self.context.outputs.extend(durable.map(|(order, _)| Output::ReplicaDeleted(order)));
     }
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use voldrain_storage::{ReplicaStore, StoreEvent};
-use voldrain_types::{ReplicaId, Timestamp};
+use voldrain_storage::{LogIndex, ReplicaStore, StoreEvent};
+use voldrain_types::{ReplicaId, Timestamp, VolumeId};
 
 use super::Engine;
 use crate::context::Context;
@@ -102,17 +102,17 @@ impl<S: ReplicaStore + 'static> Engine<S> {
     pub(super) fn process_store_events(&mut self) {
         while let Some(event) = self.context.store.poll_event() {
             match event {
-                StoreEvent::Durable(durable) => {
-                    self.context.durable_index = durable;
-                    self.confirm_durable_deletions();
-                    self.copy_scheduler.handle_durable(durable);
-                    while let Some((_, id)) =
-                        self.context.durability_waiters.pop_front_if(|(index, _)| *index <= durable)
-                    {
-                        if let Some(volume) = self.volumes.get_mut(&id) {
-                            volume.replica.handle_durable(&mut self.context, durable);
-                        }
-                    }
+                StoreEvent::Durable(index) => {
+                    self.confirm_durable_deletions(None, index);
+                    let mut replicas: Vec<_> =
+                        self.volumes.iter().map(|(id, volume)| (*id, volume.replica.id)).collect();
+                    replicas.sort_unstable();
+                    replicas
+                        .into_iter()
+                        .for_each(|(volume, replica)| self.handle_durable(replica, volume, index));
+                }
+                StoreEvent::ReplicaDurable { replica, volume, index } => {
+                    self.handle_durable(replica, volume, index)
                 }
                 StoreEvent::ReadFinished { tag, result } => {
                     if let Some(id) = self.context.reads.remove(&tag) {
@@ -133,8 +133,17 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         }
     }
 
+    fn handle_durable(&mut self, replica: ReplicaId, volume: VolumeId, index: LogIndex) {
+        self.confirm_durable_deletions(Some(replica), index);
+        self.copy_scheduler.handle_durable(replica, index);
+        if let Some(volume) = self.volumes.get_mut(&volume).filter(|volume| volume.replica.id == replica) {
+            volume.replica.handle_durable(&mut self.context, index);
+        }
+    }
+
     fn handle_replica_failure(&mut self, replica: ReplicaId, reason: &str) {
         tracing::error!(%replica, reason, "replica failed");
+        self.copy_scheduler.handle_durable(replica, LogIndex(u64::MAX));
         if let Some((&id, _)) = self.volumes.iter().find(|(_, volume)| volume.replica.id == replica) {
             self.with_volume(id, |volume, context| volume.shut_down(context, Revocation::StorageFailed));
         } else {

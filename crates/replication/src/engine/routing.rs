@@ -160,7 +160,9 @@ impl<S: ReplicaStore + 'static> Engine<S> {
                 return None;
             }
             volume.replica.has_status_change = true;
-            volume.catch_up.handle_reply(context, &volume.record, &mut volume.replica, reply)
+            let index = volume.catch_up.handle_reply(context, &volume.record, &mut volume.replica, reply)?;
+            // A failed replica ignores the copy, so no event would free its slot.
+            volume.replica.get_state(context).map(|_| (volume.replica.id, index))
         });
         self.copy_scheduler.finish_request(tag, installed_index.flatten());
     }

@@ -219,6 +219,7 @@ impl Simulation {
     fn check_event(&mut self, event: StoreEvent) {
         match event {
             StoreEvent::Durable(index) => self.durable_index = index.0 as usize,
+            StoreEvent::ReplicaDurable { .. } => unreachable!(),
             StoreEvent::Failed { reason, .. } => assert!(self.fault_count > 0, "{reason}"),
             StoreEvent::ReadFinished { tag, result } => {
                 let Some(query) = self.queries.remove(&tag) else { return };
