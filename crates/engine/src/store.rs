@@ -102,13 +102,14 @@ impl Store {
             return Some(Duration::ZERO);
         }
         let deadlines = [
-            media.io.get_next_deadline(),
             media.containers.get_next_deadline(),
             log.get_next_deadline(),
             self.checkpointer.get_next_deadline(&self.context),
             self.is_copy_paced.then(|| media.io.disk.get_start_time(media.io.now)),
         ];
-        let deadline = deadlines.into_iter().flatten().min().filter(|_| self.get_failure().is_none())?;
+        // A failed store still reads.
+        let deadline = deadlines.into_iter().flatten().min().filter(|_| self.get_failure().is_none());
+        let deadline = deadline.into_iter().chain(media.io.get_next_deadline()).min()?;
         Some(deadline.saturating_sub(media.io.now))
     }
 

@@ -1,0 +1,177 @@
+//! What a replica must hold after a sequence of records, and random records to test that with.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use voldrain_engine::Store;
+use voldrain_storage::*;
+use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
+
+use crate::support::*;
+
+/// Most writes fall in these ranges, which lie around region and group boundaries.
+const WINDOWS: [Range<u64>; 6] = [0..4, 254..258, 508..516, 766..770, 32766..32770, 65534..65538];
+/// A few cover this region.
+const WHOLE_REGION: Range<u64> = 512..768;
+/// Only long ranges reach these blocks.
+const INTERIOR_BLOCKS: [u64; 7] = [100, 400, 600, 20_000, 40_000, 1 << 40, u64::MAX - 1];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Value {
+    /// The pattern of the data, which is 0 for zeros.
+    Pattern(u64),
+    Corrupt,
+}
+
+/// A block's stamp and value.
+pub type Version = (u64, Value);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ModelReplica {
+    pub state: ReplicaState,
+    pub blocks: BTreeMap<u64, Version>,
+}
+
+pub fn list_tracked_blocks() -> impl Iterator<Item = u64> {
+    WINDOWS.into_iter().flatten().chain(INTERIOR_BLOCKS)
+}
+
+/// Returns the value of the block at `index` in `data`, which must not be torn.
+pub fn get_value(data: &[u8], index: u64) -> Value {
+    let block = &data[index as usize * BLOCK_SIZE..][..BLOCK_SIZE];
+    assert!(block[8..] == block[..BLOCK_SIZE - 8], "torn block");
+    Value::Pattern(u64::from_le_bytes(block[..8].try_into().unwrap()))
+}
+
+fn get_version(extent: &Extent, block: u64) -> Version {
+    let value = match &extent.content {
+        ExtentContent::Data(data) => get_value(data, block - extent.blocks.start),
+        ExtentContent::Zeros => Value::Pattern(0),
+        ExtentContent::Corrupt => Value::Corrupt,
+        ExtentContent::Checksums(_) => panic!("block {block} has only a checksum"),
+    };
+    (extent.stamp.0, value)
+}
+
+pub fn find_version(extents: &[Extent], block: u64) -> Option<Version> {
+    extents.iter().find(|extent| extent.blocks.contains(&block)).map(|extent| get_version(extent, block))
+}
+
+impl ModelReplica {
+    pub fn new(volume: VolumeId) -> Self {
+        let blocks = list_tracked_blocks().map(|block| (block, (0, Value::Pattern(0)))).collect();
+        Self { state: ReplicaState { volume, ..Default::default() }, blocks }
+    }
+
+    pub fn read_from(store: &mut Store, replica: ReplicaId) -> Option<Self> {
+        let state = store.get_state(replica)?.clone();
+        let extents = scan_all_blocks(store, replica, ScanMode::Contents);
+        // The model checks the tracked blocks, and only those are ever installed as corrupt.
+        for extent in extents.iter().filter(|extent| extent.content == ExtentContent::Corrupt) {
+            assert!(
+                extent.stamp.0 > 0 && list_tracked_blocks().any(|block| block == extent.blocks.start),
+                "{extent:?}"
+            );
+        }
+        let blocks =
+            list_tracked_blocks().map(|block| (block, find_version(&extents, block).unwrap())).collect();
+        Some(Self { state, blocks })
+    }
+
+    pub fn apply_record(&mut self, record: &Record) {
+        self.state.apply(record, |entry| {
+            for (block, version) in self.blocks.range_mut(entry.operation.get_blocks()) {
+                let value = match &entry.operation {
+                    Operation::Write { first_block, data } => get_value(data, block - first_block),
+                    _ => Value::Pattern(0),
+                };
+                *version = (entry.position.sequence.0, value);
+            }
+        });
+        let Record::Install { extents, .. } = record else { return };
+        for extent in extents {
+            for (block, version) in self.blocks.range_mut(extent.blocks.clone()) {
+                if extent.stamp.0 >= version.0 + u64::from(extent.content == ExtentContent::Corrupt) {
+                    *version = get_version(extent, *block);
+                }
+            }
+        }
+    }
+}
+
+pub fn choose_short_range(random: &mut SmallRng) -> Range<u64> {
+    if random.random_ratio(1, 150) {
+        return WHOLE_REGION;
+    }
+    let window = WINDOWS.choose(random).unwrap();
+    let start = random.random_range(window.clone());
+    start..random.random_range(start + 1..=window.end)
+}
+
+pub fn choose_long_range(random: &mut SmallRng) -> Range<u64> {
+    let (first, second) = (choose_short_range(random), choose_short_range(random));
+    first.start.min(second.start)..if random.random_ratio(1, 8) {
+        u64::MAX
+    } else {
+        first.end.max(second.end)
+    }
+}
+
+/// Returns data in which each block has its own pattern.
+fn generate_data(random: &mut SmallRng, blocks: &Range<u64>) -> Bytes {
+    let patterns = blocks.clone().map(|_| random.random_range(1..u64::MAX));
+    patterns.map(|pattern| pattern.to_le_bytes().repeat(BLOCK_SIZE / 8)).collect::<Vec<_>>().concat().into()
+}
+
+fn generate_extent(random: &mut SmallRng, stamps: Range<u64>) -> Extent {
+    let stamp = SequenceNumber(random.random_range(stamps));
+    let blocks = choose_short_range(random);
+    let (blocks, content) = match random.random_range(0..12) {
+        0..3 => (choose_long_range(random), ExtentContent::Zeros),
+        3 if stamp.0 > 0 => (blocks.start..blocks.start + 1, ExtentContent::Corrupt),
+        _ => (blocks.clone(), ExtentContent::Data(generate_data(random, &blocks))),
+    };
+    Extent { blocks, stamp, content }
+}
+
+pub fn generate_record(random: &mut SmallRng, state: &ReplicaState) -> Record {
+    let (committed, last) = (state.committed.sequence.0, state.get_last_position().sequence.0);
+    let sequence = SequenceNumber(random.random_range(committed..=last + 1));
+    let get_position = |sequence| Position { epoch: Epoch(1), sequence: SequenceNumber(sequence) };
+    let append = |operation| Record::Append {
+        entry: Entry { position: get_position(last + 1), operation },
+        committed: sequence,
+    };
+    match random.random_range(0..40) {
+        0 => Record::Fence(state.fenced_epoch.next()),
+        1 => Record::Truncate(sequence),
+        2 => Record::Skip {
+            to: get_position(last + 3),
+            delta_start: random.random::<bool>().then(|| get_position(last + 1)),
+        },
+        3..7 => Record::Commit(sequence),
+        7..10 => {
+            let blocks = if random.random() { choose_long_range(random) } else { choose_short_range(random) };
+            append(Operation::Zero { first_block: blocks.start, block_count: blocks.end - blocks.start })
+        }
+        10..19 => {
+            let extent_count = random.random_range(1..=2);
+            let extents = (0..extent_count)
+                .map(|_| generate_extent(random, committed.saturating_sub(12)..last + 3))
+                .collect();
+            Record::Install {
+                extents,
+                progress: Some(Gap { blocks: choose_long_range(random), after: sequence }),
+            }
+        }
+        19 => Record::ConvertDelta { is_backfilled: random.random() },
+        _ => {
+            let blocks = choose_short_range(random);
+            append(Operation::Write { first_block: blocks.start, data: generate_data(random, &blocks) })
+        }
+    }
+}
