@@ -367,7 +367,7 @@ impl Simulation {
 
     /// Checks that no block has leaked.
     fn delete_replicas(&mut self) {
-        self.store.list_replicas().into_iter().for_each(|replica| self.store.delete_replica(replica));
+        self.store.list_replicas().into_iter().for_each(|replica| _ = self.store.delete_replica(replica));
         self.run_until(|simulation| {
             let space = simulation.store.get_statistics().space;
             space.used_bytes == 0 && space.free_bytes == 0
