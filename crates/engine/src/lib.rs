@@ -20,6 +20,7 @@ mod location;
 mod log;
 mod map;
 mod media;
+pub mod migration;
 mod open;
 mod query;
 mod reclaim;
