@@ -28,4 +28,4 @@ The blocking version's only clear win was latency on saturated cores: p50 0.6 to
 
 **A wrong guess.** Batching looked like the obvious gain for many peers. But an iteration there has 1.3 sends on average, so there is little to batch, and the cost is in the wake-up and the TCP stack, which both versions share.
 
-**Decision.** epoll stays. The safe version costs 17 to 23% more CPU with many peers, and the unsafe one ties. It is no switch either: it needs Linux 6.12 and gains nothing. Disk I/O through the ring was not built.
+**Decision.** epoll stays. The safe version costs 17 to 23% more CPU with many peers, and the unsafe one ties. It is no switch either: it needs Linux 6.12 and gains nothing. Disk I/O through the ring was not built then, but [later](disk-io.md).

@@ -22,8 +22,10 @@ pub struct Layout {
     pub uses_ext4: bool,
     pub shard_count: u64,
     pub rebuild_after: &'static str,
-    /// Options of the nodes' logs.
-    pub log_flags: &'static str,
+    /// strace can neither delay nor fail what a node does through io_uring.
+    pub uses_io_uring: bool,
+    /// Options of the nodes' logs and caches.
+    pub storage_flags: &'static str,
 }
 
 pub struct Cluster {
@@ -39,7 +41,8 @@ fn join_endpoints(numbers: std::ops::Range<u8>, format_endpoint: impl Fn(u8) -> 
 impl Cluster {
     /// Must run in private mount and network namespaces.
     pub async fn start(binary: &Path, log_directory: &Path, layout: &Layout) -> Result<Self> {
-        let &Layout { uses_etcd, uses_ext4, shard_count, rebuild_after, log_flags } = layout;
+        let &Layout { uses_etcd, uses_ext4, uses_io_uring, shard_count, rebuild_after, storage_flags } =
+            layout;
         let create_daemon = |name: String, number, program: &Path, arguments| {
             let disk = Disk::new(format!("/dev/shm/{name}"), uses_ext4);
             Daemon::new(name, number, disk, program, arguments, log_directory)
@@ -69,12 +72,13 @@ impl Cluster {
         });
         let control_endpoints =
             join_endpoints(controller_numbers, |number| format!("{}:7401", get_address(number)));
+        let io_backend = if uses_io_uring { "io_uring" } else { "threads" };
         let nodes = (1..=NODE_COUNT).map(|number| {
             let address = get_address(number);
             let arguments = format!(
                 "node run --controllers {control_endpoints} --shards {shard_count} --capacity 1TiB \
                  --replication-listen {address}:{REPLICATION_PORT} --nvme-listen {address}:{NVME_PORT} \
-                 --metrics-listen {address}:{METRICS_PORT} {log_flags}"
+                 --metrics-listen {address}:{METRICS_PORT} --io-backend {io_backend} {storage_flags}"
             );
             create_daemon(format!("node-{}", number - 1), number, binary, arguments)
         });

@@ -30,6 +30,12 @@ pub fn decode_block(block: &[u8], address: u64) -> Result<u64, String> {
     }
 }
 
+/// Whether `page` is an intact 4 KiB block of any volume, or begins with an intact 512-byte one.
+pub fn is_volume_data(page: &[u8; 4096]) -> bool {
+    decode_block(&page[..512], u64::from_le_bytes(page.as_chunks().0[1]))
+        .is_ok_and(|value| value != ZERO_VALUE)
+}
+
 /// Lists the indexes of the intact 4 KiB blocks in `bytes` that belong to the volume with `tag`.
 pub fn find_blocks(bytes: &[u8], tag: u32) -> impl Iterator<Item = usize> {
     // The tag is the upper half of the address, which is a block's second word.

@@ -34,7 +34,7 @@ pub struct RunOptions {
     #[arg(long)]
     pub output_dir: PathBuf,
     /// An even seed uses etcd and three controllers, an odd one the embedded store. Seeds 4 to 7 of
-    /// every 8 use ext4 and lose power
+    /// every 8 use ext4 and lose power, and 5 and 6 use io_uring
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
@@ -65,6 +65,7 @@ pub struct Fixture {
     pub operator: Operator,
     /// The selected faults that the cluster's layout allows.
     pub faults: Vec<Fault>,
+    pub can_inject_disk_errors: bool,
 }
 
 impl Fixture {
@@ -88,15 +89,17 @@ pub async fn check_local_cluster(options: &RunOptions, seed: u64) -> Result<()> 
         shard_count: 1 + seed / 2 % 2,
         uses_ext4: seed / 4 % 2 == 1,
         rebuild_after: if seed % 3 == 2 { "3s" } else { "30m" },
-        log_flags: match seed % 5 {
-            0 | 2 => "--max-log-size 32MiB",
-            4 => "--buffered-log true",
+        uses_io_uring: matches!(seed % 8, 5 | 6),
+        storage_flags: match seed % 5 {
+            0 | 2 => "--max-log-size 32MiB --cache-size 1MiB",
+            1 => "--cache-size 0",
+            4 => "--buffered-log true --cache-size 1MiB",
             _ => "",
         },
     };
     let mut faults = get_selection(&options.faults).to_vec();
     faults.retain(|fault| fault.is_possible(&layout));
-    ensure!(!faults.is_empty(), "--faults needs etcd or ext4, which seed {seed} does not use");
+    ensure!(!faults.is_empty(), "--faults needs etcd, ext4 or I/O threads, which seed {seed} does not use");
     let network = Network::create().await?;
     let cluster =
         Cluster::start(options.upgrade_from.as_ref().unwrap_or(&options.binary), directory, &layout).await?;
@@ -106,7 +109,15 @@ pub async fn check_local_cluster(options: &RunOptions, seed: u64) -> Result<()> 
     })
     .await?;
     let load = Load::start(&api, seed, |host_index| get_address(get_host_number(host_index))).await?;
-    let fixture = Fixture { api, cluster, network, load, operator: Operator::default(), faults };
+    let fixture = Fixture {
+        api,
+        cluster,
+        network,
+        load,
+        operator: Operator::default(),
+        faults,
+        can_inject_disk_errors: !layout.uses_io_uring,
+    };
     let result = tokio::select! {
         result = run_episodes(&fixture, options, seed) => result,
         never = accept_swapped_disks(&fixture) => match never {},

@@ -448,10 +448,6 @@ impl ReplicaStore for Store {
         Some(self.admission.get_queued_state(replica).unwrap_or(logged_state))
     }
 
-    fn is_file_missing(&self, _replica: ReplicaId) -> bool {
-        false
-    }
-
     fn is_damaged(&self, replica: ReplicaId) -> bool {
         self.context.replicas.get_replica(replica).is_some_and(|replica| replica.health == Health::Damaged)
     }

@@ -8,12 +8,14 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use ipnet::IpNet;
 use serde::Deserialize;
-use voldrain_storage::StoreConfig;
+use voldrain_disk_io::Backend;
+use voldrain_engine::StoreConfig;
 use voldrain_transport::{Credentials, Identity, TlsFiles};
 use voldrain_types::control::Endpoint;
 use voldrain_types::{MAX_NAME_BYTES, check_name_characters};
 
 use crate::data_directory::read_node_name;
+use crate::disk::DiskConfig;
 
 const DEFAULT_REPLICATION_PORT: u16 = 7422;
 const DEFAULT_NVME_PORT: u16 = 4420;
@@ -22,6 +24,7 @@ const TIME_SLICE_RANGE: std::ops::RangeInclusive<Duration> =
     Duration::from_micros(100)..=Duration::from_millis(100);
 const DEFAULT_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_LOG_SIZE: ByteSize = ByteSize::mib(32);
+const DEFAULT_CACHE_SIZE: ByteSize = ByteSize::gib(1);
 pub(crate) const MAX_SHARD_COUNT: u16 = 64;
 
 /// Runs a storage node.
@@ -117,14 +120,25 @@ pub struct NodeArgs {
     #[serde(default, with = "humantime_serde")]
     pub time_slice: Option<Duration>,
 
-    /// The most disk space for each shard's write-ahead log. A smaller log restarts faster and
-    /// checkpoints more often [default: 512MiB]
+    /// The most disk space for each shard's write-ahead log, and the most memory for the writes in it. A
+    /// smaller log restarts faster and checkpoints more often [default: 128MiB]
     #[arg(long, value_name = "SIZE")]
     pub max_log_size: Option<ByteSize>,
 
-    /// Write the log through the page cache [default: false]
-    // It makes a file system without O_DIRECT usable; turn it on only there. It is off because the log
-    // would displace cached blocks and is no faster. See journal/storage-write-path.md.
+    /// The most memory for cached blocks and their checksums, over all shards [default: 1GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub cache_size: Option<ByteSize>,
+
+    /// What runs disk I/O: io_uring, threads, or auto, which uses threads where io_uring is forbidden
+    /// [default: auto]
+    // `threads` is for kernels whose io_uring is not trusted. It is not the default because each request
+    // then costs two wake-ups. See journal/disk-io.md.
+    #[arg(long, value_name = "NAME", value_parser = parse_backend)]
+    pub io_backend: Option<Backend>,
+
+    /// Read and write all files through the page cache [default: false]
+    // It makes a file system without O_DIRECT usable; turn it on only there. It is off because the kernel's
+    // writeback comes in bursts that the node cannot pace. See journal/disk-io.md.
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     pub buffered_log: Option<bool>,
 }
@@ -147,7 +161,7 @@ pub(crate) struct NodeConfig {
     pub shutdown_timeout: Duration,
     pub busy_poll: Duration,
     pub time_slice: Option<Duration>,
-    pub store: StoreConfig,
+    pub disk: DiskConfig,
 }
 
 #[derive(Clone, Debug)]
@@ -211,10 +225,11 @@ impl NodeConfig {
             "max_log_size is {max_log_size}, below the minimum of {MIN_LOG_SIZE}"
         );
         let config = Self {
-            store: StoreConfig {
+            disk: DiskConfig {
                 max_log_bytes: max_log_size.as_u64(),
-                is_log_direct: !get_setting!(buffered_log).unwrap_or(false),
-                ..StoreConfig::default()
+                cache_bytes: get_setting!(cache_size).unwrap_or(DEFAULT_CACHE_SIZE).as_u64(),
+                backend: get_setting!(io_backend).unwrap_or_default(),
+                is_direct: !get_setting!(buffered_log).unwrap_or(false),
             },
             data_directory,
             has_ephemeral_disk: get_setting!(ephemeral_disk).unwrap_or(false),
@@ -286,6 +301,10 @@ impl NodeConfig {
         (address.is_loopback() && self.tls_directory.is_none())
             || self.trusted_networks.iter().any(|network| network.contains(&address))
     }
+}
+
+fn parse_backend(text: &str) -> Result<Backend, serde::de::value::Error> {
+    Backend::deserialize(serde::de::value::StrDeserializer::new(text))
 }
 
 fn read_file(path: &Path) -> Result<NodeArgs> {

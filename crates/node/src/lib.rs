@@ -7,6 +7,7 @@
 mod config;
 mod control;
 mod data_directory;
+mod disk;
 mod metrics;
 mod secret_keys;
 mod shard;
@@ -42,9 +43,13 @@ fn run_once(config: &NodeConfig) -> Result<Exit> {
     });
     let credentials = credentials.transpose().context("cannot load the credentials in tls_dir")?;
     let endpoint = config.replication.get_advertised_endpoint(config.replication.address.port()).to_string();
+    // Opening the data directory converts its identity, after which release 0.1.0 cannot start again.
+    let migrations =
+        disk::plan_migrations(&data_directory::list_shard_paths(&config.data_directory), &config.disk)?;
     let directory =
         DataDirectory::open(&config.data_directory, &config.name, config.shard_count, endpoint)
             .with_context(|| format!("cannot use data directory {}", config.data_directory.display()))?;
+    disk::run_migrations(migrations, &config.disk)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listeners = runtime.block_on(async { control::Listeners::bind(config) })?;
 

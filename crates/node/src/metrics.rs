@@ -4,6 +4,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use voldrain_engine::DiskStatus;
 use voldrain_types::control::NodeStatistics;
 
 macro_rules! define_metrics {
@@ -33,11 +34,19 @@ define_metrics! {
     host_written_bytes: Counter = Counter::default(), "Bytes of data in host writes";
     host_retries: Counter = Counter::default(), "Host requests answered with the inaccessible status";
     host_errors: Counter = Counter::default(), "Host requests answered with a final error";
+    disk_reads: Counter = Counter::default(), "Reads sent to the disk since the stores opened";
+    disk_read_bytes: Counter = Counter::default(), "Bytes of those reads";
+    disk_writes: Counter = Counter::default(), "Writes sent to the disk since the stores opened";
+    disk_written_bytes: Counter = Counter::default(), "Bytes of those writes";
+    disk_flushes: Counter = Counter::default(), "Flushes and durable writes sent to the disk";
     catch_up_bytes: Counter = Counter::default(), "Resync and rebuild bytes received";
     repaired_blocks: Counter = Counter::default(), "Blocks replaced after they failed their checksum";
     single_copy_writes: Counter = Counter::default(), "Writes of replicated volumes acknowledged on one copy";
     accepted_associations: Counter = Counter::default(), "NVMe associations accepted";
     connections: Gauge = Gauge::default(), "Open host connections and replication links";
+    disk_allocated_bytes: Gauge = Gauge::default(), "Space that the stores take in the file system";
+    disk_used_bytes: Gauge = Gauge::default(), "The part of that space which holds blocks and their metadata";
+    disk_full: Gauge = Gauge::default(), "1 while the file system refuses more space, so that writes wait";
     failed_stores: Gauge = Gauge::default(), "Shards whose store has failed and takes no writes";
     controller_connected: Gauge = Gauge::default(), "1 while the node has a stream to a controller";
     switchover_hold_seconds: Histogram = create_histogram(), "From the handoff request until the target served";
@@ -54,6 +63,12 @@ impl Metrics {
         prometheus_client::encoding::text::encode(&mut text, &self.registry)
             .expect("a String accepts writes");
         text
+    }
+
+    pub fn set_disk_status(&self, status: &DiskStatus) {
+        self.disk_allocated_bytes.set(status.space.allocated_bytes as i64);
+        self.disk_used_bytes.set(status.space.used_bytes as i64);
+        self.disk_full.set(status.is_full.into());
     }
 
     pub fn get_statistics(&self) -> NodeStatistics {

@@ -1,24 +1,27 @@
 //! Three engines on an instant network: the contended window, links, and who may send requests.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use voldrain_disk_io::MemoryDisk;
+use voldrain_engine::{Disk, Store, StoreConfig};
 use voldrain_replication::message::*;
 use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkClass, LinkKey, Output};
-use voldrain_storage::{
-    DiskStore, Entry, FileSystem, MemoryFileSystem, Operation, Record, ReplicaStore, ScanMode, StoreConfig,
-};
+use voldrain_storage::{Entry, Operation, Record, ReplicaStore, ScanMode};
 use voldrain_types::control::{Assignment, Peer, Update};
 use voldrain_types::*;
 
 const NODE_COUNT: u32 = 3;
 const MILLISECOND: Duration = Duration::from_millis(1);
 
+fn open_store(disk: &MemoryDisk) -> Store {
+    Store::open_or_create(disk.open_root(), Disk::new_unpaced(), StoreConfig::default()).unwrap()
+}
+
 /// Two volumes with a replica on every node and a target on node 0.
 struct Cluster {
-    engines: Vec<Engine<DiskStore>>,
-    disks: Vec<MemoryFileSystem>,
+    engines: Vec<Engine<Store>>,
+    disks: Vec<MemoryDisk>,
     records: [VolumeRecord; 2],
     now: Timestamp,
     /// Messages to and from this node are lost, and it hears nothing from the controller.
@@ -78,10 +81,9 @@ impl Cluster {
             nvme_endpoint: Default::default(),
         };
         let snapshot = Update { peers: (0..NODE_COUNT).map(build_peer).collect(), ..Default::default() };
-        let disks: Vec<_> = (0..NODE_COUNT).map(|_| MemoryFileSystem::new(1)).collect();
+        let disks: Vec<_> = (0..NODE_COUNT).map(|_| MemoryDisk::new(1)).collect();
         let start_engine = |node: u32| {
-            let store =
-                DiskStore::open(Arc::new(disks[node as usize].clone()), StoreConfig::default()).unwrap();
+            let store = open_store(&disks[node as usize]);
             let config = EngineConfig::new(RunId(1), 0, 1);
             let mut engine = Engine::new(config, store);
             engine.handle_snapshot(Timestamp::ZERO, NodeId(node), &snapshot);
@@ -135,7 +137,7 @@ impl Cluster {
         let (now, isolated_index) = (self.now, self.isolated_index);
         let is_connected = |other: usize| isolated_index != Some(index) && isolated_index != Some(other);
         if self.stalled_index != Some(index) {
-            self.engines[index].get_store_mut().run_jobs();
+            self.engines[index].get_store_mut().run_requests();
         }
         self.engines[index].process(now);
         while let Some(output) = self.engines[index].poll_output() {
@@ -288,7 +290,7 @@ fn exchange_request(
 ) -> Option<Reply> {
     let engine = &mut cluster.engines[destination];
     engine.handle_request(cluster.now, ConnectionId(source.into()), request);
-    engine.get_store_mut().run_jobs();
+    engine.get_store_mut().run_requests();
     engine.process(cluster.now);
     let outputs = Vec::from_iter(std::iter::from_fn(|| engine.poll_output()));
     outputs.into_iter().find_map(|output| match output {
@@ -358,7 +360,7 @@ fn target_reads_a_write_that_was_committed_while_its_own_session_was_closed() {
     cluster.records[0].members[1].role = Role::Syncing;
     cluster.move_target(1, None);
     // The session opens, and then the disk stalls again until the session has timed out.
-    cluster.engines[1].get_store_mut().run_jobs();
+    cluster.engines[1].get_store_mut().run_requests();
     cluster.run_for(6000 * MILLISECOND);
     cluster.isolated_index = None;
     cluster.send_records();
@@ -376,8 +378,8 @@ fn target_reads_a_write_that_was_committed_while_its_own_session_was_closed() {
 #[test]
 fn unassigned_replica_is_kept_and_reported() {
     for has_file in [true, false] {
-        let (disk, replica) = (Arc::new(MemoryFileSystem::new(1)), ReplicaId(1));
-        let mut store = DiskStore::open(disk.clone(), StoreConfig::default()).unwrap();
+        let (disk, replica) = (MemoryDisk::new(1), ReplicaId(1));
+        let mut store = open_store(&disk);
         let position = Position { epoch: Epoch(1), sequence: SequenceNumber(1) };
         let operation = Operation::Write { first_block: 0, data: vec![1; 4096].into() };
         store.create_replica(replica, VolumeId(0));
@@ -386,21 +388,18 @@ fn unassigned_replica_is_kept_and_reported() {
             Record::Append { entry: Entry { position, operation }, committed: position.sequence },
         );
         store.request_checkpoint();
-        store.run_jobs();
+        store.run_requests();
         drop(store);
         if !has_file {
-            let name = disk.list_files().unwrap().into_iter().find(|name| name.starts_with("replica-"));
-            disk.remove_file(&name.unwrap()).unwrap();
+            disk.open_root().remove_file("container-0").unwrap();
         }
 
-        let store = DiskStore::open(disk, StoreConfig::default()).unwrap();
+        let store = open_store(&disk);
         let mut engine = Engine::new(EngineConfig::new(RunId(1), 0, 1), store);
         let snapshot = Update::default();
         engine.handle_snapshot(Timestamp::ZERO, NodeId(0), &snapshot);
         let mut outputs = std::iter::from_fn(|| engine.poll_output());
-        assert!(outputs.any(
-            |output| matches!(output, Output::UnassignedReplica(report) if report.has_data == has_file)
-        ));
+        assert!(outputs.any(|output| matches!(output, Output::UnassignedReplica(report) if report.has_data)));
         assert!(engine.get_store().get_state(replica).is_some());
     }
 }
@@ -416,7 +415,9 @@ fn second_verify_finds_corruption_in_blocks_that_the_first_has_compared() {
     cluster.stalled_index = Some(2);
     cluster.engines[0].start_verify(cluster.now, 1, VolumeId(0));
     cluster.run_for(10 * MILLISECOND);
-    (0..100).for_each(|_| assert!(cluster.disks[1].corrupt_random_bit("replica").is_some()));
+    let store = cluster.engines[1].get_store();
+    let location = store.locate_block(cluster.records[0].members[1].replica, 0).unwrap().data;
+    cluster.disks[1].corrupt_bit(&location.file_name, location.offset, 0);
     cluster.engines[0].start_verify(cluster.now, 2, VolumeId(0));
     cluster.stalled_index = None;
     cluster.run_for(100 * MILLISECOND);

@@ -177,11 +177,11 @@ impl World {
                 self.set_inventory_unwritable(unreliable_node, is_variant);
             }
             Fault::FailSync if is_variant => {
-                self.damage_disk(unreliable_node, |disk| disk.fail_writeback("replica"))
+                self.damage_disk(unreliable_node, |disk| disk.set_fault_rule(fail_container_write))
             }
-            Fault::FailSync => self.damage_disk(unreliable_node, |disk| disk.fail_next_sync()),
+            Fault::FailSync => self.damage_disk(unreliable_node, |disk| disk.set_next_flush_failing(true)),
             Fault::CorruptBlock => {
-                self.damage_disk(unreliable_node, |disk| _ = disk.corrupt_random_bit("replica"))
+                self.damage_disk(unreliable_node, |disk| _ = disk.corrupt_random_bit("container"))
             }
             Fault::DamageFile => {
                 self.damage_random_file(unreliable_node);
@@ -240,11 +240,22 @@ impl World {
     }
 
     /// Applies `damage` to the disk of a running node.
-    pub fn damage_disk(&mut self, index: usize, damage: impl FnOnce(&voldrain_storage::MemoryFileSystem)) {
+    pub fn damage_disk(&mut self, index: usize, damage: impl FnOnce(&voldrain_disk_io::MemoryDisk)) {
         if let Some(node) = self.nodes.get_mut(&index) {
             node.disk.is_damaged = true;
-            damage(&node.disk.file_system);
+            damage(&node.disk.device);
         }
+    }
+
+    /// Writes back the log of a running node that has one replica, and empties its caches. Returns where it
+    /// stores `block`.
+    pub fn locate_block(&mut self, index: usize, block: u64) -> voldrain_engine::BlockLocation {
+        let store = self.nodes.get_mut(&index).expect("the node is running").write_checkpoint();
+        store.evict_caches();
+        let [replica] = voldrain_storage::ReplicaStore::list_replicas(store)[..] else {
+            panic!("node {index} does not have one replica")
+        };
+        store.locate_block(replica, block).expect("the block has data")
     }
 
     /// Ends every fault. Nodes whose disk failed, or that were told to shut down, are restarted.
@@ -259,12 +270,18 @@ impl World {
                 self.kill_node(index);
             }
             if let Some(disk) = self.offline_disks.get(&index) {
-                disk.file_system.set_full(false);
-                disk.file_system.cancel_sync_failure();
+                disk.device.set_full(false);
+                disk.device.set_next_flush_failing(false);
+                disk.device.clear_fault_rule();
             }
             self.set_inventory_unwritable(index, false);
             self.start_node(index);
             self.set_disk_delay(index, Duration::ZERO..settings.max_disk_delay);
         }
     }
+}
+
+fn fail_container_write(access: &voldrain_disk_io::Access) -> Option<voldrain_disk_io::Fault> {
+    (access.kind == voldrain_disk_io::AccessKind::Write && access.path.starts_with("container"))
+        .then_some(voldrain_disk_io::Fault::Fail)
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use voldrain_engine::StoreError;
 use voldrain_reconciler::{CommandId, RecordKey};
-use voldrain_storage::StoreError;
 use voldrain_types::Timestamp;
 
 use crate::controller::{ControllerProcess, Store};

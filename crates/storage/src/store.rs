@@ -34,9 +34,6 @@ pub struct ScanResult {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreEvent {
-    /// Every change up to this index survives a power loss, except those of replicas whose `Failed`
-    /// event came earlier.
-    Durable(LogIndex),
     /// Every change of the replica up to this index survives a power loss. Replicas progress independently,
     /// so this says nothing about the others. A replica that outruns its disk, or that needs space on a
     /// full one, gets the event late.
@@ -54,7 +51,7 @@ pub enum StoreEvent {
         tag: u64,
         result: ScanResult,
     },
-    /// The replica cannot be written (a full disk, a failed sync) or is damaged. Its later records are
+    /// The replica cannot be written (a failed write or flush) or is damaged. Its later records are
     /// ignored, and its outstanding reads and scans may never finish. `get_state` still returns every
     /// entry that was reported durable.
     Failed {
@@ -76,12 +73,8 @@ pub trait ReplicaStore {
 
     fn get_state(&self, replica: ReplicaId) -> Option<&ReplicaState>;
 
-    /// Whether the replica's file was gone when the store opened. A failed store leaves such a replica
-    /// when it removes a file and cannot log the deletion.
-    fn is_file_missing(&self, replica: ReplicaId) -> bool;
-
     /// Whether the replica has failed because its own blocks are missing, outdated or unusable, while the
-    /// store could hold a new replica. After any other failure, such as a full disk, its data is intact.
+    /// store could hold a new replica. After any other failure, such as a failed flush, its data is intact.
     fn is_damaged(&self, replica: ReplicaId) -> bool;
 
     /// Creates an empty replica.
@@ -91,7 +84,7 @@ pub trait ReplicaStore {
     /// Returns the index at which that is durable, or `None` if nothing was logged.
     fn delete_replica(&mut self, replica: ReplicaId) -> Option<LogIndex>;
 
-    /// Applies and logs `record`. `Durable` follows without another call, except that
+    /// Applies and logs `record`. `ReplicaDurable` follows without another call, except that
     /// `Record::Commit` alone causes a delayed write to the log but no sync.
     fn submit_record(&mut self, replica: ReplicaId, record: Record) -> LogIndex;
 

@@ -1,9 +1,8 @@
-//! Damage to a node's files. The offsets follow docs/storage.md.
+//! Damage to a node's files.
 
 use std::fs::{self, File};
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -12,14 +11,9 @@ use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
 use crate::daemon::Daemon;
+use crate::payload::is_volume_data;
 use crate::report;
 
-const SUMMARIES_OFFSET: u64 = 4096;
-const LEAVES_OFFSET: u64 = SUMMARIES_OFFSET + 128 * 64;
-const DATA_OFFSET: u64 = LEAVES_OFFSET + 32_768 * 16;
-/// The summaries and the leaves of the first 2,048 blocks.
-const METADATA_RANGES: [Range<u64>; 2] =
-    [SUMMARIES_OFFSET..SUMMARIES_OFFSET + 8 * 64, LEAVES_OFFSET..LEAVES_OFFSET + 2048 * 16];
 /// Limits the wait for a start that an overlapping fault can block.
 const START_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -32,16 +26,12 @@ enum Damage {
     Swap,
 }
 
-/// Lists the node's replica files that hold data blocks, with their lengths.
-fn list_replica_files(node: &Daemon) -> Result<Vec<(PathBuf, u64)>> {
-    let mut files = Vec::new();
-    for path in node.disk.list_shard_files("replica-") {
-        let length = fs::metadata(&path)?.len();
-        if length > DATA_OFFSET {
-            files.push((path, length));
-        }
-    }
-    Ok(files)
+/// Returns the offset and contents of each page of a container that holds volume data, or else metadata.
+fn read_pages(path: &Path, is_metadata: bool) -> Result<Vec<(u64, [u8; 4096])>> {
+    let contents = fs::read(path)?;
+    // The first page is the file's header, which `damage_files` covers.
+    let pages = (0..).step_by(4096).zip(contents.as_chunks().0.iter().copied()).skip(1);
+    Ok(pages.filter(|(_, page)| *page != [0; 4096] && is_volume_data(page) != is_metadata).collect())
 }
 
 fn flip_bit(path: &Path, offset: u64) -> Result<()> {
@@ -60,32 +50,38 @@ pub async fn corrupt_replicas(
 ) -> Result<()> {
     let _guard = node.lock.lock().await;
     node.freeze().await?;
-    for (path, length) in list_replica_files(node)? {
-        let ranges = if is_metadata { METADATA_RANGES.to_vec() } else { vec![DATA_OFFSET..length; 20] };
-        ranges.into_iter().try_for_each(|range| flip_bit(&path, rng.random_range(range)))?;
+    for path in node.disk.list_shard_files("container-") {
+        let pages = read_pages(&path, is_metadata)?;
+        for _ in 0..if is_metadata { 20 } else { 200 } {
+            let Some((offset, _)) = pages.choose(rng) else { break };
+            // The store corrects a single bit of metadata.
+            (0..rng.random_range(1..=3))
+                .try_for_each(|_| flip_bit(&path, offset + rng.random_range(0..4096)))?;
+        }
     }
     node.thaw()?;
     sleep(duration).await;
     Ok(())
 }
 
-/// Returns the first data blocks of each replica file to their contents of `age` ago, under a running
+/// Returns the first data blocks of each container to their contents of `age` ago, under a running
 /// node. The metadata stays current, so only an outdated cached checksum would accept them.
 pub async fn revert_blocks(node: &Daemon, age: Duration) -> Result<()> {
-    const REVERTED_LENGTH: u64 = 128 * 4096;
+    const REVERTED_BLOCK_COUNT: usize = 1024;
     let _guard = node.lock.lock().await;
     node.freeze().await?;
     let mut copies = Vec::new();
-    for (path, length) in list_replica_files(node)? {
-        let mut data = vec![0; REVERTED_LENGTH.min(length - DATA_OFFSET) as usize];
-        File::open(&path)?.read_exact_at(&mut data, DATA_OFFSET)?;
-        copies.push((path, data));
+    for path in node.disk.list_shard_files("container-") {
+        let mut pages = read_pages(&path, false)?;
+        pages.truncate(REVERTED_BLOCK_COUNT);
+        copies.push((path, pages));
     }
     node.thaw()?;
     sleep(age).await;
     node.freeze().await?;
-    for (path, data) in copies.iter().filter(|(path, _)| path.exists()) {
-        File::options().write(true).open(path)?.write_all_at(data, DATA_OFFSET)?;
+    for (path, pages) in copies.iter().filter(|(path, _)| path.exists()) {
+        let file = File::options().write(true).open(path)?;
+        pages.iter().try_for_each(|(offset, page)| file.write_all_at(page, *offset))?;
         report::add_count("reverted_files", 1);
     }
     node.thaw()?;
@@ -99,12 +95,13 @@ pub async fn damage_files(node: &Daemon, rng: &mut StdRng) -> Result<()> {
     let _guard = node.lock.lock().await;
     node.stop(Signal::KILL).await?;
     let data_directory = node.disk.get_data_directory();
-    let mut files = match ["checkpoint", "log-", "log-", "replica-", "replica-"].get(rng.random_range(0..6)) {
-        Some(prefix) => node.disk.list_shard_files(prefix),
-        None => ["inventory.0", "inventory.1", "identity.json"]
-            .map(|name| Path::new(&data_directory).join(name))
-            .to_vec(),
-    };
+    let mut files =
+        match ["catalog-", "journal-", "journal-", "container-", "container-"].get(rng.random_range(0..6)) {
+            Some(prefix) => node.disk.list_shard_files(prefix),
+            None => ["inventory.0", "inventory.1", "identity.json"]
+                .map(|name| Path::new(&data_directory).join(name))
+                .to_vec(),
+        };
     files.retain(|path| fs::metadata(path).is_ok_and(|metadata| metadata.len() > 0));
     files.shuffle(rng);
     let damage = [FlipBit, ZeroPage, Truncate, Remove, Swap][rng.random_range(0..5)];

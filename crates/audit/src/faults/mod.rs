@@ -87,6 +87,7 @@ impl Fault {
         match self {
             Self::KillEtcd | Self::FreezeEtcd | Self::IsolateEtcd => layout.uses_etcd,
             Self::FailDisk | Self::CutPower | Self::CutPowerToAll => layout.uses_ext4,
+            Self::SlowDisk | Self::FailSyncs | Self::FailWrites => !layout.uses_io_uring,
             _ => true,
         }
     }

@@ -33,6 +33,7 @@ pub async fn check_acknowledgements(fixture: &Fixture, rng: &mut StdRng) -> Resu
 
     let node = cluster.shuffle_nodes(rng)[0];
     let action = ["error=EIO", "delay_enter=10s"].get(rng.random_range(0..3));
+    let action = action.filter(|_| fixture.can_inject_disk_errors);
     let check_no_write = async {
         let start = Instant::now();
         sleep(draw_duration(rng, 1000..6000)).await;

@@ -2,39 +2,58 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
 
 use super::retry_until_ok;
+use crate::daemon::Daemon;
 use crate::payload::find_blocks;
 use crate::scenario::Fixture;
 use crate::volume::WriteKind;
 
-/// The files of a fully written volume must shrink to a tenth of its size, and it must read as zeros.
+/// Far above what the other volumes, which share the files, write meanwhile.
+const VOLUME_BYTES: u64 = 128 << 20;
+
+fn get_allocated_bytes(node: &Daemon) -> Result<u64> {
+    node.disk.list_shard_files("container-").iter().map(|path| Ok(fs::metadata(path)?.blocks() * 512)).sum()
+}
+
+/// The files of a fully written volume must shrink by most of its size, and it must read as zeros.
 pub async fn check_freed_space(fixture: &Fixture) -> Result<()> {
     let Fixture { api, cluster, load, .. } = fixture;
-    let list_files = || cluster.nodes.iter().flat_map(|node| node.disk.list_shard_files("replica-"));
-    let other_files: Vec<_> = list_files().collect();
-    let devices = load.create_volume(api, json!({"replicas": 3})).await?;
+    let nodes = &cluster.nodes[..3];
+    let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();
+    let devices = load.create_volume(api, json!({"replica_nodes": names, "size": VOLUME_BYTES})).await?;
     let volume = &devices[0].volume;
     devices[0].write_all_blocks().await;
-    let has_blocks =
-        |path: &PathBuf| fs::read(path).is_ok_and(|bytes| find_blocks(&bytes, volume.tag).count() > 0);
-    let files: Vec<_> = retry_until_ok(async || {
-        let files: Vec<_> =
-            list_files().filter(|path| !other_files.contains(path) && has_blocks(path)).collect();
-        ensure!(files.len() == 3, "expected the blocks of {} in 3 replica files, got {files:?}", volume.name);
-        Ok(files)
-    })
-    .await?;
+    let mut written_sizes = Vec::new();
+    for node in nodes {
+        retry_until_ok(async || {
+            let count_blocks = |path| Ok(find_blocks(&fs::read(path)?, volume.tag).count());
+            let block_count = node
+                .disk
+                .list_shard_files("container-")
+                .into_iter()
+                .map(count_blocks)
+                .sum::<Result<usize>>()?;
+            ensure!(
+                block_count >= volume.get_block_count(),
+                "{} has {block_count} blocks of {}",
+                node.name,
+                volume.name
+            );
+            Ok(())
+        })
+        .await?;
+        written_sizes.push(get_allocated_bytes(node)?);
+    }
 
     devices[1].write_blocks(0..volume.get_block_count(), WriteKind::Deallocation).await;
-    for path in &files {
+    for (node, written_bytes) in nodes.iter().zip(written_sizes) {
         retry_until_ok(async || {
-            let allocated_bytes = fs::metadata(path)?.blocks() as usize * 512;
-            ensure!(allocated_bytes < volume.get_size() / 10, "{path:?} keeps {allocated_bytes} bytes");
+            let freed_bytes = written_bytes.saturating_sub(get_allocated_bytes(node)?);
+            ensure!(freed_bytes > VOLUME_BYTES / 10 * 9, "{} has freed only {freed_bytes} bytes", node.name);
             Ok(())
         })
         .await?;

@@ -68,6 +68,17 @@ impl StagedRequest {
         }
     }
 
+    /// Takes all remaining steps. The disk must not hang.
+    pub fn finish(mut self) -> Completion {
+        assert!(!self.disk.0.lock().is_hung, "a request cannot finish while the disk hangs");
+        loop {
+            match self.advance() {
+                Step::InFlight(request) => self = request,
+                Step::Completed(completion) => return completion,
+            }
+        }
+    }
+
     /// Takes the next step, unless the disk hangs.
     pub fn advance(self) -> Step {
         if self.disk.0.lock().is_hung {

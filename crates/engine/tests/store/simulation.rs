@@ -216,7 +216,6 @@ impl Simulation {
                     });
                 }
             }
-            StoreEvent::Durable(_) => unreachable!(),
         }
     }
 

@@ -31,6 +31,7 @@ fn build_response(node: &Node, path: &str) -> Response<String> {
         "/metrics" => {
             let metrics = node.shards.get_metrics();
             metrics.controller_connected.set(node.core.borrow().has_controller().into());
+            metrics.set_disk_status(&node.shards.get_disk_status());
             let mut response = Response::new(metrics.encode());
             response.headers_mut().insert(CONTENT_TYPE, METRICS_CONTENT_TYPE.parse().expect("it is ASCII"));
             return response;

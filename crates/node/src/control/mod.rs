@@ -7,7 +7,7 @@ mod endpoint;
 mod hosts;
 mod links;
 mod listeners;
-mod service_manager;
+pub(crate) mod service_manager;
 mod stream;
 
 use std::cell::RefCell;

@@ -130,6 +130,11 @@ fn get_shard_path(path: &Path, shard_index: u16) -> PathBuf {
     path.join(format!("shard-{shard_index}"))
 }
 
+/// Returns the shard directories that exist, without opening the data directory at `path`.
+pub(crate) fn list_shard_paths(path: &Path) -> Vec<PathBuf> {
+    (0..MAX_SHARD_COUNT).map(|index| get_shard_path(path, index)).filter(|path| path.exists()).collect()
+}
+
 /// Returns the shard count that the directories imply, if there are any.
 fn count_shard_directories(path: &Path) -> Option<u16> {
     (0..MAX_SHARD_COUNT).rfind(|index| get_shard_path(path, *index).exists()).map(|index| index + 1)

@@ -16,10 +16,10 @@ use rustix::time::{
 };
 use slab::Slab;
 use tokio::sync::mpsc::UnboundedSender;
+use voldrain_engine::Store;
 use voldrain_node_core::{Reporter, ShardCommand};
 use voldrain_nvme::server::{NvmeServer, ServerConfig};
 use voldrain_replication::{Engine, EngineConfig, Reply, Request, WireMessage};
-use voldrain_storage::{DiskStore, Job, JobResult, JobRunner};
 use voldrain_types::control::Update;
 use voldrain_types::{NodeId, Timestamp};
 
@@ -27,7 +27,9 @@ use super::connections::{ConnectionRole, Connections};
 use super::counters::Counters;
 use super::load_meter::LoadMeter;
 use super::replica_side::RequestOrigin;
+use super::store_driver::StoreDriver;
 use super::{ShardEvent, ShardMessage, ShardSet};
+use crate::disk::OpenStore;
 use crate::socket::{ReceiveBuffer, Socket};
 
 const TIMER_TOKEN: mio::Token = mio::Token(usize::MAX - 1);
@@ -46,11 +48,11 @@ pub(super) struct Shard {
     pub shards: ShardSet,
     pub events: UnboundedSender<ShardEvent>,
     registry: mio::Registry,
-    /// A descriptor instead of a poll timeout, so that a deadline also wakes the standby thread.
+    /// A descriptor instead of a poll timeout, which has a resolution of one millisecond.
     timer: OwnedFd,
     timer_deadline: Timestamp,
-    pub engine: Engine<DiskStore>,
-    job_runner: JobRunner,
+    pub engine: Engine<Store>,
+    pub store_driver: StoreDriver,
     /// Replaced at the first snapshot, which gives the node's id. It has no connections until then.
     pub target: NvmeServer,
     pub connections: Connections,
@@ -76,17 +78,16 @@ fn create_target(node: NodeId) -> NvmeServer {
 impl Shard {
     pub fn new(
         config: EngineConfig,
-        store: DiskStore,
+        OpenStore { store, queue }: OpenStore,
         poll: &mio::Poll,
         shards: ShardSet,
         events: UnboundedSender<ShardEvent>,
     ) -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER_TOKEN, mio::Interest::READABLE)?;
-        let (index, runner_shards) = (config.shard_index, shards.clone());
         Ok(Self {
-            index,
-            job_runner: JobRunner::new(move || runner_shards.get_shard(index).notify()),
+            index: config.shard_index,
+            store_driver: StoreDriver::new(queue, poll.registry())?,
             now: shards.get_time(),
             shard_batches: (0..config.shard_count).map(|_| Vec::new()).collect(),
             reporter: Reporter::new(config.shard_index, config.shard_count),
@@ -110,30 +111,19 @@ impl Shard {
         })
     }
 
-    /// Runs one iteration, and returns a log write for the caller to run. Only the polling thread passes
-    /// `events` and reads the mailbox.
-    pub fn run_iteration(
-        &mut self,
-        events: Option<&mio::Events>,
-        write_result: Option<JobResult>,
-    ) -> io::Result<Option<Job>> {
+    pub fn run_iteration(&mut self, events: &mio::Events) -> io::Result<()> {
         self.now = self.shards.get_time();
         self.shards.set_busy_since(self.index, self.now);
         let mut slots = std::mem::take(&mut self.slot_buffer);
-        if let Some(events) = events {
-            events.iter().for_each(|event| self.connections.handle_event(event));
-            let mut messages = std::mem::take(&mut self.message_buffer);
-            self.shards.get_shard(self.index).receive_batch(&mut messages);
-            self.now = self.shards.get_time();
-            messages.drain(..).for_each(|message| self.handle_message(message));
-            self.message_buffer = messages;
-            self.connections.take_receive_list(&mut slots);
-            slots.drain(..).for_each(|slot| self.receive(slot));
-        }
-        if let Some(result) = write_result {
-            self.engine.get_store_mut().handle_job_result(result);
-        }
-        self.job_runner.collect_results(self.engine.get_store_mut());
+        events.iter().for_each(|event| self.connections.handle_event(event));
+        let mut messages = std::mem::take(&mut self.message_buffer);
+        self.shards.get_shard(self.index).receive_batch(&mut messages);
+        self.now = self.shards.get_time();
+        self.store_driver.collect_completions(self.engine.get_store_mut(), self.now);
+        messages.drain(..).for_each(|message| self.handle_message(message));
+        self.message_buffer = messages;
+        self.connections.take_receive_list(&mut slots);
+        slots.drain(..).for_each(|slot| self.receive(slot));
         // Barriers go out before the reads that they confirm, so that the two overlap.
         let mut has_deferred_reads = true;
         while has_deferred_reads {
@@ -143,18 +133,18 @@ impl Shard {
             slots.drain(..).for_each(|slot| self.send(slot));
         }
         self.slot_buffer = slots;
-        let write = self.job_runner.dispatch_jobs_except_log_write(self.engine.get_store_mut());
+        self.store_driver.submit_requests(self.engine.get_store_mut());
         self.publish_changes();
         self.schedule_next_iteration()?;
         self.shards.set_busy_since(self.index, Timestamp::ZERO);
-        Ok(write)
+        Ok(())
     }
 
     fn schedule_next_iteration(&mut self) -> io::Result<()> {
         let deadlines = [
             self.engine.get_next_deadline(),
             self.target.get_next_deadline(),
-            self.engine.get_store_mut().get_timeout().map(|timeout| self.now + timeout),
+            self.store_driver.get_next_deadline(self.engine.get_store_mut(), self.now),
             self.load_meter.get_next_deadline(),
         ];
         let deadline = deadlines.into_iter().flatten().min();
@@ -177,14 +167,7 @@ impl Shard {
     pub fn close(mut self) -> Result<()> {
         let is_retired = self.engine.is_retired();
         self.connections.close_all(if is_retired { RETIRED_CLOSE_INTERVAL } else { Duration::ZERO });
-        let store = self.engine.get_store_mut();
-        self.shards.get_shard(self.index).receive_batch(&mut self.message_buffer);
-        for message in self.message_buffer {
-            if let ShardMessage::LogWritten(result) = message {
-                store.handle_job_result(*result);
-            }
-        }
-        Ok(self.job_runner.shutdown(store)?)
+        self.store_driver.shut_down(self.engine.get_store_mut(), || self.shards.get_time())
     }
 
     fn handle_message(&mut self, message: ShardMessage) {
@@ -210,7 +193,6 @@ impl Shard {
                 self.handle_connect_result(key, attempt_number, socket);
             }
             ShardMessage::HostConnection(connection) => self.accept_host(*connection),
-            ShardMessage::LogWritten(result) => self.engine.get_store_mut().handle_job_result(*result),
             ShardMessage::Stop => self.is_stopping = true,
             ShardMessage::HostRequest { origin_index, request } => self.submit_request(origin_index, request),
             ShardMessage::HostResponse(response) => self.target.handle_host_response(self.now, response),

@@ -45,28 +45,12 @@ impl<Message> Mailbox<Message> {
     /// Makes the receiver run at least one more loop iteration.
     pub fn notify(&self) {
         if self.state.swap(NOTIFIED, Ordering::AcqRel) == BLOCKED {
-            self.wake_receiver();
+            self.waker.wake().expect("a write to an open eventfd succeeds");
         }
     }
 
     pub fn is_notified(&self) -> bool {
         self.state.load(Ordering::Relaxed) == NOTIFIED
-    }
-
-    /// Turns a pending notification, and any later one, into an event for the thread that polls next.
-    pub fn prepare_to_leave(&self) {
-        if !self.prepare_to_block() {
-            self.wake_receiver();
-        }
-    }
-
-    /// Spares senders the system call again, and keeps a pending notification.
-    pub fn resume_running(&self) {
-        let _ = self.state.compare_exchange(BLOCKED, RUNNING, Ordering::AcqRel, Ordering::Acquire);
-    }
-
-    fn wake_receiver(&self) {
-        self.waker.wake().expect("a write to an open eventfd succeeds");
     }
 
     /// Returns whether the receiver may block, which it may not if a notification is pending.

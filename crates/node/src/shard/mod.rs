@@ -7,10 +7,10 @@ mod host_side;
 mod load_meter;
 mod mailbox;
 mod replica_side;
+mod store_driver;
 mod threads;
 mod time_slice;
 
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::JoinHandle;
@@ -18,15 +18,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use tokio::sync::mpsc::UnboundedSender;
+use voldrain_engine::{Disk, DiskStatus};
 use voldrain_node_core::{ShardCommand, ShardReport};
 use voldrain_nvme::server::{ConnectionOptions, Handshake};
 use voldrain_replication::{EngineConfig, LinkKey};
-use voldrain_storage::{DiskStore, JobResult, RealFileSystem, StoreConfig};
 use voldrain_types::{HostRequest, HostResponse, NodeId, PathState, RunId, Timestamp, VolumeId};
 
 use self::event_loop::Shard;
 use self::mailbox::Mailbox;
-use self::threads::ShardThreads;
 use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
 use crate::metrics::Metrics;
@@ -56,8 +55,6 @@ pub(crate) enum ShardMessage {
         socket: Option<Box<Socket>>,
     },
     HostConnection(Box<HostConnection>),
-    /// From the shard's other thread, if it finished a log write during an iteration.
-    LogWritten(Box<JobResult>),
     Stop,
     // The remaining messages pass between shards.
     HostRequest {
@@ -99,6 +96,7 @@ struct ShardHandle {
 
 struct SharedState {
     handles: Vec<ShardHandle>,
+    disk: Arc<Disk>,
     metrics: Metrics,
     origin: Instant,
 }
@@ -128,6 +126,10 @@ impl ShardSet {
         &self.0.metrics
     }
 
+    pub fn get_disk_status(&self) -> DiskStatus {
+        self.0.disk.get_status(self.get_time())
+    }
+
     /// Whether no shard is stuck. It wakes no shard, so an idle node stays idle.
     pub fn is_making_progress(&self) -> bool {
         let oldest_allowed = self.get_time().saturating_sub(PROGRESS_TIMEOUT).as_micros() as u64;
@@ -155,7 +157,7 @@ impl Drop for ExitNotifier {
     }
 }
 
-/// Recovers the stores in parallel, and then starts the threads of each shard.
+/// Recovers the stores in parallel, and then starts the thread of each shard.
 pub(crate) fn start_shards(
     config: &NodeConfig,
     directory: &DataDirectory,
@@ -170,33 +172,28 @@ pub(crate) fn start_shards(
         handles.push(ShardHandle { mailbox, busy_since: AtomicU64::new(0) });
         polls.push(poll);
     }
-    let stores = std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..shard_count)
-            .map(|index| directory.get_shard_path(index))
-            .map(|path| {
-                scope.spawn(move || {
-                    open_store(&path, &config.store).context(format!("cannot open {}", path.display()))
-                })
-            })
-            .collect();
-        threads.into_iter().map(|thread| convert_panic(thread.join())).collect::<Result<Vec<_>>>()
-    })?;
-    let shards =
-        ShardSet(Arc::new(SharedState { handles, metrics: Metrics::default(), origin: Instant::now() }));
+    let paths: Vec<_> = (0..shard_count).map(|index| directory.get_shard_path(index)).collect();
+    let disk = Disk::new();
+    let stores = crate::disk::open_stores(&disk, &paths, &config.disk)?;
+    let shards = ShardSet(Arc::new(SharedState {
+        handles,
+        disk,
+        metrics: Metrics::default(),
+        origin: Instant::now(),
+    }));
     let (mut threads, busy_poll, time_slice) = (Vec::new(), config.busy_poll, config.time_slice);
     for ((index, poll), store) in (0..shard_count).zip(polls).zip(stores) {
         let (shards, notifier) = (shards.clone(), ExitNotifier(events.clone()));
         let config = EngineConfig::new(run, index, shard_count);
         threads.push(std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
             time_slice.map(time_slice::set_time_slice).transpose().context("cannot apply time_slice")?;
-            ShardThreads::run(Shard::new(config, store, &poll, shards, notifier.0.clone())?, poll, busy_poll)
+            if let Err(error) = voldrain_disk_io::mark_thread_as_io_flusher() {
+                tracing::debug!(%error, "cannot set PR_SET_IO_FLUSHER");
+            }
+            threads::run_shard(Shard::new(config, store, &poll, shards, notifier.0.clone())?, poll, busy_poll)
         })?);
     }
     Ok((shards, threads))
-}
-
-fn open_store(path: &Path, config: &StoreConfig) -> Result<DiskStore> {
-    Ok(DiskStore::open(Arc::new(RealFileSystem::new(path)?), config.clone())?)
 }
 
 /// Closes all connections and stores.
@@ -206,6 +203,6 @@ pub(crate) fn stop_shards(shards: &ShardSet, threads: Vec<JoinHandle<Result<()>>
     results.into_iter().collect()
 }
 
-fn convert_panic<T>(result: std::thread::Result<Result<T>>) -> Result<T> {
+pub(crate) fn convert_panic<T>(result: std::thread::Result<Result<T>>) -> Result<T> {
     result.unwrap_or_else(|_| Err(anyhow!("a shard thread panicked")))
 }

@@ -134,6 +134,9 @@ impl Shard {
         if is_sample_due || self.counters.are_requests_due(self.now) {
             self.counters.publish_requests(metrics, self.now);
         }
+        if self.counters.are_io_counts_due(self.now) || self.store_driver.is_idle() {
+            self.counters.publish_io_counts(metrics, self.store_driver.get_counts(), self.now);
+        }
         if let Some(reason) = self.engine.get_store().get_failure()
             && !std::mem::replace(&mut self.has_reported_store_failure, true)
         {

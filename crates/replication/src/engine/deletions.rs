@@ -28,10 +28,9 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         }
     }
 
-    pub(super) fn confirm_durable_deletions(&mut self, replica: Option<ReplicaId>, durable_index: LogIndex) {
+    pub(super) fn confirm_durable_deletions(&mut self, replica: ReplicaId, durable_index: LogIndex) {
         let durable = self.pending_deletions.extract_if(.., |(order, index)| {
-            replica.is_none_or(|replica| order.replica == replica)
-                && index.is_some_and(|index| index <= durable_index)
+            order.replica == replica && index.is_some_and(|index| index <= durable_index)
         });
         self.context.outputs.extend(durable.map(|(order, _)| Output::ReplicaDeleted(order)));
     }
@@ -43,8 +42,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             if self.volumes.get(&state.volume).is_some_and(|volume| volume.replica.id == replica) {
                 continue;
             }
-            let has_data =
-                state.get_last_position().sequence.0 > 0 && !self.context.store.is_file_missing(replica);
+            let has_data = state.get_last_position().sequence.0 > 0;
             let report =
                 UnassignedReplica { volume: state.volume, replica, delta_start: state.delta_start, has_data };
             self.context.outputs.push_back(Output::UnassignedReplica(report));

@@ -102,15 +102,6 @@ impl<S: ReplicaStore + 'static> Engine<S> {
     pub(super) fn process_store_events(&mut self) {
         while let Some(event) = self.context.store.poll_event() {
             match event {
-                StoreEvent::Durable(index) => {
-                    self.confirm_durable_deletions(None, index);
-                    let mut replicas: Vec<_> =
-                        self.volumes.iter().map(|(id, volume)| (*id, volume.replica.id)).collect();
-                    replicas.sort_unstable();
-                    replicas
-                        .into_iter()
-                        .for_each(|(volume, replica)| self.handle_durable(replica, volume, index));
-                }
                 StoreEvent::ReplicaDurable { replica, volume, index } => {
                     self.handle_durable(replica, volume, index)
                 }
@@ -134,7 +125,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
     }
 
     fn handle_durable(&mut self, replica: ReplicaId, volume: VolumeId, index: LogIndex) {
-        self.confirm_durable_deletions(Some(replica), index);
+        self.confirm_durable_deletions(replica, index);
         self.copy_scheduler.handle_durable(replica, index);
         if let Some(volume) = self.volumes.get_mut(&volume).filter(|volume| volume.replica.id == replica) {
             volume.replica.handle_durable(&mut self.context, index);

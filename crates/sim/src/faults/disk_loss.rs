@@ -3,8 +3,8 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use voldrain_api as api;
+use voldrain_disk_io::OpenMode;
 use voldrain_reconciler::Command;
-use voldrain_storage::{FileSystem, OpenOptions};
 
 use crate::process::get_node_name;
 use crate::{Failure, World};
@@ -63,22 +63,20 @@ impl World {
     pub(crate) fn damage_random_file(&mut self, index: usize) {
         self.kill_node(index);
         let Some(disk) = self.offline_disks.get_mut(&index) else { return };
-        let (file_system, random) = (&disk.file_system, &mut self.environment.random);
-        let names = file_system.list_files().expect("the disk is in memory");
+        let (directory, random) = (disk.device.open_root(), &mut self.environment.random);
+        let names = directory.list_files().expect("the disk is in memory");
         let Some(name) = names.choose(random) else { return };
         tracing::info!(time = ?self.environment.now, index, name, "damaging a file");
         disk.is_damaged = true;
         self.environment.monitor.coverage.damaged_file_count += 1;
         if random.random_bool(0.5) {
-            file_system.corrupt_random_bit(name);
+            disk.device.corrupt_random_bit(name);
             return;
         }
         let should_truncate = random.random_bool(0.5);
         // On a full disk the truncation is a deletion.
-        _ = file_system.remove_file(name).and_then(|()| match should_truncate {
-            true => {
-                file_system.open_file(name, OpenOptions { should_create: true, is_direct: false }).map(drop)
-            }
+        _ = directory.remove_file(name).and_then(|()| match should_truncate {
+            true => directory.open_file(name, OpenMode::CreateIfMissing).map(drop),
             false => Ok(()),
         });
     }

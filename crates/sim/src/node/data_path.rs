@@ -1,10 +1,11 @@
 //! Routes the outputs of a simulated node's engine and NVMe target, and reports them to the monitor.
 
 use bytes::Buf;
+use voldrain_engine::Store;
 use voldrain_nvme::server as nvme;
 use voldrain_replication::message::{SessionReply, SessionRequest};
 use voldrain_replication::{ConnectionId, Engine, Output, Reply, Request};
-use voldrain_storage::{DiskStore, ReplicaStore};
+use voldrain_storage::ReplicaStore;
 use voldrain_types::control::NodeMessage;
 use voldrain_types::{HostOperation, PathState, TargetPhase, VolumeId};
 
@@ -24,7 +25,7 @@ impl NodeProcess {
             }
             _ => {}
         }
-        let get_last = |engine: &Engine<DiskStore>| {
+        let get_last = |engine: &Engine<Store>| {
             Some(engine.get_store().get_state(append_address?.replica)?.get_last_position())
         };
         let last_before = get_last(&self.engine);

@@ -1,9 +1,10 @@
-//! A simulated node's disk, and the delayed execution of its store's jobs.
+//! A simulated node's disk, and the delayed execution of its store's requests.
 
 use std::time::Duration;
 
+use voldrain_disk_io::{MemoryDisk, StagedRequest, Step};
+use voldrain_engine::Store;
 use voldrain_node_core::Save;
-use voldrain_storage::{Job, JobResult, MemoryFileSystem};
 use voldrain_types::control::Inventory;
 use voldrain_types::{DiskClaim, DiskId, DiskOrigin};
 
@@ -14,7 +15,7 @@ use crate::process::Environment;
 /// What survives a node's process.
 #[derive(Clone)]
 pub struct NodeDisk {
-    pub file_system: MemoryFileSystem,
+    pub device: MemoryDisk,
     pub identity: DiskClaim,
     /// The operator accepts it with `replace node`, if it is kept out.
     pub is_approved: bool,
@@ -29,7 +30,7 @@ impl NodeDisk {
     pub fn new(node_name: String, seed: u64) -> Self {
         let id = DiskId(uuid::Uuid::from_u128(seed.into()));
         Self {
-            file_system: MemoryFileSystem::new(seed),
+            device: MemoryDisk::new(seed),
             identity: DiskClaim { id, node_name, origin: DiskOrigin::Empty, tokens: Vec::new() },
             is_approved: false,
             inventory: Inventory::default(),
@@ -39,8 +40,8 @@ impl NodeDisk {
     }
 
     pub fn clone_after_power_loss(&self) -> Self {
-        let copy = Self { file_system: self.file_system.clone_disk(), ..self.clone() };
-        copy.file_system.lose_power();
+        let copy = Self { device: self.device.clone_disk(), ..self.clone() };
+        copy.device.lose_power();
         copy
     }
 
@@ -55,8 +56,7 @@ impl NodeDisk {
 }
 
 pub(super) enum DiskWork {
-    Queued(Job),
-    Finished(JobResult),
+    Request(StagedRequest),
     QueuedSave(Save),
     FinishedSave(Save, Result<(), String>),
 }
@@ -78,7 +78,10 @@ impl NodeProcess {
         while let Some(entry) = self.disk_work.first_entry().filter(|entry| entry.key().0 <= environment.now)
         {
             match entry.remove() {
-                DiskWork::Queued(job) => self.queue_disk_work(environment, DiskWork::Finished(job.run())),
+                DiskWork::Request(request) => match request.advance() {
+                    Step::InFlight(request) => self.queue_disk_work(environment, DiskWork::Request(request)),
+                    Step::Completed(completion) => self.engine.get_store_mut().handle_completion(completion),
+                },
                 DiskWork::QueuedSave(save) => {
                     let result = self.disk.apply_save(save.clone());
                     self.queue_disk_work(environment, DiskWork::FinishedSave(save, result));
@@ -86,9 +89,21 @@ impl NodeProcess {
                 DiskWork::FinishedSave(save, result) => {
                     self.core.handle_save_result(environment.now, save, result)
                 }
-                DiskWork::Finished(result) => self.engine.get_store_mut().handle_job_result(result),
             }
         }
+    }
+
+    /// Finishes the store's requests and a checkpoint at once.
+    pub fn write_checkpoint(&mut self) -> &mut Store {
+        let store = self.engine.get_store_mut();
+        for (_, work) in self.disk_work.extract_if(.., |_, work| matches!(work, DiskWork::Request(_))) {
+            if let DiskWork::Request(request) = work {
+                store.handle_completion(request.finish());
+            }
+        }
+        store.request_checkpoint();
+        store.run_requests();
+        store
     }
 
     pub(super) fn queue_disk_work(&mut self, environment: &mut Environment, work: DiskWork) {

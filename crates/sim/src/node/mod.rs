@@ -6,16 +6,16 @@ mod disk;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use rand::Rng;
+use voldrain_disk_io::StagedRequest;
+use voldrain_engine::{Disk, Store, StoreConfig, StoreError};
 use voldrain_node_core::{NodeCore, Reporter, StreamId};
 use voldrain_nvme::server as nvme;
 use voldrain_replication::message::{Address, SessionId};
 use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkKey};
-use voldrain_storage::{DiskStore, StoreConfig, StoreError};
 use voldrain_types::{NodeId, ReplicaId, ReplicaStatus, RunId, Timestamp, VolumeId};
 
 use self::disk::DiskWork;
@@ -34,7 +34,7 @@ pub struct NodeProcess {
     index: usize,
     run: RunId,
     pub disk: NodeDisk,
-    pub engine: Engine<DiskStore>,
+    pub engine: Engine<Store>,
     /// Exists from the first snapshot, which gives the node its identifier.
     target: Option<nvme::NvmeServer>,
     pub disk_delay: Range<Duration>,
@@ -61,7 +61,7 @@ pub struct NodeProcess {
 
 impl NodeProcess {
     pub fn start(environment: &mut Environment, index: usize, disk: NodeDisk) -> Result<Self, StoreError> {
-        let store = DiskStore::open(Arc::new(disk.file_system.clone()), StoreConfig::new_small())?;
+        let store = Store::open_or_create(disk.device.open_root(), Disk::new(), StoreConfig::new_small())?;
         let run = RunId(environment.random.random());
         let config = EngineConfig {
             window_entry_count: environment.settings.window_entry_count,
@@ -104,21 +104,16 @@ impl NodeProcess {
         let statistics = self.engine.get_statistics();
         environment.monitor.coverage.catch_up_bytes += statistics.catch_up_bytes;
         environment.monitor.coverage.repaired_block_count += statistics.repaired_block_count;
-        let file_system = self.disk.file_system.clone();
-        file_system.set_operation_limit(Some(environment.random.random_range(0..4)));
-        for work in self.disk_work.into_values() {
+        for work in self.disk_work.into_values().filter(|_| environment.random.random()) {
             match work {
-                DiskWork::Queued(job) => drop(job.run()),
-                DiskWork::QueuedSave(save) if environment.random.random_bool(0.5) => {
-                    drop(self.disk.apply_save(save))
-                }
-                DiskWork::QueuedSave(_) | DiskWork::FinishedSave(..) | DiskWork::Finished(_) => {}
+                DiskWork::Request(request) => drop(request.advance()),
+                DiskWork::QueuedSave(save) => drop(self.disk.apply_save(save)),
+                DiskWork::FinishedSave(..) => {}
             }
         }
         drop(self.engine);
-        file_system.set_operation_limit(None);
         if !has_power {
-            file_system.lose_power();
+            self.disk.device.lose_power();
         }
         environment.network.close_all(Machine::Node(self.index), has_power);
         self.disk
@@ -198,8 +193,9 @@ impl Process for NodeProcess {
                 break;
             }
         }
-        while let Some(job) = self.engine.get_store_mut().poll_job() {
-            self.queue_disk_work(environment, DiskWork::Queued(job));
+        while let Some(request) = self.engine.get_store_mut().poll_request() {
+            let request = StagedRequest::new(&self.disk.device, request);
+            self.queue_disk_work(environment, DiskWork::Request(request));
         }
         self.observe_replicas(environment);
         let deadlines = [

@@ -1,9 +1,9 @@
 //! The loss of one disk or file: what resumes by itself, what a waiting volume advises, and `recover volume`.
 
 use voldrain_api::{NodeState, Role, VolumeHealth};
+use voldrain_engine::FileLocation;
 use voldrain_history::Operation;
 use voldrain_sim::{Settings, World};
-use voldrain_storage::FileSystem;
 
 use crate::script::*;
 
@@ -22,11 +22,8 @@ fn check_cluster_script(node_count: usize, replica_nodes: &[usize], script: impl
     }
 }
 
-fn delete_replica_file(world: &mut World, node: usize) {
-    world.damage_disk(node, |disk| {
-        let name = disk.list_files().unwrap().into_iter().find(|name| name.starts_with("replica-")).unwrap();
-        disk.remove_file(&name).unwrap();
-    });
+fn delete_container(world: &mut World, node: usize) {
+    world.damage_disk(node, |disk| disk.open_root().remove_file("container-0").unwrap());
 }
 
 fn restart_nodes(world: &mut World, nodes: &[usize]) {
@@ -42,7 +39,7 @@ fn get_message(world: &World) -> String {
 fn damaged_replica_is_rebuilt_in_place_on_three_nodes() {
     for node in [0, 1] {
         check_cluster_script(3, &[0, 1, 2], |world| {
-            delete_replica_file(world, node);
+            delete_container(world, node);
             restart_nodes(world, &[node]);
             world.wait_for_healthy_volumes()
         });
@@ -52,10 +49,10 @@ fn damaged_replica_is_rebuilt_in_place_on_three_nodes() {
 #[test]
 fn replica_whose_file_is_deleted_while_in_use_is_rebuilt_without_a_restart() {
     check_cluster_script(3, &[0, 1, 2], |world| {
-        delete_replica_file(world, 1);
+        delete_container(world, 1);
         (0..8).try_for_each(|_| write_blocks(world, 0..BLOCK_COUNT))?;
         world.wait_for_healthy_volumes()?;
-        world.damage_disk(1, |disk| assert!(disk.get_allocated_bytes("replica-") > 0));
+        world.damage_disk(1, |disk| assert!(disk.get_allocated_bytes("container-") > 0));
         Ok(())
     });
 }
@@ -65,7 +62,11 @@ fn volume_resumes_when_one_of_its_two_restarted_replicas_is_damaged() {
     // With two nodes the damaged replica cannot be dropped, and is rebuilt while it is required.
     for (node_count, damaged_node) in [(2, 0), (2, 1), (4, 0), (4, 1)] {
         check_cluster_script(node_count, &[0, 1], |world| {
-            corrupt_replica_file(world, damaged_node, 0);
+            corrupt_page(
+                world,
+                damaged_node,
+                &FileLocation { file_name: "container-0".to_owned(), offset: 0 },
+            );
             restart_nodes(world, &[0, 1]);
             world.wait_for_healthy_volumes()
         });
@@ -79,7 +80,7 @@ fn replica_on_a_failed_disk_is_kept_and_shows_that_the_other_is_old() {
         write_blocks(world, 0..BLOCK_COUNT)?;
         world.cut_power(1);
         world.roll_back_disk(1);
-        world.damage_disk(0, |disk| disk.fail_next_sync());
+        world.damage_disk(0, |disk| disk.set_next_flush_failing(true));
         restart_nodes(world, &[0, 1]);
         check_stall(world, 1, Operation::Read)?;
         let message = get_message(world);
@@ -91,7 +92,7 @@ fn replica_on_a_failed_disk_is_kept_and_shows_that_the_other_is_old() {
 #[test]
 fn replica_on_a_failed_disk_is_not_rebuilt_in_place() {
     check_cluster_script(3, &[0, 1, 2], |world| {
-        world.damage_disk(1, |disk| disk.fail_next_sync());
+        world.damage_disk(1, |disk| disk.set_next_flush_failing(true));
         write_blocks(world, 0..2)?;
         world.run_for(seconds(30))?;
         restart_nodes(world, &[1]);

@@ -60,17 +60,17 @@ fn two_rebuilds_do_not_wait_for_each_other_to_supply_a_corrupt_block() {
 
 #[test]
 fn corrupt_metadata_beyond_the_end_of_the_volume_does_not_block_a_rebuild() {
-    // The volume ends within region 0, and its blocks there have metadata of their own.
-    for region in [0, 6] {
-        check_volume_script(&[0, 1], |world| {
-            corrupt_replica_file(world, 0, 4096 + region * 64);
-            world.cut_power(1);
-            world.erase_disk(1);
-            wait_for_role(world, 1, Role::Stale)?;
-            world.start_node(1);
-            world.wait_for_healthy_volumes()
-        });
-    }
+    // The volume ends within its first leaf, so a corrupt leaf also loses the blocks beyond its end.
+    check_volume_script(&[0, 1], |world| {
+        let leaf = world.locate_block(0, 0).leaf;
+        corrupt_page(world, 0, &leaf);
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        world.cut_power(1);
+        world.erase_disk(1);
+        wait_for_role(world, 1, Role::Stale)?;
+        world.start_node(1);
+        world.wait_for_healthy_volumes()
+    });
 }
 
 #[test]

@@ -3,16 +3,14 @@
 use std::time::Duration;
 
 use voldrain_api::{NodeState, Role};
+use voldrain_engine::FileLocation;
 use voldrain_history::Operation;
 use voldrain_replication::Safeguard;
 use voldrain_sim::{Failure, Settings, VolumeShape, World};
-use voldrain_storage::{FileSystem, OpenOptions};
 
 const SEED_COUNT: u64 = 20;
 pub const BLOCK_COUNT: u64 = 32;
 pub const CORRUPT_BLOCK: u64 = 1;
-/// The offset of block 0 in a replica file.
-const DATA_OFFSET: u64 = 3 * 4096 + (512 << 10);
 
 pub type Outcome = Result<(), Failure>;
 
@@ -138,14 +136,13 @@ pub fn write_blocks(world: &mut World, blocks: std::ops::Range<u64>) -> Outcome 
 }
 
 pub fn corrupt_block(world: &mut World, node: usize) {
-    corrupt_replica_file(world, node, DATA_OFFSET + CORRUPT_BLOCK * 4096);
+    let location = world.locate_block(node, CORRUPT_BLOCK).data;
+    corrupt_page(world, node, &location);
 }
 
-pub fn corrupt_replica_file(world: &mut World, node: usize, offset: u64) {
+/// Inverts more bits than the store can correct.
+pub fn corrupt_page(world: &mut World, node: usize, location: &FileLocation) {
     world.damage_disk(node, |disk| {
-        let names = disk.list_files().unwrap();
-        let name = names.iter().find(|name| name.starts_with("replica-")).expect("the replica was flushed");
-        let file = disk.open_file(name, OpenOptions::default()).unwrap();
-        file.write_at(b"corrupt", offset).unwrap();
+        (0..8).for_each(|index| disk.corrupt_bit(&location.file_name, location.offset + index, 0))
     });
 }

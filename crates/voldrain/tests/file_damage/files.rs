@@ -47,7 +47,7 @@ pub fn get_kind(path: &Path) -> String {
     path.file_name().unwrap().to_string_lossy().replace(|character: char| character.is_ascii_digit(), "")
 }
 
-/// Chooses a kind first, so that a kind with one small file is not lost among many replica files.
+/// Chooses a kind first, so that a kind with one small file is not lost among many of another kind.
 fn choose_file(files: &[PathBuf], random: &mut StdRng) -> PathBuf {
     const MAX_KIND_WEIGHT: usize = 4;
     let mut kinds: Vec<String> = files.iter().map(|path| get_kind(path)).collect();

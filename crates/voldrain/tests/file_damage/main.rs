@@ -214,7 +214,7 @@ impl Case {
 /// A volume's own data is in the files that hold its blocks, and in the log that is beside them.
 fn get_exposure(volume: &TestVolume, path: &Path, damage: Damage, state: NodeState) -> Exposure {
     let has_data = |path: &Path| volume.has_data_in(&std::fs::read(path).unwrap());
-    let is_log = get_kind(path).contains("log");
+    let is_log = get_kind(path) == "journal-";
     let is_hit =
         has_data(path) || (is_log && list_files(path.parent().unwrap()).iter().any(|path| has_data(path)));
     // A clean shutdown confirms the last write, so a flipped bit in it differs from a torn write.
@@ -251,7 +251,7 @@ async fn run_case(seed: u64) {
         volume.write_blocks(0..BLOCK_COUNT).await;
     }
     case.write_random_amount().await;
-    // The deltas' node has no replica file before the wave.
+    // The deltas' node has no container before the wave.
     if node != "node-3" {
         case.save_old_files(node);
         case.write_random_amount().await;

@@ -34,7 +34,7 @@ fn discard_frees_space_on_every_replica_and_reads_as_zeros(kernel: Kernel) {
     fixture.connect_all("");
     let device = fixture.find_device("thin");
     let get_replica_mebibytes = |fixture: &Fixture| -> Vec<u64> {
-        let script = "for node in $DIR/node-*; do find $node -type f -name 'replica-*' -printf '%k\\n' | \
+        let script = "for node in $DIR/node-*; do find $node -type f -name 'container-*' -printf '%k\\n' | \
                       awk '{ sum += $1 } END { print int(sum / 1024) }'; done";
         fixture.run(script).lines().map(|line| line.parse().unwrap()).collect()
     };

@@ -2,14 +2,12 @@ use std::os::unix::fs::FileExt;
 
 use super::*;
 
+/// Every read goes to the disk.
+const UNCACHED_OPTIONS: &str = "--nodes 3 --node-setting cache_size=0";
+
 /// Inverts a byte in each of the first `count` blocks that hold the first write's data.
 fn corrupt_blocks(fixture: &Fixture, name: &str, count: usize) {
-    let shard_directories =
-        std::fs::read_dir(fixture.get_data_directory(name)).unwrap().map(|entry| entry.unwrap().path());
-    let mut paths =
-        shard_directories.flat_map(std::fs::read_dir).flatten().map(|entry| entry.unwrap().path());
-    let path =
-        paths.find(|path| path.file_name().unwrap().to_string_lossy().starts_with("replica-")).unwrap();
+    let path = fixture.get_container_path(name);
     let contents = std::fs::read(&path).unwrap();
     let file = std::fs::File::options().write(true).open(path).unwrap();
     let blocks = contents
@@ -63,7 +61,7 @@ async fn old_disk_that_starts_first_is_not_served() {
 
 #[tokio::test]
 async fn corrupt_blocks_of_the_target_are_repaired_and_never_returned() {
-    let fixture = Fixture::new("--nodes 3").await;
+    let fixture = Fixture::new(UNCACHED_OPTIONS).await;
     corrupt_blocks(&fixture, "node-0", 5);
     fixture.host.check_contents().await;
     fixture.check_recovery().await;
@@ -85,7 +83,7 @@ async fn verify_finds_and_repairs_corrupt_blocks_that_no_host_reads() {
 
 #[tokio::test]
 async fn block_that_is_corrupt_everywhere_fails_its_read_until_it_is_rewritten() {
-    let mut fixture = Fixture::new("--nodes 3").await;
+    let mut fixture = Fixture::new(UNCACHED_OPTIONS).await;
     for name in ["node-0", "node-1", "node-2"] {
         corrupt_blocks(&fixture, name, 1);
     }

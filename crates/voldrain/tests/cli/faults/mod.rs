@@ -137,6 +137,10 @@ impl Fixture {
         self.workspace.open_cluster().get_daemon(name).unwrap().get_data_directory()
     }
 
+    fn get_container_path(&self, name: &str) -> PathBuf {
+        self.get_data_directory(name).join("shard-0/container-0")
+    }
+
     fn erase_disk(&self, name: &str) {
         std::fs::remove_dir_all(self.get_data_directory(name)).unwrap();
     }

@@ -5,15 +5,16 @@ use serde_json::json;
 use super::*;
 
 impl Fixture {
-    fn count_replica_files(&self, name: &str) -> usize {
-        let entries = std::fs::read_dir(self.get_data_directory(name).join("shard-0")).unwrap();
-        entries
-            .filter(|entry| entry.as_ref().unwrap().file_name().to_string_lossy().starts_with("replica-"))
-            .count()
+    /// Whether the node's files hold more than half of the volume's blocks.
+    fn has_volume_data(&self, name: &str) -> bool {
+        let contents = std::fs::read(self.get_container_path(name)).unwrap();
+        let blocks =
+            contents.chunks(BLOCK_BYTES as usize).filter(|block| *block == [1; BLOCK_BYTES as usize]);
+        blocks.count() as u64 > BLOCK_COUNT / 2
     }
 
-    async fn wait_for_no_replica_file(&self, name: &str) {
-        wait_until(&format!("{name} has no replica file"), async || self.count_replica_files(name) == 0)
+    async fn wait_for_freed_space(&self, name: &str) {
+        wait_until(&format!("{name} has freed the volume's space"), async || !self.has_volume_data(name))
             .await;
     }
 }
@@ -22,12 +23,12 @@ impl Fixture {
 async fn deleted_volume_is_freed_on_a_node_that_was_down_across_a_controller_restart() {
     let fixture = Fixture::new("--nodes 3").await;
     fixture.control("stop", "node-2").await;
-    assert_eq!(fixture.count_replica_files("node-2"), 1);
+    assert!(fixture.has_volume_data("node-2"));
     fixture.workspace.run_ok("delete volume v --force").await;
-    fixture.wait_for_no_replica_file("node-0").await;
+    fixture.wait_for_freed_space("node-0").await;
     fixture.control("kill", "controller-0").await;
     fixture.control("start", "controller-0 node-2").await;
-    fixture.wait_for_no_replica_file("node-2").await;
+    fixture.wait_for_freed_space("node-2").await;
     assert_eq!(fixture.workspace.get_json("get orphans").await, json!([]));
 }
 
@@ -39,7 +40,7 @@ async fn replica_that_no_record_names_is_kept_and_listed_until_it_is_deleted() {
     fixture.control("start", "node-2").await;
     fixture.workspace.run("delete orphan node-2:3").await.expect_error("member of volume v");
     fixture.workspace.run_ok("delete volume v --force").await;
-    fixture.wait_for_no_replica_file("node-2").await;
+    fixture.wait_for_freed_space("node-2").await;
     // A new disk confirms any order that is left, and then the old one returns.
     fixture.control("kill", "node-2").await;
     fixture.erase_disk("node-2");
@@ -55,7 +56,7 @@ async fn replica_that_no_record_names_is_kept_and_listed_until_it_is_deleted() {
             fixture.workspace.get_node("node-2").await["orphan_count"] == 1
         })
         .await;
-        assert_eq!(fixture.count_replica_files("node-2"), 1);
+        assert!(fixture.has_volume_data("node-2"));
         fixture.control("kill", "node-2").await;
         fixture.control("start", "node-2").await;
     }
@@ -67,6 +68,6 @@ async fn replica_that_no_record_names_is_kept_and_listed_until_it_is_deleted() {
     for existed in [true, false] {
         assert_eq!(fixture.workspace.get_json("delete orphan node-2:3").await["existed"], existed);
     }
-    fixture.wait_for_no_replica_file("node-2").await;
+    fixture.wait_for_freed_space("node-2").await;
     assert_eq!(fixture.workspace.get_json("get orphans").await, json!([]));
 }

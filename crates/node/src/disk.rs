@@ -1,0 +1,115 @@
+//! Opens the stores of one disk, which share its scheduler, its space and its cache budget.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use voldrain_disk_io::{Backend, DiskQueue, RealDirectory};
+use voldrain_engine::migration::{Migration, check_free_space};
+use voldrain_engine::{Disk, Store, StoreConfig};
+
+use crate::control::service_manager::extend_start_during;
+use crate::shard::convert_panic;
+
+#[derive(Clone, Debug)]
+pub(crate) struct DiskConfig {
+    /// For each store.
+    pub max_log_bytes: u64,
+    /// For all stores of the disk together.
+    pub cache_bytes: u64,
+    pub backend: Backend,
+    pub is_direct: bool,
+}
+
+/// A store, and the queue that runs its requests.
+pub(crate) struct OpenStore {
+    pub store: Store,
+    pub queue: DiskQueue,
+}
+
+impl DiskConfig {
+    fn build_store_config(&self, store_count: usize) -> StoreConfig {
+        StoreConfig {
+            max_log_bytes: self.max_log_bytes,
+            cache_bytes: self.cache_bytes / store_count.max(1) as u64,
+            ..StoreConfig::default()
+        }
+    }
+
+    fn open_directories(&self, paths: &[PathBuf]) -> std::io::Result<Vec<(Arc<RealDirectory>, ())>> {
+        paths.iter().map(|path| Ok((RealDirectory::open_with(path, self.is_direct)?, ()))).collect()
+    }
+}
+
+/// Opens or creates a store in each of `paths`, which lie on `disk`.
+pub(crate) fn open_stores(
+    disk: &Arc<Disk>,
+    paths: &[PathBuf],
+    config: &DiskConfig,
+) -> Result<Vec<OpenStore>> {
+    let store_config = config.build_store_config(paths.len());
+    let stores = map_in_parallel(config.open_directories(paths)?, "open", |directory, ()| {
+        let queue = DiskQueue::new(directory, config.backend)?;
+        Ok(OpenStore {
+            store: Store::open_or_create(directory.clone(), disk.clone(), store_config.clone())?,
+            queue,
+        })
+    })?;
+    if let Some(OpenStore { queue, .. }) = stores.first() {
+        match queue.get_ring_error() {
+            Some(error) => tracing::warn!(%error, "io_uring is not available, so threads run the disk I/O"),
+            None => tracing::info!(io_backend = queue.get_backend_name(), "opened the stores"),
+        }
+    }
+    Ok(stores)
+}
+
+/// The stores of one disk that release 0.1.0 wrote.
+pub(crate) struct Migrations(Vec<(Arc<RealDirectory>, Migration)>);
+
+/// Changes nothing, and fails if the file system of `paths` lacks the space to convert their stores.
+pub(crate) fn plan_migrations(paths: &[PathBuf], config: &DiskConfig) -> Result<Migrations> {
+    let store_config = config.build_store_config(paths.len());
+    let plans = map_in_parallel(config.open_directories(paths)?, "open", |directory, ()| {
+        Ok(Migration::plan(directory.clone(), &store_config)?.map(|migration| (directory.clone(), migration)))
+    })?;
+    let plans: Vec<_> = plans.into_iter().flatten().collect();
+    if let Some(path) = paths.first().and_then(|path| path.parent()) {
+        check_free_space(plans.iter().map(|(_, migration)| migration))
+            .with_context(|| format!("cannot convert {}", path.display()))?;
+    }
+    Ok(Migrations(plans))
+}
+
+pub(crate) fn run_migrations(migrations: Migrations, config: &DiskConfig) -> Result<()> {
+    if migrations.0.is_empty() {
+        return Ok(());
+    }
+    let run_migration = |directory: &Arc<RealDirectory>, migration: Migration| {
+        let _span = tracing::info_span!("migration", path = %directory.get_path().display()).entered();
+        let create_queue = || DiskQueue::new(directory, config.backend);
+        Ok(migration.run(&mut create_queue()?, &mut create_queue()?)?)
+    };
+    extend_start_during("Converting the replicas of release 0.1.0", || {
+        map_in_parallel(migrations.0, "convert", run_migration).map(drop)
+    })
+}
+
+/// Calls `function` on a thread for each directory and its input. An error names `verb` and the directory.
+fn map_in_parallel<Input: Send, Output: Send>(
+    inputs: Vec<(Arc<RealDirectory>, Input)>,
+    verb: &str,
+    function: impl Fn(&Arc<RealDirectory>, Input) -> Result<Output> + Sync,
+) -> Result<Vec<Output>> {
+    let call_function = &|directory: &Arc<RealDirectory>, input| {
+        function(directory, input)
+            .with_context(|| format!("cannot {verb} {}", directory.get_path().display()))
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = inputs
+            .into_iter()
+            .map(|(directory, input)| scope.spawn(move || call_function(&directory, input)))
+            .collect();
+        threads.into_iter().map(|thread| convert_panic(thread.join())).collect()
+    })
+}

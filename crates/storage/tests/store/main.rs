@@ -1,8 +1,0 @@
-//! Tests of `DiskStore` through its public interface.
-
-mod behaviour;
-mod bypass;
-mod corruption;
-mod model;
-mod support;
-mod threads;
