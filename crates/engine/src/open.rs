@@ -175,14 +175,22 @@ impl Store {
         for id in store.list_replicas() {
             store.check_replica(id, outcome.changed_replicas.contains(&id));
         }
-        store.begin_run(summary)?;
-        if outcome.has_hole {
-            // The log cannot be replayed in the same way once new records follow the hole.
-            store.request_checkpoint();
-            store.run_requests();
-            store.check_progress(store.checkpointer.is_idle())?;
+        // The replicas of a store that cannot be written still show which other replicas are outdated.
+        if let Err(error) = store.finish_recovery(summary, outcome.has_hole) {
+            store.fail_store(error.to_string());
         }
         Ok(store)
+    }
+
+    fn finish_recovery(&mut self, summary: Summary, has_hole: bool) -> Result<(), StoreError> {
+        self.begin_run(summary)?;
+        if has_hole {
+            // The log cannot be replayed in the same way once new records follow the hole.
+            self.request_checkpoint();
+            self.run_requests();
+            self.check_progress(self.checkpointer.is_idle())?;
+        }
+        Ok(())
     }
 
     /// Fails a damaged replica, and loads the data of the tail of any other.

@@ -238,7 +238,7 @@ impl Store {
         }
     }
 
-    fn fail_store(&mut self, reason: String) {
+    pub(crate) fn fail_store(&mut self, reason: String) {
         self.context.media.io.cancel_queued_changes();
         self.list_replicas()
             .into_iter()
