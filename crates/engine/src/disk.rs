@@ -1,7 +1,7 @@
 //! What the stores of one device share: the budget for background work, and the totals of their space.
 //!
 //! Host I/O never waits here. It reports its latency, and the rate of the budget follows that latency:
-//! it falls when latency rises well above its recent minimum, and rises while the budget is the limit.
+//! it falls when latency is well above what hosts get without optional work, and rises while it is the limit.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,11 +25,15 @@ const MAX_DEBT: Duration = Duration::from_millis(20);
 pub(crate) const HOST_IDLE_DURATION: Duration = Duration::from_millis(100);
 const WINDOW_DURATION: Duration = Duration::from_millis(50);
 const MIN_WINDOW_SAMPLES: u32 = 4;
-/// The baseline rises by this factor in each window, and so doubles in about 35 s.
-const BASELINE_DRIFT: f64 = 1.001;
-/// Latency is too high above `baseline * LATENCY_FACTOR + LATENCY_MARGIN_SECONDS`.
-const LATENCY_FACTOR: f64 = 2.0;
-const LATENCY_MARGIN_SECONDS: f64 = 100e-6;
+/// The weight of one window in a moving average.
+const SMOOTHING_WEIGHT: f64 = 0.1;
+/// The minimum latency rises by this factor in each window, and so doubles in about 35 s.
+const MINIMUM_DRIFT: f64 = 1.001;
+/// Undisturbed latency counts up to this multiple of the minimum. Beyond it the hosts overload the disk.
+const OVERLOAD_FACTOR: f64 = 4.0;
+/// Latency is too high above `undisturbed * LATENCY_FACTOR + LATENCY_MARGIN_SECONDS`.
+const LATENCY_FACTOR: f64 = 1.5;
+const LATENCY_MARGIN_SECONDS: f64 = 50e-6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum HostRequestKind {
@@ -37,48 +41,67 @@ pub(crate) enum HostRequestKind {
     LogWrite,
 }
 
+/// Latencies in seconds.
+#[derive(Clone, Copy)]
+struct LatencyLevels {
+    /// The mean of the last window that had enough samples.
+    mean: f64,
+    /// The lowest recent mean.
+    minimum: f64,
+    /// The average over the recent windows that had almost no optional work.
+    undisturbed: f64,
+}
+
 #[derive(Default)]
 struct LatencyMeter {
     total_seconds: f64,
     sample_count: u32,
-    /// The mean of the last window that had enough samples, and the lowest recent mean.
-    mean_and_baseline: Option<(f64, f64)>,
+    levels: Option<LatencyLevels>,
 }
 
 impl LatencyMeter {
     /// Ends the window, and returns whether its latency was too high.
-    fn finish_window(&mut self) -> bool {
+    fn finish_window(&mut self, is_undisturbed: bool) -> bool {
         if self.sample_count < MIN_WINDOW_SAMPLES {
             return false;
         }
         let mean =
             std::mem::take(&mut self.total_seconds) / f64::from(std::mem::take(&mut self.sample_count));
-        let baseline =
-            self.mean_and_baseline.map_or(mean, |(_, baseline)| mean.min(baseline * BASELINE_DRIFT));
-        self.mean_and_baseline = Some((mean, baseline));
-        mean > baseline * LATENCY_FACTOR + LATENCY_MARGIN_SECONDS
+        let levels = self.levels.get_or_insert(LatencyLevels { mean, minimum: mean, undisturbed: mean });
+        levels.mean = mean;
+        levels.minimum = mean.min(levels.minimum * MINIMUM_DRIFT);
+        if is_undisturbed || mean < levels.undisturbed {
+            levels.undisturbed += (mean - levels.undisturbed) * SMOOTHING_WEIGHT;
+        }
+        levels.undisturbed = levels.undisturbed.min(levels.minimum * OVERLOAD_FACTOR);
+        mean > levels.undisturbed * LATENCY_FACTOR + LATENCY_MARGIN_SECONDS
     }
 
     fn get_mean(&self) -> Option<Duration> {
-        self.mean_and_baseline.map(|(mean, _)| Duration::from_secs_f64(mean))
+        self.levels.map(|levels| Duration::from_secs_f64(levels.mean))
     }
 }
 
+/// The cost of the requests that have started since `start`.
 #[derive(Default)]
 struct Window {
     start: Timestamp,
-    spent_bytes: u64,
+    optional_bytes: u64,
+    writeback_bytes: u64,
 }
 
+/// Rates are in cost bytes a second.
 struct Budget {
-    /// In cost bytes a second.
-    rate: f64,
+    /// The budget is the sum of these two. So writeback above its recent average displaces optional work.
+    optional_rate: f64,
+    writeback_rate: f64,
     /// The time by which the work that has started is paid for.
     paid_until: Timestamp,
     /// The time from which one request may start whatever the debt, so that `MIN_RATE` is guaranteed.
     guaranteed_at: Timestamp,
     last_host_request: Option<Timestamp>,
     window: Window,
+    /// What optional work took in the last window.
     spent_rate: f64,
     is_latency_high: bool,
     meters: [LatencyMeter; 2],
@@ -94,9 +117,9 @@ impl Budget {
     }
 
     fn spend(&mut self, now: Timestamp, cost_bytes: u64) {
-        self.window.spent_bytes += cost_bytes;
         let start = self.paid_until.max(now.saturating_sub(BURST_DURATION));
-        let duration = Duration::from_secs_f64(cost_bytes as f64 / self.rate);
+        let duration =
+            Duration::from_secs_f64(cost_bytes as f64 / (self.optional_rate + self.writeback_rate));
         self.paid_until = (start + duration).min(now + MAX_DEBT.max(duration));
     }
 
@@ -105,14 +128,19 @@ impl Budget {
         if elapsed < WINDOW_DURATION {
             return;
         }
-        let [is_read_slow, is_write_slow] = self.meters.each_mut().map(LatencyMeter::finish_window);
-        self.is_latency_high = is_read_slow || is_write_slow;
-        self.spent_rate = self.window.spent_bytes as f64 / elapsed.as_secs_f64();
-        self.window = Window { start: now, spent_bytes: 0 };
+        let window = std::mem::replace(&mut self.window, Window { start: now, ..Window::default() });
+        self.spent_rate = window.optional_bytes as f64 / elapsed.as_secs_f64();
+        let is_undisturbed = self.spent_rate < 2.0 * MIN_RATE;
+        self.is_latency_high =
+            self.meters.each_mut().map(|meter| meter.finish_window(is_undisturbed)).contains(&true);
+        self.writeback_rate +=
+            (window.writeback_bytes as f64 / elapsed.as_secs_f64() - self.writeback_rate) * SMOOTHING_WEIGHT;
         if self.is_latency_high {
-            self.rate = (self.rate * 0.75).max(MIN_RATE);
-        } else if self.spent_rate > self.rate / 2.0 || self.rate < INITIAL_RATE {
-            self.rate = (self.rate * 1.1).min(MAX_RATE);
+            self.optional_rate = (self.optional_rate * 0.75).max(MIN_RATE);
+            // Otherwise a pause of writeback would hand its share to optional work.
+            self.writeback_rate *= 0.75;
+        } else if self.spent_rate > self.optional_rate / 2.0 || self.optional_rate < INITIAL_RATE {
+            self.optional_rate = (self.optional_rate * 1.1).min(MAX_RATE);
         }
     }
 }
@@ -132,7 +160,7 @@ pub struct DiskStatus {
     /// Recent means for host I/O.
     pub read_latency: Option<Duration>,
     pub log_write_latency: Option<Duration>,
-    /// Whether either is well above its recent minimum.
+    /// Whether either is well above its usual level.
     pub is_latency_high: bool,
     /// The rate of background work that hosts tolerate, and its unused part. Each request counts as its
     /// size plus 16 KiB.
@@ -165,7 +193,8 @@ impl Disk {
 
     fn new_with(is_paced: bool) -> Arc<Self> {
         let budget = Budget {
-            rate: INITIAL_RATE,
+            optional_rate: INITIAL_RATE,
+            writeback_rate: 0.0,
             paid_until: Timestamp::ZERO,
             guaranteed_at: Timestamp::ZERO,
             last_host_request: None,
@@ -186,8 +215,8 @@ impl Disk {
             read_latency: budget.meters[HostRequestKind::Read as usize].get_mean(),
             log_write_latency: budget.meters[HostRequestKind::LogWrite as usize].get_mean(),
             is_latency_high: has_host_io && budget.is_latency_high,
-            budget_bytes_per_second: budget.rate as u64,
-            spare_bytes_per_second: (budget.rate - spent_rate).max(0.0) as u64,
+            budget_bytes_per_second: (budget.optional_rate + budget.writeback_rate) as u64,
+            spare_bytes_per_second: (budget.optional_rate - spent_rate).max(0.0) as u64,
             ..DiskStatus::default()
         };
         drop(budget);
@@ -253,13 +282,16 @@ impl Disk {
     pub(crate) fn charge_optional_work(&self, now: Timestamp, request_count: u64, size_bytes: u64) {
         let cost_bytes = size_bytes + request_count * REQUEST_COST_BYTES;
         let mut budget = self.budget.lock();
+        budget.window.optional_bytes += cost_bytes;
         budget.spend(now, cost_bytes);
         budget.guaranteed_at = now + Duration::from_secs_f64(cost_bytes as f64 / MIN_RATE);
     }
 
     /// Pays for a request of writeback, which must keep up with the hosts and so displaces other work.
     pub(crate) fn charge_writeback(&self, now: Timestamp, size_bytes: u64) {
-        self.budget.lock().spend(now, size_bytes + REQUEST_COST_BYTES);
+        let mut budget = self.budget.lock();
+        budget.window.writeback_bytes += size_bytes + REQUEST_COST_BYTES;
+        budget.spend(now, size_bytes + REQUEST_COST_BYTES);
     }
 }
 

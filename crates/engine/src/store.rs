@@ -46,8 +46,9 @@ pub struct Store {
     reclaimer: Reclaimer,
     lifecycle: Lifecycle,
     last_index: LogIndex,
-    /// Whether anything has happened since `advance` last ran.
+    /// What has happened since `advance` last ran: a change or a completion, and a call of `set_time`.
     has_input: bool,
+    has_new_time: bool,
     /// Whether a copy has used the disk's budget, and the caller has yet to be woken when it is available.
     is_copy_paced: bool,
     report_key: u64,
@@ -69,6 +70,7 @@ impl Store {
             lifecycle: Lifecycle::Running,
             last_index: LogIndex(0),
             has_input: true,
+            has_new_time: false,
             is_copy_paced: false,
             is_disk_full: false,
             _directory_lock: directory_lock,
@@ -77,7 +79,7 @@ impl Store {
 
     pub fn set_time(&mut self, now: Timestamp) {
         self.context.media.io.now = self.context.media.io.now.max(now);
-        self.has_input = true;
+        self.has_new_time = true;
     }
 
     pub fn poll_request(&mut self) -> Option<Request> {
@@ -85,7 +87,7 @@ impl Store {
         if let Some(request) = self.context.media.io.poll_request() {
             return Some(request);
         }
-        if std::mem::take(&mut self.has_input) {
+        if std::mem::take(&mut self.has_input) | std::mem::take(&mut self.has_new_time) {
             self.advance();
             if let Some(request) = self.context.media.io.poll_request() {
                 return Some(request);
@@ -95,7 +97,8 @@ impl Store {
         None
     }
 
-    /// Returns how long the caller may sleep if no completion arrives. Zero means that work remains.
+    /// Returns how long the caller may sleep if no completion arrives. Zero means that
+    /// `poll_request` or `poll_event` must be called again.
     pub fn get_timeout(&self) -> Option<Duration> {
         let Context { media, log, events, has_more_work, .. } = &self.context;
         if self.has_input || *has_more_work || !events.is_empty() {
@@ -325,7 +328,7 @@ impl Store {
             && match self.lifecycle {
                 Lifecycle::Running => false,
                 Lifecycle::Stopping => {
-                    (self.checkpointer.is_idle() || is_blocked) && (self.context.log.is_idle() || is_blocked)
+                    is_blocked || (self.checkpointer.is_idle() && self.context.log.is_idle())
                 }
                 Lifecycle::Failed { .. } => true,
             }

@@ -231,10 +231,10 @@ fn apply_to_region(
         && first_change.replaces_stamp(old_entry.get_max_stamp());
     let is_zeroed_whole = is_replaced_whole && matches!(first_change.content, Content::Zeros);
     // The old leaf is needed unless its blocks are all dropped, and it is not needed to free them.
-    let is_leaf_needed = !is_zeroed_whole
-        && !(is_replaced_whole
-            && matches!(first_change.content, Content::Bypassed { .. })
-            && matches!(old_entry, Region::Leaf(leaf) if leaf.get_all_addresses().is_some()));
+    let is_one_run_replaced = is_replaced_whole
+        && matches!(first_change.content, Content::Bypassed { .. })
+        && matches!(old_entry, Region::Leaf(leaf) if leaf.get_all_addresses().is_some());
+    let is_leaf_needed = !is_zeroed_whole && !is_one_run_replaced;
     let old_leaf = match old_entry {
         Region::Leaf(leaf) if is_leaf_needed => {
             media.find_page(&step.pins, PageKind::Leaf, leaf.page)?.cloned()

@@ -411,6 +411,10 @@ impl<'a> Driver<'a> {
             let timeout =
                 self.store.get_timeout().map_or(arrival_timeout, |timeout| timeout.min(arrival_timeout));
             // The call also lets the kernel deliver completions, so a polling loop makes it too.
+            if load.is_polling {
+                // A durable write finishes in a kernel thread that is bound to one CPU, possibly this one.
+                std::thread::yield_now();
+            }
             if !self.queue.has_ready_completion() {
                 events.clear();
                 let timeout = timeout.min(Duration::from_secs((!load.is_polling).into())).try_into()?;

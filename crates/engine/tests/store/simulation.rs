@@ -253,12 +253,20 @@ impl Simulation {
     /// Drives the store as an event loop does, until `is_finished`. The store is woken only by completions
     /// and by its own timeout, so a missed wake-up fails the test.
     fn run_until(&mut self, is_finished: impl Fn(&Self) -> bool) {
+        let mut zero_timeout_count = 0;
         for _ in 0..100_000 {
             self.submit_requests();
             self.check_events();
             if is_finished(self) {
                 return;
             }
+            // A timeout of zero must lead to progress, or the event loop would spin.
+            if self.store.get_timeout() == Some(Duration::ZERO) {
+                zero_timeout_count += 1;
+                assert!(zero_timeout_count < 100, "the store spins: {:?}", self.store.get_statistics());
+                continue;
+            }
+            zero_timeout_count = 0;
             match self.queue.wait_for_completion() {
                 Some(completion) => self.store.handle_completion(completion),
                 None => {
