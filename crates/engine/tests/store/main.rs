@@ -7,4 +7,5 @@ mod model;
 mod scheduling;
 mod simulation;
 mod space;
+#[allow(dead_code, reason = "no test uses some of the helpers yet")]
 mod support;

@@ -1,6 +1,7 @@
 //! The loss of one disk or file: what resumes by itself, what a waiting volume advises, and `recover volume`.
 
 use voldrain_api::{NodeState, Role, VolumeHealth};
+use voldrain_disk_io::{AccessKind, Fault};
 use voldrain_engine::FileLocation;
 use voldrain_history::Operation;
 use voldrain_sim::{Settings, World};
@@ -80,7 +81,10 @@ fn replica_on_a_failed_disk_is_kept_and_shows_that_the_other_is_old() {
         write_blocks(world, 0..BLOCK_COUNT)?;
         world.cut_power(1);
         world.roll_back_disk(1);
-        world.damage_disk(0, |disk| disk.set_next_flush_failing(true));
+        // A single failure could hit a write that is in flight at the restart.
+        world.damage_disk(0, |disk| {
+            disk.set_fault_rule(|access| (access.kind == AccessKind::FlushWrite).then_some(Fault::Fail))
+        });
         restart_nodes(world, &[0, 1]);
         check_stall(world, 1, Operation::Read)?;
         let message = get_message(world);
@@ -205,7 +209,7 @@ fn recovery_continues_without_a_replica_that_is_damaged_after_its_start() {
         world.start_node(2);
         world.wait_for_volume(|volume| !volume.ready && volume.health == VolumeHealth::Unavailable)?;
         world.recover_volume(2)?;
-        delete_replica_file(world, 1);
+        delete_container(world, 1);
         restart_nodes(world, &[0, 1, 2]);
         assert_eq!(world.get_coverage().salvage_count, 1);
         Ok(())
