@@ -39,6 +39,8 @@ pub struct Contents {
     pub allocator: Allocator,
     pub summary: Summary,
     pub damage: Vec<String>,
+    /// Why a frame could not be rewritten. The store must then write nothing.
+    pub write_error: Option<std::io::Error>,
 }
 
 impl Contents {
@@ -111,7 +113,7 @@ impl SweepFrames {
         files: &[FileHandle; 2],
         pool: &BufferPool,
         damage: &mut Vec<String>,
-    ) -> Result<(), StoreError> {
+    ) -> std::io::Result<()> {
         let Some(last_index) = self.frames.len().checked_sub(1) else { return Ok(()) };
         for (file, missing) in files.iter().zip(&self.missing) {
             // A crash can leave the last frame in one copy.
@@ -172,9 +174,10 @@ impl Catalog {
                 .apply_frame(frame.descriptor.clone())
                 .map_err(|reason| StoreError::new_corrupt(file_name, reason))?;
         }
-        for (index, sweep) in &sweeps {
-            sweep.repair_copies(&self.files[*index], pool, &mut contents.damage)?;
-        }
+        let repair_sweep = |(index, sweep): &(usize, SweepFrames)| {
+            sweep.repair_copies(&self.files[*index], pool, &mut contents.damage)
+        };
+        contents.write_error = sweeps.iter().try_for_each(repair_sweep).err();
         let Frame { header, offsets: Range { start, end }, .. } = last_frame;
         let position = LogPosition { generation: header.generation, number: header.number, offset: *start };
         self.head = position.get_successor(end - start, header.is_last);

@@ -143,7 +143,7 @@ impl Store {
             }
         };
         let mut catalog = Catalog::new(store_id, files.catalog);
-        let Contents { maps, mut allocator, summary, mut damage } =
+        let Contents { maps, mut allocator, summary, mut damage, write_error } =
             catalog.load_contents(&io.pool)?.ok_or_else(new_lost_catalog_error)?;
 
         summary.unreferenced.iter().for_each(|run| allocator.free_run(run.into()));
@@ -155,7 +155,7 @@ impl Store {
                 &mut allocator,
             )?);
         }
-        let recovered_log = RecoveredLog::read_log(store_id, &files.log, &summary, &io.pool)?;
+        let mut recovered_log = RecoveredLog::read_log(store_id, &files.log, &summary, &io.pool)?;
         let [first_file, second_file] =
             files.log.map(|file| file.get_length().map(|length| (file, length / BLOCK_BYTES * BLOCK_BYTES)));
         let mut context = Context {
@@ -171,12 +171,15 @@ impl Store {
         load_replicas(&mut context)?;
         let mut store = Self::new(context, Checkpointer::new(catalog), lock);
         store.damage = damage;
+        let write_error = write_error.or(recovered_log.write_error.take());
         let outcome = recovered_log.replay_frames(&mut store)?;
         for id in store.list_replicas() {
             store.check_replica(id, outcome.changed_replicas.contains(&id));
         }
         // The replicas of a store that cannot be written still show which other replicas are outdated.
-        if let Err(error) = store.finish_recovery(summary, outcome.has_hole) {
+        let result = write_error
+            .map_or_else(|| store.finish_recovery(summary, outcome.has_hole), |error| Err(error.into()));
+        if let Err(error) = result {
             store.fail_store(error.to_string());
         }
         Ok(store)

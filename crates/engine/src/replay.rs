@@ -67,6 +67,8 @@ fn decode_frame(frame: &Frame) -> Result<Vec<DecodedRecord>, StoreError> {
 }
 
 pub struct RecoveredLog {
+    /// Why the last frame could not be rewritten. The store must then write nothing.
+    pub write_error: Option<std::io::Error>,
     frames: Vec<(FrameHeader, Vec<DecodedRecord>)>,
     /// The position of the first frame that the checkpoint does not cover.
     start: LogPosition,
@@ -118,7 +120,7 @@ impl RecoveredLog {
             .iter()
             .map(|frame| Ok((frame.header, decode_frame(frame)?)))
             .collect::<Result<Vec<_>, StoreError>>()?;
-        let mut head = start;
+        let (mut head, mut write_error) = (start, None);
         if let (Some(frame), Some((header, records))) = (frames.last(), decoded.last()) {
             head = LogPosition {
                 generation: header.generation,
@@ -135,8 +137,9 @@ impl RecoveredLog {
                 if !is_known_durable {
                     // The write that made the frame visible may not have been durable.
                     let data = [header.encode_prefix(&frame.descriptor, pool), frame.data.clone()];
-                    files[head.get_file_index()]
-                        .write_durably_at(&data[..1 + usize::from(!frame.data.is_empty())], head.offset)?;
+                    write_error = files[head.get_file_index()]
+                        .write_durably_at(&data[..1 + usize::from(!frame.data.is_empty())], head.offset)
+                        .err();
                 }
                 head = head.get_successor(get_length(&frame.offsets), header.is_last);
             }
@@ -150,7 +153,7 @@ impl RecoveredLog {
         // A file is never empty, so frames may have been lost with its contents.
         head.number += u64::from(head.generation > start.generation && lengths[head.get_file_index()] == 0);
         head.number = head.number.max(summary.durable_frame_end);
-        Ok(Self { frames: decoded, start, head })
+        Ok(Self { frames: decoded, start, head, write_error })
     }
 
     pub fn replay_frames(self, store: &mut Store) -> Result<ReplayOutcome, StoreError> {
