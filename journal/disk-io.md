@@ -17,7 +17,11 @@ Sockets stay on epoll: see [io-uring.md](io-uring.md). The shard's [standby thre
 
 A prototype had once shown a median of 6 ms for `RWF_DSYNC` through the ring under load, and 0.5 ms for a write with a linked `fdatasync`. So both were built. `cargo run --release -p voldrain-disk-io --example durable_writes` compares them on a 4 KiB overwrite. The disk is virtio without FUA, under ext4 without a journal.
 
-DURABLE_TABLE
+| Idle machine, 32 cores, one run of 2 s | p50, µs | p99, µs |
+|---|---|---|
+| `RWF_DSYNC` | 155 | 265 |
+| Linked flush | 180 | 306 |
+| `RWF_DSYNC` on a thread | 165 | 282 |
 
 **Decision.** `RWF_DSYNC`. The 6 ms did not recur, on an idle machine or on one with a load average of 20. It needs no kernel worker of io_uring, and on a device with FUA it needs no flush at all, which was not measured. The linked flush stays only for the example, so that the comparison can be repeated on NVMe.
 
