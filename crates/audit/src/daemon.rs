@@ -45,7 +45,7 @@ impl Daemon {
         log_directory: &Path,
     ) -> Self {
         Self {
-            arguments: format!("{arguments} --name {name} --data-dir {}", disk.get_data_directory()),
+            arguments,
             log_file: log_directory.join(format!("{name}.log")),
             started_at: Cell::new(Instant::now()),
             name,
@@ -55,6 +55,23 @@ impl Daemon {
             program: RefCell::new(program.to_owned()),
             process: RefCell::new(None),
         }
+    }
+
+    /// Returns a stopped daemon with the same name and options, the address of `number` and an empty disk.
+    pub async fn create_clone(&self, number: u8, mount_point: String) -> Result<Self> {
+        let [address, new_address] = [self.number, number].map(|number| format!("{}:", get_address(number)));
+        let (disk, arguments) =
+            (Disk::new(mount_point, false), self.arguments.replace(&address, &new_address));
+        disk.create().await?;
+        let clone =
+            Self::new(self.name.clone(), number, disk, &self.program.borrow(), arguments, Path::new(""));
+        Ok(Self { log_file: self.log_file.with_extension("clone.log"), ..clone })
+    }
+
+    fn list_arguments(&self, disk: &Disk) -> Vec<String> {
+        let arguments =
+            format!("{} --name {} --data-dir {}", self.arguments, self.name, disk.get_data_directory());
+        arguments.split_whitespace().map(str::to_owned).collect()
     }
 
     pub fn read_log_from(&self, offset: usize) -> Result<String> {
@@ -70,11 +87,19 @@ impl Daemon {
     }
 
     pub fn start_with_environment(&self, environment: &[(&str, &str)]) -> Result<()> {
-        report::log(format!("start {} {environment:?}", self.name));
+        self.spawn_process(&self.disk, environment)
+    }
+
+    pub fn start_on_disk(&self, disk: &Disk) -> Result<()> {
+        self.spawn_process(disk, &[])
+    }
+
+    fn spawn_process(&self, disk: &Disk, environment: &[(&str, &str)]) -> Result<()> {
+        report::log(format!("start {} on {} {environment:?}", self.name, disk.mount_point));
         self.started_at.set(Instant::now());
         let log = File::options().create(true).append(true).open(&self.log_file)?;
         let mut command = Command::new(&*self.program.borrow());
-        command.args(self.arguments.split_whitespace()).envs(environment.iter().copied());
+        command.args(self.list_arguments(disk)).envs(environment.iter().copied());
         command.gid(self.number.into()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
         self.process.replace(Some(
             command.spawn().with_context(|| format!("cannot run {:?}", self.program.borrow()))?,
@@ -85,7 +110,7 @@ impl Daemon {
     /// Runs the daemon's command line with `verb` instead of `run`, until it exits.
     pub async fn run_other_verb(&self, verb: &str) -> Result<()> {
         let program = self.program.borrow().to_string_lossy().into_owned();
-        let arguments = self.arguments.replacen(" run ", &format!(" {verb} "), 1);
+        let arguments = self.list_arguments(&self.disk).join(" ").replacen(" run ", &format!(" {verb} "), 1);
         run_command(&[&*program].into_iter().chain(arguments.split_whitespace()).collect::<Vec<_>>()).await
     }
 

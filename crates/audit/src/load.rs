@@ -90,7 +90,6 @@ fn describe_volume(seed: u64, index: usize, node_count: usize) -> (Value, usize)
         "size": (first_address + INITIAL_BLOCK_COUNT) * block_size,
         "logical_block_size": block_size,
         "replicas": replica_count,
-        "shared": get_host_indexes(index).len() > 1,
         "hosts": get_host_indexes(index).into_iter().map(get_host_nqn).collect::<Vec<_>>(),
     });
     (request, first_address)
@@ -102,7 +101,11 @@ impl Load {
         let nodes = api.list("/v1/nodes").await?;
         let (mut volumes, mut records) = (Vec::new(), Vec::new());
         for index in 0..VOLUME_COUNT {
-            let (request, first_address) = describe_volume(seed, index, nodes.len());
+            let (mut request, first_address) = describe_volume(seed, index, nodes.len());
+            // Release 0.1.0 shares every volume, and refuses the field.
+            if nodes[0]["software_version"] != "0.1.0" {
+                request["shared"] = json!(get_host_indexes(index).len() > 1);
+            }
             let path = format!("/v1/volumes/{}", get_text(&request["name"]));
             ensure!(api.send(&path, None).await?.status == 404, "{path} exists: use another --seed");
             let record = api.post("/v1/volumes", request).await?;
@@ -141,7 +144,7 @@ impl Load {
     /// Creates a temporary volume for hosts 0 and 1, with the fields of `options`. Returns their devices.
     pub async fn create_volume(&self, api: &Api, mut options: Value) -> Result<[Device; 2]> {
         options["name"] = json!(format!("temporary-{}", self.rng.borrow_mut().random::<u32>()));
-        options["size"] = json!(INITIAL_BLOCK_COUNT * 4096);
+        options["size"] = json!(options["size"].as_u64().unwrap_or(INITIAL_BLOCK_COUNT as u64 * 4096));
         options["shared"] = json!(true);
         options["hosts"] = json!([get_host_nqn(0), get_host_nqn(1)]);
         let record = api.post("/v1/volumes", options).await?;

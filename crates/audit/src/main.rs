@@ -65,6 +65,8 @@ enum Command {
         #[arg(long, value_parser = humantime::parse_duration)]
         duration: Duration,
     },
+    /// Stop a cluster of release 0.1.0 in the middle of a wave, upgrade it under load, and run two rollouts
+    Upgrade(interfaces::UpgradeOptions),
     /// Check that the resources in the soak script's samples.tsv stay flat
     CheckSoak { samples_file: PathBuf },
 }
@@ -125,6 +127,7 @@ fn main() -> Result<ExitCode> {
         Command::Observe { endpoints, tls_dir, seed, duration } => {
             run_check(observe::check_external_cluster(api::Api::new(endpoints, tls_dir), seed, duration))?
         }
+        Command::Upgrade(options) => run_check(interfaces::check_upgrade(&options))?,
         Command::CheckSoak { samples_file } => {
             soak::check_samples(
                 &fs::read_to_string(&samples_file)

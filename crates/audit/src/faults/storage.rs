@@ -52,8 +52,8 @@ pub async fn erase_disk(node: &Daemon, downtime: Duration) -> Result<()> {
     node.start()
 }
 
-/// Runs `replace node` whenever a disk that the check has swapped is kept out. No other refusal gets a
-/// remedy, so it ends as a cluster that does not recover.
+/// Runs `replace node` whenever a disk that the check has swapped is kept out, and never accepts a loss
+/// of data. No other refusal gets a remedy, so it ends as a cluster that does not recover.
 pub async fn accept_swapped_disks(fixture: &Fixture) -> Infallible {
     loop {
         sleep(Duration::from_millis(100)).await;
@@ -70,9 +70,8 @@ pub async fn accept_swapped_disks(fixture: &Fixture) -> Infallible {
                 .await
                 .is_ok_and(|view| !get_items(&view["refused_disks"]).is_empty())
             {
-                // Faults hide other replicas from the controller, and the history shows any loss.
-                let result =
-                    fixture.api.post(&format!("{path}/replace"), json!({"accept_data_loss": true})).await;
+                // It may be refused while a fault hides other replicas from the controller.
+                let result = fixture.api.post(&format!("{path}/replace"), json!({})).await;
                 report::add_count("replaced_disks", u64::from(result.is_ok()));
             }
         }

@@ -22,6 +22,8 @@ const CONDITION_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct LocalCluster {
     pub directory: PathBuf,
+    /// Has the executable `voldrain`.
+    binary_directory: PathBuf,
     pub endpoint: String,
     pub api: Api,
 }
@@ -60,8 +62,8 @@ pub fn list_field(array: &Value, field: &str) -> Value {
 }
 
 impl LocalCluster {
-    pub fn new(directory: PathBuf) -> Self {
-        Self { directory, endpoint: String::new(), api: Api::new(Vec::new(), None) }
+    pub fn new(directory: PathBuf, binary_directory: PathBuf) -> Self {
+        Self { directory, binary_directory, endpoint: String::new(), api: Api::new(Vec::new(), None) }
     }
 
     /// Starts the daemons in the subdirectory `cluster`, with a heartbeat timeout that no loaded
@@ -82,7 +84,8 @@ impl LocalCluster {
     pub fn build_command(&self, script: &str) -> Command {
         let mut command = Command::new("bash");
         command.args(["-e", "-o", "pipefail", "-c", script]).current_dir(&self.directory);
-        command.env("PATH", format!("{ROOT_DIRECTORY}:{}", std::env::var("PATH").unwrap_or_default()));
+        let path = std::env::var("PATH").unwrap_or_default();
+        command.env("PATH", format!("{}:{path}", self.binary_directory.display()));
         command.env("VOLDRAIN_CONFIG", self.directory.join("cluster/config.toml"));
         command.env("no_proxy", "*").stdin(Stdio::null()).kill_on_drop(true);
         command

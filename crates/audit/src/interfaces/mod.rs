@@ -12,6 +12,7 @@ mod metrics;
 mod recovery;
 mod rollouts;
 mod security;
+mod upgrade;
 
 use std::fs;
 use std::path::Path;
@@ -23,6 +24,7 @@ use futures::future::LocalBoxFuture;
 use tokio::time::{Instant, timeout};
 
 use self::local_cluster::{LocalCluster, ROOT_DIRECTORY};
+pub use self::upgrade::{UpgradeOptions, check_upgrade};
 use crate::report;
 use crate::shell::run_command;
 
@@ -103,7 +105,7 @@ async fn run_scenario(Scenario { name, check }: Scenario) -> Result<()> {
     let start = Instant::now();
     let directory = Path::new(ROOT_DIRECTORY).join(name);
     fs::create_dir(&directory)?;
-    let mut cluster = LocalCluster::new(directory);
+    let mut cluster = LocalCluster::new(directory, ROOT_DIRECTORY.into());
     let result = timeout(SCENARIO_TIMEOUT, check(&mut cluster)).await.context("the scenario timed out");
     if let Err(error) = result.flatten() {
         report::add_violation("interface", format!("{name}: {error:#}"));

@@ -1,8 +1,11 @@
 //! Directed procedures. Each starts on a healthy cluster under load, and checks one group of promises.
 
+mod backup;
 mod copies;
 mod deallocation;
+mod exclusion;
 mod fencing;
+mod identity;
 mod maintenance;
 mod overrides;
 mod restore;
@@ -16,7 +19,8 @@ use rustix::process::Signal;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-pub use self::rollout::{run_rollout, upgrade_controllers, upgrade_nodes};
+pub use self::rollout::{list_nodes_in_phase, run_rollout, upgrade_controllers, upgrade_nodes};
+use crate::load::Load;
 use crate::report;
 use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
 
@@ -40,6 +44,12 @@ pub enum Procedure {
     Evacuation,
     PartialPowerLoss,
     Deallocation,
+    UnmountedDiskInRollout,
+    UnmountedDisks,
+    SwappedDisks,
+    ClonedDisk,
+    SecondHost,
+    SecondRunner,
 }
 
 pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut StdRng) -> Result<()> {
@@ -63,6 +73,12 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
         StalledEpoch => fencing::check_deposed_target(fixture, false, rng).await,
         ForcedDetach => fencing::check_forced_detach(fixture).await,
         Deallocation => deallocation::check_freed_space(fixture).await,
+        UnmountedDiskInRollout => identity::check_unmounted_disk_in_rollout(fixture, rng).await,
+        UnmountedDisks => identity::check_wrong_disks(fixture, false, rng).await,
+        SwappedDisks => identity::check_wrong_disks(fixture, true, rng).await,
+        ClonedDisk => identity::check_cloned_disk(fixture, rng).await,
+        SecondHost => exclusion::check_second_host(fixture, rng).await,
+        SecondRunner => exclusion::check_second_runner(fixture, rng).await,
         StoreRestore => restore::check_store_restore(fixture, rng).await,
         RecoverVolume => overrides::check_volume_recovery(fixture, rng).await,
         PartialPowerLoss => overrides::check_partial_power_loss(fixture, rng).await,
@@ -80,7 +96,13 @@ async fn check_pause(
     fixture.operator.remove_all_labels(&fixture.api).await?;
     fixture.api.require(json!({"condition": "volumes-healthy"})).await?;
     fixture.load.wait_for_progress(RECOVERY_TIMEOUT).await?;
-    let (latency, volume) = fixture.load.take_max_latency();
+    check_max_latency(&fixture.load, name);
+    Ok(())
+}
+
+/// Reports a request above `MAX_PLANNED_PAUSE` since the last `Load::take_max_latency`.
+pub fn check_max_latency(load: &Load, name: &str) {
+    let (latency, volume) = load.take_max_latency();
     report::log(format!("planned {name}: the longest request took {latency:?} on {volume}"));
     report::raise_maximum(&format!("planned_latency_ms.{name}"), latency.as_millis() as u64);
     if latency > MAX_PLANNED_PAUSE {
@@ -89,7 +111,6 @@ async fn check_pause(
             format!("a request on {volume} took {latency:?} during a planned {name}"),
         );
     }
-    Ok(())
 }
 
 /// Returns the last error of `attempt` after `RECOVERY_TIMEOUT`.

@@ -3,22 +3,19 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use rand::prelude::*;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use super::retry_until_ok;
-use crate::api::{get_items, get_text, list_replica_nodes};
-use crate::daemon::{Daemon, kill_daemons, start_daemons};
+use super::backup::BackupMethod;
+use crate::api::{get_items, list_replica_nodes};
+use crate::daemon::{Daemon, kill_daemons, list_names, start_daemons};
 use crate::load::{TWO_REPLICA_VOLUME_INDEX, get_host_nqn};
 use crate::operator::LabelKind;
 use crate::report;
 use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
-use crate::shell::run_command;
 use crate::volume::Device;
-
-const BACKUP_PATH: &str = "/dev/shm/store-backup";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Variant {
@@ -35,15 +32,14 @@ enum Variant {
 pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
     use Variant::*;
     let Fixture { api, cluster, load, operator, .. } = fixture;
-    let variants =
-        [NodesKeepRunning, SomeNodesRestart, SomeNodesStayDown, AllNodesRestart, OldNodesReturnFirst];
-    let variant = variants[rng.random_range(0..variants.len())];
-    // Otherwise the files of the store are copied. Neither way has a step that tells the controllers.
-    let uses_command = rng.random_bool(0.5);
-    report::log(format!("store restore: {variant:?}, with the backup command: {uses_command}"));
-    report::add_count("restores_by_command", u64::from(uses_command));
+    // Only beside old nodes does safety depend on the detection of the restore, so that variant has half the runs.
+    let variants = [NodesKeepRunning, SomeNodesRestart, SomeNodesStayDown, AllNodesRestart];
+    let variant =
+        variants.get(rng.random_range(0..2 * variants.len())).copied().unwrap_or(OldNodesReturnFirst);
+    let method = BackupMethod::choose(cluster, rng);
+    report::log(format!("store restore: {variant:?}, {method:?}"));
     report::add_count(&format!("restores.{variant:?}"), 1);
-    let stores = if cluster.etcd_members.is_empty() { &cluster.controllers } else { &cluster.etcd_members };
+    report::add_count(&format!("restore_methods.{method:?}"), 1);
     let mut nodes = cluster.shuffle_nodes(rng);
     if [OldNodesReturnFirst, SomeNodesStayDown].contains(&variant) {
         // The first two nodes stay down. If they held all replicas of a volume, it would not serve after
@@ -62,15 +58,15 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     let changed_devices = load.create_volume(api, json!({})).await?;
     let deleted_devices = load.create_volume(api, json!({})).await?;
     deleted_devices[0].write_all_blocks().await;
+    // Beside the old nodes alone, this volume has enough replicas to serve the data of the backup.
+    let request = json!({"replica_nodes": list_names(&nodes[..3]), "target_node": nodes[0].name});
+    let pinned_devices = load.create_volume(api, request).await?;
+    load.start_workers(&pinned_devices);
 
-    if uses_command {
-        retry_until_ok(async || download_backup(fixture).await).await?;
-    }
+    method.back_up_running_store(cluster).await?;
     kill_daemons(cluster.list_control_plane()).await?;
     kill_daemons(old_nodes.iter().copied()).await?;
-    for store in stores.iter().filter(|_| !uses_command) {
-        store.disk.back_up_data().await?;
-    }
+    method.back_up_stopped_store(cluster).await?;
     start_daemons(cluster.list_control_plane())?;
     load.wait_for_progress(RECOVERY_TIMEOUT).await.context("no service after the backup")?;
     load.delete_volume(api, &deleted_devices).await?;
@@ -84,15 +80,7 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
 
     kill_daemons(cluster.list_control_plane()).await?;
     kill_daemons(restarted_nodes.iter().copied()).await?;
-    for store in stores.iter().filter(|_| !uses_command) {
-        store.disk.restore_data().await?;
-    }
-    start_daemons(&cluster.etcd_members)?;
-    if uses_command {
-        let verb = format!("restore {BACKUP_PATH} --force");
-        // etcd may have no leader yet.
-        retry_until_ok(async || cluster.controllers[0].run_other_verb(&verb).await).await?;
-    }
+    method.restore_store(cluster).await?;
     start_daemons(&cluster.controllers)?;
     if variant == OldNodesReturnFirst {
         start_daemons(old_nodes.iter().copied())?;
@@ -105,7 +93,7 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
         load.wait_for_progress(RECOVERY_TIMEOUT).await.context("I/O stopped beside a restored store")?;
     }
     sleep(Duration::from_secs(4 * late_nodes.len() as u64)).await;
-    report::log(get_text(&api.get("/v1/cluster").await?["store_rollback"]));
+    report::log(api.get("/v1/cluster").await?["store_rollback"].to_string());
     start_daemons(late_nodes.iter().copied())?;
     api.poll("/v1/cluster", "the end of the recovery", |summary| {
         summary["store_rollback"].is_null() && summary["online_node_count"] == summary["node_count"]
@@ -124,23 +112,10 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     let later_devices = load.create_volume(api, json!({})).await?;
     load.start_workers(&later_devices);
     fixture.check_recovery().await?;
-    for devices in [created_devices, changed_devices, later_devices] {
+    for devices in [created_devices, changed_devices, later_devices, pinned_devices] {
         load.delete_volume(api, &devices).await?;
     }
     Ok(())
-}
-
-async fn download_backup(fixture: &Fixture) -> Result<()> {
-    for endpoint in fixture.cluster.get_api_endpoints() {
-        let url = format!("{endpoint}/v1/backup");
-        if run_command(&["curl", "--silent", "--fail", "-X", "POST", "--output", BACKUP_PATH, &url])
-            .await
-            .is_ok()
-        {
-            return Ok(());
-        }
-    }
-    bail!("no controller returned a backup")
 }
 
 /// Returns the parts of a volume's record that hosts depend on.

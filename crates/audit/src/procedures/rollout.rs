@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::check_pause;
@@ -16,15 +16,28 @@ use crate::report;
 use crate::scenario::Fixture;
 
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(240);
+pub const WAVE_SIZE: usize = 2;
+
+pub fn get_rollout_label(identifier: u32) -> String {
+    format!("rollout-{identifier}")
+}
+
+pub fn list_nodes_in_phase<'a>(rollout: &'a Value, phase: &str) -> Vec<&'a str> {
+    let nodes = get_items(&rollout["nodes"]).iter().filter(|node| node["phase"] == phase);
+    nodes.map(|node| get_text(&node["name"])).collect()
+}
 
 /// Drives a rollout through the API. Its command sends `signal` and then starts the daemon.
 pub async fn run_rollout(fixture: &Fixture, nodes: &[String], signal: Signal, identifier: u32) -> Result<()> {
-    let (api, label) = (&fixture.api, format!("rollout-{identifier}"));
+    let (api, label) = (&fixture.api, get_rollout_label(identifier));
     report::log(format!("start {label}"));
     // The claim outlasts the rollout, so it needs no renewal.
     let runner = json!({"id": label, "description": "audit", "timeout_ms": 2000 * ROLLOUT_TIMEOUT.as_secs()});
-    api.post("/v1/rollouts", json!({"label": label, "wave_size": 2, "nodes": nodes, "runner": runner}))
-        .await?;
+    api.post(
+        "/v1/rollouts",
+        json!({"label": label, "wave_size": WAVE_SIZE, "nodes": nodes, "runner": runner}),
+    )
+    .await?;
     let (path, deadline) = (format!("/v1/rollouts/{label}"), Instant::now() + ROLLOUT_TIMEOUT);
     let send_action = async |action: &str, node: &str| {
         api.send(&format!("{path}/actions"), Some(&json!({"action": action, "node": node, "runner": label})))
@@ -37,11 +50,8 @@ pub async fn run_rollout(fixture: &Fixture, nodes: &[String], signal: Signal, id
             return Ok(());
         }
         ensure!(Instant::now() < deadline, "the rollout did not complete in {ROLLOUT_TIMEOUT:?}: {rollout}");
-        let ready_nodes = get_items(&rollout["nodes"])
-            .iter()
-            .filter(|node| node["phase"] == "ready" || node["phase"] == "executing");
-        try_join_all(ready_nodes.map(async |node| {
-            let name = get_text(&node["name"]);
+        let ready_nodes = ["ready", "executing"].map(|phase| list_nodes_in_phase(&rollout, phase)).concat();
+        try_join_all(ready_nodes.into_iter().map(async |name| {
             if send_action("command-started", name).await?.status == 200 {
                 restart_daemon(fixture.cluster.get_node(name)?, signal, Duration::from_millis(200)).await?;
                 send_action("command-succeeded", name).await?;
