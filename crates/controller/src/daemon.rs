@@ -218,7 +218,9 @@ impl Supervisor {
             match standby.poll_election().await {
                 Ok(Election::Won(leadership, records)) => return Ok((leadership, records)),
                 Ok(Election::Following { leader_name }) => {
-                    standby.get_records().inspect(|records| self.detector.observe_records(records));
+                    if let Some(records) = standby.get_records().filter(|_| standby.has_seen_live_leader()) {
+                        self.detector.observe_records(records);
+                    }
                     self.set_role(Role::Standby { leader_name });
                 }
                 Err(error @ StoreError::Fatal(_)) => return Err(error),

@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
+use uuid::Uuid;
 use voldrain_reconciler::{HostRecord, Reconciler, Record, RecordKey, StreamId, Transaction};
 use voldrain_types::HostId;
 use voldrain_types::control::{AcceptedSecrets, HostSecret, SecretKey, Update};
@@ -29,6 +30,7 @@ enum StreamKeys {
 
 #[derive(Default)]
 pub struct Keyring {
+    cluster: Uuid,
     /// The first one encrypts.
     ciphers: Vec<SecretCipher>,
     /// The keys that the store refers to and that no node has offered.
@@ -39,7 +41,7 @@ pub struct Keyring {
     clear_text_hosts: BTreeSet<HostId>,
     has_queued_clear_text_hosts: bool,
     streams: FxHashMap<StreamId, StreamKeys>,
-    /// The preferred key of the latest `Hello`.
+    /// The preferred key of the latest `Hello` from a disk of this cluster.
     latest_offer: Option<SecretKey>,
     has_admitted_node: bool,
 }
@@ -52,6 +54,9 @@ impl Keyring {
     pub fn new(records: &[Record]) -> Self {
         let mut keyring = Self::default();
         for record in records {
+            if let Record::Cluster(cluster) = record {
+                keyring.cluster = cluster.id;
+            }
             let Record::Host(HostRecord { id, host_nqn, secret: Some(secrets), .. }) = record else {
                 continue;
             };
@@ -77,11 +82,20 @@ impl Keyring {
         !self.clear_text_hosts.is_empty()
     }
 
-    /// Takes the keys that the store needs from the `Hello` of `stream`.
-    pub fn handle_offer(&mut self, stream: StreamId, keys: &[SecretKey], reconciler: &mut Reconciler) {
+    /// Takes the keys that the store needs from the `Hello` of `stream`, whose disks belong to `cluster`.
+    pub fn handle_offer(
+        &mut self,
+        stream: StreamId,
+        cluster: Option<Uuid>,
+        keys: &[SecretKey],
+        reconciler: &mut Reconciler,
+    ) {
         if let Some(&key) = keys.first() {
             self.streams.insert(stream, StreamKeys::Offered(key));
-            self.latest_offer = Some(key);
+            // An empty or foreign disk may never join, and its key would be lost with it.
+            if cluster == Some(self.cluster) {
+                self.latest_offer = Some(key);
+            }
         }
         for cipher in keys.iter().copied().map(SecretCipher::new) {
             if self.missing_key_ids.contains(&cipher.key_id) {
@@ -193,5 +207,35 @@ impl Keyring {
             self.locked_hosts.len(),
             names.join(", ")
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use voldrain_reconciler::{ClusterRecord, Config};
+    use voldrain_types::Timestamp;
+
+    use super::*;
+
+    #[test]
+    fn key_of_an_empty_or_foreign_disk_encrypts_nothing() {
+        let cluster = Uuid::from_u128(1);
+        let records = vec![Record::Cluster(ClusterRecord::new(cluster))];
+        let mut keyring = Keyring::new(&records);
+        let mut reconciler = Reconciler::new(Config::default(), 0, records, Timestamp::ZERO).unwrap();
+        for (index, cluster) in (0..).zip([Some(cluster), None, Some(Uuid::from_u128(2))]) {
+            keyring.handle_offer(StreamId(index.into()), cluster, &[SecretKey([index; 32])], &mut reconciler);
+        }
+        let secrets = AcceptedSecrets { current: HostSecret("secret".to_owned()), previous: None };
+        let mut host = HostRecord {
+            id: HostId(1),
+            host_nqn: String::new(),
+            subsystem_nqn: String::new(),
+            secret: Some(secrets),
+            last_nsid: 0,
+        };
+        keyring.encrypt_host(&mut host);
+        let expected_key_id = SecretCipher::new(SecretKey([0; 32])).key_id;
+        assert_eq!(get_key_id(&host.secret.unwrap().current), Some(&*expected_key_id));
     }
 }

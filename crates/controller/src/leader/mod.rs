@@ -222,7 +222,12 @@ impl Leader {
         let now = self.get_timestamp();
         match event {
             NodeEvent::Opened(sender, hello) => {
-                self.state.keyring.handle_offer(stream, &hello.secret_keys, &mut self.state.reconciler);
+                self.state.keyring.handle_offer(
+                    stream,
+                    hello.cluster,
+                    &hello.secret_keys,
+                    &mut self.state.reconciler,
+                );
                 self.state.reconciler.handle_node_message(now, stream, NodeMessage::Hello(hello));
                 self.streams.insert(stream, sender);
             }

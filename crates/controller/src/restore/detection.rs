@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `controller restore`, `controller mark-restored` | The command has set `is_restored` |
 //! | The embedded store's file, or etcd's data directories | The store is behind the watermark |
-//! | The embedded store's whole directory | The watermark is a copy, or is missing |
+//! | Either, with a copy of `data_dir` or on a new machine | The watermark is a copy, or is missing |
 //! | An etcd snapshot | Raft restarts at index 1, so the index has fallen behind the revision |
 //!
 //! The verdict is committed with the leader's first transaction, and the evidence lasts until then. A false
@@ -42,14 +42,15 @@ impl RestoreDetector {
 
     /// Puts the verdict and the store's origin into the cluster's record, before a new leader loads it.
     pub fn examine_store(&self, cluster: &mut ClusterRecord, position: LogPosition) {
-        if let Some(evidence) = find_evidence(cluster, *self.watermark.borrow(), position) {
+        let saved = *self.watermark.borrow();
+        if let Some(evidence) = find_evidence(cluster, saved, self.file.is_some(), position) {
             tracing::warn!("the control store was restored or copied: {evidence}");
             cluster.history.is_restored = true;
         }
         cluster.history.origin = Some(convert_position(position));
     }
 
-    /// Notes a revision that a standby has read.
+    /// Notes a revision that a standby has read beside a live leader, which has examined the store.
     pub fn observe_records(&self, records: &Records) {
         if let Ok(Some(cluster)) = decode_cluster(records) {
             self.raise_watermark(Watermark { cluster: cluster.id, revision: cluster.revision });
@@ -59,9 +60,10 @@ impl RestoreDetector {
     /// Notes a committed revision.
     pub fn raise_watermark(&self, watermark: Watermark) {
         self.watermark.send_if_modified(|saved| {
-            let is_covered = saved.get_watermark().is_some_and(|saved| {
-                saved.cluster == watermark.cluster && saved.revision >= watermark.revision
-            });
+            let is_ahead =
+                |saved: Watermark| saved.cluster == watermark.cluster && saved.revision > watermark.revision;
+            let is_covered =
+                *saved == SavedWatermark::Original(watermark) || saved.get_watermark().is_some_and(is_ahead);
             if !is_covered {
                 *saved = SavedWatermark::Original(watermark);
             }
@@ -111,7 +113,12 @@ fn convert_position(position: LogPosition) -> StoreOrigin {
     }
 }
 
-fn find_evidence(cluster: &ClusterRecord, saved: SavedWatermark, position: LogPosition) -> Option<String> {
+fn find_evidence(
+    cluster: &ClusterRecord,
+    saved: SavedWatermark,
+    has_file: bool,
+    position: LogPosition,
+) -> Option<String> {
     let watermark = saved.get_watermark().filter(|watermark| watermark.cluster == cluster.id);
     if let Some(Watermark { revision, .. }) =
         watermark.filter(|watermark| watermark.revision > cluster.revision)
@@ -122,9 +129,12 @@ fn find_evidence(cluster: &ClusterRecord, saved: SavedWatermark, position: LogPo
         ));
     }
     // A new store, or one of format 1, has no origin.
-    match (cluster.history.origin?, position) {
-        (StoreOrigin::Embedded, LogPosition::Local) => (watermark.map(SavedWatermark::Original) != Some(saved))
-            .then(|| "the file store-watermark is missing or is a copy".to_owned()),
+    let origin = cluster.history.origin?;
+    if has_file && watermark.map(SavedWatermark::Original) != Some(saved) {
+        return Some("the file store-watermark is missing or is a copy".to_owned());
+    }
+    match (origin, position) {
+        (StoreOrigin::Embedded, LogPosition::Local) => None,
         (StoreOrigin::Embedded, _) | (_, LogPosition::Local) => Some("it was in another database".to_owned()),
         // Every revision takes a Raft entry, so the index never grows by less than the revision.
         (StoreOrigin::Etcd { raft_index, revision }, LogPosition::Raft { index, earlier_revision, .. }) => {

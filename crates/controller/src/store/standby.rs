@@ -45,6 +45,7 @@ pub struct Standby {
     /// The terms of this process's attempts to lead that the store may still name.
     own_terms: Vec<u64>,
     is_first_observation: bool,
+    has_seen_live_leader: bool,
     /// The latest observation, and since when all observations have succeeded and equalled it.
     unchanged_since: Option<(Observation, Instant)>,
     mirror: Option<(Head, Records)>,
@@ -61,6 +62,7 @@ impl Standby {
             leader_timeout,
             own_terms: Vec::new(),
             is_first_observation: true,
+            has_seen_live_leader: false,
             unchanged_since: None,
             mirror: None,
         }
@@ -72,6 +74,7 @@ impl Standby {
         let previous = self.unchanged_since.take();
         let start_time = Instant::now();
         let observation = self.read_election_keys().await?;
+        self.has_seen_live_leader |= previous.as_ref().is_some_and(|(previous, _)| *previous != observation);
         let unchanged_since = match previous {
             Some((previous, time))
                 if previous == observation && start_time.elapsed() < self.leader_timeout / 2 =>
@@ -131,6 +134,12 @@ impl Standby {
             Some((term, _)) => self.store.backend.read_heartbeat(term).await,
             None => Ok(Heartbeat::default()),
         }
+    }
+
+    /// Whether another controller has written to the store between two polls. A restored store still names the
+    /// leader of its backup, which is silent.
+    pub fn has_seen_live_leader(&self) -> bool {
+        self.has_seen_live_leader
     }
 
     /// Returns the records as of the last poll.

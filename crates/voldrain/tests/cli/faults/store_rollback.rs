@@ -21,6 +21,10 @@ enum Method {
     EtcdSnapshot,
     /// `cp -a` of the etcd members' directories.
     EtcdDirectories,
+    /// The same, together with the controller's directory.
+    EtcdAndControllerDirectories,
+    /// The same, beside a controller on a new machine.
+    EtcdDirectoriesOnNewMachines,
 }
 
 fn list_etcd_members(fixture: &Fixture) -> Vec<String> {
@@ -62,7 +66,10 @@ impl Method {
                 return run_etcdctl(fixture, &format!("--endpoints {endpoint} snapshot save backup"));
             }
             Self::EmbeddedFile | Self::EmbeddedDirectory => vec![CONTROLLER.to_owned()],
-            Self::EtcdDirectories => list_etcd_members(fixture),
+            Self::EtcdDirectories | Self::EtcdDirectoriesOnNewMachines => list_etcd_members(fixture),
+            Self::EtcdAndControllerDirectories => {
+                [list_etcd_members(fixture), vec![CONTROLLER.to_owned()]].concat()
+            }
         };
         fixture.control("kill", &copied_daemons.join(" ")).await;
         for name in &copied_daemons {
@@ -88,13 +95,16 @@ impl Method {
                 std::fs::copy(workspace.get_path(CONTROLLER).join("store.redb"), destination).unwrap();
             }
             Self::EmbeddedDirectory => restore_directory(CONTROLLER),
-            Self::EtcdSnapshot | Self::EtcdDirectories => {
+            Self::EtcdSnapshot
+            | Self::EtcdDirectories
+            | Self::EtcdAndControllerDirectories
+            | Self::EtcdDirectoriesOnNewMachines => {
                 fixture.control("kill", &members.join(" ")).await;
                 let peers = members.iter().map(|name| format!("{name}={}", get_etcd_url(fixture, name, 1)));
                 let peers = Vec::from_iter(peers).join(",");
                 for name in &members {
                     fixture.erase_disk(name);
-                    if self == Self::EtcdDirectories {
+                    if self != Self::EtcdSnapshot {
                         restore_directory(name);
                         continue;
                     }
@@ -107,8 +117,10 @@ impl Method {
                         &format!("snapshot restore backup {options} --data-dir {}", directory.display()),
                     );
                 }
-                if self == Self::EtcdSnapshot {
-                    fixture.erase_disk(CONTROLLER);
+                match self {
+                    Self::EtcdSnapshot | Self::EtcdDirectoriesOnNewMachines => fixture.erase_disk(CONTROLLER),
+                    Self::EtcdAndControllerDirectories => restore_directory(CONTROLLER),
+                    _ => {}
                 }
                 fixture.control("start", &members.join(" ")).await;
             }
@@ -213,6 +225,37 @@ async fn etcd_snapshot_serves_no_old_data() {
 #[ignore = "needs etcd"]
 async fn copy_of_the_etcd_directories_serves_no_old_data() {
     check_frozen_members_serve_no_old_data(Method::EtcdDirectories, "etcd").await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn copy_of_the_etcd_and_controller_directories_serves_no_old_data() {
+    check_frozen_members_serve_no_old_data(Method::EtcdAndControllerDirectories, "etcd").await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn copy_of_the_etcd_directories_on_new_machines_serves_no_old_data() {
+    check_frozen_members_serve_no_old_data(Method::EtcdDirectoriesOnNewMachines, "etcd").await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn controller_on_a_new_machine_trusts_the_store_of_a_leader_that_it_has_followed() {
+    let fixture = Fixture::new("--nodes 3 --store etcd --controllers 2").await;
+    fixture.control("kill", "controller-1").await;
+    fixture.workspace.run_ok("wait").await;
+    fixture.erase_disk("controller-1");
+    fixture.control("start", "controller-1").await;
+    let path = fixture.get_data_directory("controller-1").join("store-watermark");
+    wait_until("controller-1 has followed the leader", async || {
+        path.metadata().is_ok_and(|file| file.len() > 0)
+    })
+    .await;
+    fixture.control("kill", CONTROLLER).await;
+    fixture.workspace.run_ok("wait").await;
+    let events = fixture.workspace.run_ok("get events").await.stdout;
+    assert!(!events.contains("store-rollback"), "{events}");
 }
 
 #[tokio::test]
