@@ -58,12 +58,16 @@ pub struct Node {
     /// NVMe associations accepted since the process started.
     pub accepted_association_count: u64,
     /// Empty if its disk is declared lost.
+    #[serde(default)]
     pub disks: Vec<Disk>,
     /// The ids of its latest former disks.
+    #[serde(default)]
     pub superseded_disks: Vec<Uuid>,
     /// The processes that connect under its name and are kept out.
+    #[serde(default)]
     pub refused_disks: Vec<RefusedDisk>,
     /// Replicas on its disks that no volume record names.
+    #[serde(default)]
     pub orphan_count: u64,
 }
 

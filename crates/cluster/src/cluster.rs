@@ -51,6 +51,7 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     /// Creates a cluster in `directory`, or starts the stopped daemons of an identical existing one.
+    /// Daemons of another version than `spec.binary` are killed first, which upgrades the cluster.
     /// Returns when every node is online. On failure, kills the daemons that it started, and removes
     /// the files of a cluster that it created.
     pub async fn up(directory: &Path, spec: &ClusterSpec) -> Result<Self> {
@@ -66,6 +67,7 @@ impl LocalCluster {
                  with `voldrain cluster down --remove`",
                 directory.display()
             );
+            cluster.kill_other_versions()?;
             cluster.start_all().await?;
             return Ok(cluster);
         }
@@ -260,6 +262,18 @@ impl LocalCluster {
 
     fn find_daemons(&self, names: &[impl AsRef<str>]) -> Result<Vec<&Daemon>> {
         names.iter().map(|name| self.get_daemon(name.as_ref())).collect()
+    }
+
+    fn kill_other_versions(&self) -> Result<()> {
+        let mut outdated_daemons = Vec::new();
+        for daemon in self.layout.daemons.iter().filter(|daemon| daemon.kind != DaemonKind::Etcd) {
+            if Process::find(daemon)?
+                .is_some_and(|process| process.runs_other_version(&self.layout.spec.binary))
+            {
+                outdated_daemons.push(daemon);
+            }
+        }
+        wait_for_exits(&send_signals(outdated_daemons, &[Signal::KILL])?)
     }
 
     async fn start_all(&self) -> Result<()> {

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -104,6 +105,20 @@ impl Process {
         let is_same_process =
             ProcessRecord::read_from_kernel(record.pid).is_ok_and(|actual| actual == record);
         Ok((is_same_process && !process.wait_for_exit(Duration::ZERO)?).then_some(process))
+    }
+
+    /// Whether its executable has another version than `binary`.
+    pub fn runs_other_version(&self, binary: &Path) -> bool {
+        let executable = PathBuf::from(format!("/proc/{}/exe", self.pid));
+        let get_file_id = |path: &Path| fs::metadata(path).map(|file| (file.dev(), file.ino())).ok();
+        let read_version = |path: &Path| {
+            let output = Command::new(path).arg("--version").output().ok()?;
+            output.status.success().then_some(output.stdout)
+        };
+        get_file_id(&executable) != get_file_id(binary)
+            && read_version(&executable)
+                .zip(read_version(binary))
+                .is_some_and(|(running, new)| running != new)
     }
 
     pub fn is_frozen(&self) -> bool {

@@ -1,8 +1,11 @@
 //! `voldrain cluster`.
 
+use std::fs;
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 
 use serde_json::json;
+use voldrain_cluster::{ClusterSpec, LocalCluster};
 
 use crate::harness::{Workspace, select_field};
 
@@ -23,6 +26,31 @@ async fn repeated_up_keeps_the_processes_and_refuses_other_options() {
     let daemons = workspace.get_json("cluster status --dir cluster").await;
     workspace.run("cluster up --dir cluster --nodes 3").await.expect_error("other options");
     assert_eq!(workspace.get_json("cluster up --dir cluster --nodes 2").await, daemons);
+}
+
+#[tokio::test]
+async fn up_restarts_the_running_daemons_only_if_they_have_another_version() {
+    let workspace = Workspace::with_cluster("--nodes 2").await;
+    let list_pids = async || select_field(&workspace.get_json("cluster status --dir cluster").await, "pid");
+    let old_pids = list_pids().await;
+    for (name, prefix, is_upgrade) in
+        [("same", "", false), ("newer", "[ $1 = --version ] && exec echo 9.0.0", true)]
+    {
+        // A child writes it, because a descriptor that another thread's fork inherits would keep it from running.
+        let script = format!("#!/bin/sh\n{prefix}\nexec {} \"$@\"\n", env!("CARGO_BIN_EXE_voldrain"));
+        let binary = workspace.get_path(name);
+        workspace.write_file("script", script);
+        let status = std::process::Command::new("cp").arg(workspace.get_path("script")).arg(&binary).status();
+        assert!(status.unwrap().success());
+        fs::set_permissions(&binary, fs::Permissions::from_mode(0o755)).unwrap();
+        let spec = ClusterSpec { binary, ..workspace.open_cluster().get_spec().clone() };
+        LocalCluster::up(&workspace.get_path("cluster"), &spec).await.unwrap();
+        let pids = list_pids().await;
+        assert!(
+            (0..3).all(|index| (pids[index] != old_pids[index]) == is_upgrade),
+            "{name}: {old_pids} {pids}"
+        );
+    }
 }
 
 #[tokio::test]
