@@ -10,7 +10,7 @@ mod listeners;
 pub(crate) mod service_manager;
 mod stream;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -125,10 +125,16 @@ pub(crate) async fn serve(
     }
     spawn_local(report_credentials(node.clone()));
     service_manager::notify("READY=1\nSTATUS=Waiting for a controller");
+    // A signal that has been delivered is handled before an exit, and a later one reaches the next run.
+    let is_stop_requested = Cell::new(false);
     tokio::select! {
-        exit = drive_core(&node) => Ok(exit),
+        biased;
+        result = handle_signals(&node, &is_stop_requested) => result,
+        exit = drive_core(&node) => Ok(match exit {
+            Exit::Restart | Exit::SetDataAside if is_stop_requested.get() => Exit::Stop,
+            exit => exit,
+        }),
         result = handle_shard_events(&node, events) => result,
-        result = handle_signals(&node) => result,
     }
 }
 
@@ -189,12 +195,13 @@ async fn run_save(node: Rc<Node>, save: Save) {
 }
 
 /// Requests a shutdown at the first signal, and returns at a SIGINT after it.
-async fn handle_signals(node: &Node) -> Result<Exit> {
+async fn handle_signals(node: &Node, is_stop_requested: &Cell<bool>) -> Result<Exit> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     tokio::select! {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
+    is_stop_requested.set(true);
     service_manager::notify("STOPPING=1\nSTATUS=Waiting to be retired");
     node.update_core(NodeCore::request_shutdown);
     interrupt.recv().await;

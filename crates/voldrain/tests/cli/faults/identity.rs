@@ -335,3 +335,25 @@ async fn node_whose_disk_was_declared_lost_stops_serving_when_it_returns() {
     .await;
     fixture.host.check_contents().await;
 }
+
+#[tokio::test]
+async fn sigterm_between_two_runs_of_one_process_stops_it() {
+    let fixture = Fixture::new("--nodes 4").await;
+    fixture.control("freeze", "node-0").await;
+    fixture.wait_for_role("node-0", "stale").await;
+    fixture.workspace.run_ok("replace node node-0").await;
+    // The second run blocks on this pipe before it listens for signals.
+    let pipe_path = fixture.get_data_directory("node-0").join("secret-keys");
+    fs::remove_file(&pipe_path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&pipe_path).status().unwrap().success());
+    fixture.control("thaw", "node-0").await;
+    wait_until("the second run has started", async || {
+        fixture.workspace.read_file("cluster/node-0/log").matches("node started").count() == 2
+    })
+    .await;
+    let get_status = async || fixture.workspace.get_json("cluster status --dir cluster").await[1].clone();
+    let pid = rustix::process::Pid::from_raw(get_status().await["pid"].as_i64().unwrap() as i32).unwrap();
+    rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+    fs::write(pipe_path, "").unwrap();
+    wait_until("node-0 has exited", async || get_status().await["running"] == false).await;
+}
