@@ -25,6 +25,10 @@ fence shows that a restore from deltas began.
 | Recognizing copied files | A seal on the database's inode and change time, which every commit changes and which etcd does not expose | `store-watermark` outside the database, which also records its own inode and change time |
 | Recognizing an etcd snapshot | The cluster identifier: a restore with the same peer URLs and token computes the same one | The Raft index, which restarts below the revision |
 
+The first version took a missing or copied watermark as evidence only for the embedded store, because a new controller
+beside etcd is normal. The independent check then restored etcd's directories on new machines, and nothing noticed. Now it
+is evidence for both stores, unless the controller has seen another one write: a restored store names a leader that is silent.
+
 **etcd.** In the source of 3.4.23, 3.4.45, 3.5.0, 3.5.37 and 3.6.0 to 3.6.18, a snapshot restore writes a new log with term 1
 and one entry for each peer, and keeps the revision. The tests confirm that on 3.4.23, the only release that was run. With
 authentication, 3.6.0 to 3.6.11 give the status only to root. The controller then relies on the watermark and the nodes.

@@ -98,7 +98,7 @@ pub async fn damage_files(node: &Daemon, rng: &mut StdRng) -> Result<()> {
     let mut files =
         match ["catalog-", "journal-", "journal-", "container-", "container-"].get(rng.random_range(0..6)) {
             Some(prefix) => node.disk.list_shard_files(prefix),
-            None => ["inventory.0", "inventory.1", "identity.json"]
+            None => ["inventory.0", "inventory.1", "identity.json", "identity.copy.json", "secret-keys"]
                 .map(|name| Path::new(&data_directory).join(name))
                 .to_vec(),
         };
