@@ -144,6 +144,7 @@ impl NodeCore {
             disks: self.identity.get_claims().expect("no stream opens before the first save").to_vec(),
             has_ephemeral_disks: self.config.has_ephemeral_disks,
             seen_revision: self.inventory.get_seen_revision(),
+            has_snapshot: self.has_snapshot(),
             inventory: self
                 .streams
                 .take_refusal(stream)

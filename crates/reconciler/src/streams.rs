@@ -164,6 +164,7 @@ impl Reconciler {
             if let Connection::Joining { stream, transaction_index } = self.nodes[&id].connection
                 && transaction_index <= self.writes.committed_count
                 && !self.writes.is_uncommitted(RecordKey::Node(id))
+                && !self.rollback.is_snapshot_delayed(self.get_node_name(id))
             {
                 if admitted.len() == MAX_SNAPSHOTS_PER_STEP {
                     self.has_waiting_snapshots = true;

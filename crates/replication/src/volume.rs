@@ -39,9 +39,15 @@ pub(crate) struct Volume {
 }
 
 impl Volume {
-    pub fn open(context: &mut Context, record: Arc<VolumeRecord>, member: &Member, is_failed: bool) -> Self {
+    pub fn open(
+        context: &mut Context,
+        record: Arc<VolumeRecord>,
+        member: &Member,
+        fence: Epoch,
+        is_failed: bool,
+    ) -> Self {
         Self {
-            replica: Replica::open(context, member.replica, record.id, record.epoch, is_failed),
+            replica: Replica::open(context, member.replica, record.id, fence, is_failed),
             record,
             catch_up: CatchUp::default(),
             target: None,

@@ -162,6 +162,18 @@ impl Monitor {
         });
     }
 
+    /// Lets an epoch be used again that left no trace: its target's disk has lost the record, and no other
+    /// node has the record or the fence. It committed no entry, and nothing reveals its rollback in place.
+    pub fn forget_untraceable_epochs(&mut self, saved_records: &[Arc<VolumeRecord>]) {
+        self.epoch_runs.retain(|&(volume, epoch), _| {
+            let Some(record) = self.records.get(&volume) else { return true };
+            let mut others = record.members.iter().filter(|member| member.node != record.target_node);
+            epoch != record.epoch
+                || others.any(|member| self.answered_epochs.get(&member.replica) >= Some(&epoch))
+                || saved_records.iter().any(|saved| saved.id == volume && saved.epoch >= epoch)
+        });
+    }
+
     pub fn observe_answer(&mut self, replica: ReplicaId, epoch: Epoch) {
         let answered = self.answered_epochs.entry(replica).or_default();
         *answered = epoch.max(*answered);

@@ -57,12 +57,36 @@ impl World {
         monitor.coverage.store_rollback_count += 1;
         if kind == RestoreKind::InPlace {
             monitor.rolled_back_volumes.extend(monitor.records.keys());
+            let disks = self.nodes.values().map(|node| &node.disk).chain(self.offline_disks.values());
+            let saved_records = disks.flat_map(|disk| disk.inventory.volumes.values().cloned());
+            monitor.forget_untraceable_epochs(&Vec::from_iter(saved_records));
         }
         self.environment.store.records = records;
+        self.approve_forgotten_disks();
         // Labels return to their state in the backup.
         self.label_commands.clear();
         self.forced_detaches.clear();
         (0..settings.controller_count).for_each(|index| self.start_controller(index));
+    }
+
+    /// A disk whose acceptance neither the backup nor another node has recorded is kept out as foreign. The
+    /// operator then repeats `voldrain replace node`, as the refusal advises.
+    fn approve_forgotten_disks(&mut self) {
+        let mut recorded_ids = Vec::new();
+        for bytes in self.environment.store.records.values() {
+            if let Ok(Record::Node(node)) = Record::decode(bytes) {
+                recorded_ids.extend(node.disks.current.iter().map(|disk| disk.id));
+            }
+        }
+        let running_disks = self.nodes.values_mut().map(|node| &mut node.disk);
+        let disks = Vec::from_iter(running_disks.chain(self.offline_disks.values_mut()));
+        for disk in &disks {
+            let peers = disk.inventory.peers.values().filter(|peer| peer.name != disk.identity.node_name);
+            recorded_ids.extend(peers.flat_map(|peer| &peer.disks.current).map(|disk| disk.id));
+        }
+        for disk in disks {
+            disk.is_approved |= !recorded_ids.contains(&disk.identity.id);
+        }
     }
 
     /// Deletes both copies of the inventory of a node that is not running.

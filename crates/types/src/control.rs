@@ -17,7 +17,7 @@ use uuid::Uuid;
 pub use self::credentials::{Authority, CredentialStatus};
 pub use self::inventory::Inventory;
 use crate::{
-    DiskClaim, HostId, HostStatus, NodeDisks, NodeId, Position, ReplicaId, ReplicaStatus, RunId,
+    DiskClaim, Epoch, HostId, HostStatus, NodeDisks, NodeId, Position, ReplicaId, ReplicaStatus, RunId,
     StoreRevision, TargetStatus, VerifyReport, VolumeId, VolumeRecord,
 };
 
@@ -47,6 +47,8 @@ pub struct Hello {
     pub cluster: Option<Uuid>,
     /// The newest revision that the node has seen. A store behind it was rolled back.
     pub seen_revision: StoreRevision,
+    /// Until this run has a snapshot it knows only what its disk says, which may have been rolled back.
+    pub has_snapshot: bool,
     pub failure_domain: String,
     pub capacity_bytes: u64,
     pub shard_count: u16,
@@ -205,6 +207,9 @@ pub struct Assignment {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Update {
     pub revision: StoreRevision,
+    /// The first revision of the latest recovery from a store rollback. A record with a lower revision is
+    /// unconfirmed, and no lost history has reached this number with an epoch.
+    pub recovery_revision: Option<StoreRevision>,
     pub peers: Vec<Peer>,
     pub removed_peers: Vec<NodeId>,
     /// Hosts that have a path to the receiving node.
@@ -217,6 +222,18 @@ pub struct Update {
     pub secret_keys: Vec<SecretKey>,
     /// Repeated in every snapshot until the node has confirmed them.
     pub deletions: Vec<DeletionOrder>,
+}
+
+impl Update {
+    /// Returns the epoch at which a replica is fenced when its process first receives `record` (I9).
+    ///
+    /// The epoch of an unconfirmed record may have ended, so that fence excludes every lost epoch.
+    pub fn get_startup_fence(&self, record: &VolumeRecord) -> Epoch {
+        match self.recovery_revision {
+            Some(revision) if record.revision < revision => Epoch(revision.0),
+            _ => record.epoch,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -118,6 +118,8 @@ impl Reconciler {
             self.iter_kept_replicas().filter(|(_, kept)| self.rollback.is_unconfirmed(kept.volume))
         {
             let (role, kind) = match orphan.delta_start {
+                // A retired node may lose power, so it is compared and copied from, but never required.
+                None if self.is_retirement_final(node) => (Role::Stale, MemberKind::Full),
                 None => (Role::InSync, MemberKind::Full),
                 start => (Role::Stale, MemberKind::Delta { start }),
             };
@@ -214,7 +216,7 @@ impl Reconciler {
         }
         let is_silent = |id: &NodeId| !is_disk_known(&self.nodes[id]);
         let mut nodes = Vec::from_iter(self.rollback.iter_missing_members(volume).map(|member| member.node));
-        // A member that has reported without confirming has lost its record or its replica.
+        // A member that has reported without confirming has restarted, or has lost its record or its replica.
         if volume.stored.needs_all_nodes || !nodes.iter().all(is_silent) {
             nodes = self.node_names.values().copied().filter(is_silent).collect();
         }

@@ -12,7 +12,7 @@ use crate::RecordKey;
 use crate::volume::Volume;
 
 /// Exceeds the nodes' longest delay between connection attempts.
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds a wait during which further nodes keep connecting.
 const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
 
@@ -20,6 +20,8 @@ const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct ConnectionWait {
     names: BTreeSet<String>,
+    /// Those of `names` that have restarted, and get no snapshot while a running node may be unheard.
+    pub restarted_names: BTreeSet<String>,
     /// When the first node connected, and when the latest did.
     connection_times: Option<(Timestamp, Timestamp)>,
 }
@@ -29,6 +31,10 @@ impl ConnectionWait {
         if self.names.insert(name.to_owned()) {
             self.connection_times = Some((self.connection_times.map_or(now, |(first, _)| first), now));
         }
+    }
+
+    pub fn has_node(&self, name: &str) -> bool {
+        self.names.contains(name)
     }
 
     pub fn has_expired(&self, now: Timestamp) -> bool {
@@ -61,8 +67,13 @@ impl Reports {
 
 pub(super) enum Phase {
     /// After an election: a volume with a silent member is left alone, because that member may be about
-    /// to prove a rollback.
+    /// to prove a rollback. A node that has restarted stays silent meanwhile: if its disk was rolled back
+    /// with the store, any other node may hold the proof.
     Listening(ConnectionWait),
+    /// The same, until the restarted nodes have reported their replicas, whose fences are evidence too.
+    Admitting {
+        deadline: Timestamp,
+    },
     /// After a detection: every node is refused, and its inventory is kept. Adopting them
     /// together keeps a superseded disk or an old host secret from being used even briefly.
     Collecting(ConnectionWait, Reports),
@@ -103,7 +114,11 @@ impl RollbackGuard {
     }
 
     pub fn is_listening(&self) -> bool {
-        matches!(self.phase, Phase::Listening(_))
+        matches!(self.phase, Phase::Listening(_) | Phase::Admitting { .. })
+    }
+
+    pub fn is_snapshot_delayed(&self, node_name: &str) -> bool {
+        matches!(&self.phase, Phase::Listening(wait) if wait.restarted_names.contains(node_name))
     }
 
     pub fn may_send_snapshots(&self) -> bool {
@@ -149,27 +164,30 @@ impl RollbackGuard {
         });
     }
 
-    /// Whether `member` has shown that it acted on no newer record than the volume's, and its fence.
+    /// Whether `member` has shown that it acted on no newer record than the volume's.
+    ///
+    /// Only a process that has kept running can, because a disk may have been rolled back too. A replica that
+    /// has restarted is fenced beyond the epoch of every unconfirmed record, so it confirms none to any leader.
     pub(super) fn has_confirmed(&self, volume: &Volume, member: &Member) -> bool {
-        let must_have_log = member.role.is_required() && volume.get_record().is_initialized;
+        let record = volume.get_record();
+        let must_have_log = member.role.is_required() && record.is_initialized;
         self.has_record(member)
-            && (volume.find_replica_status(member))
-                .is_some_and(|status| !(status.is_failed() || must_have_log && status.is_empty()))
+            && volume.find_replica_status(member).is_some_and(|status| {
+                status.fenced_epoch <= record.epoch
+                    && !(status.is_failed() || must_have_log && status.is_empty())
+            })
     }
 
     /// Returns the members of an unconfirmed volume that may know a newer record, and have not denied it.
     ///
-    /// The first target to act on a newer record saved it. That target was one of these:
+    /// The first target to act on a newer record knows it. That target was one of these:
     /// - This record's target, or a required member.
     /// - A syncing member, whose promotion no other member need have heard of.
-    /// - A stale full member, after it fenced a required member to choose its log.
+    /// - A stale full member, which `recover volume` can choose while all others are unreachable.
     pub(super) fn iter_missing_members<'a>(&'a self, volume: &'a Volume) -> impl Iterator<Item = &'a Member> {
         let record = volume.get_record();
-        let has_later_fence = volume.replicas.iter().any(|status| status.fenced_epoch > record.epoch);
         record.members.iter().filter(move |member| {
-            let is_needed = member.role != Role::Stale
-                || record.is_compared(member)
-                || has_later_fence && member.is_full();
+            let is_needed = member.role != Role::Stale || member.is_full() || record.is_compared(member);
             is_needed && !self.has_confirmed(volume, member)
         })
     }

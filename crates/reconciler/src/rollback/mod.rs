@@ -5,7 +5,8 @@
 //! 1. One transaction makes every volume *unconfirmed*, and moves all counters past the lost history.
 //! 2. Nodes send their inventories, and the store adopts each record that is newer than its own.
 //! 3. Each volume gets a new epoch once its members have confirmed its record, whatever other nodes are
-//!    missing. If one of them has lost its record or its replica, the volume waits for every node instead.
+//!    missing. If one of them has restarted, or has lost its record or its replica, the volume waits for
+//!    every node instead.
 //!
 //! Invariants:
 //! - The leader makes no decision about an unconfirmed volume. A running target keeps serving it, which
@@ -29,7 +30,7 @@ use voldrain_types::control::{ControllerMessage, Hello};
 use voldrain_types::{Epoch, NodeId, StoreRevision, VolumeId};
 
 pub(crate) use self::guard::RollbackGuard;
-use self::guard::{ConnectionWait, Phase, Reports};
+use self::guard::{CONNECTION_TIMEOUT, ConnectionWait, Phase, Reports};
 pub use self::history::{SkippedRange, StoreHistory, StoreOrigin, StoreRecovery};
 use crate::commit::Priority;
 use crate::host::MAX_NSID;
@@ -162,8 +163,11 @@ impl Reconciler {
                 reports.add_inventory(name, inventory.expect("checked above"), lost_inventory.is_some());
                 return Err("the control store was restored, and other nodes are still reporting".to_owned());
             }
-            Phase::Listening(wait) => wait.record_node(name, self.now),
-            Phase::Running => {}
+            Phase::Listening(wait) => {
+                wait.record_node(name, self.now);
+                wait.restarted_names.extend((!hello.has_snapshot).then(|| name.clone()));
+            }
+            Phase::Admitting { .. } | Phase::Running => {}
         }
         if let Some(inventory) = lost_inventory {
             if !self.list_pending_node_deletions().is_empty() {
@@ -178,7 +182,7 @@ impl Reconciler {
     pub(crate) fn check_reported_epoch(&mut self, node: NodeId, volume: VolumeId, epoch: Epoch) -> bool {
         let Some(record) = self.volumes.get(&volume).map(|volume| volume.get_record()) else { return false };
         let is_expected =
-            self.rollback.is_unconfirmed(volume) && epoch.0 < self.cluster.history.get_counter_floor();
+            self.rollback.is_unconfirmed(volume) && epoch.0 <= self.cluster.history.get_counter_floor();
         if epoch <= record.epoch || is_expected {
             return false;
         }
@@ -193,9 +197,18 @@ impl Reconciler {
 
     /// Ends the waits for nodes, and continues the volumes that needed every node.
     pub(crate) fn advance_recovery(&mut self) {
-        let have_all_reported = self.nodes.values().all(|node| node.has_reported);
+        if let Phase::Listening(wait) = &self.rollback.phase
+            && (wait.has_expired(self.now)
+                || self.nodes.values().all(|node| wait.has_node(&node.record.name)))
+        {
+            self.rollback.phase = Phase::Admitting { deadline: self.now + CONNECTION_TIMEOUT };
+            self.admit_joining_nodes();
+        }
+        let is_report_due = |node: &Node| !node.has_reported && node.connection.get_stream().is_some();
         match std::mem::replace(&mut self.rollback.phase, Phase::Running) {
-            Phase::Listening(wait) if have_all_reported || wait.has_expired(self.now) => {
+            Phase::Admitting { deadline }
+                if self.now >= deadline || !self.nodes.values().any(is_report_due) =>
+            {
                 let silent_nodes = self.node_ids.iter().copied().filter(|id| !self.nodes[id].has_reported);
                 Vec::from_iter(silent_nodes).into_iter().for_each(|id| self.mark_node_dirty(id));
             }
@@ -212,11 +225,13 @@ impl Reconciler {
         }
     }
 
-    /// Removes what a node must not receive from a message that is about to be sent on `stream`.
+    /// Marks the unconfirmed records in a message that is about to be sent on `stream`, and removes those
+    /// that the node must not receive.
     pub(crate) fn withhold_assignments(&self, stream: StreamId, message: &mut ControllerMessage) {
         if let ControllerMessage::Snapshot { update, .. } | ControllerMessage::Update(update) = message
-            && self.cluster.history.recovery.is_some()
+            && let Some(recovery) = self.cluster.history.recovery
         {
+            update.recovery_revision = Some(recovery.first_revision);
             // A node whose stream is closed has no confirmation either.
             let node = self.streams.get(&stream).copied();
             self.rollback.withhold_assignments(node, update, &self.cluster.history);

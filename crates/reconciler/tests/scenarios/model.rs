@@ -47,6 +47,8 @@ pub struct ModelNode {
     /// The messages about its disk that it has received.
     pub disk_messages: Vec<ControllerMessage>,
     pub inventory: Inventory,
+    /// The latest run that has received a snapshot.
+    pub snapshot_run: Option<RunId>,
     run: RunId,
     stream: Option<StreamId>,
     id: Option<NodeId>,
@@ -326,6 +328,7 @@ impl Model {
                 );
                 (node.cluster, node.id, node.refusal) = (Some(cluster), Some(id), None);
                 node.inventory = Inventory::new(id);
+                node.snapshot_run = Some(node.run);
                 node.assignments.clear();
                 node.reported.clear();
                 node.hosts.clear();
@@ -439,6 +442,7 @@ impl Model {
                 run: node.run,
                 cluster: node.cluster,
                 seen_revision: node.seen_revision,
+                has_snapshot: node.snapshot_run == Some(node.run),
                 failure_domain: node.failure_domain.clone(),
                 capacity_bytes: NODE_CAPACITY,
                 shard_count: 1,

@@ -164,11 +164,10 @@ fn volume_whose_member_was_removed_waits_for_all_nodes() {
 }
 
 #[test]
-fn later_fence_makes_a_volume_wait_for_its_stale_members() {
+fn later_fence_makes_a_volume_wait_for_all_nodes() {
     for has_later_fence in [false, true] {
         let mut model = create_cluster(4);
-        model.kill_node(2);
-        model.wait_until("the replica is dropped", |model| model.get_role(2) == Some(api::Role::Stale));
+        model.kill_node(3);
         model.run_for(Duration::from_secs(1));
         model.nodes[1].fence_lead = u64::from(has_later_fence);
         model.restore_store(&model.store.clone());

@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 use rustc_hash::FxHashSet;
 use voldrain_storage::ReplicaStore;
 use voldrain_types::control::{Assignment, Update};
-use voldrain_types::{NodeId, Timestamp, VolumeId};
+use voldrain_types::{Epoch, NodeId, Timestamp, VolumeId};
 
 use super::Engine;
 use crate::EngineConfig;
@@ -51,7 +51,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         let previous_replicas = Vec::from_iter(volumes.map(|volume| volume.replica.id));
         for assignment in &update.assignments {
             if assignment.record.id.get_shard_index(shard_count) == shard_index {
-                self.apply_assignment(assignment);
+                self.apply_assignment(assignment, update.get_startup_fence(&assignment.record));
             }
         }
         for id in &update.removed_volumes {
@@ -61,7 +61,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         self.report_unassigned_replicas(previous_replicas);
     }
 
-    fn apply_assignment(&mut self, assignment: &Assignment) {
+    fn apply_assignment(&mut self, assignment: &Assignment, startup_fence: Epoch) {
         let record = &assignment.record;
         let member = record.find_member(self.context.node);
         if let Some(volume) = self.volumes.get(&record.id) {
@@ -80,6 +80,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
                 &mut self.context,
                 record.clone(),
                 member,
+                startup_fence,
                 self.failed_replicas.remove(&member.replica),
             )
         });

@@ -48,20 +48,156 @@ fn replace_replicas_after_backup(world: &mut World) -> Outcome {
     world.wait_for_volume(|volume| {
         volume.ready && volume.replicas.iter().all(|replica| replica.node.as_str() > "node-2")
     })?;
+    world.run_for(seconds(1))?;
     write_block(world, 0)
 }
 
 #[test]
-fn volume_continues_from_its_members_whichever_other_nodes_are_missing() {
+fn volume_continues_from_its_running_members_whichever_other_nodes_are_missing() {
+    for kind in [Detected, InPlace] {
+        check_script(|world| {
+            replace_replicas_after_backup(world)?;
+            cut_power(world, 0..3);
+            world.restore_store(kind);
+            world.run_for(seconds(5))?;
+            wait_until_ready(world)
+        });
+    }
+}
+
+#[test]
+fn volume_with_a_restarted_member_waits_until_each_node_has_reported_or_is_declared_lost() {
     for kind in [Detected, InPlace] {
         check_script(|world| {
             replace_replicas_after_backup(world)?;
             cut_power(world, 0..6);
             world.restore_store(kind);
-            start_nodes(world, 3..6);
-            wait_until_ready(world)
+            start_nodes(world, 1..6);
+            check_stall(world, 1, Operation::Read)?;
+            assert_message_contains(world, "may be on node-0;");
+            world.declare_disk_lost(0)?;
+            wait_until_ready(world)?;
+            world.erase_disk(0);
+            Ok(())
         });
     }
+}
+
+/// After a backup, `writer` becomes the target, drops the two other members and writes to a delta. Then its
+/// disk returns to the time of the backup. Every node but those two members is left without power.
+fn roll_back_disk_of_only_informed_member(world: &mut World, writer: usize) -> Outcome {
+    world.run_for(seconds(2))?;
+    world.back_up_store();
+    world.copy_disk(writer);
+    let outdated_members = Vec::from_iter((0..3).filter(|index| *index != writer).map(Node));
+    world.isolate_machines(&outdated_members);
+    // Their streams time out, so no heartbeat with a later revision is still to be delivered.
+    world.run_for(seconds(15))?;
+    write_block(world, 0)?;
+    cut_power(world, [writer, 3, 4, 5]);
+    world.roll_back_disk(writer);
+    Ok(())
+}
+
+#[test]
+fn member_whose_disk_was_rolled_back_with_the_store_confirms_no_record_and_no_old_target() {
+    for writer in [0, 1] {
+        check_script(|world| {
+            roll_back_disk_of_only_informed_member(world, writer)?;
+            // By the second leader and the second restore, the member is a running process with a snapshot.
+            for _ in 0..2 {
+                world.restore_store(Detected);
+                world.heal_network();
+                world.start_node(writer);
+                world.submit_request(1, 0, Operation::Read, 0);
+                world.run_for(seconds(8))?;
+                world.kill_controller(0);
+                world.start_controller(0);
+                world.submit_request(1, 0, Operation::Read, 0);
+                world.run_for(seconds(8))?;
+                assert_message_contains(world, "may be on node-3, node-4, node-5;");
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn node_that_is_no_member_is_heard_before_a_member_that_was_rolled_back_in_place_with_the_store() {
+    for writer in [0, 1] {
+        check_script(|world| {
+            roll_back_disk_of_only_informed_member(world, writer)?;
+            let delta_node = find_delta_node(world);
+            world.restore_store(InPlace);
+            world.run_for(seconds(5))?;
+            world.heal_network();
+            world.start_node(writer);
+            world.submit_request(1, 0, Operation::Read, 0);
+            world.run_for(seconds(3) / 4)?;
+            world.start_node(delta_node);
+            check_stall(world, 1, Operation::Read)
+        });
+    }
+}
+
+#[test]
+fn members_that_recover_volume_abandoned_after_the_backup_wait_for_the_stale_replica_that_it_chose() {
+    check_script(|world| {
+        world.kill_node(2);
+        wait_for_role(world, 2, Role::Stale)?;
+        world.run_for(seconds(2))?;
+        world.back_up_store();
+        world.isolate_machines(&[Node(0), Node(1)]);
+        world.run_for(seconds(40))?;
+        world.start_node(2);
+        world.run_for(seconds(5))?;
+        world.recover_volume(2)?;
+        wait_until_ready(world)?;
+        cut_power(world, 2..6);
+        world.restore_store(Detected);
+        world.heal_network();
+        world.run_for(seconds(15))?;
+        assert_message_contains(world, "may be on node-2;");
+        Ok(())
+    });
+}
+
+#[test]
+fn orphan_on_a_retired_node_is_adopted_as_a_stale_replica() {
+    check_script(|world| {
+        world.run_for(seconds(2))?;
+        world.back_up_store();
+        world.drain(&[4, 5], false)?;
+        world.evacuate(&[2])?;
+        wait_for_role(world, 3, Role::InSync)?;
+        world.wait_for_healthy_volumes()?;
+        cut_power(world, 0..6);
+        (0..6).for_each(|index| world.erase_inventory(index));
+        world.restore_store(Detected);
+        start_nodes(world, 0..5);
+        world.run_for(seconds(8))?;
+        retire_node(world, 3)?;
+        world.start_node(5);
+        wait_until_ready(world)
+    });
+}
+
+#[test]
+fn disk_whose_acceptance_no_other_node_recorded_needs_replace_node_again() {
+    check_script(|world| {
+        world.run_for(seconds(2))?;
+        world.back_up_store();
+        world.copy_disk(5);
+        cut_power(world, 0..6);
+        world.erase_disk(5);
+        world.start_node(5);
+        world.run_for(seconds(5))?;
+        world.cut_power(5);
+        world.roll_back_disk(5);
+        world.restore_store(Detected);
+        start_nodes(world, 0..6);
+        world.check_disks()
+    });
 }
 
 #[test]
@@ -115,9 +251,9 @@ fn restarted_target_reports_the_record_with_which_it_dropped_the_other_members()
         restore_beside_outdated_members(world)?;
         world.start_node(0);
         check_stall(world, 1, Operation::Read)?;
-        let delta_node = find_delta_node(world);
-        assert_message_contains(world, &format!("may be on node-{delta_node};"));
-        world.start_node(delta_node);
+        assert!(find_delta_node(world) > 2);
+        assert_message_contains(world, "may be on node-3, node-4, node-5;");
+        start_nodes(world, 3..6);
         wait_until_ready(world)
     });
 }
@@ -155,17 +291,16 @@ fn syncing_members_must_confirm_because_they_can_continue_alone() {
 }
 
 #[test]
-fn retired_members_need_not_confirm() {
+fn target_keeps_serving_while_its_record_waits_for_retired_members() {
     check_script(|world| {
         retire_node(world, 1)?;
         retire_node(world, 2)?;
         world.back_up_store();
-        write_block(world, 0)?;
-        let delta_node = find_delta_node(world);
-        cut_power(world, 0..6);
+        cut_power(world, [1, 2]);
         world.restore_store(Detected);
-        start_nodes(world, [0, delta_node]);
-        wait_until_ready(world)?;
+        world.run_for(seconds(8))?;
+        assert_message_contains(world, "may be on node-1, node-2;");
+        write_block(world, 0)?;
         read_block(world, 1)
     });
 }

@@ -35,6 +35,7 @@ pub fn build_hello(name: &str) -> Hello {
         run: RunId(rand::random()),
         cluster: None,
         inventory: None,
+        has_snapshot: false,
         seen_revision: StoreRevision::default(),
         failure_domain: name.to_owned(),
         capacity_bytes: 1 << 50,

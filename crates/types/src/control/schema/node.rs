@@ -17,6 +17,7 @@ define_schema! {
         2 => run: u64,
         3 => cluster: Option<Bytes>,
         4 => seen_revision: u64,
+        20 => has_snapshot: bool,
         6 => failure_domain: String,
         7 => capacity_bytes: u64,
         8 => shard_count: u32,

@@ -11,6 +11,7 @@ use crate::control;
 define_schema! {
     message Update for control::Update {
         1 => revision: u64,
+        12 => recovery_revision: Option<u64>,
         2 => peers: Vec<Peer>,
         3 => removed_peers: Vec<u32>,
         4 => hosts: Vec<HostEntry>,

@@ -292,20 +292,20 @@ async fn restored_store_recovers_by_itself_and_reuses_no_epoch() {
 }
 
 #[tokio::test]
-async fn restored_store_waits_for_the_newer_members_and_for_no_other_node() {
+async fn restored_store_waits_for_the_newer_members_and_for_no_other_node_if_those_kept_running() {
     let mut fixture = Fixture::new("--nodes 6").await;
     Method::EmbeddedDirectory.back_up_store(&fixture).await;
     // node-2 keeps a replica that lacks the next write.
     fixture.control("kill", "node-2").await;
     fixture.workspace.run_ok("evacuate node-0 node-1 node-2").await;
     fixture.host.write(0..100).await;
-    fixture.control("kill", "node-3 node-4 node-5").await;
+    fixture.control("freeze", "node-3 node-4 node-5").await;
     restart_on_backup(&fixture).await;
     spawn_daemons(&fixture, "node-2");
     wait_for_message(&fixture, "may be on node-3, node-4, node-5").await;
     fixture.host.check_stall().await;
     fixture.control("kill", "node-0 node-1 node-2").await;
-    spawn_daemons(&fixture, "node-3 node-4 node-5");
+    fixture.control("thaw", "node-3 node-4 node-5").await;
     wait_until("the volume serves", async || get_volume(&fixture.workspace).await["ready"] == true).await;
     // Every discovery endpoint of the first host is down.
     let host = TestHost::connect(&fixture.workspace, HOST_NQN).await;
