@@ -174,7 +174,8 @@ impl Store {
         let write_error = write_error.or(recovered_log.write_error.take());
         let outcome = recovered_log.replay_frames(&mut store)?;
         for id in store.list_replicas() {
-            store.check_replica(id, outcome.changed_replicas.contains(&id));
+            let is_tail_intact = store.check_tail(id);
+            store.check_damage(id, !is_tail_intact || outcome.changed_replicas.contains(&id));
         }
         // The replicas of a store that cannot be written still show which other replicas are outdated.
         let result = write_error
@@ -196,29 +197,30 @@ impl Store {
         Ok(())
     }
 
-    /// Fails a damaged replica, and loads the data of the tail of any other.
-    fn check_replica(&mut self, id: ReplicaId, is_changed: bool) {
-        let Context { media, tree, replicas, .. } = &mut self.context;
-        let Some(replica) = replicas.get_replica_mut(id) else { return };
+    /// Fails the replica if it is damaged. `is_changed` says that the log has a record of it.
+    fn check_damage(&mut self, id: ReplicaId, is_changed: bool) {
+        let Context { media, tree, replicas, .. } = &self.context;
+        let Some(replica) = replicas.get_replica(id) else { return };
         if let Some(reason) = replica.damage.clone() {
             return self.fail_replica(id, Health::Damaged, &reason);
         }
-        if let Some(index) =
-            tree.maps[&replica.map].containers.iter().find(|index| media.containers.is_damaged(**index))
-        {
-            let reason = format!("{} is damaged", containers::get_file_name(*index));
-            // Its logged changes are dropped, so putting the file back would not restore the replica.
-            if is_changed {
-                log_action(
-                    &mut self.context,
-                    id,
-                    None,
-                    &Action::MarkDamaged(reason.clone()),
-                    DataSource::Logged,
-                );
-            }
-            return self.fail_replica(id, Health::Damaged, &reason);
+        let containers = &tree.maps[&replica.map].containers;
+        let Some(index) = containers.iter().find(|index| media.containers.is_damaged(**index)) else {
+            return;
+        };
+        let reason = format!("{} is damaged", containers::get_file_name(*index));
+        // Its logged changes are dropped, so putting the file back would not restore the replica.
+        if is_changed {
+            log_action(&mut self.context, id, None, &Action::MarkDamaged(reason.clone()), DataSource::Logged);
         }
+        self.fail_replica(id, Health::Damaged, &reason);
+    }
+
+    /// Loads the data of the replica's tail, and cuts the tail at the first corrupt entry. Even the tail of
+    /// a failed replica can be copied to others. Returns whether it is intact.
+    fn check_tail(&mut self, id: ReplicaId) -> bool {
+        let Context { media, replicas, .. } = &mut self.context;
+        let Some(replica) = replicas.get_replica_mut(id) else { return true };
         let first_damaged = replica.state.tail.iter_mut().find_map(|entry| {
             let is_intact = match (replica.tail_sources.get(&entry.position.sequence), &mut entry.operation) {
                 (Some(DataSource::Bypassed(bypass)), Operation::Write { data, .. }) => {
@@ -238,6 +240,7 @@ impl Store {
                 log_action(&mut self.context, id, None, &action, DataSource::Logged);
             }
         }
+        first_damaged.is_none()
     }
 
     /// Writes a frame to the log and then to the catalog. Each overwrites a torn frame, which a later
