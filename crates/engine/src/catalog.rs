@@ -30,6 +30,7 @@ pub struct Catalog {
     head: LogPosition,
     /// The space that each file has been asked to hold.
     file_bytes: u64,
+    max_used_bytes: u64,
 }
 
 /// The state at the last checkpoint.
@@ -102,6 +103,8 @@ fn read_sweep(store_id: u64, files: &[FileHandle; 2]) -> Result<SweepFrames, Sto
         }
         sweep.frames.extend(copies.into_iter().flatten().find(|frame| frame.header.number == number));
     }
+    while sweep.frames.pop_if(|frame| frame.header.is_partial).is_some() {}
+    sweep.missing.iter_mut().for_each(|missing| missing.retain(|index| *index < sweep.frames.len()));
     Ok(sweep)
 }
 
@@ -142,6 +145,7 @@ impl Catalog {
             files,
             head: LogPosition { generation: 0, number: 0, offset: 0 },
             file_bytes: INITIAL_FILE_BYTES,
+            max_used_bytes: 0,
         }
     }
 
@@ -188,8 +192,9 @@ impl Catalog {
         Ok(Some(contents))
     }
 
-    /// Returns the writes of the next frame, one for each copy.
-    pub fn build_writes(
+    /// Returns the writes of a frame that ends a checkpoint, one for each copy. The checkpoint's partial
+    /// frames must be durable.
+    pub fn build_final_writes(
         &mut self,
         mut descriptor: Vec<u8>,
         summary: Summary,
@@ -200,25 +205,47 @@ impl Catalog {
             &CatalogEntry { map: 0, change: Some(CatalogChange::Summary(summary)) },
             &mut descriptor,
         );
-        let position @ LogPosition { generation, number, offset } = self.head;
-        let header = FrameHeader {
+        self.build_writes(
+            &descriptor,
+            FrameHeader { is_last, is_partial: false, ..self.build_partial_header() },
+            pool,
+        )
+    }
+
+    /// Returns the writes of a frame with some of a checkpoint's entries.
+    pub fn build_partial_writes(&mut self, descriptor: &[u8], pool: &BufferPool) -> [Operation; 2] {
+        self.build_writes(descriptor, self.build_partial_header(), pool)
+    }
+
+    fn build_partial_header(&self) -> FrameHeader {
+        let LogPosition { generation, number, .. } = self.head;
+        FrameHeader {
             kind: FrameKind::Catalog,
             store_id: self.store_id,
             generation,
             number,
-            is_last,
+            is_last: false,
+            is_partial: true,
             data_block_count: 0,
-        };
-        let frame = header.encode_prefix(&descriptor, pool);
-        self.head = position.get_successor(frame.len() as u64, is_last);
+        }
+    }
+
+    fn build_writes(&mut self, descriptor: &[u8], header: FrameHeader, pool: &BufferPool) -> [Operation; 2] {
+        let (frame, position) = (header.encode_prefix(descriptor, pool), self.head);
+        self.head = position.get_successor(frame.len() as u64, header.is_last);
+        self.max_used_bytes = self.max_used_bytes.max(position.offset + frame.len() as u64);
         let files = self.files[position.get_file_index()].clone();
-        files.map(|file| Operation::WriteDurably { file, offset, data: smallvec![frame.clone()] })
+        files.map(|file| Operation::WriteDurably {
+            file,
+            offset: position.offset,
+            data: smallvec![frame.clone()],
+        })
     }
 
     /// Allocates the files ahead of need, so that checkpoints go on when another program fills the disk.
     /// A refusal is ignored: a write that then finds no space is repeated.
-    pub fn reserve_space(&mut self, io: &mut Io, frame_end: u64, container_bytes: u64) {
-        let required_bytes = 2 * frame_end + (container_bytes / 1024).min(4 << 20);
+    pub fn reserve_space(&mut self, io: &mut Io, container_bytes: u64) {
+        let required_bytes = 2 * self.max_used_bytes + (container_bytes / 1024).min(4 << 20);
         if self.file_bytes < required_bytes {
             self.file_bytes = (required_bytes + required_bytes / 4).next_multiple_of(INITIAL_FILE_BYTES);
             for file in self.files.as_flattened() {
@@ -226,10 +253,6 @@ impl Catalog {
                 io.push_operation(Lane::Writeback, Purpose::CatalogGrowth, operation);
             }
         }
-    }
-
-    pub fn get_next_offset(&self) -> u64 {
-        self.head.offset
     }
 
     pub fn get_allocated_bytes(&self) -> u64 {

@@ -16,7 +16,6 @@ use crate::allocator::ExtentState;
 use crate::catalog::Catalog;
 use crate::context::Context;
 use crate::disk::HOST_IDLE_DURATION;
-use crate::format::frame::get_prefix_bytes;
 use crate::format::messages::{Span, Summary, TailEntry};
 use crate::format::{Address, EXTENT_BYTES, push_range};
 use crate::io::{Lane, Purpose};
@@ -34,9 +33,9 @@ const FINISH_FRACTION: f64 = 0.4;
 /// A checkpoint also starts once this many ranges wait to be freed, and reclaiming then pauses.
 pub const MAX_FREED_RANGES: usize = 16_384;
 /// Bounds the catalog entries and the freed ranges that one call handles.
-const MAX_ITEMS_PER_CALL: usize = 256;
+const MAX_ITEMS_PER_CALL: usize = 128;
 
-/// The most requests and bytes of writeback in flight.
+/// The most page reads, writes and written bytes of writeback in flight on a disk.
 #[derive(Clone, Copy)]
 struct Depth {
     request_count: usize,
@@ -44,8 +43,19 @@ struct Depth {
 }
 
 const LOW_DEPTH: Depth = Depth { request_count: 8, size_bytes: 256 << 10 };
-const MEDIUM_DEPTH: Depth = Depth { request_count: 32, size_bytes: 1 << 20 };
-const HIGH_DEPTH: Depth = Depth { request_count: 64, size_bytes: 2 << 20 };
+const MEDIUM_DEPTH: Depth = Depth { request_count: 16, size_bytes: 512 << 10 };
+const HIGH_DEPTH: Depth = Depth { request_count: 32, size_bytes: 1 << 20 };
+
+impl Depth {
+    /// Returns one store's part of the depth.
+    fn get_share(self, context: &Context) -> Self {
+        let store_count = context.disk_load.writeback_store_count.max(1);
+        Self {
+            request_count: self.request_count.div_ceil(store_count),
+            size_bytes: self.size_bytes / store_count as u64,
+        }
+    }
+}
 
 enum Phase {
     /// The generation is not durable in the log yet.
@@ -83,6 +93,8 @@ pub struct Checkpointer {
     pub catalog: Catalog,
     running: Option<Checkpoint>,
     is_requested: bool,
+    /// The writes of a partial catalog frame that are in flight.
+    partial_write_count: usize,
     /// Ranges that the last checkpoint has freed, and that the allocator does not know about yet.
     released: Vec<Range<Address>>,
     /// When entries that belong to no generation were first seen.
@@ -98,6 +110,7 @@ impl Checkpointer {
             catalog,
             running: None,
             is_requested: false,
+            partial_write_count: 0,
             released: Vec::new(),
             entries_since: None,
             required_block_count: 0,
@@ -196,6 +209,16 @@ impl Checkpointer {
         let Some(mut checkpoint) = self.running.take() else { return };
         checkpoint.is_urgent |= self.is_requested || pressure.needs_checkpoint;
         self.required_block_count = 0;
+        if self.partial_write_count == 0
+            && !matches!(checkpoint.phase, Phase::WritingCatalog { .. })
+            && let Some(entries) =
+                context.tree.take_partial_entries(context.config.catalog_frame_bytes as usize)
+        {
+            for operation in self.catalog.build_partial_writes(&entries, &context.media.io.pool) {
+                context.media.io.push_operation(Lane::Writeback, Purpose::PartialCatalogFrame, operation);
+                self.partial_write_count += 1;
+            }
+        }
         while checkpoint.request_count == 0 {
             if let Phase::WritingCatalog { freed, reset_containers } = checkpoint.phase {
                 self.released.extend(freed);
@@ -279,6 +302,7 @@ impl Checkpointer {
                 next_phase = Some(Phase::Flushing);
             }
             Phase::Flushing => next_phase = Some(Phase::Sealing),
+            Phase::Sealing if self.partial_write_count > 0 => checkpoint.phase = Phase::Sealing,
             Phase::Sealing => {
                 next_phase = self.write_catalog(context, admission, checkpoint);
                 context.has_more_work |= next_phase.is_none();
@@ -302,9 +326,9 @@ impl Checkpointer {
         for index in &reset_containers {
             media.allocator.set_extents(media.containers.get_extents(*index), ExtentState::Absent);
         }
-        let changes = std::iter::from_fn(|| media.allocator.pop_change()).take(4 * MAX_ITEMS_PER_CALL);
-        if changes.map(|change| tree.add_store_entry(change)).count() == 4 * MAX_ITEMS_PER_CALL
-            || !tree.advance_sweep(&media.allocator, 4 * MAX_ITEMS_PER_CALL)
+        let changes = std::iter::from_fn(|| media.allocator.pop_change()).take(MAX_ITEMS_PER_CALL);
+        if changes.map(|change| tree.add_store_entry(change)).count() == MAX_ITEMS_PER_CALL
+            || !tree.advance_sweep(&media.allocator, MAX_ITEMS_PER_CALL)
         {
             return None;
         }
@@ -321,18 +345,13 @@ impl Checkpointer {
             containers: media.containers.describe_containers(&reset_containers),
             unreferenced: freed.iter().chain(&self.released).chain(&bypassed).map(Span::from).collect(),
         };
-        let (entries, is_sweep_finished) = tree.take_entries();
-        let frame_end = self.catalog.get_next_offset()
-            + get_prefix_bytes(entries.len() + 16 * summary.unreferenced.len());
-        for operation in self.catalog.build_writes(entries, summary, is_sweep_finished, &media.io.pool) {
+        let (entries, is_sweep_finished) = tree.take_final_entries();
+        for operation in self.catalog.build_final_writes(entries, summary, is_sweep_finished, &media.io.pool)
+        {
             media.io.push_operation(Lane::Writeback, Purpose::CatalogFrame, operation);
             checkpoint.request_count += 1;
         }
-        self.catalog.reserve_space(
-            &mut media.io,
-            frame_end,
-            media.allocator.get_backed_extent_count() * EXTENT_BYTES,
-        );
+        self.catalog.reserve_space(&mut media.io, media.allocator.get_backed_extent_count() * EXTENT_BYTES);
         Some(Phase::WritingCatalog { freed, reset_containers })
     }
 
@@ -347,6 +366,10 @@ impl Checkpointer {
         self.running.as_mut().expect("a checkpoint waits for its requests").request_count -= 1;
     }
 
+    pub fn finish_partial_write(&mut self) {
+        self.partial_write_count -= 1;
+    }
+
     pub fn handle_page(&mut self, step_id: u64, loaded: &LoadedPage) {
         if let Some(Checkpoint { phase: Phase::WritingBack(writeback), .. }) = &mut self.running {
             writeback.handle_page(step_id, loaded);
@@ -358,7 +381,7 @@ impl Checkpointer {
 fn choose_pace(context: &Context, checkpoint: &Checkpoint, progress: f64) -> (f64, Depth) {
     let io = &context.media.io;
     if !io.disk.has_host_io(io.now) {
-        return (1.0, HIGH_DEPTH);
+        return (1.0, HIGH_DEPTH.get_share(context));
     }
     let is_reclaiming = context.tree.freed.len() >= MAX_FREED_RANGES && !context.tree.garbage.is_empty();
     let duration = context.config.checkpoint_interval / if is_reclaiming { 10 } else { 2 };
@@ -372,7 +395,7 @@ fn choose_pace(context: &Context, checkpoint: &Checkpoint, progress: f64) -> (f6
         lag if lag > 0.03 || checkpoint.is_urgent => MEDIUM_DEPTH,
         _ => LOW_DEPTH,
     };
-    (if checkpoint.is_urgent { 1.0 } else { time_fraction.max(fill_fraction) }, depth)
+    (if checkpoint.is_urgent { 1.0 } else { time_fraction.max(fill_fraction) }, depth.get_share(context))
 }
 
 fn save_state(context: &mut Context, FrozenReplica { map, mut state, tail }: FrozenReplica) {

@@ -31,6 +31,8 @@ pub struct StoreConfig {
     pub max_host_read_count: usize,
     /// The most changed regions that the catalog holds for a group before its page is rewritten.
     pub max_pending_regions: usize,
+    /// The size at which a checkpoint writes the catalog entries that it has so far.
+    pub catalog_frame_bytes: u64,
     /// The least catalog data that each checkpoint rewrites.
     pub min_sweep_bytes: u64,
     /// The size of a container file, in whole MiB. It applies only when a store is created.
@@ -51,6 +53,7 @@ impl Default for StoreConfig {
             min_headroom_bytes: 5 * MIB,
             max_host_read_count: 128,
             max_pending_regions: 8,
+            catalog_frame_bytes: MIB / 16,
             min_sweep_bytes: MIB / 16,
             container_bytes: 64 << 30,
         }
@@ -71,6 +74,7 @@ impl StoreConfig {
             min_headroom_bytes: MIB,
             max_host_read_count: 4,
             max_pending_regions: 1,
+            catalog_frame_bytes: 512,
             min_sweep_bytes: 0,
             container_bytes: MIB,
             ..Self::default()

@@ -6,6 +6,7 @@ use voldrain_storage::StoreEvent;
 
 use crate::StoreConfig;
 use crate::containers::SpaceBalance;
+use crate::disk::DiskLoad;
 use crate::format::{BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES};
 use crate::log::Log;
 use crate::media::{MAX_BATCHED_BLOCKS, Media};
@@ -30,6 +31,8 @@ pub struct Context {
     pub log: Log,
     pub replicas: Replicas,
     pub events: VecDeque<StoreEvent>,
+    /// As of the store's last report to its disk.
+    pub disk_load: DiskLoad,
     /// The blocks that the running checkpoint may still need.
     pub checkpoint_reserved_block_count: u64,
     /// Set by a part that has stopped only to let the event loop run.

@@ -150,8 +150,17 @@ impl Budget {
 pub(crate) struct StoreReport {
     pub space: SpaceUsage,
     pub is_full: bool,
+    pub is_writing_back: bool,
     pub backlog_bytes: u64,
     pub oldest_request_time: Option<Timestamp>,
+}
+
+/// What a store needs to know about all the stores of its disk.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DiskLoad {
+    pub has_full_store: bool,
+    /// The stores that share the queue depth of writeback.
+    pub writeback_store_count: usize,
 }
 
 /// The state of a disk, over all its open stores.
@@ -242,11 +251,13 @@ impl Disk {
         self.reports.lock().remove(&key);
     }
 
-    /// Returns whether any store of the disk is full.
-    pub(crate) fn publish_report(&self, key: u64, report: StoreReport) -> bool {
+    pub(crate) fn publish_report(&self, key: u64, report: StoreReport) -> DiskLoad {
         let mut reports = self.reports.lock();
         reports.insert(key, report);
-        reports.values().any(|report| report.is_full)
+        DiskLoad {
+            has_full_store: reports.values().any(|report| report.is_full),
+            writeback_store_count: reports.values().filter(|report| report.is_writing_back).count(),
+        }
     }
 
     /// Records a finished request of a host. `latency` is `None` if the request is too large to compare.

@@ -45,6 +45,7 @@ pub enum Purpose {
         file_index: usize,
     },
     CatalogFrame,
+    PartialCatalogFrame,
     CatalogGrowth,
     ContainerResize,
     ContainerSync,

@@ -255,6 +255,7 @@ impl Log {
             generation: position.generation,
             number: position.number,
             is_last: *is_last,
+            is_partial: false,
             data_block_count: (content.data_bytes / BLOCK_BYTES) as u32,
         };
         let prefix = header.encode_prefix(&content.descriptor, &io.pool);

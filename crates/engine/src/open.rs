@@ -79,8 +79,12 @@ impl Files {
         let container_extent_count =
             (config.container_bytes.min(ADDRESS_LIMIT * BLOCK_BYTES) / EXTENT_BYTES).max(1) as u32;
         let summary = Summary { container_extent_count, ..Summary::default() };
-        let writes =
-            Catalog::new(store_id, self.catalog.clone()).build_writes(Vec::new(), summary, true, &io.pool);
+        let writes = Catalog::new(store_id, self.catalog.clone()).build_final_writes(
+            Vec::new(),
+            summary,
+            true,
+            &io.pool,
+        );
         writes.into_iter().try_for_each(|write| write.execute().map(drop))
     }
 }
@@ -164,6 +168,7 @@ impl Store {
             log: Log::new(store_id, [first_file?, second_file?], recovered_log.head, &config),
             replicas: Replicas::default(),
             events: VecDeque::new(),
+            disk_load: Default::default(),
             checkpoint_reserved_block_count: 0,
             has_more_work: false,
             config,
@@ -256,8 +261,12 @@ impl Store {
         }
         self.check_progress(self.context.log.is_idle())?;
         let summary = Summary { durable_frame_end: self.context.log.get_durable_frame_end(), ..summary };
-        let writes =
-            self.checkpointer.catalog.build_writes(Vec::new(), summary, false, &self.context.media.io.pool);
+        let writes = self.checkpointer.catalog.build_final_writes(
+            Vec::new(),
+            summary,
+            false,
+            &self.context.media.io.pool,
+        );
         Ok(writes.into_iter().try_for_each(|write| write.execute().map(drop))?)
     }
 

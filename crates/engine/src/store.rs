@@ -52,8 +52,6 @@ pub struct Store {
     /// Whether a copy has used the disk's budget, and the caller has yet to be woken when it is available.
     is_copy_paced: bool,
     report_key: u64,
-    /// Whether any store of the disk is full.
-    is_disk_full: bool,
     _directory_lock: DirectoryLock,
 }
 
@@ -72,7 +70,6 @@ impl Store {
             has_input: true,
             has_new_time: false,
             is_copy_paced: false,
-            is_disk_full: false,
             _directory_lock: directory_lock,
         }
     }
@@ -144,7 +141,12 @@ impl Store {
         pressure.space.block_count += self.checkpointer.required_block_count;
         let balance = context.get_space_balance(pressure.space);
         let media = &mut context.media;
-        media.containers.balance_space(&mut media.io, &mut media.allocator, balance, self.is_disk_full);
+        media.containers.balance_space(
+            &mut media.io,
+            &mut media.allocator,
+            balance,
+            context.disk_load.has_full_store,
+        );
         context.log.start_requests(&mut media.io);
         self.is_copy_paced = self.is_copy_paced && media.io.disk.get_start_time(media.io.now) > media.io.now;
     }
@@ -172,6 +174,7 @@ impl Store {
             Purpose::CatalogFrame | Purpose::ContainerSync => {
                 result.map(|_| self.checkpointer.finish_request())?
             }
+            Purpose::PartialCatalogFrame => result.map(|_| self.checkpointer.finish_partial_write())?,
             Purpose::CatalogGrowth | Purpose::ContainerClose => {}
             Purpose::ContainerProbe { index } => {
                 self.checkpointer.finish_request();
@@ -402,10 +405,11 @@ impl Store {
         let report = StoreReport {
             space: self.get_space_usage(),
             is_full: media.containers.is_full(),
+            is_writing_back: self.checkpointer.get_progress().is_some(),
             backlog_bytes: self.get_backlog_bytes(),
             oldest_request_time: media.io.get_oldest_start_time(),
         };
-        self.is_disk_full = media.io.disk.publish_report(self.report_key, report);
+        self.context.disk_load = media.io.disk.publish_report(self.report_key, report);
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {

@@ -35,6 +35,8 @@ pub struct Tree {
     pub freed: Vec<Range<Address>>,
     /// The descriptor of the next catalog frame.
     entries: Vec<u8>,
+    /// The size of the entries since the last checkpoint, and of those among them that the sweep added.
+    entry_bytes: usize,
     swept_bytes: usize,
     sweep_cursor: SweepCursor,
     min_sweep_bytes: usize,
@@ -53,6 +55,7 @@ impl Tree {
             maps,
             freed: Vec::new(),
             entries: Vec::new(),
+            entry_bytes: 0,
             swept_bytes: 0,
             sweep_cursor: SweepCursor::Map(MapId(0)),
             min_sweep_bytes: min_sweep_bytes as usize,
@@ -71,7 +74,9 @@ impl Tree {
     }
 
     pub fn add_entry(&mut self, map: MapId, change: CatalogChange) {
+        let length = self.entries.len();
         append_message(&CatalogEntry { map: map.0, change: Some(change) }, &mut self.entries);
+        self.entry_bytes += self.entries.len() - length;
     }
 
     /// Adds an entry that concerns no map.
@@ -132,13 +137,13 @@ impl Tree {
     /// Adds at most `max_entry_count` entries of the sweep. Returns whether it has then done its share.
     pub fn advance_sweep(&mut self, allocator: &Allocator, max_entry_count: usize) -> bool {
         for _ in 0..max_entry_count {
-            let length = self.entries.len();
+            let length = self.entry_bytes;
             let share_bytes = ((length - self.swept_bytes) * SWEEP_RATIO).max(self.min_sweep_bytes);
             if self.sweep_cursor == SweepCursor::Finished || self.swept_bytes > share_bytes {
                 return true;
             }
             self.sweep_cursor = self.add_sweep_entry(allocator);
-            self.swept_bytes += self.entries.len() - length;
+            self.swept_bytes += self.entry_bytes - length;
         }
         false
     }
@@ -174,13 +179,18 @@ impl Tree {
         }
     }
 
-    /// Returns the descriptor of a catalog frame, and whether that frame finishes the sweep.
-    pub fn take_entries(&mut self) -> (Vec<u8>, bool) {
+    /// Returns the entries so far, if they take at least `min_bytes`.
+    pub fn take_partial_entries(&mut self, min_bytes: usize) -> Option<Vec<u8>> {
+        (self.entries.len() >= min_bytes).then(|| std::mem::take(&mut self.entries))
+    }
+
+    /// Returns the last entries of a checkpoint, and whether they finish the sweep.
+    pub fn take_final_entries(&mut self) -> (Vec<u8>, bool) {
         let is_finished = self.sweep_cursor == SweepCursor::Finished;
         if is_finished {
             self.sweep_cursor = SweepCursor::Map(MapId(0));
         }
-        self.swept_bytes = 0;
+        (self.entry_bytes, self.swept_bytes) = (0, 0);
         (std::mem::take(&mut self.entries), is_finished)
     }
 }

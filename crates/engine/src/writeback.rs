@@ -29,7 +29,7 @@ use crate::map::{Group, GroupBase, GroupLookup, MapId};
 use crate::media::{LoadedPage, PageKey, Pins, Waiter};
 
 /// Bounds the time of one call of `advance`, in regions and ranges of groups.
-const MAX_UNITS_PER_CALL: usize = 64;
+const MAX_UNITS_PER_CALL: usize = 16;
 /// Larger writes are not worth a place in the cache until they are read.
 const MAX_CACHED_WRITE_BLOCKS: u64 = 16;
 

@@ -110,6 +110,8 @@ fn prepare_thin_volumes(
     driver.store.evict_caches();
     let (volumes, distribution) = (driver.thin_volumes.clone(), LogNormal::new(0.0, 1.0)?);
     let weights = WeightedIndex::<f64>::new(volumes.iter().map(|_| driver.random.sample(distribution)))?;
+    // Otherwise the allocator would return the memory of the preparation during the measurement.
+    mimalloc::collect(true);
     Ok(move |random: &mut SmallRng, _: &Store| volumes[random.sample(&weights)].choose(random).copied())
 }
 

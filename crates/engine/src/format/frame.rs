@@ -41,6 +41,8 @@ pub struct FrameHeader {
     pub number: u64,
     /// Whether the frame ends its generation.
     pub is_last: bool,
+    /// Whether the frame takes effect only with the next frame that lacks this flag.
+    pub is_partial: bool,
     pub data_block_count: u32,
 }
 
@@ -55,7 +57,7 @@ impl FrameHeader {
         let descriptor_length = u32::try_from(descriptor.len()).expect("a descriptor is below 4 GiB");
         let words = [
             self.kind.get_magic(),
-            u64::from(FORMAT_VERSION) | u64::from(self.is_last) << 32,
+            u64::from(FORMAT_VERSION) | u64::from(self.is_last) << 32 | u64::from(self.is_partial) << 33,
             self.store_id,
             self.generation,
             self.number,
@@ -148,6 +150,7 @@ impl FrameReader {
                 generation: get_word(&bytes, 3),
                 number: get_word(&bytes, 4),
                 is_last: get_word(&bytes, 1) >> 32 & 1 == 1,
+                is_partial: get_word(&bytes, 1) >> 33 & 1 == 1,
                 data_block_count: (get_word(&bytes, 5) >> 32) as u32,
             },
             version: get_word(&bytes, 1) as u32,

@@ -102,6 +102,7 @@ impl Simulation {
             cache_bytes: [0, 64 << 10, MIB][random.random_range(0..3)],
             map_cache_bytes: [0, MIB][random.random_range(0..2)],
             max_pending_regions: random.random_range(0..3),
+            catalog_frame_bytes: [50, 300, MIB][random.random_range(0..3)],
             min_sweep_bytes: [0, 0, 100, MIB][random.random_range(0..4)],
             container_bytes: MIB << random.random_range(0..4),
             commit_write_delay: Duration::from_millis(random.random_range(0..3)),
