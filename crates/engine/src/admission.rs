@@ -175,6 +175,10 @@ impl Admission {
         self.queued_bytes
     }
 
+    pub fn get_first_queued_index(&self) -> Option<LogIndex> {
+        self.queues.values().map(|queue| queue.records[0].index).min()
+    }
+
     pub fn get_waiting_replica_count(&self) -> usize {
         self.queues.len()
     }
@@ -321,9 +325,9 @@ impl Admission {
             }
         }
         self.turns = waiting;
+        self.start_bypasses(context, &mut pressure.space);
         pressure.needs_checkpoint = (needs_log_room && context.log.is_growth_refused())
             || (pressure.space.block_count > 0 && context.media.containers.is_full());
-        self.start_bypasses(context, &mut pressure.space);
         pressure
     }
 
@@ -415,33 +419,37 @@ impl Admission {
         while self.bypass_bytes_in_flight < context.config.max_bypass_bytes
             && let Some(id) = candidates.pop_front()
         {
-            let queue = self.queues.get_mut(&id).expect("a replica with a turn has a queue");
-            let Some(record) = queue.records.iter_mut().find(|record| record.route == Route::BypassPending)
+            let records = &self.queues[&id].records;
+            let Some(position) = records.iter().position(|record| record.route == Route::BypassPending)
             else {
                 continue;
             };
-            let block_count = record.action.count_data_blocks();
-            if context.has_space_for_new_data(block_count)
-                && context.media.allocator.get_free_extent_count() >= block_count.div_ceil(EXTENT_BLOCKS)
-            {
-                self.next_bypass_id += 1;
-                let bypass = write_bypass(context, self.next_bypass_id, &record.action);
-                let write =
-                    BypassWrite { remaining_write_count: bypass.runs.len(), bypass, is_abandoned: false };
-                self.bypasses.insert(self.next_bypass_id, write);
-                self.bypass_bytes_in_flight += block_count * BLOCK_BYTES;
-                self.bypassed_bytes += block_count * BLOCK_BYTES;
-                record.route = Route::Bypass { id: self.next_bypass_id };
-            } else if context.media.containers.is_full() {
-                // Through the log, it can overwrite in place or use scattered free blocks.
-                record.route = Route::Log;
-                context.has_more_work = true;
+            let block_count = records[position].action.count_data_blocks();
+            let has_space = if context.media.containers.is_full() {
+                // Scattered free blocks must do. An overwrite frees as many blocks as it takes.
+                let required_count =
+                    block_count + get_cost(&records[position].action, true).reserved_block_count;
+                context.has_space_for_new_data(required_count)
+                    || (position == 0
+                        && context.get_available_block_count() >= required_count as i64
+                        && self.check_overwrite(context, id))
             } else {
-                let block_count = block_count * queue.pending_bypass_count as u64;
-                demand.block_count += block_count;
-                demand.bypass_block_count += block_count;
+                context.has_space_for_new_data(block_count)
+                    && context.media.allocator.get_free_extent_count() >= block_count.div_ceil(EXTENT_BLOCKS)
+            };
+            let queue = self.queues.get_mut(&id).expect("a replica with a turn has a queue");
+            if !has_space {
+                demand.block_count += block_count * queue.pending_bypass_count as u64;
+                demand.bypass_block_count += block_count * queue.pending_bypass_count as u64;
                 continue;
             }
+            self.next_bypass_id += 1;
+            let bypass = write_bypass(context, self.next_bypass_id, &queue.records[position].action);
+            let write = BypassWrite { remaining_write_count: bypass.runs.len(), bypass, is_abandoned: false };
+            self.bypasses.insert(self.next_bypass_id, write);
+            self.bypass_bytes_in_flight += block_count * BLOCK_BYTES;
+            self.bypassed_bytes += block_count * BLOCK_BYTES;
+            queue.records[position].route = Route::Bypass { id: self.next_bypass_id };
             queue.pending_bypass_count -= 1;
             candidates.push_back(id);
         }
@@ -486,7 +494,7 @@ fn write_bypass(context: &mut Context, bypass_id: u64, action: &Action) -> Bypas
         let run = media
             .allocator
             .allocate_run(remaining_block_count, min_block_count)
-            .expect("enough extents are free");
+            .expect("enough blocks are free");
         remaining_block_count -= get_length(&run);
         let (mut data, mut remaining_length) = (WriteData::new(), get_length(&run) as usize * BLOCK_SIZE);
         while remaining_length > 0 {

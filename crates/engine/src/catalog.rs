@@ -63,6 +63,7 @@ impl Contents {
                         .zero_groups((&zeros.groups).into(), SequenceNumber(zeros.stamp));
                 }
                 CatalogChange::PutGroup(group) => self.maps.entry(id).or_default().load_group(&group),
+                CatalogChange::DurableFrameEnd(_) => {}
                 CatalogChange::Summary(summary) => self.summary = summary,
                 change => self.allocator.load_change(&change),
             }
@@ -76,6 +77,8 @@ struct SweepFrames {
     frames: Vec<Frame>,
     /// The indexes in `frames` that each copy lacks.
     missing: [Vec<usize>; 2],
+    /// The partial frames after `frames`.
+    unfinished_frames: Vec<Frame>,
 }
 
 fn read_sweep(store_id: u64, files: &[FileHandle; 2]) -> Result<SweepFrames, StoreError> {
@@ -83,7 +86,8 @@ fn read_sweep(store_id: u64, files: &[FileHandle; 2]) -> Result<SweepFrames, Sto
         FrameReader::new(files[0].clone(), FrameKind::Catalog)?,
         FrameReader::new(files[1].clone(), FrameKind::Catalog)?,
     ];
-    let mut sweep = SweepFrames { frames: Vec::new(), missing: Default::default() };
+    let mut sweep =
+        SweepFrames { frames: Vec::new(), missing: Default::default(), unfinished_frames: Vec::new() };
     while sweep.frames.last().is_none_or(|frame| !frame.header.is_last) {
         let previous = sweep.frames.last();
         let is_expected = |header: &FrameHeader| {
@@ -95,15 +99,19 @@ fn read_sweep(store_id: u64, files: &[FileHandle; 2]) -> Result<SweepFrames, Sto
         let copies = readers
             .each_mut()
             .map(|reader| reader.read_frame(previous.map_or(0, |frame| frame.offsets.end), is_expected));
-        let Some(number) = copies.iter().flatten().map(|frame| frame.header.number).max() else { break };
+        // The first frame after a start replaces a partial frame of the same number.
+        let get_rank = |frame: &Frame| (frame.header.number, !frame.header.is_partial);
+        let Some(rank) = copies.iter().flatten().map(get_rank).max() else { break };
         for (copy, missing) in copies.iter().zip(&mut sweep.missing) {
-            if copy.as_ref().is_none_or(|frame| frame.header.number != number || frame.is_corrected) {
+            if copy.as_ref().is_none_or(|frame| get_rank(frame) != rank || frame.is_corrected) {
                 missing.push(sweep.frames.len());
             }
         }
-        sweep.frames.extend(copies.into_iter().flatten().find(|frame| frame.header.number == number));
+        sweep.frames.extend(copies.into_iter().flatten().find(|frame| get_rank(frame) == rank));
     }
-    while sweep.frames.pop_if(|frame| frame.header.is_partial).is_some() {}
+    let finished_count =
+        sweep.frames.iter().rposition(|frame| !frame.header.is_partial).map_or(0, |index| index + 1);
+    sweep.unfinished_frames = sweep.frames.split_off(finished_count);
     sweep.missing.iter_mut().for_each(|missing| missing.retain(|index| *index < sweep.frames.len()));
     Ok(sweep)
 }
@@ -182,6 +190,13 @@ impl Catalog {
             sweep.repair_copies(&self.files[*index], pool, &mut contents.damage)
         };
         contents.write_error = sweeps.iter().try_for_each(repair_sweep).err();
+        for frame in sweeps.iter().filter_map(|(_, sweep)| sweep.unfinished_frames.first()) {
+            for entry in decode_messages::<CatalogEntry>(frame.descriptor.clone()).map_while(Result::ok) {
+                if let Some(CatalogChange::DurableFrameEnd(end)) = entry.change {
+                    contents.summary.durable_frame_end = contents.summary.durable_frame_end.max(end);
+                }
+            }
+        }
         let Frame { header, offsets: Range { start, end }, .. } = last_frame;
         let position = LogPosition { generation: header.generation, number: header.number, offset: *start };
         self.head = position.get_successor(end - start, header.is_last);

@@ -16,7 +16,7 @@ use crate::allocator::ExtentState;
 use crate::catalog::Catalog;
 use crate::context::Context;
 use crate::disk::HOST_IDLE_DURATION;
-use crate::format::messages::{Span, Summary, TailEntry};
+use crate::format::messages::{CatalogChange, Span, Summary, TailEntry};
 use crate::format::{Address, EXTENT_BYTES, push_range};
 use crate::io::{Lane, Purpose};
 use crate::log::LogPosition;
@@ -199,7 +199,7 @@ impl Checkpointer {
         if self.running.is_none() && self.is_due(context, pressure) {
             context.log.end_generation();
             self.start_checkpoint(context, context.log.get_head());
-            // The catalog then knows of a frame in the new file, and so notices the loss of that file.
+            // The new file gets a frame at once, so that the catalog can record that it is in use.
             if let Some(checkpoint) = self.running.as_mut().filter(|_| !is_stopping) {
                 context.log.request_frame();
                 checkpoint.durable_frame_end += 1;
@@ -209,15 +209,8 @@ impl Checkpointer {
         let Some(mut checkpoint) = self.running.take() else { return };
         checkpoint.is_urgent |= self.is_requested || pressure.needs_checkpoint;
         self.required_block_count = 0;
-        if self.partial_write_count == 0
-            && !matches!(checkpoint.phase, Phase::WritingCatalog { .. })
-            && let Some(entries) =
-                context.tree.take_partial_entries(context.config.catalog_frame_bytes as usize)
-        {
-            for operation in self.catalog.build_partial_writes(&entries, &context.media.io.pool) {
-                context.media.io.push_operation(Lane::Writeback, Purpose::PartialCatalogFrame, operation);
-                self.partial_write_count += 1;
-            }
+        if !matches!(checkpoint.phase, Phase::AwaitingLog(_) | Phase::WritingCatalog { .. }) {
+            self.write_partial_frame(context, context.config.catalog_frame_bytes);
         }
         while checkpoint.request_count == 0 {
             if let Phase::WritingCatalog { freed, reset_containers } = checkpoint.phase {
@@ -235,6 +228,18 @@ impl Checkpointer {
         self.running = Some(checkpoint);
     }
 
+    /// Writes the entries so far if they take at least `min_bytes`, one frame at a time.
+    fn write_partial_frame(&mut self, context: &mut Context, min_bytes: u64) {
+        if self.partial_write_count == 0
+            && let Some(entries) = context.tree.take_partial_entries(min_bytes as usize)
+        {
+            for operation in self.catalog.build_partial_writes(&entries, &context.media.io.pool) {
+                context.media.io.push_operation(Lane::Writeback, Purpose::PartialCatalogFrame, operation);
+                self.partial_write_count += 1;
+            }
+        }
+    }
+
     /// Returns whether the checkpoint has reached its next phase.
     fn advance_phase(
         &mut self,
@@ -247,6 +252,11 @@ impl Checkpointer {
             Phase::AwaitingLog(writeback)
                 if context.log.get_durable_frame_end() >= checkpoint.durable_frame_end =>
             {
+                // From now on, the loss of the new generation's file is noticed.
+                context
+                    .tree
+                    .add_store_entry(CatalogChange::DurableFrameEnd(context.log.get_durable_frame_end()));
+                self.write_partial_frame(context, 0);
                 next_phase = Some(Phase::WritingBack(writeback));
             }
             Phase::WritingBack(mut writeback) => {

@@ -22,7 +22,9 @@ use crate::io::{FULL_DISK_RETRY_DELAY, Io, Lane, Purpose, is_disk_full};
 
 pub const FILE_NAMES: [&str; 2] = ["journal-0", "journal-1"];
 /// A file grows by written zeros, so that a frame changes no file system metadata.
-pub const GROWTH_BYTES: u64 = 256 << 10;
+const GROWTH_BYTES: u64 = 256 << 10;
+/// Holds any write that does not bypass the log, so that overwrites go on when the disk is full.
+pub const MIN_FILE_BYTES: u64 = 2 * GROWTH_BYTES;
 const URGENT_GROWTH_BYTES: u64 = 2 << 20;
 /// Room for the padding of a record's frame, and for the frame that ends the generation.
 const SLACK_BYTES: u64 = 4 * BLOCK_BYTES;
@@ -327,7 +329,7 @@ impl Log {
     pub fn shrink_unused_file(&mut self, io: &mut Io) {
         let file_index = 1 - self.head.get_file_index();
         let length = (2 * self.recent_generation_bytes.max(self.get_generation_bytes()))
-            .max(1)
+            .max(MIN_FILE_BYTES)
             .next_multiple_of(GROWTH_BYTES);
         let file = &mut self.files[file_index];
         if file.resized_length.is_none() && file.length > 2 * length {

@@ -71,7 +71,13 @@ impl Files {
     /// Writes an empty store. It exists once either copy of the catalog has its first frame.
     fn format_store(&self, store_id: u64, config: &StoreConfig, io: &Io) -> io::Result<()> {
         for file in &self.log {
-            file.write_durably_at(&[Buffer::new_zeroed(log::GROWTH_BYTES as usize).freeze()], 0)?;
+            file.write_durably_at(
+                &[Buffer::new_zeroed(
+                    log::MIN_FILE_BYTES.min(config.get_max_generation_bytes().max(BLOCK_BYTES)) as usize,
+                )
+                .freeze()],
+                0,
+            )?;
         }
         for file in self.catalog.as_flattened() {
             file.allocate(0..catalog::INITIAL_FILE_BYTES)?;

@@ -89,12 +89,16 @@ impl RecoveredLog {
         pool: &BufferPool,
     ) -> Result<Self, StoreError> {
         let start = LogPosition { generation: summary.generation, number: summary.first_frame, offset: 0 };
-        let (mut frames, mut lengths): (Vec<Frame>, _) = (Vec::new(), [0; 2]);
+        let (mut frames, mut is_replaced): (Vec<Frame>, _) = (Vec::new(), [false; 2]);
         for generation in [start.generation, start.generation + 1] {
             let file_index = (generation % 2) as usize;
             let mut reader = FrameReader::new(files[file_index].clone(), FrameKind::Log)?;
-            lengths[file_index] = reader.length;
-            if let Some(header) = reader.read_header(0).map(|stored| stored.header)
+            let first_header = reader.read_header(0).map(|stored| stored.header);
+            is_replaced[file_index] = reader.length == 0
+                || first_header.is_some_and(|header| {
+                    header.store_id != store_id || header.generation % 2 != generation % 2
+                });
+            if let Some(header) = first_header
                 && header.store_id == store_id
                 && header.generation > start.generation + 1
             {
@@ -150,8 +154,8 @@ impl RecoveredLog {
                 "it is newer than both copies of the catalog",
             ));
         }
-        // A file is never empty, so frames may have been lost with its contents.
-        head.number += u64::from(head.generation > start.generation && lengths[head.get_file_index()] == 0);
+        // The catalog may not know yet that the next generation has frames.
+        head.number += u64::from(head.generation > start.generation && is_replaced[head.get_file_index()]);
         head.number = head.number.max(summary.durable_frame_end);
         Ok(Self { frames: decoded, start, head, write_error })
     }

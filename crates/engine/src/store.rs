@@ -46,6 +46,8 @@ pub struct Store {
     reclaimer: Reclaimer,
     lifecycle: Lifecycle,
     last_index: LogIndex,
+    /// A checkpoint follows once the records up to this index have left their queues.
+    checkpoint_index: Option<LogIndex>,
     /// What has happened since `advance` last ran: a change or a completion, and a call of `set_time`.
     has_input: bool,
     has_new_time: bool,
@@ -67,6 +69,7 @@ impl Store {
             reclaimer: Reclaimer::default(),
             lifecycle: Lifecycle::Running,
             last_index: LogIndex(0),
+            checkpoint_index: None,
             has_input: true,
             has_new_time: false,
             is_copy_paced: false,
@@ -127,6 +130,11 @@ impl Store {
             && self.admission.get_waiting_replica_count() == 0
             && context.log.get_generation_bytes() > 0
         {
+            self.checkpointer.request_checkpoint();
+        }
+        let is_admitted =
+            |index: &mut LogIndex| self.admission.get_first_queued_index().is_none_or(|first| first > *index);
+        if self.checkpoint_index.take_if(is_admitted).is_some() {
             self.checkpointer.request_checkpoint();
         }
         self.checkpointer.advance(context, &self.admission, pressure, is_stopping);
@@ -302,9 +310,10 @@ impl Store {
         index
     }
 
-    /// Writes back everything that is in the log, at full speed.
+    /// Writes back every change so far, at full speed.
     pub fn request_checkpoint(&mut self) {
         self.has_input = true;
+        self.checkpoint_index = self.admission.get_first_queued_index().map(|_| self.last_index);
         self.checkpointer.request_checkpoint();
     }
 

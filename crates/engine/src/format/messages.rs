@@ -258,7 +258,7 @@ pub struct Container {
     pub generation: u64,
 }
 
-/// The last entry of every catalog frame.
+/// The last entry of a checkpoint.
 #[derive(Clone, PartialEq, Message)]
 pub struct Summary {
     /// The first generation of the log that the checkpoint does not cover, and its first frame.
@@ -283,7 +283,7 @@ pub struct CatalogEntry {
     /// The map that the first four kinds of change apply to.
     #[prost(uint64, tag = "1")]
     pub map: u64,
-    #[prost(oneof = "CatalogChange", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10")]
+    #[prost(oneof = "CatalogChange", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11")]
     pub change: Option<CatalogChange>,
 }
 
@@ -307,6 +307,9 @@ pub enum CatalogChange {
     PartialExtent(PartialExtent),
     #[prost(message, tag = "10")]
     Summary(Summary),
+    /// Raises `Summary::durable_frame_end` at once, even in a partial frame.
+    #[prost(uint64, tag = "11")]
+    DurableFrameEnd(u64),
 }
 
 pub fn append_message(message: &impl Message, descriptor: &mut Vec<u8>) {

@@ -1,21 +1,446 @@
 //! Damaged files never yield wrong data, and cost as little as possible.
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use voldrain_disk_io::{AccessKind, Fault, MemoryDisk, OpenMode};
+use voldrain_engine::{BlockLocation, FileLocation, Store, StoreConfig, StoreError};
 use voldrain_storage::*;
+use voldrain_types::{BLOCK_SIZE, SequenceNumber, VolumeId};
 
 use crate::support::*;
+
+const CATALOG_FILES: [&str; 4] = ["catalog-a-0", "catalog-a-1", "catalog-b-0", "catalog-b-1"];
+
+/// Returns a store with empty caches whose block 0 has pattern 7 and stamp 1, under a group page.
+fn create_checkpointed_store() -> (MemoryDisk, Store, BlockLocation) {
+    let (disk, mut store) = create_store(1);
+    commit_write(&mut store, REPLICA, 0, 7);
+    commit_write(&mut store, REPLICA, 256, 7);
+    write_checkpoint(&mut store);
+    store.evict_caches();
+    let location = store.locate_block(REPLICA, 0).unwrap();
+    (disk, store, location)
+}
+
+/// Returns a disk whose log holds, in one frame each, writes of pattern `block + 1` to `block_count` blocks.
+fn create_logged_disk(seed: u64, block_count: u64) -> MemoryDisk {
+    let (disk, mut store) =
+        create_store_with(seed, StoreConfig { max_log_bytes: 4 * MIB, ..StoreConfig::new_small() });
+    for block in 0..block_count {
+        commit_write(&mut store, REPLICA, block, block + 1);
+        store.run_requests();
+    }
+    // This frame shows that the last write was complete.
+    store.submit_record(REPLICA, Record::Commit(SequenceNumber(0)));
+    store.run_requests();
+    drop(store);
+    disk
+}
+
+/// Requires the first `block_count` writes of `create_logged_disk` to be intact and known to be so.
+fn check_complete_replay(store: &mut Store, block_count: u64) {
+    let state = store.get_state(REPLICA).unwrap();
+    assert!(state.is_complete() && state.committed.sequence.0 == block_count, "{state:?}");
+    let expected: Vec<u8> = (1..=block_count).flat_map(|pattern| build_data(pattern, 1)).collect();
+    assert!(read_blocks(store, REPLICA, 0..block_count).unwrap() == expected);
+}
+
+fn copy_file(source: &MemoryDisk, source_name: &str, destination: &MemoryDisk, name: &str) {
+    destination.open_root().replace_file(name, &source.open_root().read_file(source_name).unwrap()).unwrap();
+}
+
+fn remove_file(disk: &MemoryDisk, name: &str) {
+    disk.open_root().remove_file(name).unwrap();
+    disk.open_root().sync().unwrap();
+}
+
+fn truncate_file(disk: &MemoryDisk, name: &str, length: u64) {
+    let file = disk.open_root().open_file(name, OpenMode::Existing).unwrap();
+    file.set_length(length).unwrap();
+    file.flush().unwrap();
+}
+
+#[test]
+fn zeroed_data_or_metadata_is_corrupt_until_it_is_repaired() {
+    for level in 0..3 {
+        let (disk, mut store, location) = create_checkpointed_store();
+        erase_block(&disk, &[location.data, location.leaf, location.group_page.unwrap()][level]);
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Err(vec![0]));
+        for mode in [ScanMode::Contents, ScanMode::Checksums, select_changes_after(0)] {
+            assert_eq!(
+                scan_prefix(&mut store, REPLICA, 0..1, mode, 4096).extents[0].content,
+                ExtentContent::Corrupt
+            );
+        }
+        install_extent(&mut store, 0..1, 1, ExtentContent::Data(build_data(7, 1)));
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(7, 1)));
+        write_checkpoint(&mut store);
+        assert_eq!(
+            read_blocks(&mut reopen_after_power_loss(&disk, store), REPLICA, 0..1),
+            Ok(build_data(7, 1))
+        );
+    }
+}
+
+#[test]
+fn inverted_bit_in_a_page_costs_nothing() {
+    let (disk, mut store, location) = create_checkpointed_store();
+    for FileLocation { file_name, offset } in [location.leaf, location.group_page.unwrap()] {
+        disk.corrupt_bit(&file_name, offset + 9, 3);
+    }
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(7, 1)));
+    assert_eq!(store.get_statistics().corrected_page_count, 2);
+}
+
+#[test]
+fn scan_checks_the_device_although_the_block_is_cached() {
+    let (disk, mut store, location) = create_checkpointed_store();
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(7, 1)));
+    erase_block(&disk, &location.data);
+    assert_eq!(
+        scan_prefix(&mut store, REPLICA, 0..1, ScanMode::Checksums, 4096).extents[0].content,
+        ExtentContent::Corrupt
+    );
+}
+
+#[test]
+fn unreadable_sector_costs_only_its_block() {
+    let (disk, mut store) = create_store(1);
+    commit_operation(&mut store, REPLICA, build_write(0, 8, 7));
+    run_until_idle(&mut store);
+    write_checkpoint(&mut store);
+    let offset = store.locate_block(REPLICA, 5).unwrap().data.offset;
+    disk.set_fault_rule(move |access| {
+        (access.kind == AccessKind::Read && access.range.contains(&offset)).then_some(Fault::Fail)
+    });
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..8), Err(vec![5]));
+}
+
+#[test]
+fn lost_writes_of_a_block_and_its_leaf_are_corrupt_not_old_data() {
+    let (disk, mut store, _) = create_checkpointed_store();
+    let old_disk = disk.clone_disk();
+    commit_write(&mut store, REPLICA, 0, 8);
+    write_checkpoint(&mut store);
+    store.evict_caches();
+    let location = store.locate_block(REPLICA, 0).unwrap();
+    for FileLocation { file_name, offset } in [location.data, location.leaf] {
+        let old_file = old_disk.open_root().open_file(&file_name, OpenMode::Existing).unwrap();
+        overwrite_file(&disk, &file_name, offset, &old_file.read_bytes(offset, BLOCK_SIZE).unwrap());
+    }
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Err(vec![0]));
+}
+
+#[test]
+fn block_installed_as_corrupt_keeps_its_stamp_and_fails_until_it_is_repaired() {
+    let (disk, mut store, _) = create_checkpointed_store();
+    install_extent(&mut store, 0..1, 5, ExtentContent::Corrupt);
+    for is_written_back in [false, true] {
+        if is_written_back {
+            write_checkpoint(&mut store);
+        }
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Err(vec![0]));
+        store = reopen_after_power_loss(&disk, store);
+        let expected = Extent { blocks: 0..1, stamp: SequenceNumber(5), content: ExtentContent::Corrupt };
+        assert_eq!(scan_all_blocks(&mut store, REPLICA, select_changes_after(4)), [expected]);
+        assert_eq!(scan_all_blocks(&mut store, REPLICA, select_changes_after(5)), []);
+    }
+    install_extent(&mut store, 0..1, 5, ExtentContent::Data(build_data(8, 1)));
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(8, 1)));
+}
+
+#[test]
+fn block_installed_without_a_stamp_is_in_every_scan_until_any_copy_repairs_it() {
+    let (_disk, mut store) = create_store(1);
+    install_extent(&mut store, 0..300, 0, ExtentContent::Corrupt);
+    write_checkpoint(&mut store);
+    let expected = Extent { blocks: 0..300, stamp: SequenceNumber(0), content: ExtentContent::Corrupt };
+    assert_eq!(scan_all_blocks(&mut store, REPLICA, select_changes_after(1000)), [expected]);
+    install_extent(&mut store, 0..300, 1, ExtentContent::Zeros);
+    write_checkpoint(&mut store);
+    assert_eq!(scan_all_blocks(&mut store, REPLICA, select_changes_after(1000)), []);
+}
+
+#[test]
+fn block_installed_as_corrupt_does_not_replace_an_intact_copy_of_the_same_write() {
+    for is_written_back in [false, true] {
+        let (_, mut store) = create_store(1);
+        commit_write(&mut store, REPLICA, 0, 7);
+        if is_written_back {
+            write_checkpoint(&mut store);
+        }
+        install_extent(&mut store, 0..1, 1, ExtentContent::Corrupt);
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(7, 1)));
+        write_checkpoint(&mut store);
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(7, 1)));
+    }
+}
+
+#[test]
+fn write_does_not_hide_the_lost_metadata_of_a_neighbour() {
+    for is_group_page in [false, true] {
+        let (disk, mut store, location) = create_checkpointed_store();
+        erase_block(&disk, &if is_group_page { location.group_page.unwrap() } else { location.leaf });
+        [1, 600].into_iter().for_each(|block| _ = commit_write(&mut store, REPLICA, block, 8));
+        write_checkpoint(&mut store);
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..2), Err(vec![0]));
+        assert_eq!(read_blocks(&mut store, REPLICA, 256..257).is_err(), is_group_page);
+    }
+}
+
+#[test]
+fn leaf_and_block_at_the_wrong_address_are_corrupt() {
+    let (disk, mut store, source) = create_checkpointed_store();
+    let destination = store.locate_block(REPLICA, 256).unwrap();
+    for (from, to) in [(source.leaf, destination.leaf), (source.data, destination.data)] {
+        let file = disk.open_root().open_file(&from.file_name, OpenMode::Existing).unwrap();
+        overwrite_file(&disk, &to.file_name, to.offset, &file.read_bytes(from.offset, BLOCK_SIZE).unwrap());
+    }
+    assert_eq!(read_blocks(&mut store, REPLICA, 256..257), Err(vec![256]));
+}
+
+#[test]
+fn damaged_container_fails_its_replicas_until_it_is_put_back_or_they_are_deleted() {
+    for damage_index in 0..5 {
+        let (disk, mut store, BlockLocation { data: FileLocation { file_name: name, offset }, .. }) =
+            create_checkpointed_store();
+        let old_disk = disk.clone_disk();
+        commit_write(&mut store, REPLICA, 0, 8);
+        store.create_replica(OTHER_REPLICA, VolumeId(2));
+        stop_store(store);
+        let intact_disk = disk.clone_disk();
+        match damage_index {
+            0 => remove_file(&disk, &name),
+            1 => truncate_file(&disk, &name, offset),
+            2 => copy_file(&old_disk, &name, &disk, &name),
+            3 => copy_file(&create_store(2).0, &name, &disk, &name),
+            _ => copy_file(&old_disk, "journal-0", &disk, &name),
+        }
+        let mut store = open_store(&disk);
+        assert_eq!(list_failed_replicas(&run_until_idle(&mut store)), [REPLICA]);
+        assert!(store.is_damaged(REPLICA) && store.list_damage()[0].contains(&name));
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Err(vec![0]));
+        commit_write(&mut store, OTHER_REPLICA, 0, 9);
+        run_until_idle(&mut store);
+        write_checkpoint(&mut store);
+
+        let restored_disk = disk.clone_disk();
+        copy_file(&intact_disk, &name, &restored_disk, &name);
+        assert_eq!(read_blocks(&mut open_store(&restored_disk), REPLICA, 0..1), Ok(build_data(8, 1)));
+
+        store.delete_replica(REPLICA);
+        (0..2).for_each(|_| drop(write_checkpoint(&mut store)));
+        let mut store = reopen_after_power_loss(&disk, store);
+        assert_eq!((store.list_damage().len(), store.get_statistics().space.used_bytes), (0, 2 * 4096));
+        assert_eq!(read_blocks(&mut store, OTHER_REPLICA, 0..1), Ok(build_data(9, 1)));
+    }
+}
+
+#[test]
+fn container_that_is_removed_while_in_use_fails_only_its_replicas() {
+    let (disk, mut store, location) = create_checkpointed_store();
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    remove_file(&disk, &location.data.file_name);
+    commit_write(&mut store, REPLICA, 0, 8);
+    assert_eq!(list_failed_replicas(&write_checkpoint(&mut store)), [REPLICA]);
+    assert!(store.is_damaged(REPLICA));
+    store.delete_replica(REPLICA);
+    store.create_replica(REPLICA, VolumeId(1));
+    commit_operation(&mut store, REPLICA, build_write(0, 256, 9));
+    (0..3).for_each(|_| drop(write_checkpoint(&mut store)));
+    let mut store = reopen_after_power_loss(&disk, store);
+    assert_eq!(store.list_damage(), [""; 0]);
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..256), Ok(build_data(9, 256)));
+}
 
 #[test]
 fn tail_whose_data_is_lost_is_cut_and_marked() {
     for block_count in [1, 8] {
-        let (disk, mut store) = create_store(1);
+        let (disk, mut store, location) = create_checkpointed_store();
         append_operation(&mut store, REPLICA, build_write(0, block_count, 8));
         stop_store(store);
         for name in disk.open_root().list_files().unwrap().iter().filter(|name| name.starts_with("container"))
         {
-            disk.open_root().remove_file(name).unwrap();
+            truncate_file(&disk, name, location.data.offset);
         }
         let store = open_store(&disk);
         let state = store.get_state(REPLICA).unwrap();
         assert!(store.is_damaged(REPLICA) && state.has_lost_records && state.tail.is_empty());
     }
+}
+
+#[test]
+fn damaged_copy_of_the_catalog_is_repaired_from_the_other() {
+    let foreign_disk = create_logged_disk(3, 2);
+    for damage_index in 0..5 {
+        let disk = create_logged_disk(2, 20);
+        let old_disk = disk.clone_disk();
+        write_checkpoint(&mut open_store(&disk));
+        for name in CATALOG_FILES.into_iter().chain(CATALOG_FILES) {
+            match damage_index {
+                0 => remove_file(&disk, name),
+                1 => overwrite_file(&disk, name, 30, &[0xff; 4]),
+                2 => truncate_file(&disk, name, 4096),
+                3 => copy_file(&old_disk, name, &disk, name),
+                _ => copy_file(&foreign_disk, name, &disk, name),
+            }
+            check_complete_replay(&mut open_store(&disk), 20);
+        }
+    }
+}
+
+#[test]
+fn store_without_an_intact_catalog_is_refused() {
+    let (disk, store, _) = create_checkpointed_store();
+    drop(store);
+    for name in CATALOG_FILES {
+        overwrite_file(&disk, name, 30, &[0xff; 4]);
+    }
+    assert!(matches!(try_open_store(&disk), Err(StoreError::Corrupt { .. })));
+    CATALOG_FILES.into_iter().chain(["journal-0", "journal-1"]).for_each(|name| remove_file(&disk, name));
+    assert!(matches!(try_open_store(&disk), Err(StoreError::Corrupt { .. })));
+}
+
+#[test]
+fn unknown_format_version_is_refused() {
+    let disk = create_logged_disk(1, 0);
+    let mut header = disk.open_root().read_file(CATALOG_FILES[0]).unwrap()[..56].to_vec();
+    header[8] = 9;
+    header.extend(crc_fast::crc64_nvme(&header).to_le_bytes());
+    overwrite_file(&disk, CATALOG_FILES[0], 0, &header);
+    assert!(matches!(try_open_store(&disk), Err(StoreError::UnsupportedVersion { version: 9, .. })));
+}
+
+#[test]
+fn log_is_not_needed_after_a_clean_stop() {
+    let disk = create_logged_disk(1, 20);
+    stop_store(open_store(&disk));
+    ["journal-0", "journal-1"].into_iter().for_each(|name| remove_file(&disk, name));
+    check_complete_replay(&mut open_store(&disk), 20);
+}
+
+#[test]
+fn lost_log_file_marks_the_replica_durably() {
+    let disk = create_logged_disk(1, 20);
+    write_checkpoint(&mut open_store(&disk));
+    remove_file(&disk, "journal-1");
+    let mut store = reopen_after_power_loss(&disk, open_store(&disk));
+    assert!(store.get_state(REPLICA).unwrap().has_lost_records);
+    store.submit_record(REPLICA, Record::ClearLostRecords);
+    run_until_idle(&mut store);
+    check_complete_replay(&mut reopen_after_power_loss(&disk, store), 20);
+}
+
+#[test]
+fn replaced_log_file_is_noticed_while_the_previous_generation_is_written_back() {
+    let foreign_disk = create_logged_disk(2, 3);
+    for foreign_name in ["journal-0", "journal-1"] {
+        let disk = create_logged_disk(1, 20);
+        let mut store = open_store(&disk);
+        store.request_checkpoint();
+        // The checkpoint never finishes, because its writeback fails.
+        disk.set_fault_rule(|access| {
+            (access.kind == AccessKind::Write
+                && access.path.starts_with("container")
+                && access.range.start > 0)
+                .then_some(Fault::Fail)
+        });
+        store.run_requests();
+        drop(store);
+        disk.clear_fault_rule();
+        copy_file(&foreign_disk, foreign_name, &disk, "journal-1");
+        assert!(open_store(&disk).get_state(REPLICA).unwrap().has_lost_records);
+    }
+}
+
+#[test]
+fn corrupt_log_frame_costs_only_its_own_write() {
+    let (disk, mut store) = create_store(1);
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    for (replica, block) in [(REPLICA, 0), (OTHER_REPLICA, 0), (REPLICA, 1), (OTHER_REPLICA, 1), (REPLICA, 2)]
+    {
+        commit_write(&mut store, replica, block, block + 1);
+        store.run_requests();
+    }
+    drop(store);
+    // The first two frames have one block each, and each write has two.
+    overwrite_file(&disk, "journal-0", 6 * 4096 + 30, &[0xff; 4]);
+    let mut store = reopen_after_power_loss(&disk, open_store(&disk));
+    assert!(store.get_state(OTHER_REPLICA).unwrap().is_complete());
+    let state = store.get_state(REPLICA).unwrap();
+    assert!(state.has_lost_records);
+    assert_eq!(state.gaps, [Gap { blocks: ALL_BLOCKS, after: SequenceNumber(1) }]);
+    assert_eq!((state.gap_end.sequence.0, state.committed.sequence.0), (2, 3));
+    assert_eq!(read_blocks(&mut store, REPLICA, 2..3), Ok(build_data(3, 1)));
+}
+
+/// Returns the number of corrupt blocks among those of `create_logged_disk`, which must not be wrong.
+fn count_corrupt_blocks(store: &mut Store, block_count: u64) -> usize {
+    let is_corrupt = |block: &u64| {
+        read_blocks(store, REPLICA, *block..block + 1)
+            .map(|data| assert_eq!(data, build_data(block + 1, 1)))
+            .is_err()
+    };
+    (0..block_count).filter(is_corrupt).count()
+}
+
+#[test]
+fn inverted_bit_in_any_file_costs_at_most_the_block_that_it_hits() {
+    let logged_disk = create_logged_disk(1, 8);
+    let stopped_disk = logged_disk.clone_disk();
+    stop_store(open_store(&stopped_disk));
+    let mut total_count = 0;
+    for seed in 0..1500 {
+        let (disk, mut random) =
+            ([&logged_disk, &stopped_disk][seed as usize % 2].clone_disk(), SmallRng::seed_from_u64(seed));
+        disk.set_seed(seed);
+        // Most of a block of metadata is padding, so half of the bits are moved to the start of theirs.
+        let (name, offset) = {
+            let copy = disk.clone_disk();
+            (0..100).find_map(|_| copy.corrupt_random_bit("")).unwrap()
+        };
+        let offset = if random.random() { offset } else { offset / 4096 * 4096 + offset % 128 };
+        disk.corrupt_bit(&name, offset, random.random_range(0..8));
+        let mut store = open_store(&disk);
+        assert!(store.get_state(REPLICA).unwrap().is_complete() && !store.is_damaged(REPLICA), "seed {seed}");
+        write_checkpoint(&mut store);
+        let corrupt_count = count_corrupt_blocks(&mut store, 8);
+        assert!(corrupt_count <= 1, "seed {seed}");
+        total_count += corrupt_count;
+    }
+    assert!(total_count > 100);
+}
+
+#[test]
+fn fuzzed_log_is_replayed_without_a_wrong_block_or_marks_the_replica() {
+    let (mut marked_count, mut replayed_count) = (0, 0);
+    let original = create_logged_disk(1, 20);
+    for seed in 0..2000 {
+        let (disk, mut random) = (original.clone_disk(), SmallRng::seed_from_u64(seed));
+        let mut data = vec![0; 1 << random.random_range(0..13)];
+        let choose_offset = |random: &mut SmallRng, length: usize| {
+            let block_offset =
+                [0, random.random_range(0..64), random.random_range(0..4096)][random.random_range(0..3)];
+            random.random_range(0..42) * 4096 + block_offset.min(4096 - length)
+        };
+        match random.random_range(0..3) {
+            0 => random.fill(&mut data[..]),
+            1 => {
+                let (offset, length) = (choose_offset(&mut random, data.len()), data.len());
+                data.copy_from_slice(&disk.open_root().read_file("journal-0").unwrap()[offset..][..length]);
+            }
+            _ => {}
+        }
+        overwrite_file(&disk, "journal-0", choose_offset(&mut random, data.len()) as u64, &data);
+        let mut store = open_store(&disk);
+        // The replica is absent if its creation was lost.
+        if store.get_state(REPLICA).is_some_and(ReplicaState::is_complete) {
+            replayed_count += 1;
+            assert_eq!(store.get_state(REPLICA).unwrap().committed.sequence.0, 20, "seed {seed}");
+            assert!(count_corrupt_blocks(&mut store, 20) <= 1, "seed {seed}");
+        } else {
+            marked_count += 1;
+        }
+    }
+    assert!(marked_count > 100 && replayed_count > 100);
 }

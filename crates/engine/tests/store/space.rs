@@ -1,1 +1,180 @@
+//! How much space a store takes, and what it does on a full disk.
 
+use std::time::Duration;
+
+use voldrain_disk_io::MemoryDisk;
+use voldrain_engine::{Disk, Store, StoreConfig, estimate_disk_bytes};
+use voldrain_storage::*;
+use voldrain_types::{BLOCK_SIZE, ReplicaId, Timestamp, VolumeId};
+
+use crate::behaviour::BLOCKS_IN_100_GIB;
+use crate::support::*;
+
+fn build_config() -> StoreConfig {
+    StoreConfig { max_log_bytes: 2 * MIB, ..StoreConfig::default() }
+}
+
+fn write_sequentially(store: &mut Store, replica: ReplicaId, size_mib: u64, pattern: u64) -> bool {
+    (0..size_mib).all(|index| {
+        let index = commit_operation(store, replica, build_write(index * 256, 256, pattern));
+        is_durable(&run_until_idle(store), replica, index)
+    })
+}
+
+#[test]
+fn new_store_is_small() {
+    let disk = MemoryDisk::new(1);
+    let mut store = try_open_with(&disk, StoreConfig::default()).unwrap();
+    store.run_requests();
+    assert!(disk.get_allocated_bytes("") <= 2 * MIB);
+    for id in 0..450 {
+        store.create_replica(ReplicaId(id), VolumeId(id));
+    }
+    write_checkpoint(&mut store);
+    assert!(disk.get_allocated_bytes("") <= 9 * MIB);
+}
+
+#[test]
+fn scattered_blocks_take_two_blocks_each_and_the_totals_are_exact() {
+    let (disk, mut store) = create_store_with(1, build_config());
+    for index in 0..2000 {
+        commit_write(&mut store, REPLICA, index * 7919 % 2000 * 1000, 7);
+        store.run_requests();
+    }
+    write_checkpoint(&mut store);
+    assert_eq!(store.get_replica_bytes(REPLICA), Some(2 * 2000 * BLOCK_SIZE as u64));
+    let space = store.get_statistics().space;
+    assert!(space.used_bytes <= estimate_disk_bytes(2000, 2000));
+    assert!(space.allocated_bytes < space.used_bytes + 14 * MIB, "{space:?}");
+    // Each container also has a header.
+    assert_eq!(disk.get_allocated_bytes(""), space.allocated_bytes + BLOCK_SIZE as u64);
+}
+
+#[test]
+fn zeroing_a_volume_frees_its_space_and_is_a_change() {
+    let (disk, mut store) = create_store(1);
+    for block in (0..BLOCKS_IN_100_GIB).step_by(100_000) {
+        commit_write(&mut store, REPLICA, block, 7);
+    }
+    let last_write = store.get_state(REPLICA).unwrap().committed.sequence;
+    run_until_idle(&mut store);
+    write_checkpoint(&mut store);
+    commit_operation(&mut store, REPLICA, Operation::Zero { first_block: 0, block_count: BLOCKS_IN_100_GIB });
+    run_for(&mut store, &mut Timestamp::default(), Duration::from_secs(60));
+    assert_eq!(store.get_statistics().space.used_bytes, 0);
+    let expected =
+        Extent { blocks: 0..BLOCKS_IN_100_GIB, stamp: last_write.next(), content: ExtentContent::Zeros };
+    let mut store = reopen_after_power_loss(&disk, store);
+    assert_eq!(scan_all_blocks(&mut store, REPLICA, select_changes_after(last_write.0)), [expected]);
+}
+
+#[test]
+fn deleted_replica_gives_its_space_back_to_the_file_system() {
+    let (disk, mut store) = create_store_with(1, build_config());
+    assert!(write_sequentially(&mut store, REPLICA, 64, 7));
+    store.delete_replica(REPLICA);
+    store.create_replica(REPLICA, VolumeId(1));
+    run_for(&mut store, &mut Timestamp::default(), Duration::from_secs(60));
+    assert!(disk.get_allocated_bytes("container-") < 10 * MIB);
+    let mut store = reopen_after_power_loss(&disk, store);
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(0, 1)));
+}
+
+#[test]
+fn log_shrinks_after_a_burst() {
+    let (disk, mut store) = create_store_with(1, StoreConfig::default());
+    for write_count in [1000].into_iter().chain([4; 50]) {
+        for pattern in 0..write_count {
+            commit_write(&mut store, REPLICA, 0, pattern);
+            store.run_requests();
+        }
+        assert!(write_count < 1000 || disk.get_allocated_bytes("journal-") > 8 * MIB);
+        write_checkpoint(&mut store);
+    }
+    assert!(disk.get_allocated_bytes("journal-") <= 2 * MIB);
+    assert_eq!(read_blocks(&mut reopen_after_power_loss(&disk, store), REPLICA, 0..1), Ok(build_data(3, 1)));
+}
+
+#[test]
+fn full_disk_stops_only_new_blocks_and_recovers_without_a_restart() {
+    let (disk, mut store) = create_store_with(1, build_config());
+    let mut now = Timestamp::ZERO;
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    assert!(write_sequentially(&mut store, OTHER_REPLICA, 4, 1));
+    disk.set_full(true);
+    assert!(!write_sequentially(&mut store, REPLICA, 100, 7));
+    let blocked_index = commit_write(&mut store, REPLICA, 1 << 20, 8);
+    assert!(store.get_statistics().is_full);
+
+    store.evict_caches();
+    for pattern in 0..2000 {
+        let index = commit_operation(
+            &mut store,
+            OTHER_REPLICA,
+            build_write(pattern * 37 % 900, [1, 100][pattern as usize % 50 / 49], pattern),
+        );
+        let events = run_for(&mut store, &mut now, Duration::from_millis(1));
+        assert!(
+            is_durable(&events, OTHER_REPLICA, index) && !is_durable(&events, REPLICA, blocked_index),
+            "write {pattern}"
+        );
+        assert_eq!(list_failed_replicas(&events), []);
+    }
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..256), Ok(build_data(7, 256)));
+    let mut restarted = try_open_with(&disk.clone_disk(), build_config()).unwrap();
+    assert_eq!(list_failed_replicas(&write_checkpoint(&mut restarted)), []);
+
+    disk.set_full(false);
+    assert!(is_durable(&run_for(&mut store, &mut now, Duration::from_secs(1)), REPLICA, blocked_index));
+    assert!(!store.get_statistics().is_full);
+}
+
+#[test]
+fn discard_makes_room_on_a_full_disk() {
+    let (disk, mut store) = create_store_with(1, build_config());
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    assert!(write_sequentially(&mut store, OTHER_REPLICA, 20, 1));
+    disk.set_full(true);
+    assert!(!write_sequentially(&mut store, REPLICA, 100, 7));
+    let blocked_index = commit_write(&mut store, REPLICA, 1 << 20, 8);
+    commit_operation(&mut store, OTHER_REPLICA, Operation::Zero { first_block: 0, block_count: 1 << 20 });
+    assert!(is_durable(&run_until_idle(&mut store), REPLICA, blocked_index));
+}
+
+#[test]
+fn what_is_not_set_aside_can_be_written_and_overwritten() {
+    let (disk, config, disk_bytes) = (MemoryDisk::new(1), build_config(), 100 * MIB);
+    disk.set_capacity(Some(disk_bytes));
+    let size_mib = (disk_bytes - config.get_set_aside_bytes(disk_bytes, 1)) / MIB;
+    let mut store = try_open_with(&disk, config).unwrap();
+    store.create_replica(REPLICA, VolumeId(1));
+    for index in 0..size_mib * 32 {
+        let index =
+            commit_operation(&mut store, REPLICA, build_write(index * 7919 % (size_mib * 32) * 8, 8, 1));
+        assert!(is_durable(&run_until_idle(&mut store), REPLICA, index));
+    }
+    assert!((2..4).all(|pattern| write_sequentially(&mut store, REPLICA, size_mib, pattern)));
+}
+
+#[test]
+fn store_on_a_full_disk_gets_the_space_that_another_has_freed() {
+    let (memory, disk) = (MemoryDisk::new(1), Disk::new_unpaced());
+    memory.set_capacity(Some(100 * MIB));
+    let [mut first, mut second] = ["first", "second"].map(|name| {
+        let directory = memory.open_root().open_subdirectory(name).unwrap();
+        let mut store = Store::open_or_create(directory, disk.clone(), build_config()).unwrap();
+        store.create_replica(REPLICA, VolumeId(1));
+        store
+    });
+    assert!(write_sequentially(&mut first, REPLICA, 60, 1));
+    assert!(!write_sequentially(&mut second, REPLICA, 60, 2));
+    assert!(disk.get_status(Timestamp::ZERO).is_full);
+    first.delete_replica(REPLICA);
+    (0..2).for_each(|_| drop(write_checkpoint(&mut first)));
+    second.set_time(Duration::from_secs(1));
+    assert!(write_sequentially(&mut second, REPLICA, 60, 2));
+    assert_eq!(
+        disk.get_status(Timestamp::ZERO).space,
+        first.get_statistics().space + second.get_statistics().space
+    );
+}
