@@ -2,6 +2,7 @@
 //!
 //! Host I/O never waits here. It reports its latency, and the rate of the budget follows that latency:
 //! it falls when latency is well above what hosts get without optional work, and rises while it is the limit.
+//! Both levels are measured all the time, so latency with another cause does not hold the budget down.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use crate::SpaceUsage;
 
 /// A request costs its size and this much, for the device's work on each request.
 const REQUEST_COST_BYTES: u64 = 16 << 10;
-const MIN_RATE: f64 = 8e6;
+const MIN_RATE: f64 = 16e6;
 const INITIAL_RATE: f64 = 128e6;
 const MAX_RATE: f64 = 8e9;
 /// How much unused budget may be spent at once.
@@ -26,14 +27,13 @@ pub(crate) const HOST_IDLE_DURATION: Duration = Duration::from_millis(100);
 const WINDOW_DURATION: Duration = Duration::from_millis(50);
 const MIN_WINDOW_SAMPLES: u32 = 4;
 /// The weight of one window in a moving average.
-const SMOOTHING_WEIGHT: f64 = 0.1;
-/// The minimum latency rises by this factor in each window, and so doubles in about 35 s.
-const MINIMUM_DRIFT: f64 = 1.001;
-/// Undisturbed latency counts up to this multiple of the minimum. Beyond it the hosts overload the disk.
-const OVERLOAD_FACTOR: f64 = 4.0;
-/// Latency is too high above `undisturbed * LATENCY_FACTOR + LATENCY_MARGIN_SECONDS`.
+const SMOOTHING_WEIGHT: f64 = 0.25;
+/// Optional work drops to `MIN_RATE` for this long in each period, to measure the latency without it.
+const PROBE_DURATION: Duration = Duration::from_millis(120);
+const PROBE_PERIOD: Duration = Duration::from_secs(1);
+/// Latency is too high above this multiple of the undisturbed one, unless it is negligible anyway.
 const LATENCY_FACTOR: f64 = 1.5;
-const LATENCY_MARGIN_SECONDS: f64 = 50e-6;
+const NEGLIGIBLE_LATENCY_SECONDS: f64 = 300e-6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum HostRequestKind {
@@ -41,44 +41,45 @@ pub(crate) enum HostRequestKind {
     LogWrite,
 }
 
-/// Latencies in seconds.
+/// Moving averages of the logarithm of latency in seconds, on which a few outliers have little effect.
 #[derive(Clone, Copy)]
 struct LatencyLevels {
-    /// The mean of the last window that had enough samples.
-    mean: f64,
-    /// The lowest recent mean.
-    minimum: f64,
-    /// The average over the recent windows that had almost no optional work.
+    current: f64,
+    /// Over the windows that had almost no optional work.
     undisturbed: f64,
 }
 
 #[derive(Default)]
 struct LatencyMeter {
-    total_seconds: f64,
+    logarithm_sum: f64,
     sample_count: u32,
     levels: Option<LatencyLevels>,
 }
 
 impl LatencyMeter {
-    /// Ends the window, and returns whether its latency was too high.
+    fn add_sample(&mut self, latency: Duration) {
+        self.logarithm_sum += latency.as_secs_f64().max(1e-6).ln();
+        self.sample_count += 1;
+    }
+
+    /// Ends the window, and returns whether latency is too high.
     fn finish_window(&mut self, is_undisturbed: bool) -> bool {
         if self.sample_count < MIN_WINDOW_SAMPLES {
             return false;
         }
         let mean =
-            std::mem::take(&mut self.total_seconds) / f64::from(std::mem::take(&mut self.sample_count));
-        let levels = self.levels.get_or_insert(LatencyLevels { mean, minimum: mean, undisturbed: mean });
-        levels.mean = mean;
-        levels.minimum = mean.min(levels.minimum * MINIMUM_DRIFT);
-        if is_undisturbed || mean < levels.undisturbed {
+            std::mem::take(&mut self.logarithm_sum) / f64::from(std::mem::take(&mut self.sample_count));
+        let levels = self.levels.get_or_insert(LatencyLevels { current: mean, undisturbed: mean });
+        levels.current += (mean - levels.current) * SMOOTHING_WEIGHT;
+        if is_undisturbed {
             levels.undisturbed += (mean - levels.undisturbed) * SMOOTHING_WEIGHT;
         }
-        levels.undisturbed = levels.undisturbed.min(levels.minimum * OVERLOAD_FACTOR);
-        mean > levels.undisturbed * LATENCY_FACTOR + LATENCY_MARGIN_SECONDS
+        levels.current.min(mean).exp()
+            > (levels.undisturbed.exp() * LATENCY_FACTOR).max(NEGLIGIBLE_LATENCY_SECONDS)
     }
 
     fn get_mean(&self) -> Option<Duration> {
-        self.levels.map(|levels| Duration::from_secs_f64(levels.mean))
+        self.levels.map(|levels| Duration::from_secs_f64(levels.current.exp()))
     }
 }
 
@@ -113,7 +114,12 @@ impl Budget {
     }
 
     fn get_start_time(&self, now: Timestamp) -> Timestamp {
-        if !self.has_host_io(now) { now } else { self.paid_until.min(self.guaranteed_at).max(now) }
+        if !self.has_host_io(now) {
+            return now;
+        }
+        let probe_end =
+            now - Duration::from_nanos((now.as_nanos() % PROBE_PERIOD.as_nanos()) as u64) + PROBE_DURATION;
+        self.paid_until.max(probe_end).min(self.guaranteed_at).max(now)
     }
 
     fn spend(&mut self, now: Timestamp, cost_bytes: u64) {
@@ -130,7 +136,7 @@ impl Budget {
         }
         let window = std::mem::replace(&mut self.window, Window { start: now, ..Window::default() });
         self.spent_rate = window.optional_bytes as f64 / elapsed.as_secs_f64();
-        let is_undisturbed = self.spent_rate < 2.0 * MIN_RATE;
+        let is_undisturbed = self.spent_rate < 1.5 * MIN_RATE;
         self.is_latency_high =
             self.meters.each_mut().map(|meter| meter.finish_window(is_undisturbed)).contains(&true);
         self.writeback_rate +=
@@ -166,10 +172,10 @@ pub(crate) struct DiskLoad {
 /// The state of a disk, over all its open stores.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskStatus {
-    /// Recent means for host I/O.
+    /// Recent geometric means for host I/O.
     pub read_latency: Option<Duration>,
     pub log_write_latency: Option<Duration>,
-    /// Whether either is well above its usual level.
+    /// Whether either is well above its level without optional work.
     pub is_latency_high: bool,
     /// The rate of background work that hosts tolerate, and its unused part. Each request counts as its
     /// size plus 16 KiB.
@@ -273,9 +279,7 @@ impl Disk {
         let mut budget = self.budget.lock();
         budget.last_host_request = budget.last_host_request.max(Some(now));
         if let Some(latency) = latency {
-            let meter = &mut budget.meters[kind as usize];
-            meter.total_seconds += latency.as_secs_f64();
-            meter.sample_count += 1;
+            budget.meters[kind as usize].add_sample(latency);
         }
         budget.adjust_rate(now);
     }
@@ -308,42 +312,71 @@ impl Disk {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
     /// Runs a host request in each millisecond of `milliseconds`, and as much background work as the
-    /// budget allows. Returns the background bytes.
-    fn run_load(disk: &Disk, milliseconds: std::ops::Range<u64>, latency_micros: u64) -> u64 {
-        let mut background_bytes = 0;
-        for now in milliseconds.map(Duration::from_millis) {
-            disk.record_host_request(now, HostRequestKind::Read, Some(Duration::from_micros(latency_micros)));
+    /// budget allows. `get_latency_micros` takes the time and the background bytes of the last
+    /// millisecond. Returns the background bytes a second.
+    fn run_load(
+        disk: &Disk,
+        milliseconds: Range<u64>,
+        mut get_latency_micros: impl FnMut(u64, u64) -> u64,
+    ) -> u64 {
+        let (mut total_bytes, mut last_bytes) = (0, 0);
+        for millisecond in milliseconds.clone() {
+            let (now, latency) =
+                (Duration::from_millis(millisecond), get_latency_micros(millisecond, last_bytes));
+            disk.record_host_request(now, HostRequestKind::Read, Some(Duration::from_micros(latency)));
+            last_bytes = 0;
             while disk.get_start_time(now) <= now {
-                disk.charge_optional_work(now, 1, 64 << 10);
-                background_bytes += 64 << 10;
+                disk.charge_optional_work(now, 1, 16 << 10);
+                last_bytes += 32 << 10;
             }
+            total_bytes += last_bytes;
         }
-        background_bytes
+        total_bytes * 1000 / (milliseconds.end - milliseconds.start)
     }
 
     #[test]
-    fn budget_falls_while_hosts_are_slow_and_recovers() {
+    fn budget_settles_below_the_rate_that_hosts_feel() {
         let disk = Disk::new();
-        let fast_bytes = run_load(&disk, 0..1000, 200);
-        run_load(&disk, 1000..3000, 2000);
-        let slow_bytes = run_load(&disk, 3000..4000, 2000);
-        assert!(disk.get_status(Duration::from_secs(4)).is_latency_high);
-        assert!((4_000_000..fast_bytes / 10).contains(&slow_bytes), "{slow_bytes} and {fast_bytes} bytes");
-        run_load(&disk, 4000..6000, 200);
-        assert!(run_load(&disk, 6000..7000, 200) > fast_bytes / 2);
+        for (index, limit_bytes) in (0..).zip([400_000, 70_000, 400_000]) {
+            let get_latency = |_, bytes| if bytes > limit_bytes { 5000 } else { 500 };
+            run_load(&disk, index * 10_000..index * 10_000 + 5000, get_latency);
+            let rate = run_load(&disk, index * 10_000 + 5000..(index + 1) * 10_000, get_latency);
+            assert!((limit_bytes * 400..limit_bytes * 1100).contains(&rate), "{rate} for {limit_bytes}");
+        }
+    }
+
+    #[test]
+    fn latency_that_background_work_does_not_cause_leaves_the_budget_high() {
+        let (disk, mut random) = (Disk::new(), SmallRng::seed_from_u64(1));
+        run_load(&disk, 0..1000, |_, _| 20);
+        // As on a machine whose CPUs are overloaded: episodes of 20 ms with very different latencies.
+        let mut latency = 0;
+        let mut get_latency = |millisecond: u64, _| {
+            if millisecond.is_multiple_of(20) {
+                latency = 100 << random.random_range(0..7);
+            }
+            latency
+        };
+        run_load(&disk, 1000..10_000, &mut get_latency);
+        let rate = run_load(&disk, 10_000..30_000, &mut get_latency);
+        assert!(rate > INITIAL_RATE as u64, "{rate} bytes a second");
     }
 
     #[test]
     fn writeback_displaces_other_work_without_starving_it() {
         let disk = Disk::new();
-        let mut background_bytes = 0;
-        for millisecond in 0..1000 {
+        let rate = run_load(&disk, 0..1000, |millisecond, _| {
             disk.charge_writeback(Duration::from_millis(millisecond), 100 << 20);
-            background_bytes += run_load(&disk, millisecond..millisecond + 1, 200);
-        }
-        assert!((4_000_000..8_000_000).contains(&background_bytes), "{background_bytes} bytes");
+            200
+        });
+        assert!((MIN_RATE / 2.0..MIN_RATE * 1.1).contains(&(rate as f64)), "{rate} bytes a second");
     }
 }

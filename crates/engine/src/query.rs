@@ -35,6 +35,8 @@ const MAX_SCAN_ROUNDS: u32 = 6;
 const MAX_RUNNING_SCANS: usize = 8;
 /// The largest read of a scan. A host's request can be queued behind it.
 const MAX_SCAN_READ_BLOCKS: u64 = 64;
+/// A scan reads across a gap of this many blocks, which costs less than another request.
+const MAX_SCAN_GAP_BLOCKS: u64 = 4;
 
 #[derive(Clone, Copy)]
 pub enum QueryKind {
@@ -201,16 +203,23 @@ impl Query {
         }
     }
 
-    fn read_data(&mut self, media: &mut Media, id: u64, addresses: &[Address]) {
-        let max_block_count = if self.get_lane() == Lane::Paced { MAX_SCAN_READ_BLOCKS } else { u64::MAX };
+    fn read_data(&mut self, media: &mut Media, id: u64, mut addresses: Vec<Address>) {
+        // A read of a host may have fetched data beside its leaf, which a gap must not overlap.
+        let (max_block_count, max_gap) = if self.get_lane() == Lane::Paced {
+            (MAX_SCAN_READ_BLOCKS, MAX_SCAN_GAP_BLOCKS)
+        } else {
+            (u64::MAX, 0)
+        };
+        addresses.sort_unstable();
         let mut runs: Vec<Range<Address>> = Vec::new();
-        for &address in addresses {
+        for address in addresses {
             match runs.last_mut() {
                 Some(run)
-                    if media.containers.is_continuation(run.end, address)
-                        && get_length(run) < max_block_count =>
+                    if address <= run.end + max_gap
+                        && address - run.start < max_block_count
+                        && media.containers.get_index(address) == media.containers.get_index(run.start) =>
                 {
-                    run.end += 1
+                    run.end = address + 1;
                 }
                 _ => runs.push(address..address + 1),
             }
@@ -283,7 +292,7 @@ impl Query {
             match selection {
                 Ok(mut selection) => {
                     let addresses = self.find_unread_addresses(media, &mut selection.pieces);
-                    self.read_data(media, id, &addresses);
+                    self.read_data(media, id, addresses);
                     self.stage = Stage::ReadingData(selection);
                 }
                 Err(MissingPages { mut keys, mut expected_addresses }) => {
@@ -297,7 +306,7 @@ impl Query {
                             && !media.containers.is_block_lost(*address)
                     });
                     self.fetched.clear();
-                    self.read_data(media, id, &expected_addresses);
+                    self.read_data(media, id, expected_addresses);
                 }
             }
         }
