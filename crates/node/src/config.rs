@@ -22,6 +22,8 @@ const DEFAULT_NVME_PORT: u16 = 4420;
 /// Linux clamps a time slice to this range.
 const TIME_SLICE_RANGE: std::ops::RangeInclusive<Duration> =
     Duration::from_micros(100)..=Duration::from_millis(100);
+const DEFAULT_BUFFER_MEMORY: ByteSize = ByteSize::gib(1);
+const MIN_BUFFER_MEMORY: ByteSize = ByteSize::mib(32);
 const DEFAULT_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_LOG_SIZE: ByteSize = ByteSize::mib(32);
 const DEFAULT_CACHE_SIZE: ByteSize = ByteSize::gib(1);
@@ -104,6 +106,10 @@ pub struct NodeArgs {
     #[serde(default, with = "humantime_serde")]
     pub shutdown_timeout: Option<Duration>,
 
+    /// The most memory for the data of requests in flight. Hosts are slowed down to stay within it [default: 1GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub buffer_memory: Option<ByteSize>,
+
     /// How long a shard polls for the next event before it sleeps, such as 200us [default: 0s]
     // It saves a wake-up on each hop of a request. It is off because a node under any steady load then
     // uses a whole core for each shard. Turn it on where cores are dedicated and depth-1 latency
@@ -159,6 +165,7 @@ pub(crate) struct NodeConfig {
     pub tls_directory: Option<PathBuf>,
     pub trusted_networks: Vec<IpNet>,
     pub shutdown_timeout: Duration,
+    pub buffer_memory_bytes: usize,
     pub busy_poll: Duration,
     pub time_slice: Option<Duration>,
     pub disk: DiskConfig,
@@ -255,6 +262,8 @@ impl NodeConfig {
             tls_directory,
             trusted_networks: get_setting!(trusted_networks).unwrap_or_default(),
             shutdown_timeout: get_setting!(shutdown_timeout).unwrap_or(DEFAULT_SHUTDOWN_TIMEOUT),
+            buffer_memory_bytes: get_setting!(buffer_memory).unwrap_or(DEFAULT_BUFFER_MEMORY).as_u64()
+                as usize,
             busy_poll: get_setting!(busy_poll).unwrap_or_default(),
             time_slice: get_setting!(time_slice),
         };
@@ -277,6 +286,11 @@ impl NodeConfig {
         if let Some(count) = self.shard_count {
             ensure!((1..=MAX_SHARD_COUNT).contains(&count), "shards is {count}, not 1 to {MAX_SHARD_COUNT}");
         }
+        let buffer_memory = ByteSize(self.buffer_memory_bytes as u64);
+        ensure!(
+            buffer_memory >= MIN_BUFFER_MEMORY,
+            "buffer_memory is {buffer_memory}, below the minimum of {MIN_BUFFER_MEMORY}"
+        );
         if let Some(slice) = self.time_slice {
             ensure!(TIME_SLICE_RANGE.contains(&slice), "time_slice is {slice:?}, not 100us to 100ms");
         }

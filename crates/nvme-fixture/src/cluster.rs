@@ -35,7 +35,11 @@ pub struct MemoryCluster {
 }
 
 fn create_target(node: usize) -> NvmeServer {
-    NvmeServer::new(ServerConfig { node: NodeId(node as u32), random_seed: [node as u8; 32] })
+    NvmeServer::new(ServerConfig {
+        node: NodeId(node as u32),
+        random_seed: [node as u8; 32],
+        buffer_bytes: 512 << 20,
+    })
 }
 
 impl MemoryCluster {

@@ -44,13 +44,17 @@ pub struct EngineConfig {
     pub shard_count: u16,
     /// A member that leaves a request unanswered for this long is reported failed.
     pub member_timeout: Duration,
-    /// A link that leaves a barrier unanswered for this long is reconnected.
+    /// A link that has an unanswered barrier and delivers no reply for this long is reconnected.
     pub link_timeout: Duration,
     /// How long a new target waits for the old one to finish its writes. The cost of expiry is that
     /// hosts retry those writes.
     pub handoff_timeout: Duration,
-    /// How long a host request is held before the path is reported inaccessible.
+    /// How long a volume may make no progress with its host requests before the path is reported inaccessible.
     pub hold_limit: Duration,
+    /// The age at which any host request is returned to its host. Linux resets a controller after 30 s.
+    pub request_timeout: Duration,
+    /// The age at which a host request no longer waits for its volume's rate limits.
+    pub max_rate_limit_delay: Duration,
     /// How long the commit position waits for a write to carry it to the members.
     pub commit_delay: Duration,
     /// A write latency above this, and ten times that of another member, is slow.
@@ -60,12 +64,12 @@ pub struct EngineConfig {
     /// The limits of a volume's uncommitted entries.
     pub window_entry_count: usize,
     pub window_bytes: usize,
-    /// Replaces `window_bytes` while a member shares its shard with light requests of other volumes,
-    /// which queue behind this volume's writes on the links and in the log. Longer writes are then
-    /// logged in parts of this size, so it must be a multiple of the block size.
-    pub contended_window_bytes: usize,
-    /// Replaces `window_entry_count` likewise.
-    pub contended_window_entry_count: usize,
+    /// The smallest flow control window of a link or disk. A write may be split in parts of half of it, so
+    /// it is a multiple of two blocks.
+    pub min_window_bytes: usize,
+    /// The memory for entries in flight: half for those from other shards, and half for those to members that
+    /// no target waits for. The NVMe server holds the memory of all others.
+    pub buffer_bytes: usize,
     /// The block data in one copy, when the shard has no other traffic. Otherwise a quarter of it.
     pub copy_bytes: usize,
     /// The copies in flight, when the shard has no other traffic. Otherwise half as many.
@@ -85,13 +89,15 @@ impl EngineConfig {
             link_timeout: Duration::from_secs(3),
             handoff_timeout: Duration::from_millis(100),
             hold_limit: Duration::from_secs(2),
+            request_timeout: Duration::from_millis(9500),
+            max_rate_limit_delay: Duration::from_secs(8),
             commit_delay: Duration::from_secs(1),
             slow_latency: Duration::from_millis(50),
             slow_duration: Duration::from_secs(10),
             window_entry_count: 512,
             window_bytes: 8 << 20,
-            contended_window_bytes: 256 << 10,
-            contended_window_entry_count: 32,
+            min_window_bytes: 256 << 10,
+            buffer_bytes: 256 << 20,
             copy_bytes: 1 << 20,
             copy_count: 8,
             #[cfg(removable_safeguards)]

@@ -8,15 +8,10 @@ use rustc_hash::FxHashMap;
 use voldrain_storage::ReplicaStore;
 use voldrain_types::{Epoch, HostError, HostResponse, Member, NodeId, SequenceNumber, Timestamp, VolumeId};
 
+use crate::flow::{Charge, Credits, Grants};
 use crate::links::Links;
 use crate::message::{Address, ScanRequest};
 use crate::{ConnectionId, EngineConfig, EngineStatistics, LinkClass, LinkKey, Output, Reply, Request};
-
-/// How long a light request keeps other volumes to `EngineConfig::contended_window_bytes`.
-pub(crate) const CONTENTION_DURATION: Duration = Duration::from_millis(100);
-/// A request is light if it fills at most a quarter of the contended window and has at most this many of
-/// its volume's requests ahead of it. Others are heavy.
-const MAX_LIGHT_REQUEST_DEPTH: usize = 8;
 
 /// A scan that this shard runs for another replica.
 pub(crate) struct ServedScan {
@@ -44,15 +39,15 @@ pub(crate) struct Context<S: ?Sized = dyn ReplicaStore> {
     pub resumed_at: Timestamp,
     /// When a host request or an appended write last arrived.
     pub last_foreground_at: Timestamp,
-    /// The last two volumes with a light read or appended write, and its time, newest first. A burst
-    /// starts with light requests, which must not hide those of another volume.
-    light_requests: [Option<(VolumeId, Timestamp)>; 2],
+    pub credits: Credits,
+    pub grants: Grants,
     pub links: Links,
     pub outputs: VecDeque<Output>,
     /// Requests and replies between this shard's own targets and replicas.
     pub local_requests: VecDeque<Request>,
     pub local_replies: VecDeque<Reply>,
-    pub reads: FxHashMap<u64, VolumeId>,
+    /// The volume and the credit of each read that the store has not finished, by its tag.
+    pub reads: FxHashMap<u64, (VolumeId, Charge)>,
     /// Set during `Engine::process_without_reads`.
     pub defers_reads: bool,
     /// Volumes whose reads start in the next `Engine::process`.
@@ -68,12 +63,13 @@ impl<S> Context<S> {
     pub fn new(config: EngineConfig, store: S) -> Self {
         Self {
             links: Links::new(config.run),
+            credits: Credits::new(&config),
+            grants: Grants::default(),
             config,
             node: NodeId::default(),
             now: Timestamp::ZERO,
             resumed_at: Timestamp::ZERO,
             last_foreground_at: Timestamp::ZERO,
-            light_requests: [None; 2],
             outputs: VecDeque::new(),
             local_requests: VecDeque::new(),
             local_replies: VecDeque::new(),
@@ -99,19 +95,6 @@ impl<S: ?Sized> Context<S> {
     /// Returns how long this process has been running since `start`.
     pub fn get_age(&self, start: Timestamp) -> Duration {
         self.now.saturating_sub(start.max(self.resumed_at))
-    }
-
-    /// Records a request that arrived behind `depth` others of its volume. Returns whether it is a heavy
-    /// one that delays another volume's light ones.
-    pub fn note_request(&mut self, volume: VolumeId, length_bytes: usize, depth: usize) -> bool {
-        if length_bytes <= self.config.contended_window_bytes / 4 && depth <= MAX_LIGHT_REQUEST_DEPTH {
-            let previous = self.light_requests[0].replace((volume, self.now));
-            self.light_requests[1] =
-                previous.filter(|(other, _)| *other != volume).or(self.light_requests[1]);
-            return false;
-        }
-        let mut light_requests = self.light_requests.into_iter().flatten();
-        light_requests.any(|(other, time)| other != volume && self.now < time + CONTENTION_DURATION)
     }
 
     pub fn send_reply(&mut self, connection: ConnectionId, reply: Reply) {

@@ -9,6 +9,7 @@ mod config;
 mod context;
 mod copy_scheduler;
 mod engine;
+mod flow;
 mod links;
 pub mod message;
 mod output;

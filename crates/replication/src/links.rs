@@ -34,6 +34,7 @@ struct Link {
     /// The requests of a bulk link that is connecting.
     queued_requests: Vec<Request>,
     last_used: Timestamp,
+    last_reply_at: Timestamp,
     confirmed_barrier: u64,
     /// The barriers sent and not yet answered, with their times.
     sent_barriers: VecDeque<(u64, Timestamp)>,
@@ -142,6 +143,7 @@ impl Links {
                 standby_delay: STANDBY_SPREAD.mul_f64(fraction),
                 queued_requests: Vec::new(),
                 last_used: Timestamp::ZERO,
+                last_reply_at: Timestamp::ZERO,
                 confirmed_barrier: 0,
                 sent_barriers: VecDeque::new(),
                 barrier_waiters: VecDeque::new(),
@@ -215,6 +217,16 @@ impl Links {
         self.last_barrier + 1
     }
 
+    pub fn record_reply(&mut self, now: Timestamp, key: LinkKey) {
+        if let Some(link) = self.links.get_mut(&key) {
+            link.last_reply_at = now;
+        }
+    }
+
+    pub fn get_last_reply_time(&self, key: LinkKey) -> Timestamp {
+        self.links.get(&key).map_or(Timestamp::ZERO, |link| link.last_reply_at)
+    }
+
     pub fn get_confirmed_barrier(&self, key: LinkKey) -> u64 {
         self.links.get(&key).map_or(0, |link| link.confirmed_barrier)
     }
@@ -286,7 +298,7 @@ impl Links {
     }
 
     /// Starts the reconnections that are due. Returns the links to drop: bulk links that are idle,
-    /// and live links with a barrier for which `is_overdue` holds.
+    /// and live links with an unanswered barrier, if `is_overdue` holds for both it and their last reply.
     pub fn handle_tick(
         &mut self,
         now: Timestamp,
@@ -311,7 +323,7 @@ impl Links {
                     true
                 }
                 (_, LinkClass::Live) => link.sent_barriers.front().is_some_and(|(_, sent_at)| {
-                    expired_keys.extend(is_overdue(*sent_at).then_some(*key));
+                    expired_keys.extend(is_overdue(link.last_reply_at.max(*sent_at)).then_some(*key));
                     true
                 }),
             }

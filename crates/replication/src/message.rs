@@ -122,6 +122,8 @@ pub enum Reply {
         tag: u64,
         result: Option<ScanReply>,
     },
+    /// The bytes of entries that the link may have in flight from now on.
+    Grant(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -74,4 +74,10 @@ pub struct EngineStatistics {
     pub repaired_block_count: u64,
     /// Writes acknowledged on one copy for volumes with more than one replica.
     pub single_copy_write_count: u64,
+    /// How often a volume began to wait for credit.
+    pub credit_wait_count: u64,
+    /// Host requests that a rate limit delayed.
+    pub rate_limited_count: u64,
+    /// Those of them that reached `EngineConfig::max_rate_limit_delay`, and so exceeded the limit.
+    pub rate_limit_overrun_count: u64,
 }

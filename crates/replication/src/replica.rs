@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 
 use voldrain_storage::{ALL_BLOCKS, Gap, LogIndex, Record, ReplicaState, ScanMode, ScanResult};
-use voldrain_types::{Epoch, Position, ReplicaId, SequenceNumber, Timestamp, VolumeId};
+use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Timestamp, VolumeId};
 
 use crate::block_limit::BlockLimit;
-use crate::context::{CONTENTION_DURATION, Context, ServedScan};
+use crate::context::{Context, ServedScan};
+use crate::flow::{CONTENTION_DURATION, Intensity};
 use crate::message::{
     LogSummary, OpenMode, Revocation, ScanReply, ScanRequest, SessionId, SessionReply, SessionRequest,
 };
@@ -40,6 +41,7 @@ struct Session {
     epoch: Epoch,
     id: SessionId,
     phase: SessionPhase,
+    intensity: Intensity,
     next_contention_notice: Timestamp,
 
     pending_replies: VecDeque<(LogIndex, SessionReply)>,
@@ -195,9 +197,14 @@ impl Replica {
             SessionRequest::Append { entry, committed } if entry.position.sequence == last.next() => {
                 context.last_foreground_at = context.now;
                 let length_bytes = entry.operation.get_data_length();
+                if connection != ConnectionId::LOCAL {
+                    context.grants.record_entry(connection, length_bytes.max(BLOCK_SIZE));
+                }
                 let depth = last.0.saturating_sub(committed.0) as usize;
+                let class =
+                    session.intensity.classify_request(&context.config, context.now, length_bytes, depth);
                 if length_bytes > 0
-                    && context.note_request(self.volume, length_bytes, depth)
+                    && context.credits.record_request(context.now, self.volume, class)
                     && context.now >= session.next_contention_notice
                 {
                     session.next_contention_notice = context.now + CONTENTION_DURATION / 4;
@@ -285,6 +292,7 @@ impl Replica {
                 true => SessionPhase::Converging { complete_at: summary.get_last_position().sequence.next() },
                 false => SessionPhase::Opened,
             },
+            intensity: Intensity::default(),
             next_contention_notice: Timestamp::ZERO,
 
             pending_replies: VecDeque::new(),

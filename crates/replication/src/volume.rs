@@ -11,6 +11,7 @@ use voldrain_types::{
 
 use crate::catch_up::CatchUp;
 use crate::context::Context;
+use crate::flow::Resource;
 use crate::message::{Revocation, ScanReply};
 use crate::replica::Replica;
 use crate::target::{Target, TargetEnv};
@@ -88,6 +89,10 @@ impl Volume {
         target.as_mut().map(|target| action(target, &mut env))
     }
 
+    pub fn get_target(&self) -> Option<&Target> {
+        self.target.as_deref()
+    }
+
     pub fn get_target_epoch(&self) -> Option<Epoch> {
         self.target.as_ref().map(|target| target.get_epoch())
     }
@@ -163,7 +168,9 @@ impl Volume {
         self.replica.mark_failed();
         self.abort_verification(context);
         let volume = self.record.id;
-        context.reads.retain(|_, reader| *reader != volume);
+        for (_, (_, charge)) in context.reads.extract_if(|_, (reader, _)| *reader == volume) {
+            context.credits.release(Resource::LocalReads, charge, None);
+        }
         let scans: Vec<_> = context.served_scans.extract_if(.., |_, scan| scan.volume == volume).collect();
         for (_, scan) in scans {
             context.send_reply(scan.connection, Reply::Scan { tag: scan.request_tag, result: None });

@@ -1,5 +1,9 @@
-//! Three engines on an instant network: the contended window, links, and who may send requests.
+//! Three engines on an instant network: flow control, links, and who may send requests.
 
+#[path = "engines/flow_control.rs"]
+mod flow_control;
+
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -28,12 +32,25 @@ struct Cluster {
     isolated_index: Option<usize>,
     /// This node's disk completes nothing.
     stalled_index: Option<usize>,
+    /// The links to node 1, if they have a finite bandwidth.
+    slow_link: Option<SlowLink>,
     responses: Vec<HostResponse>,
     verify_reports: Vec<(u64, VerifyReport)>,
     /// The requests that have been sent to other nodes.
     request_count: usize,
+    /// How often a target has reported a member failed.
+    failure_count: usize,
     /// When each node opened a link.
     connect_times: Vec<(usize, Timestamp)>,
+}
+
+#[derive(Default)]
+struct SlowLink {
+    bytes_per_millisecond: usize,
+    /// What the link has transferred of the queued requests.
+    transferred_bytes: usize,
+    /// Each request with its source and its length.
+    queue: VecDeque<(usize, usize, Request)>,
 }
 
 fn build_record(id: u64) -> VolumeRecord {
@@ -99,9 +116,11 @@ impl Cluster {
             now: Timestamp::ZERO,
             isolated_index: None,
             stalled_index: None,
+            slow_link: None,
             responses: Vec::new(),
             verify_reports: Vec::new(),
             request_count: 0,
+            failure_count: 0,
             connect_times: Vec::new(),
         };
         cluster.send_records();
@@ -128,8 +147,23 @@ impl Cluster {
         let end = self.now + duration;
         while self.now < end {
             self.now += MILLISECOND;
+            self.run_slow_link();
             // Enough rounds for the longest exchange, which is a switchover.
             (0..8 * self.engines.len()).for_each(|step| self.run_engine(step % NODE_COUNT as usize));
+        }
+    }
+
+    fn run_slow_link(&mut self) {
+        let Some(link) = &mut self.slow_link else { return };
+        link.transferred_bytes += link.bytes_per_millisecond;
+        while let Some((source, length_bytes, request)) =
+            link.queue.pop_front_if(|(_, length_bytes, _)| *length_bytes <= link.transferred_bytes)
+        {
+            link.transferred_bytes -= length_bytes;
+            self.engines[1].handle_request(self.now, ConnectionId(source as u64), request);
+        }
+        if link.queue.is_empty() {
+            link.transferred_bytes = 0;
         }
     }
 
@@ -148,7 +182,15 @@ impl Cluster {
                 }
                 Output::SendRequest(key, request) => {
                     self.request_count += 1;
-                    if is_connected(key.node.0 as usize) {
+                    if let Some(link) = self.slow_link.as_mut().filter(|_| key.node == NodeId(1)) {
+                        let length_bytes = match &request {
+                            Request::Session { body: SessionRequest::Append { entry, .. }, .. } => {
+                                entry.operation.get_data_length()
+                            }
+                            _ => 0,
+                        };
+                        link.queue.push_back((index, length_bytes, request));
+                    } else if is_connected(key.node.0 as usize) {
                         self.engines[key.node.0 as usize].handle_request(
                             now,
                             ConnectionId(index as u64),
@@ -161,6 +203,13 @@ impl Cluster {
                     self.engines[connection.0 as usize].handle_reply(now, key, reply);
                 }
                 Output::HostResponse(response) => self.responses.push(response),
+                Output::TargetStatus(status) => {
+                    self.failure_count += status
+                        .members
+                        .iter()
+                        .filter(|member| matches!(member.health, MemberHealth::Failed(_)))
+                        .count()
+                }
                 Output::VerifyFinished { request_id, result } => {
                     self.verify_reports.push((request_id, result.unwrap()))
                 }
@@ -170,8 +219,14 @@ impl Cluster {
     }
 
     fn submit_request(&mut self, node: usize, epoch: u64, volume: u64, operation: HostOperation) {
-        let request =
-            HostRequest { tag: 0, host: HostId(1), volume: VolumeId(volume), epoch: Epoch(epoch), operation };
+        let request = HostRequest {
+            tag: volume,
+            host: HostId(1),
+            volume: VolumeId(volume),
+            epoch: Epoch(epoch),
+            received_at: self.now,
+            operation,
+        };
         self.engines[node].handle_host_request(self.now, request);
     }
 
@@ -217,68 +272,6 @@ fn switchover_waits_for_no_timeout() {
     cluster.move_target(1, Some(NodeId(0)));
     assert!(cluster.try_request(1, 2, build_write(4096)));
     assert!(!cluster.try_request(0, 1, READ));
-}
-
-/// Returns a cluster in which volume 0 has just had `count` writes of `length_bytes` at once.
-fn start_heavy_writer(has_light_writer: bool, count: usize, length_bytes: usize) -> Cluster {
-    let mut cluster = Cluster::start();
-    if has_light_writer {
-        cluster.submit_request(0, 1, 1, build_write(4096));
-        cluster.run_for(MILLISECOND);
-    }
-    (0..count).for_each(|_| cluster.submit_request(0, 1, 0, build_write(length_bytes)));
-    cluster.run_for(10 * MILLISECOND);
-    cluster.responses.clear();
-    cluster
-}
-
-/// Returns how many entries the target sends for `count` writes before any is acknowledged.
-fn count_entries_in_flight(has_light_writer: bool, count: usize, length_bytes: usize) -> usize {
-    let mut cluster = start_heavy_writer(has_light_writer, count, length_bytes);
-    (cluster.isolated_index, cluster.request_count) = (Some(0), 0);
-    (0..count).for_each(|_| cluster.submit_request(0, 1, 0, build_write(length_bytes)));
-    cluster.run_for(MILLISECOND);
-    cluster.request_count / 2
-}
-
-#[test]
-fn large_writer_has_a_smaller_window_beside_a_light_one() {
-    assert_eq!(count_entries_in_flight(false, 8, 1 << 20), 8);
-    assert_eq!(count_entries_in_flight(true, 8, 1 << 20), 1);
-}
-
-#[test]
-fn deep_writer_has_a_smaller_window_beside_a_light_one() {
-    assert_eq!(count_entries_in_flight(false, 128, 4096), 128);
-    assert_eq!(count_entries_in_flight(true, 128, 4096), 32);
-}
-
-#[test]
-fn deep_writer_on_slow_disks_finishes_within_the_hold_limit_beside_a_light_one() {
-    let mut cluster = start_heavy_writer(true, 128, 4096);
-    (0..4096).for_each(|_| cluster.submit_request(0, 1, 0, build_write(4096)));
-    // A write takes one or two steps, so 128 contended windows would take over the hold limit of 2 s.
-    for _ in 0..100 {
-        cluster.submit_request(0, 1, 1, build_write(4096));
-        cluster.now += 25 * MILLISECOND;
-        (0..NODE_COUNT as usize).for_each(|index| cluster.run_engine(index));
-    }
-    cluster.run_for(MILLISECOND);
-    assert_eq!(cluster.responses.iter().filter(|response| response.result.is_ok()).count(), 4096 + 100);
-}
-
-#[test]
-fn split_write_is_acknowledged_once_and_reads_back_whole() {
-    let mut cluster = start_heavy_writer(true, 8, 1 << 20);
-    let data: Bytes = (0..900u32 << 10).map(|index| (index % 251) as u8).collect();
-    cluster.request_count = 0;
-    cluster.submit_request(0, 1, 0, HostOperation::Write { offset_bytes: 8192, data: data.clone() });
-    cluster.run_for(10 * MILLISECOND);
-    assert!(cluster.request_count >= 2 * 4, "the write was not split");
-    cluster.submit_request(0, 1, 0, HostOperation::Read { offset_bytes: 8192, length_bytes: 900 << 10 });
-    cluster.run_for(MILLISECOND);
-    let results: Vec<_> = cluster.responses.drain(..).map(|response| response.result).collect();
-    assert!(results == [Ok(Bytes::new()), Ok(data)]);
 }
 
 /// Sends `request` from node `source` to node `destination`, and returns the reply.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Epoch, HostId, VolumeId};
+use crate::{Epoch, HostId, Timestamp, VolumeId};
 
 /// What a node tells hosts about its path to a volume.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,6 +42,8 @@ pub struct HostRequest {
     pub volume: VolumeId,
     /// The epoch of the `PathState::Optimized` under which the command was admitted.
     pub epoch: Epoch,
+    /// When the command reached this node. The host's timeout has been running since then.
+    pub received_at: Timestamp,
     pub operation: HostOperation,
 }
 
@@ -49,6 +51,8 @@ pub struct HostRequest {
 pub enum HostError {
     /// Retry on a usable path. A write may have taken effect, but cannot land after its retry.
     Inaccessible,
+    /// Like `Inaccessible`, but the path still serves: the request would have exceeded its host's timeout.
+    Busy,
     /// The range is misaligned or exceeds the volume.
     OutOfRange,
     /// A block failed its checksum on every in-sync replica.

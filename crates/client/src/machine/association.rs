@@ -162,7 +162,10 @@ impl Association {
         let Response { purpose, status, result, data } = response;
         match purpose {
             Purpose::Io { request_index, nsid } if status.is_path_error() && !status.has_do_not_retry() => {
-                self.disable_path(shared, nsid);
+                // A node that is overloaded returns a command with this status, and its path stays usable.
+                if status.get_code() != Status::INTERNAL_PATH_ERROR {
+                    self.disable_path(shared, nsid);
+                }
                 shared.notices.push_back(Notice::PathError { request_index });
                 Ok(())
             }

@@ -18,6 +18,7 @@ pub(super) struct Counters {
     published_io_counts: IoCounts,
     io_counts_published_at: Timestamp,
     published_connection_count: usize,
+    published_buffer_bytes: usize,
     requests_published_at: Timestamp,
     /// This and the following are the amounts since `requests_published_at`.
     read_count: u64,
@@ -45,8 +46,10 @@ impl Counters {
         now >= self.requests_published_at + REQUEST_PUBLISH_INTERVAL
     }
 
-    pub fn publish_requests(&mut self, metrics: &Metrics, now: Timestamp) {
+    pub fn publish_requests(&mut self, metrics: &Metrics, now: Timestamp, buffer_bytes: usize) {
         self.requests_published_at = now;
+        let previous_bytes = replace(&mut self.published_buffer_bytes, buffer_bytes);
+        metrics.host_buffer_bytes.inc_by(buffer_bytes as i64 - previous_bytes as i64);
         metrics.host_reads.inc_by(take(&mut self.read_count));
         metrics.host_read_bytes.inc_by(take(&mut self.read_bytes));
         metrics.host_writes.inc_by(take(&mut self.write_count));
@@ -56,6 +59,11 @@ impl Counters {
     pub fn publish_engine_statistics(&mut self, metrics: &Metrics, current: EngineStatistics) {
         let previous = replace(&mut self.published_statistics, current);
         if current != previous {
+            metrics.credit_waits.inc_by(current.credit_wait_count - previous.credit_wait_count);
+            metrics.rate_limited_requests.inc_by(current.rate_limited_count - previous.rate_limited_count);
+            metrics
+                .rate_limit_overruns
+                .inc_by(current.rate_limit_overrun_count - previous.rate_limit_overrun_count);
             metrics.catch_up_bytes.inc_by(current.catch_up_bytes - previous.catch_up_bytes);
             metrics.repaired_blocks.inc_by(current.repaired_block_count - previous.repaired_block_count);
             metrics

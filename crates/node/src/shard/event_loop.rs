@@ -35,9 +35,6 @@ use crate::socket::{ReceiveBuffer, Socket};
 const TIMER_TOKEN: mio::Token = mio::Token(usize::MAX - 1);
 /// With more unsent output than this, a peer's requests are not read.
 const THROTTLE_BYTES: usize = 4 << 20;
-/// A link with more unsent requests than this is closed. Targets do not wait for a syncing member, so
-/// nothing else bounds the writes queued for one.
-const MAX_UNSENT_REQUEST_BYTES: usize = 256 << 20;
 /// The time for each connection that a retired shard closes. No I/O waits for such a shard, and a wave
 /// that closes all its connections at once delays the I/O of machines that run many hosts or nodes.
 const RETIRED_CLOSE_INTERVAL: Duration = Duration::from_micros(300);
@@ -55,6 +52,8 @@ pub(super) struct Shard {
     pub store_driver: StoreDriver,
     /// Replaced at the first snapshot, which gives the node's id. It has no connections until then.
     pub target: NvmeServer,
+    /// The memory for host commands. The engine has as much again.
+    buffer_bytes: usize,
     pub connections: Connections,
     /// The origin of each request in the engine, by the tag that the engine knows.
     pub request_origins: Slab<RequestOrigin>,
@@ -71,8 +70,8 @@ pub(super) struct Shard {
     message_buffer: Vec<ShardMessage>,
 }
 
-fn create_target(node: NodeId) -> NvmeServer {
-    NvmeServer::new(ServerConfig { node, random_seed: rand::random() })
+fn create_target(node: NodeId, buffer_bytes: usize) -> NvmeServer {
+    NvmeServer::new(ServerConfig { node, random_seed: rand::random(), buffer_bytes })
 }
 
 impl Shard {
@@ -91,8 +90,9 @@ impl Shard {
             now: shards.get_time(),
             shard_batches: (0..config.shard_count).map(|_| Vec::new()).collect(),
             reporter: Reporter::new(config.shard_index, config.shard_count),
+            target: create_target(NodeId::default(), config.buffer_bytes),
+            buffer_bytes: config.buffer_bytes,
             engine: Engine::new(config, store),
-            target: create_target(NodeId::default()),
             connections: Connections::default(),
             request_origins: Slab::new(),
             load_meter: LoadMeter::default(),
@@ -207,7 +207,7 @@ impl Shard {
 
     fn apply_snapshot(&mut self, node: NodeId, snapshot_number: u64, update: &Update) {
         if !std::mem::replace(&mut self.has_snapshot, true) {
-            self.target = create_target(node);
+            self.target = create_target(node, self.buffer_bytes);
         }
         self.drain_engine_outputs();
         self.reporter.start_snapshot(snapshot_number);
@@ -319,15 +319,9 @@ impl Shard {
             _ => &mut connection.output,
         };
         let can_continue = connection.socket.send(output)?;
-        let unsent_bytes = output.remaining();
-        match connection.role {
-            ConnectionRole::OutboundLink(_) if unsent_bytes > MAX_UNSENT_REQUEST_BYTES => {
-                return Err(io::Error::other(format!("the peer has left {unsent_bytes} bytes unread")));
-            }
-            // The NVMe target bounds its own output.
-            ConnectionRole::OutboundLink(_) | ConnectionRole::Host(_) => {}
-            ConnectionRole::InboundLink(_) => connection.is_throttled = unsent_bytes > THROTTLE_BYTES,
-        }
+        // Credits bound the output of the other connections.
+        connection.is_throttled =
+            matches!(connection.role, ConnectionRole::InboundLink(_)) && output.remaining() > THROTTLE_BYTES;
         if can_continue {
             self.connections.list_for_send(slot);
         }

@@ -33,6 +33,8 @@ use crate::socket::Socket;
 
 /// A shard that spends this long in one loop iteration stops the node's heartbeats.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The least memory of a shard's NVMe server, and of its engine.
+const MIN_BUFFER_BYTES: usize = 4 << 20;
 const WAKER_TOKEN: mio::Token = mio::Token(usize::MAX);
 
 /// A host's connection whose Connect command has arrived.
@@ -184,7 +186,8 @@ pub(crate) fn start_shards(
     let (mut threads, busy_poll, time_slice) = (Vec::new(), config.busy_poll, config.time_slice);
     for ((index, poll), store) in (0..shard_count).zip(polls).zip(stores) {
         let (shards, notifier) = (shards.clone(), ExitNotifier(events.clone()));
-        let config = EngineConfig::new(run, index, shard_count);
+        let buffer_bytes = (config.buffer_memory_bytes / 2 / usize::from(shard_count)).max(MIN_BUFFER_BYTES);
+        let config = EngineConfig { buffer_bytes, ..EngineConfig::new(run, index, shard_count) };
         threads.push(std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
             time_slice.map(time_slice::set_time_slice).transpose().context("cannot apply time_slice")?;
             if let Err(error) = voldrain_disk_io::mark_thread_as_io_flusher() {

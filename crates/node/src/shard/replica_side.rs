@@ -92,6 +92,7 @@ impl Shard {
         match response.result {
             Ok(_) => {}
             Err(HostError::Inaccessible) => _ = self.shards.get_metrics().host_retries.inc(),
+            Err(HostError::Busy) => _ = self.shards.get_metrics().host_timeouts.inc(),
             Err(_) => _ = self.shards.get_metrics().host_errors.inc(),
         }
         if origin.shard_index == self.index {
@@ -132,7 +133,7 @@ impl Shard {
         self.counters.publish_connection_count(metrics, self.connections.get_count());
         // The load meter's timer publishes the last requests before the shard goes idle.
         if is_sample_due || self.counters.are_requests_due(self.now) {
-            self.counters.publish_requests(metrics, self.now);
+            self.counters.publish_requests(metrics, self.now, self.target.get_buffered_bytes());
         }
         if self.counters.are_io_counts_due(self.now) || self.store_driver.is_idle() {
             self.counters.publish_io_counts(metrics, self.store_driver.get_counts(), self.now);

@@ -21,6 +21,8 @@ impl Status {
     pub const CONNECT_INVALID_HOST: Self = Self(0x184);
     pub const AUTHENTICATION_REQUIRED: Self = Self(0x191);
     pub const UNRECOVERED_READ_ERROR: Self = Self(0x281);
+    /// Linux submits the command again, without disabling the path or counting a retry.
+    pub const INTERNAL_PATH_ERROR: Self = Self(0x300);
     pub const ANA_INACCESSIBLE: Self = Self(0x302);
 
     const DO_NOT_RETRY: u16 = 0x4000;
@@ -62,6 +64,7 @@ impl std::fmt::Display for Status {
             Self::CONNECT_INVALID_HOST => "host not allowed",
             Self::AUTHENTICATION_REQUIRED => "authentication required",
             Self::UNRECOVERED_READ_ERROR => "unrecovered read error",
+            Self::INTERNAL_PATH_ERROR => "internal path error",
             Self::ANA_INACCESSIBLE => "path inaccessible",
             _ => "status",
         };

@@ -8,13 +8,13 @@ use voldrain_types::{BLOCK_SIZE, HostId, MAX_TRANSFER_BYTES, Timestamp, VolumeRe
 use super::association::{Association, KEEP_ALIVE_GRANULARITY, Subsystem};
 use super::connect::get_controller_id;
 use super::inventory::Volume;
-use super::{CAPSULE_DATA_BYTES, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_NSID, MAX_QUEUE_SIZE, NvmeServer};
+use super::{CAPSULE_DATA_BYTES, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_NSID, NvmeServer};
 use crate::codec::*;
 
 /// NVMe 1.3.
 const VERSION: u32 = 0x0001_0300;
-/// The queue size, contiguous queues, a ready timeout of 7.5 s, and the NVM command set.
-const CAPABILITIES: u64 = (MAX_QUEUE_SIZE as u64 - 1) | 1 << 16 | 15 << 24 | 1 << 37;
+/// Contiguous queues, a ready timeout of 7.5 s, and the NVM command set.
+const CAPABILITIES: u64 = 1 << 16 | 15 << 24 | 1 << 37;
 const QUEUE_COUNT_RESULT: u64 = (MAX_IO_QUEUE_COUNT as u64 - 1) * 0x0001_0001;
 /// The result of Abort when the command was not aborted.
 const NOT_ABORTED: u64 = 1;
@@ -30,7 +30,9 @@ impl NvmeServer {
         let association = self.associations.get_mut(&key).ok_or(Status::INTERNAL_ERROR)?;
         let connection = self.connections.get_mut(&key).ok_or(Status::INTERNAL_ERROR)?;
         let result = match operation {
-            Operation::GetProperty { offset } => get_property(association, offset)?,
+            Operation::GetProperty { offset } => {
+                get_property(association, offset, self.buffers.get_queue_size())?
+            }
             Operation::SetProperty { offset: property::CONFIGURATION, value } => {
                 let was_enabled = association.is_enabled();
                 association.configuration = value;
@@ -147,7 +149,7 @@ impl NvmeServer {
             // Offsets and large lengths in Get Log Page.
             log_page_attributes: 1 << 2,
             keep_alive_granularity: (KEEP_ALIVE_GRANULARITY.as_millis() / 100) as u16,
-            max_command_count: MAX_QUEUE_SIZE as u16,
+            max_command_count: self.buffers.get_queue_size() as u16,
             // SGLs, and offsets in their address field.
             sgl_support: 1 | 1 << 20,
             subsystem_nqn: DISCOVERY_NQN.into(),
@@ -264,9 +266,9 @@ impl NvmeServer {
     }
 }
 
-fn get_property(association: &Association, offset: u32) -> Result<u64, Status> {
+fn get_property(association: &Association, offset: u32, queue_size: u32) -> Result<u64, Status> {
     match offset {
-        property::CAPABILITIES => Ok(CAPABILITIES),
+        property::CAPABILITIES => Ok(CAPABILITIES | u64::from(queue_size - 1)),
         property::VERSION => Ok(VERSION.into()),
         property::CONFIGURATION => Ok(association.configuration),
         property::STATUS => {

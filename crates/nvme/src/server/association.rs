@@ -1,6 +1,5 @@
 //! An association: its queues, its notices, its round trips and its end.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -54,9 +53,6 @@ pub(super) struct Association {
 
     /// Commands that wait for a path state or a round trip.
     pub held_commands: Vec<usize>,
-    /// Commands that wait for buffer space, in arrival order.
-    pub throttled_commands: VecDeque<usize>,
-    pub reserved_bytes: usize,
 }
 
 impl Association {
@@ -78,8 +74,6 @@ impl Association {
             required_confirmation: created_at,
             notice_sent_at: created_at,
             held_commands: Vec::new(),
-            throttled_commands: VecDeque::new(),
-            reserved_bytes: 0,
         }
     }
 
@@ -178,7 +172,6 @@ impl NvmeServer {
         let Some(association) = self.associations.get_mut(&key) else { return };
         association.shutdown_deadline.get_or_insert(now + SHUTDOWN_TIMEOUT);
         association.held_commands.clear();
-        association.throttled_commands.clear();
         let Some(host) = association.get_host() else { return };
         // An evicted association has been replaced by now.
         if let Some(host) = self.hosts.get_mut(&host).filter(|host| host.association == Some(key))

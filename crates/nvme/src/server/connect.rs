@@ -5,7 +5,7 @@ use voldrain_types::{HostId, MAX_TRANSFER_BYTES, NodeId, Timestamp};
 
 use super::association::{Association, Subsystem};
 use super::connection::Phase;
-use super::{ConnectionKey, HOLD_TIMEOUT, MAX_DISCOVERY_ASSOCIATION_COUNT, MAX_QUEUE_SIZE, NvmeServer};
+use super::{ConnectionKey, HOLD_TIMEOUT, MAX_DISCOVERY_ASSOCIATION_COUNT, NvmeServer};
 use crate::auth::{self, AuthenticationError};
 use crate::codec::{
     CONNECT_AUTHENTICATION_REQUIRED, Command, ConnectData, DISCOVERY_NQN, Operation, QueueKind, Status,
@@ -43,7 +43,7 @@ impl NvmeServer {
         };
         let request = ConnectData::decode(data).map_err(|_| Status::INVALID_DATA_LENGTH)?;
         let is_discovery = request.subsystem_nqn == DISCOVERY_NQN;
-        if !(2..=MAX_QUEUE_SIZE).contains(&queue_size) || (is_discovery && queue_id != 0) {
+        if !(2..=self.buffers.get_queue_size()).contains(&queue_size) || (is_discovery && queue_id != 0) {
             return Err(Status::CONNECT_INVALID_PARAMETERS);
         }
         if !self.has_snapshot {

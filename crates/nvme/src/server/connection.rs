@@ -7,17 +7,15 @@ use slab::Slab;
 use voldrain_types::{HostId, MAX_TRANSFER_BYTES, Timestamp};
 
 use super::connect::Authentication;
-use super::{
-    ASSOCIATION_BUFFER_BYTES, CAPSULE_DATA_BYTES, ConnectionKey, ConnectionOptions, Output, TRANSFER_TIMEOUT,
-};
+use super::{CAPSULE_DATA_BYTES, ConnectionKey, ConnectionOptions, Output, TRANSFER_TIMEOUT};
 use crate::codec::{
     ADMIN_CAPSULE_DATA_BYTES, Completion, ConnectData, ConnectionParameters, DataRange, Decoder, Operation,
     Pdu, ProtocolError, QueueKind, Sender, Status, TransmitQueue,
 };
 
-/// A host that sends commands while it leaves more than this unread is not following its queue size.
-const MAX_UNSENT_IO_BYTES: usize = ASSOCIATION_BUFFER_BYTES + 4 * MAX_TRANSFER_BYTES;
-const MAX_UNSENT_ADMIN_BYTES: usize = 4 * MAX_TRANSFER_BYTES;
+/// A host that sends commands while it leaves more than this unread, besides the data of reads, is not
+/// following its queue size.
+const MAX_UNSENT_BYTES: usize = 4 * MAX_TRANSFER_BYTES;
 
 /// A new connection up to its Connect, which names the host and so selects the `NvmeServer` instance.
 /// The owner limits how long it waits for that, for example to `TRANSFER_TIMEOUT`.
@@ -177,12 +175,15 @@ impl Connection {
     }
 
     /// Accounts for a received command, and checks the limits that bound this connection's memory.
-    pub fn begin_command(&mut self, data_bytes: usize) -> Result<(), ProtocolError> {
+    pub fn begin_command(
+        &mut self,
+        data_bytes: usize,
+        unsent_data_bytes: usize,
+    ) -> Result<(), ProtocolError> {
         self.received_command_count += 1;
         self.outstanding_command_count += 1;
-        let max_unsent_bytes = if self.queue_id == 0 { MAX_UNSENT_ADMIN_BYTES } else { MAX_UNSENT_IO_BYTES };
         if self.outstanding_command_count > self.queue_size
-            || self.transmit_queue.remaining() > max_unsent_bytes
+            || self.transmit_queue.remaining() > unsent_data_bytes + MAX_UNSENT_BYTES
         {
             return Err(ProtocolError::Sequence);
         }

@@ -1,5 +1,8 @@
 //! I/O commands. Each passes in order through: buffer space, R2T, admission, replication.
 //!
+//! A command waits for buffer space without its data, so that no socket has to stop being read. A write whose
+//! data came in its capsule loses that data, and is returned to the host once there is space for the retry.
+//!
 //! A command is never completed while the host is still sending its data, and a submitted command
 //! keeps its index until replication has answered, even if its association ends.
 
@@ -9,9 +12,8 @@ use voldrain_types::{
     Timestamp, VolumeId, VolumeRecord,
 };
 
-use super::{
-    ASSOCIATION_BUFFER_BYTES, ChangeCount, ConnectionKey, HOLD_TIMEOUT, NvmeServer, Output, TRANSFER_TIMEOUT,
-};
+use super::buffers::LaneKey;
+use super::{BUFFER_TIMEOUT, ChangeCount, ConnectionKey, HOLD_TIMEOUT, NvmeServer, Output, TRANSFER_TIMEOUT};
 use crate::codec::{
     AnaState, BlockRange, Command, DataRange, DataTransfer, Operation, Pdu, ProtocolError, Status,
 };
@@ -26,17 +28,31 @@ pub(super) struct IoCommand {
     operation: Operation,
     /// The data that the command reads or writes.
     length_bytes: u32,
-    /// The part of the association's buffer space that this command holds.
-    reserved_bytes: usize,
+    lane: LaneKey,
+    received_at: Timestamp,
     data: Bytes,
     state: State,
 }
 
 enum State {
-    Throttled,
-    Receiving { requested_at: ChangeCount, buffer: BytesMut },
-    Held { volume: VolumeId, reason: HoldReason, deadline: Timestamp },
-    Submitted { unanswered_count: u32, status: Status },
+    /// Waits for buffer space. In every other state the command holds `length_bytes` of it.
+    Waiting {
+        has_lost_data: bool,
+    },
+    Reserved,
+    Receiving {
+        requested_at: ChangeCount,
+        buffer: BytesMut,
+    },
+    Held {
+        volume: VolumeId,
+        reason: HoldReason,
+        deadline: Timestamp,
+    },
+    Submitted {
+        unanswered_count: u32,
+        status: Status,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,6 +62,10 @@ enum HoldReason {
 }
 
 impl IoCommand {
+    fn get_reserved_bytes(&self) -> usize {
+        if matches!(self.state, State::Waiting { .. }) { 0 } else { self.length_bytes as usize }
+    }
+
     fn is_read(&self) -> bool {
         matches!(self.operation, Operation::Read { .. })
     }
@@ -121,7 +141,12 @@ impl NvmeServer {
             }
             _ => return Err(Status::INVALID_DATA_LENGTH),
         };
-        let index = self.commands.insert(IoCommand {
+        let lane = LaneKey::new(association_key, nsid, length_bytes);
+        let entry = self.commands.vacant_entry();
+        let index = entry.key();
+        let is_reserved =
+            length_bytes == 0 || self.buffers.reserve_or_queue(lane, index, length_bytes as usize);
+        entry.insert(IoCommand {
             connection,
             association: Some(association_key),
             host,
@@ -129,60 +154,85 @@ impl NvmeServer {
             nsid,
             operation,
             length_bytes,
-            reserved_bytes: 0,
-            data,
-            state: State::Throttled,
+            lane,
+            received_at: now,
+            data: if is_reserved { data } else { Bytes::new() },
+            state: if is_reserved {
+                State::Reserved
+            } else {
+                State::Waiting { has_lost_data: !needs_buffer }
+            },
         });
-        if !needs_buffer {
-            self.admit_command(now, index);
-        } else if let Some(association) = self.associations.get_mut(&association_key) {
-            association.throttled_commands.push_back(index);
-            if association.throttled_commands.len() == 1 {
-                self.resume_throttled_commands(now, association_key);
-            }
+        match (is_reserved, needs_buffer) {
+            (true, true) => self.start_transfer(now, index),
+            (true, false) => self.admit_command(now, index),
+            (false, _) => {}
         }
         Ok(())
     }
 
-    /// Whether the association's next throttled command, if it has one, can proceed.
-    pub(super) fn has_buffer_space(&self, key: ConnectionKey) -> bool {
-        self.associations.get(&key).is_none_or(|association| {
-            let queues =
-                association.io_queues.iter().filter_map(|(_, queue_key)| self.connections.get(queue_key));
-            let unsent_bytes: usize = queues.map(|queue| queue.transmit_queue.remaining()).sum();
-            association.reserved_bytes + unsent_bytes < ASSOCIATION_BUFFER_BYTES
+    fn count_unsent_bytes(&self, key: ConnectionKey) -> usize {
+        let queue_keys =
+            self.associations.get(&key).into_iter().flat_map(|association| &association.io_queues);
+        let queues = queue_keys.filter_map(|(_, queue_key)| self.connections.get(queue_key));
+        queues.map(|queue| queue.transmit_queue.remaining()).sum()
+    }
+
+    /// Returns the associations that have sent read data since it was counted, with what remains.
+    fn iter_drained_associations(&self) -> impl Iterator<Item = (ConnectionKey, usize)> {
+        self.buffers.iter_unsent_bytes().filter_map(|(key, counted_bytes)| {
+            Some((key, self.count_unsent_bytes(key)))
+                .filter(|(_, unsent_bytes)| *unsent_bytes < counted_bytes)
         })
     }
 
-    pub(super) fn resume_throttled_commands(&mut self, now: Timestamp, key: ConnectionKey) {
-        loop {
-            let has_buffer_space = self.has_buffer_space(key);
-            let Some(association) = self.associations.get_mut(&key) else { return };
-            let Some(&index) = association.throttled_commands.front() else { return };
-            if !has_buffer_space {
-                return self.throttled_associations.push(key);
-            }
-            association.throttled_commands.pop_front();
-            let is_last = association.throttled_commands.is_empty();
+    pub(super) fn can_resume_commands(&self) -> bool {
+        self.buffers.can_grant()
+            || (self.buffers.has_waiting_commands() && self.iter_drained_associations().next().is_some())
+    }
+
+    pub(super) fn resume_waiting_commands(&mut self, now: Timestamp) {
+        for (key, unsent_bytes) in Vec::from_iter(self.iter_drained_associations()) {
+            self.buffers.set_unsent_bytes(key, unsent_bytes);
+        }
+        for index in self.buffers.take_granted_commands() {
             let command = &mut self.commands[index];
-            command.reserved_bytes = command.length_bytes as usize;
-            association.reserved_bytes += command.reserved_bytes;
-            if command.is_read() {
-                self.admit_command(now, index);
-            } else if let Some(connection) = self.connections.get_mut(&command.connection) {
-                command.state = State::Receiving { requested_at: self.change_count, buffer: BytesMut::new() };
-                let transfer_tag = connection.transfers.insert((index, now + TRANSFER_TIMEOUT)) as u16;
-                let range = DataRange {
-                    command_id: command.id,
-                    transfer_tag,
-                    offset: 0,
-                    length: command.length_bytes,
-                };
-                connection.send(&mut self.outputs, Pdu::ReadyToTransfer(range));
+            let previous_state = std::mem::replace(&mut command.state, State::Reserved);
+            let (host, nsid) = (command.host, command.nsid);
+            if self
+                .find_namespace(host, nsid)
+                .is_none_or(|(volume, _)| volume.get_ana_state() == AnaState::Inaccessible)
+            {
+                self.finish_command(index, Err(Status::ANA_INACCESSIBLE));
+            } else if matches!(previous_state, State::Waiting { has_lost_data: true }) {
+                self.finish_command(index, Err(Status::INTERNAL_PATH_ERROR));
+            } else {
+                self.start_transfer(now, index);
             }
-            if is_last {
-                return;
-            }
+        }
+    }
+
+    /// Returns the commands that have waited `BUFFER_TIMEOUT`. Each retry restarts the host's timeout.
+    pub(super) fn expire_waiting_commands(&mut self, now: Timestamp) {
+        for index in self
+            .buffers
+            .remove_waiting_commands(|index| now >= self.commands[index].received_at + BUFFER_TIMEOUT)
+        {
+            self.finish_command(index, Err(Status::INTERNAL_PATH_ERROR));
+        }
+    }
+
+    /// Starts a read, or asks the host for the data of a write.
+    fn start_transfer(&mut self, now: Timestamp, index: usize) {
+        let command = &mut self.commands[index];
+        if command.is_read() {
+            self.admit_command(now, index);
+        } else if let Some(connection) = self.connections.get_mut(&command.connection) {
+            command.state = State::Receiving { requested_at: self.change_count, buffer: BytesMut::new() };
+            let transfer_tag = connection.transfers.insert((index, now + TRANSFER_TIMEOUT)) as u16;
+            let range =
+                DataRange { command_id: command.id, transfer_tag, offset: 0, length: command.length_bytes };
+            connection.send(&mut self.outputs, Pdu::ReadyToTransfer(range));
         }
     }
 
@@ -264,7 +314,8 @@ impl NvmeServer {
         let record = self.volumes.get(&volume).and_then(|entry| entry.record.as_deref());
         let record = record.ok_or(Status::ANA_INACCESSIBLE)?;
         let command = &mut self.commands[index];
-        let (host, data) = (command.host, std::mem::take(&mut command.data));
+        let (host, received_at, data) =
+            (command.host, command.received_at, std::mem::take(&mut command.data));
         assert!(
             command.is_read() || self.hosts.get(&host).is_none_or(|host| host.abandoned_write_count == 0),
             "I8: a write of {host:?} could overtake one that the host has abandoned"
@@ -273,7 +324,14 @@ impl NvmeServer {
         let mut submit_operation = |operation| {
             let tag = index as u64 | u64::from(unanswered_count) << 32;
             unanswered_count += 1;
-            self.outputs.push_back(Output::Request(HostRequest { tag, host, volume, epoch, operation }));
+            self.outputs.push_back(Output::Request(HostRequest {
+                tag,
+                host,
+                volume,
+                epoch,
+                received_at,
+                operation,
+            }));
         };
         match command.operation {
             Operation::Read { start_block, block_count, .. } => {
@@ -317,6 +375,7 @@ impl NvmeServer {
             Ok(_) => *status = Status::INTERNAL_ERROR,
             // The range was checked here, so replication has not yet seen the volume grow.
             Err(HostError::Inaccessible | HostError::OutOfRange) => *status = Status::ANA_INACCESSIBLE,
+            Err(HostError::Busy) => *status = Status::INTERNAL_PATH_ERROR,
             Err(HostError::UnrecoverableRead) => *status = Status::UNRECOVERED_READ_ERROR,
         }
         *unanswered_count -= 1;
@@ -328,7 +387,7 @@ impl NvmeServer {
                 if status.is_success() { Ok(response.result.unwrap_or_default()) } else { Err(*status) };
             return self.finish_command(index, result);
         }
-        let command = self.commands.remove(index);
+        let command = self.remove_command(index);
         if let Some(host) = self.hosts.get_mut(&command.host).filter(|_| !command.is_read()) {
             host.abandoned_write_count -= 1;
             if host.abandoned_write_count == 0 {
@@ -338,15 +397,21 @@ impl NvmeServer {
         }
     }
 
-    fn finish_command(&mut self, index: usize, result: Result<Bytes, Status>) {
+    fn remove_command(&mut self, index: usize) -> IoCommand {
         let command = self.commands.remove(index);
-        if let Some(association) = command.association.and_then(|key| self.associations.get_mut(&key)) {
-            association.reserved_bytes -= command.reserved_bytes;
-        }
+        self.buffers.release(command.lane, command.get_reserved_bytes());
+        command
+    }
+
+    fn finish_command(&mut self, index: usize, result: Result<Bytes, Status>) {
+        let command = self.remove_command(index);
+
         match result {
             Ok(data) if data.is_empty() => self.complete_command(command.connection, command.id, 0),
             Ok(data) => {
                 if let Some(connection) = self.connections.get_mut(&command.connection) {
+                    let key = command.lane.association;
+                    self.buffers.set_unsent_bytes(key, self.buffers.get_unsent_bytes(key) + data.len());
                     connection.complete_with_data(&mut self.outputs, command.id, data);
                 }
             }
@@ -387,6 +452,7 @@ impl NvmeServer {
 
     /// Discards the association's commands, and counts the writes among them that may still land.
     pub(super) fn abandon_commands(&mut self, key: ConnectionKey) {
+        self.buffers.remove_waiting_commands(|index| self.commands[index].association == Some(key));
         self.commands.retain(|_, command| {
             if command.association.take_if(|association| *association == key).is_none() {
                 return true;
@@ -396,6 +462,9 @@ impl NvmeServer {
                 self.hosts.get_mut(&command.host).filter(|_| is_submitted && !command.is_read())
             {
                 host.abandoned_write_count += 1;
+            }
+            if !is_submitted {
+                self.buffers.release(command.lane, command.get_reserved_bytes());
             }
             is_submitted
         });

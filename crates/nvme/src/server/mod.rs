@@ -15,6 +15,7 @@
 mod access;
 mod admin;
 mod association;
+mod buffers;
 mod conflict;
 mod connect;
 mod connection;
@@ -34,6 +35,7 @@ use voldrain_types::{HostId, HostRequest, HostStatus, NodeId, Timestamp, VolumeI
 
 use crate::codec::{Command, Operation, Pdu, ProtocolError, QueueKind, Status, TransmitQueue};
 use association::Association;
+use buffers::BufferPool;
 pub use conflict::MAX_EVICTION_INTERVAL;
 pub use connect::MAX_CONTROLLER_ID;
 pub use connection::Handshake;
@@ -53,8 +55,10 @@ pub const MAX_IO_QUEUE_COUNT: u16 = 4;
 /// The namespaces of one host on one node. It keeps the ANA log within the transfer limit.
 pub const MAX_NAMESPACE_COUNT: usize = 16_384;
 pub const MAX_NSID: u32 = 1 << 24;
-/// Reads and R2Ts wait while an association has this much data in flight or unsent.
-pub const ASSOCIATION_BUFFER_BYTES: usize = 32 << 20;
+/// Large reads and R2Ts wait while their namespace has this much data in flight or unsent.
+pub const NAMESPACE_BUFFER_BYTES: usize = 32 << 20;
+/// A command that has waited this long for memory is returned to its host, which submits it again.
+pub const BUFFER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A connection that has not become a queue is closed once this many newer ones have been accepted.
 /// Anyone who reaches the port can open such connections.
@@ -69,6 +73,8 @@ pub struct ServerConfig {
     pub node: NodeId,
     /// From a cryptographic random source. Authentication challenges are derived from it.
     pub random_seed: [u8; 32],
+    /// The memory for the data of all I/O commands. One command may exceed it.
+    pub buffer_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -144,8 +150,7 @@ pub struct NvmeServer {
     discovery_association_count: usize,
     /// Associations that may have a notice to send. Sending in `process` batches the changes.
     notified_associations: Vec<ConnectionKey>,
-    /// Associations with commands that wait for buffer space.
-    throttled_associations: Vec<ConnectionKey>,
+    buffers: BufferPool,
     commands: Slab<IoCommand>,
     next_sweep: Timestamp,
     outputs: VecDeque<Output>,
@@ -174,7 +179,7 @@ impl NvmeServer {
             discovery_associations: Default::default(),
             discovery_association_count: 0,
             notified_associations: Vec::new(),
-            throttled_associations: Vec::new(),
+            buffers: BufferPool::new(config.buffer_bytes),
             commands: Slab::new(),
             next_sweep: Timestamp::ZERO,
             outputs: VecDeque::new(),
@@ -248,10 +253,9 @@ impl NvmeServer {
             self.expire_connections(now);
             self.expire_associations(now);
             self.expire_conflicts(now);
+            self.expire_waiting_commands(now);
         }
-        for key in std::mem::take(&mut self.throttled_associations) {
-            self.resume_throttled_commands(now, key);
-        }
+        self.resume_waiting_commands(now);
         while let Some(key) = self.notified_associations.pop() {
             self.send_notice(key);
         }
@@ -259,11 +263,15 @@ impl NvmeServer {
 
     /// Returns when `process` is next due, which may be in the past.
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        let can_resume = self.throttled_associations.iter().any(|key| self.has_buffer_space(*key));
-        if can_resume || !self.notified_associations.is_empty() {
+        if self.can_resume_commands() || !self.notified_associations.is_empty() {
             return Some(Timestamp::ZERO);
         }
         (!self.connections.is_empty() || !self.conflicting_hosts.is_empty()).then_some(self.next_sweep)
+    }
+
+    /// Returns the part of `ServerConfig::buffer_bytes` that is in use.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.buffers.get_used_bytes()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -301,7 +309,11 @@ impl NvmeServer {
         data: Bytes,
     ) -> Result<(), ProtocolError> {
         let Some(connection) = self.connections.get_mut(&key) else { return Ok(()) };
-        connection.begin_command(data.len())?;
+        let unsent_data_bytes = match connection.phase {
+            Phase::Io { association } => self.buffers.get_unsent_bytes(association),
+            _ => 0,
+        };
+        connection.begin_command(data.len(), unsent_data_bytes)?;
         let phase = connection.phase;
         let kind = if matches!(phase, Phase::Io { .. }) { QueueKind::Io } else { QueueKind::Admin };
         let result = match (phase, command.parse(kind)) {

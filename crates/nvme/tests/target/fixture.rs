@@ -20,6 +20,7 @@ pub const SUBSYSTEM_NQN: &str = "nqn.test:subsystem-1";
 /// Attached to `HOST` as `NSID`.
 pub const VOLUME: VolumeId = VolumeId(10);
 pub const NSID: u32 = 3;
+pub const BUFFER_BYTES: usize = 256 << 20;
 pub const VOLUME_BYTES: u64 = 64 << 20;
 
 pub fn create_host(id: HostId) -> HostEntry {
@@ -111,7 +112,11 @@ pub struct Fixture {
 impl Fixture {
     pub fn new_without_snapshot() -> Self {
         Self {
-            target: NvmeServer::new(ServerConfig { node: NODE, random_seed: [0; 32] }),
+            target: NvmeServer::new(ServerConfig {
+                node: NODE,
+                random_seed: [0; 32],
+                buffer_bytes: BUFFER_BYTES,
+            }),
             now: Timestamp::ZERO,
             source_address: [192, 0, 2, 1].into(),
             allows_unauthenticated_host: true,

@@ -109,7 +109,7 @@ fn reads_wait_while_the_host_leaves_their_data_unread() {
         fixture.answer_request(Ok(data.clone()));
     }
     let unsent_bytes = fixture.target.get_transmit_queue(io).unwrap().remaining();
-    assert_eq!(unsent_bytes / MAX_TRANSFER_BYTES, ASSOCIATION_BUFFER_BYTES / MAX_TRANSFER_BYTES);
+    assert_eq!(unsent_bytes / MAX_TRANSFER_BYTES, NAMESPACE_BUFFER_BYTES / MAX_TRANSFER_BYTES);
     fixture.read_socket(io);
     fixture.advance_time(Duration::ZERO);
     assert_eq!(fixture.requests.len(), 8);

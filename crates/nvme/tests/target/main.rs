@@ -1,6 +1,7 @@
 //! Scenarios for the target state machine.
 
 mod access;
+mod buffers;
 mod fixture;
 mod io;
 mod notices;

@@ -5,6 +5,7 @@ mod assignments;
 mod deletions;
 mod process;
 mod routing;
+mod schedule;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_storage::{LogIndex, ReplicaStore};

@@ -7,6 +7,7 @@ use voldrain_types::{ReplicaId, Timestamp, VolumeId};
 
 use super::Engine;
 use crate::context::Context;
+use crate::flow::{Direction, Resource};
 use crate::message::{Revocation, ScanReply};
 use crate::{ConnectionId, LinkClass, Output, Reply};
 
@@ -16,7 +17,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A tick that is this late means that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(300);
-/// A scan that is unanswered for this many link timeouts ends its link.
+/// A link with an unanswered scan is closed when it delivers no reply for this many link timeouts.
 const SCAN_TIMEOUT_FACTOR: u32 = 3;
 
 impl<S: ReplicaStore + 'static> Engine<S> {
@@ -45,16 +46,23 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         }
         loop {
             self.advance_woken_volumes();
+            self.schedule_waiting_volumes(Direction::Read);
+            self.schedule_waiting_volumes(Direction::Write);
             for id in self.copy_scheduler.start_copies(&mut self.context, &mut self.volumes) {
                 self.wake_volume(id);
             }
             self.process_store_events();
             self.process_local_messages();
-            if self.woken_volumes.is_empty() {
+            if self.woken_volumes.is_empty() && !self.context.credits.is_schedule_due() {
                 break;
             }
         }
         self.context.links.send_barriers(now, &mut self.context.outputs);
+        self.context.grants.send_changes(
+            now,
+            self.context.config.buffer_bytes / 2,
+            &mut self.context.outputs,
+        );
         let has_timeouts = !self.ticking_volumes.is_empty()
             || self.are_links_outdated
             || self.context.links.has_deadlines()
@@ -106,7 +114,8 @@ impl<S: ReplicaStore + 'static> Engine<S> {
                     self.handle_durable(replica, volume, index)
                 }
                 StoreEvent::ReadFinished { tag, result } => {
-                    if let Some(id) = self.context.reads.remove(&tag) {
+                    if let Some((id, charge)) = self.context.reads.remove(&tag) {
+                        self.context.credits.release(Resource::LocalReads, charge, Some(self.context.now));
                         self.with_target(id, |target, env| target.handle_read_result(env, tag, result));
                     }
                 }
@@ -170,11 +179,10 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             |sent_at| is_overdue(sent_at, timeout),
             &mut self.context.outputs,
         );
-        let overdue_scans = self
-            .context
-            .requested_scans
-            .values()
-            .filter(|scan| is_overdue(scan.sent_at, timeout * SCAN_TIMEOUT_FACTOR));
+        let overdue_scans = self.context.requested_scans.values().filter(|scan| {
+            let last_reply_at = scan.link.map(|key| self.context.links.get_last_reply_time(key));
+            is_overdue(scan.sent_at.max(last_reply_at.unwrap_or_default()), timeout * SCAN_TIMEOUT_FACTOR)
+        });
         expired_links.extend(overdue_scans.filter_map(|scan| scan.link));
         for key in expired_links {
             self.context.outputs.push_back(Output::Disconnect(key));

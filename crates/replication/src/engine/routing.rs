@@ -4,6 +4,7 @@ use voldrain_storage::ReplicaStore;
 use voldrain_types::{HostError, HostRequest, NodeId, Timestamp, VolumeId};
 
 use super::Engine;
+use crate::flow::DEFAULT_GRANT_BYTES;
 use crate::message::ScanReply;
 use crate::target::{Target, TargetEnv};
 use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply, Request};
@@ -57,6 +58,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
 
     fn fail_link_users(&mut self, key: LinkKey) {
         if key.class == LinkClass::Live {
+            self.context.credits.set_grant(key, DEFAULT_GRANT_BYTES);
             return self.with_shared_volumes(key.node, |volume, context| {
                 volume.with_target(context, |target, env| target.handle_link_down(env, key));
             });
@@ -74,6 +76,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
 
     pub fn handle_connection_closed(&mut self, connection: ConnectionId) {
         self.connection_sources.remove(&connection);
+        self.context.grants.remove_link(connection);
         for volume in self.volumes.values_mut() {
             volume.replica.handle_connection_closed(connection);
         }
@@ -125,6 +128,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
 
     pub fn handle_reply(&mut self, now: Timestamp, key: LinkKey, reply: Reply) {
         self.context.now = now;
+        self.context.links.record_reply(now, key);
         self.dispatch_reply(Some(key), reply);
     }
 
@@ -145,6 +149,9 @@ impl<S: ReplicaStore + 'static> Engine<S> {
                 self.with_target(volume, |target, env| target.handle_handoff_finished(env, epoch));
             }
             Reply::Scan { tag, result } => self.handle_scan_reply(tag, result),
+            Reply::Grant(byte_count) => {
+                link.into_iter().for_each(|key| self.context.credits.set_grant(key, byte_count as usize))
+            }
         }
     }
 

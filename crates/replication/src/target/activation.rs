@@ -15,6 +15,7 @@ use super::log::Log;
 use super::member::{MemberState, SessionState};
 use super::salvage::plan_salvage;
 use super::{Admission, Stage, Target, TargetEnv};
+use crate::flow::Class;
 use crate::message::{LogSummary, OpenMode};
 
 impl Target {
@@ -105,7 +106,7 @@ impl Target {
 
     fn start_epoch(&mut self, env: &mut TargetEnv) {
         self.stage = Stage::Running(Admission::Open);
-        self.append(env, Operation::StartEpoch);
+        self.append(env, Operation::StartEpoch, Class::Light);
     }
 
     /// Starts streaming the chosen log to the member of `self.members[index]`.

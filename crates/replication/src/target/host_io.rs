@@ -12,13 +12,23 @@ use voldrain_types::{
     BLOCK_SIZE, HostError, HostOperation, HostRequest, MAX_TRANSFER_BYTES, SequenceNumber, Timestamp,
 };
 
+use super::admission::QUANTUM_BYTES;
 use super::{Target, TargetEnv};
 use crate::Safeguard;
+use crate::flow::{Direction, Resource, Turn, TurnOutcome};
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
+#[derive(Clone, Copy)]
+struct RequestTimes {
+    /// When the command reached the node. The request timeout counts from here.
+    received_at: Timestamp,
+    /// When it passed the rate limits. The hold limit counts from here.
+    queued_at: Timestamp,
+}
+
 enum ReadState {
-    /// Waiting for the target to serve.
+    /// Waiting for the target to serve, or for credit.
     Held,
     Reading,
     Repairing,
@@ -38,7 +48,7 @@ struct Read {
     store_tag: u64,
     purpose: ReadPurpose,
     bytes: Range<u64>,
-    arrived_at: Timestamp,
+    times: RequestTimes,
 
     state: ReadState,
     repair_count: u8,
@@ -61,7 +71,7 @@ struct QueuedWrite {
     bytes: Range<u64>,
     /// `None` zeroes whole blocks.
     data: Option<Bytes>,
-    arrived_at: Timestamp,
+    times: RequestTimes,
 }
 
 #[derive(Default)]
@@ -70,16 +80,50 @@ pub(super) struct HostQueues {
     queued_writes: VecDeque<QueuedWrite>,
     /// The first queued write is waiting for its read.
     is_merging: bool,
-    /// The host tag and arrival time of each write in the log.
-    logged_writes: VecDeque<(SequenceNumber, u64, Timestamp)>,
+    /// The parts of the first queued write that are in the log.
+    unfinished_write_bytes: usize,
+    /// The host tag and the times of each write in the log.
+    logged_writes: VecDeque<(SequenceNumber, u64, RequestTimes)>,
 }
 
 impl HostQueues {
-    pub fn get_oldest_arrival(&self) -> Option<Timestamp> {
-        let read = self.reads.front().map(|read| read.arrived_at);
-        let queued = self.queued_writes.front().map(|write| write.arrived_at);
-        let logged = self.logged_writes.front().map(|(_, _, arrived_at)| *arrived_at);
-        [read, queued, logged].into_iter().flatten().min()
+    pub fn get_oldest_arrival(&self, direction: Direction) -> Option<Timestamp> {
+        let times = match direction {
+            Direction::Read => self.reads.front()?.times,
+            Direction::Write => self
+                .logged_writes
+                .front()
+                .map(|(.., times)| *times)
+                .or(self.queued_writes.front().map(|write| write.times))?,
+        };
+        Some(times.queued_at)
+    }
+
+    /// Returns the data that the first queued write has yet to send, or the length of the newest read.
+    pub fn get_next_length(&self, direction: Direction) -> u64 {
+        match direction {
+            Direction::Read => self.reads.back().map_or(0, |read| read.bytes.end - read.bytes.start),
+            Direction::Write => self
+                .queued_writes
+                .front()
+                .and_then(|write| write.data.as_ref())
+                .map_or(0, |data| data.len() as u64),
+        }
+    }
+
+    /// Answers the requests that were received by `time` with `Busy`.
+    pub fn expire_requests(&mut self, env: &mut TargetEnv, time: Timestamp) {
+        let mut is_kept = |times: RequestTimes, host_tag: Option<u64>| {
+            if let Some(tag) = host_tag.filter(|_| times.received_at <= time) {
+                env.context.respond_to_host(tag, Err(HostError::Busy));
+            }
+            times.received_at > time
+        };
+        // A read for a merge has the times of its write, so the two expire together.
+        self.is_merging &= self.queued_writes.front().is_some_and(|write| is_kept(write.times, None));
+        self.reads.retain(|read| is_kept(read.times, read.get_host_request().map(|(tag, _)| tag)));
+        self.queued_writes.retain(|write| is_kept(write.times, write.is_last_part.then_some(write.host_tag)));
+        self.logged_writes.retain(|(_, tag, times)| is_kept(*times, Some(*tag)));
     }
 
     /// Fails the writes that have no sequence number yet.
@@ -91,20 +135,25 @@ impl HostQueues {
         }
     }
 
-    pub fn fail_all(&mut self, env: &mut TargetEnv) {
-        self.fail_queued_writes(env);
+    pub fn fail_started_requests(&mut self, env: &mut TargetEnv) {
         let read_tags = self.reads.drain(..).filter_map(|read| Some(read.get_host_request()?.0));
         for tag in read_tags.chain(self.logged_writes.drain(..).map(|(_, tag, _)| tag)) {
             env.context.respond_to_host(tag, Err(HostError::Inaccessible));
         }
     }
 
-    fn push_read(&mut self, env: &mut TargetEnv, purpose: ReadPurpose, bytes: Range<u64>) {
+    fn push_read(
+        &mut self,
+        env: &mut TargetEnv,
+        purpose: ReadPurpose,
+        bytes: Range<u64>,
+        times: RequestTimes,
+    ) {
         self.reads.push_back(Read {
             store_tag: env.context.allocate_tag(),
             purpose,
             bytes,
-            arrived_at: env.context.now,
+            times,
             state: ReadState::Held,
             repair_count: 0,
         });
@@ -122,7 +171,7 @@ impl HostQueues {
         Some(QueuedWrite { is_last_part: false, bytes, data: Some(data), ..*write })
     }
 
-    fn push_zeroing(&mut self, host_tag: u64, bytes: Range<u64>, arrived_at: Timestamp) {
+    fn push_zeroing(&mut self, host_tag: u64, bytes: Range<u64>, times: RequestTimes) {
         let whole_start = bytes.start.next_multiple_of(BLOCK_BYTES).min(bytes.end);
         let whole_end = (bytes.end - bytes.end % BLOCK_BYTES).max(whole_start);
         let parts =
@@ -130,13 +179,7 @@ impl HostQueues {
         for (part, is_partial) in parts.into_iter().filter(|(part, _)| !part.is_empty()) {
             let data = is_partial.then(|| BytesMut::zeroed((part.end - part.start) as usize).freeze());
             let is_last_part = part.end == bytes.end;
-            self.queued_writes.push_back(QueuedWrite {
-                host_tag,
-                is_last_part,
-                bytes: part,
-                data,
-                arrived_at,
-            });
+            self.queued_writes.push_back(QueuedWrite { host_tag, is_last_part, bytes: part, data, times });
         }
     }
 }
@@ -150,9 +193,9 @@ impl Target {
         !self.queues.reads.is_empty()
     }
 
-    /// Queues a request that arrived while the path was optimized in this epoch.
-    pub fn handle_host_request(&mut self, env: &mut TargetEnv, request: HostRequest) {
-        let HostRequest { tag, host, operation, .. } = request;
+    /// Queues a request that has passed the rate limits.
+    pub(super) fn queue_request(&mut self, env: &mut TargetEnv, request: HostRequest) {
+        let HostRequest { tag, host, operation, received_at, .. } = request;
         let (offset, length, max_length) = match &operation {
             HostOperation::Read { offset_bytes, length_bytes } => {
                 (*offset_bytes, u64::from(*length_bytes), MAX_TRANSFER_BYTES as u64)
@@ -169,31 +212,51 @@ impl Target {
         } else if !is_aligned || !(1..=max_length).contains(&length) || bytes.end > self.record.size_bytes {
             return env.context.respond_to_host(tag, Err(HostError::OutOfRange));
         }
-        let arrived_at = env.context.now;
+        let times = RequestTimes { received_at, queued_at: env.context.now };
         match operation {
             HostOperation::Read { .. } => {
-                env.context.note_request(self.record.id, length as usize, self.queues.reads.len());
                 let barrier = env.context.links.get_next_barrier();
-                self.queues.push_read(env, ReadPurpose::Host { tag, barrier }, bytes);
+                self.queues.push_read(env, ReadPurpose::Host { tag, barrier }, bytes, times);
             }
             HostOperation::Write { data, .. } => {
-                let write =
-                    QueuedWrite { host_tag: tag, is_last_part: true, bytes, data: Some(data), arrived_at };
+                let write = QueuedWrite { host_tag: tag, is_last_part: true, bytes, data: Some(data), times };
                 self.queues.queued_writes.push_back(write);
             }
-            HostOperation::Zero { .. } => self.queues.push_zeroing(tag, bytes, arrived_at),
+            HostOperation::Zero { .. } => self.queues.push_zeroing(tag, bytes, times),
         }
     }
 
-    /// Moves queued writes into the log, as far as the window allows.
-    pub(super) fn log_queued_writes(&mut self, env: &mut TargetEnv) {
-        // On slow disks a deep queue would not pass through the contended window within the hold limit.
-        let is_overdue =
-            |write: &QueuedWrite| env.context.now > write.arrived_at + env.context.config.hold_limit / 8;
-        let is_contended = env.context.now < self.contended_until
-            && !self.queues.queued_writes.front().is_some_and(is_overdue);
-        while !self.queues.is_merging && !self.log.is_full(&env.context.config, is_contended) {
-            let Some(write) = self.queues.queued_writes.front() else { return };
+    /// Sends members the entries that they lack, and then moves queued writes into the log.
+    pub(super) fn log_queued_writes(&mut self, env: &mut TargetEnv, turn: Turn) -> TurnOutcome {
+        let now = env.context.now;
+        let flow = &mut self.flows[Direction::Write as usize];
+        let (length_bytes, depth) = (
+            self.queues.get_next_length(Direction::Write),
+            self.queues.queued_writes.len() + self.log.entries.len(),
+        );
+        let class = flow.intensity.classify_request(&env.context.config, now, length_bytes as usize, depth);
+        let quantum_end = flow.usage.get_bytes(now) + QUANTUM_BYTES as u64;
+        let mut is_resend_blocked = false;
+        for member in &mut self.members {
+            while member.has_unsent_entries(&self.log) {
+                let Some(class) = member.find_room(env.context, class, turn) else {
+                    is_resend_blocked = true;
+                    break;
+                };
+                flow.usage.add_request(now, member.send_next_entry(env, &self.log, class));
+                flow.progress_at = now;
+            }
+        }
+        if is_resend_blocked {
+            return TurnOutcome::Blocked;
+        }
+        while !self.queues.is_merging
+            && !self.log.is_full(&env.context.config)
+            && let Some(write) = self.queues.queued_writes.front()
+        {
+            if self.flows[Direction::Write as usize].usage.get_bytes(now) >= quantum_end {
+                return TurnOutcome::Yielded;
+            }
             let blocks = get_covering_blocks(&write.bytes);
             if !(write.bytes.start | write.bytes.end).is_multiple_of(BLOCK_BYTES) {
                 // The rest of the block comes from the store, so no uncommitted entry may change it.
@@ -205,21 +268,39 @@ impl Target {
                         env,
                         ReadPurpose::Merge,
                         blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES,
+                        write.times,
                     );
                 }
-                return;
+                break;
             }
-            let max_bytes = if is_contended { env.context.config.contended_window_bytes } else { usize::MAX };
-            let Some(write) = self.queues.take_write_part(max_bytes) else { return };
+            let mut max_bytes = usize::MAX;
+            for member in self.members.iter().filter(|member| member.is_streaming() && member.is_awaited()) {
+                let window = env.context.credits.get_window(member.get_resource());
+                if window.find_room(class, turn).is_none() {
+                    return TurnOutcome::Blocked;
+                }
+                max_bytes = max_bytes.min(window.get_part_bytes());
+            }
+            let Some(write) = self.queues.take_write_part(max_bytes) else { break };
+            let flow = &mut self.flows[Direction::Write as usize];
+            if self.log.entries.is_empty() {
+                flow.progress_at = now;
+            }
+            // A write counts when its last part is logged, so the volume keeps its turn until then.
+            self.queues.unfinished_write_bytes += write.data.as_ref().map_or(0, Bytes::len);
+            if write.is_last_part {
+                flow.usage.add_request(now, std::mem::take(&mut self.queues.unfinished_write_bytes));
+            }
             let operation = match write.data {
                 Some(data) => Operation::Write { first_block: blocks.start, data },
                 None => Operation::Zero { first_block: blocks.start, block_count: blocks.end - blocks.start },
             };
-            let sequence = self.append(env, operation);
+            let sequence = self.append(env, operation, class);
             if write.is_last_part {
-                self.queues.logged_writes.push_back((sequence, write.host_tag, write.arrived_at));
+                self.queues.logged_writes.push_back((sequence, write.host_tag, write.times));
             }
         }
+        TurnOutcome::Finished
     }
 
     pub(super) fn acknowledge_writes(&mut self, env: &mut TargetEnv, copy_count: usize) {
@@ -300,12 +381,12 @@ impl Target {
         }
     }
 
-    /// Requests barriers, starts reads if `is_serving`, and answers those that are confirmed.
-    pub(super) fn advance_reads(&mut self, env: &mut TargetEnv, is_serving: bool) {
+    /// Requests barriers, starts reads, and answers those that are confirmed.
+    pub(super) fn advance_reads(&mut self, env: &mut TargetEnv) {
         let Some(needed_barrier) =
             self.queues.reads.iter().rev().find_map(|read| Some(read.get_host_request()?.1))
         else {
-            return self.start_reads(env, is_serving);
+            return self.start_requests(env, Direction::Read);
         };
         let links = &mut env.context.links;
         let (mut confirmed_barrier, mut has_new_barrier) = (u64::MAX, false);
@@ -328,32 +409,51 @@ impl Target {
         if has_new_barrier && env.context.defers_reads {
             env.context.deferred_readers.push(self.record.id);
         } else {
-            self.start_reads(env, is_serving);
+            self.start_requests(env, Direction::Read);
         }
         self.queues.reads.retain_mut(|read| match (&mut read.state, read.purpose) {
             (ReadState::Finished(result), ReadPurpose::Host { tag, barrier })
                 if barrier <= confirmed_barrier =>
             {
                 env.context.respond_to_host(tag, std::mem::replace(result, Err(HostError::Inaccessible)));
+                self.flows[Direction::Read as usize].progress_at = env.context.now;
                 false
             }
             _ => true,
         });
     }
 
-    fn start_reads(&mut self, env: &mut TargetEnv, is_serving: bool) {
-        for read in self.queues.reads.iter_mut().filter(|_| is_serving) {
-            if matches!(read.state, ReadState::Held)
-                || (matches!(read.state, ReadState::Repairing) && !env.catch_up.has_repairs())
-            {
-                read.state = ReadState::Reading;
-                env.context.reads.insert(read.store_tag, self.record.id);
-                env.context.store.start_read(
-                    read.store_tag,
-                    env.replica.id,
-                    get_covering_blocks(&read.bytes),
-                );
-            }
+    pub(super) fn start_reads(&mut self, env: &mut TargetEnv, turn: Turn) -> TurnOutcome {
+        if self.queues.reads.is_empty() || self.get_committed().is_none() || self.is_restoring() {
+            return TurnOutcome::Finished;
         }
+        let (context, flow) = (&mut *env.context, &mut self.flows[Direction::Read as usize]);
+        let (now, has_repairs) = (context.now, env.catch_up.has_repairs());
+        let quantum_end = flow.usage.get_bytes(now) + QUANTUM_BYTES as u64;
+        let length_bytes = self.queues.get_next_length(Direction::Read) as usize;
+        let class =
+            flow.intensity.classify_request(&context.config, now, length_bytes, self.queues.reads.len());
+        // Each replica does this for the writes that it receives.
+        if context.credits.record_request(now, self.record.id, class) {
+            context.credits.get_window(Resource::LocalReads).mark_contended(now);
+        }
+        let is_due = |read: &&mut Read| {
+            matches!((&read.state, has_repairs), (ReadState::Held, _) | (ReadState::Repairing, false))
+        };
+        for read in self.queues.reads.iter_mut().filter(is_due) {
+            // The quantum matters only beside other volumes, and each turn scans the queue from its start.
+            if flow.waiting_since.is_some() && flow.usage.get_bytes(now) >= quantum_end {
+                return TurnOutcome::Yielded;
+            }
+            let class = context.credits.get_window(Resource::LocalReads).find_room(class, turn);
+            let Some(class) = class else { return TurnOutcome::Blocked };
+            let length_bytes = (read.bytes.end - read.bytes.start) as usize;
+            let charge = context.credits.charge(now, Resource::LocalReads, class, length_bytes);
+            flow.usage.add_request(now, length_bytes);
+            read.state = ReadState::Reading;
+            context.reads.insert(read.store_tag, (self.record.id, charge));
+            context.store.start_read(read.store_tag, env.replica.id, get_covering_blocks(&read.bytes));
+        }
+        TurnOutcome::Finished
     }
 }

@@ -35,22 +35,23 @@ impl Log {
             || self.entries.binary_search_by_key(&position, |entry| entry.position).is_ok()
     }
 
-    pub fn is_full(&self, config: &EngineConfig, is_contended: bool) -> bool {
-        let (window_entry_count, window_bytes) = match is_contended {
-            true => (config.contended_window_entry_count, config.contended_window_bytes),
-            false => (config.window_entry_count, config.window_bytes),
-        };
-        self.entries.len() >= window_entry_count || self.data_bytes >= window_bytes
+    pub fn is_full(&self, config: &EngineConfig) -> bool {
+        self.entries.len() >= config.window_entry_count || self.data_bytes >= config.window_bytes
     }
 
-    pub fn append(&mut self, epoch: Epoch, operation: Operation) -> Entry {
+    /// Returns the entry after `sequence`, which is not below the committed number.
+    pub fn get_successor(&self, sequence: SequenceNumber) -> Option<&Entry> {
+        self.entries.get((sequence.0 - self.committed.sequence.0) as usize)
+    }
+
+    pub fn append(&mut self, epoch: Epoch, operation: Operation) -> Position {
         let entry = Entry {
             position: Position { epoch, sequence: self.get_last_position().sequence.next() },
             operation,
         };
         self.data_bytes += entry.operation.get_data_length();
-        self.entries.push_back(entry.clone());
-        entry
+        self.entries.push_back(entry);
+        self.get_last_position()
     }
 
     /// Returns the data bytes that became committed.

@@ -1,8 +1,8 @@
 //! The target's view of one member: its session, its progress and its health.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use voldrain_storage::Entry;
 use voldrain_types::{
     Backoff, DeltaCoverage, Epoch, FailureReason, Member, MemberHealth, MemberKind, MemberStatus,
     MembershipVersion, Position, SequenceNumber, Timestamp,
@@ -11,6 +11,7 @@ use voldrain_types::{
 use super::TargetEnv;
 use super::log::Log;
 use crate::context::Context;
+use crate::flow::{Charge, Class, Resource, Turn};
 use crate::message::{Address, LogSummary, OpenMode, SessionId, SessionRequest};
 use crate::{ConnectionId, LinkClass, LinkKey, Output, Request};
 
@@ -76,8 +77,8 @@ pub(super) struct MemberState {
     pub sent_committed: SequenceNumber,
     sent: SequenceNumber,
     sample: Option<LatencySample>,
-    /// The bytes sent up to the sample and after it, which bound the unacknowledged bytes.
-    backlog_bytes: [usize; 2],
+    /// The credit of each entry that was sent and is not durable yet.
+    charges: VecDeque<(SequenceNumber, Charge)>,
     pub latency: Duration,
     pub slow_period: Option<SlowPeriod>,
     /// When the session opened, or when it closed.
@@ -101,7 +102,7 @@ impl MemberState {
             sent_committed: SequenceNumber::default(),
             sent: SequenceNumber::default(),
             sample: None,
-            backlog_bytes: [0; 2],
+            charges: VecDeque::new(),
             latency: Duration::ZERO,
             slow_period: None,
             changed_at: now,
@@ -142,8 +143,8 @@ impl MemberState {
         matches!(self.state, SessionState::Streaming { progress: Progress::Complete { .. }, .. })
     }
 
-    pub fn get_backlog_bytes(&self) -> usize {
-        self.backlog_bytes.iter().sum()
+    pub fn get_resource(&self) -> Resource {
+        self.link.map_or(Resource::LocalWrites, Resource::Link)
     }
 
     pub fn get_status(&self, committed: SequenceNumber, is_promotable: bool) -> MemberStatus {
@@ -190,6 +191,9 @@ impl MemberState {
         self.failure.take_if(|reason| *reason == FailureReason::Unreachable);
         let id = SessionId(context.allocate_tag());
         self.state = SessionState::Opening { id, is_streaming: matches!(mode, OpenMode::ResumeAt(_)) };
+        if let OpenMode::ResumeAt(position) = mode {
+            self.sent = position.sequence;
+        }
         self.changed_at = context.now;
         self.send(env, SessionRequest::Open(mode));
     }
@@ -207,12 +211,53 @@ impl MemberState {
         }
     }
 
-    pub fn send_entry(&mut self, env: &mut TargetEnv, entry: &Entry, committed: SequenceNumber) {
+    /// Whether the member is streaming and has not been sent all of `log`.
+    pub fn has_unsent_entries(&self, log: &Log) -> bool {
+        self.is_streaming() && self.sent < log.get_last_position().sequence
+    }
+
+    /// Returns the class in which the member's window has room for an entry of `class`, if there is one.
+    pub fn find_room(&self, context: &mut Context, class: Class, turn: Turn) -> Option<Class> {
+        if !self.is_awaited() {
+            return Some(Class::Unawaited);
+        }
+        context.credits.get_window(self.get_resource()).find_room(class, turn)
+    }
+
+    /// Sends the first entry of `log` that the member has not been sent, and returns its length.
+    pub fn send_next_entry(&mut self, env: &mut TargetEnv, log: &Log, class: Class) -> usize {
+        let entry = log.get_successor(self.sent).expect("the member has unsent entries").clone();
+        let (now, length_bytes, committed) =
+            (env.context.now, entry.operation.get_data_length(), log.committed.sequence);
         self.sent = entry.position.sequence;
         self.sent_committed = committed;
-        self.backlog_bytes[usize::from(self.sample.is_some())] += entry.operation.get_data_length();
-        self.sample.get_or_insert(LatencySample { sequence: self.sent, sent_at: env.context.now });
-        self.send(env, SessionRequest::Append { entry: entry.clone(), committed });
+        self.charges.push_back((
+            self.sent,
+            env.context.credits.charge(now, self.get_resource(), class, length_bytes),
+        ));
+        self.sample.get_or_insert(LatencySample { sequence: self.sent, sent_at: now });
+        self.send(env, SessionRequest::Append { entry, committed });
+        length_bytes
+    }
+
+    /// Sends the entries up to `sequence` whether or not the window has room, in `class` if it has.
+    pub fn send_entries_through(
+        &mut self,
+        env: &mut TargetEnv,
+        log: &Log,
+        sequence: SequenceNumber,
+        class: Class,
+    ) {
+        while self.is_streaming() && self.sent < sequence {
+            let class = self.find_room(env.context, class, Turn::Unscheduled).unwrap_or(Class::Heavy);
+            self.send_next_entry(env, log, class);
+        }
+    }
+
+    /// Returns the credit of the entries that the member will not acknowledge.
+    fn abandon_charges(&mut self, context: &mut Context) {
+        let resource = self.get_resource();
+        self.charges.drain(..).for_each(|(_, charge)| context.credits.release(resource, charge, None));
     }
 
     pub fn send_commit(&mut self, env: &mut TargetEnv, committed: SequenceNumber) {
@@ -222,7 +267,7 @@ impl MemberState {
         }
     }
 
-    /// Makes the member's log, described by `summary`, identical to `log` (I7).
+    /// Makes the member's log, described by `summary`, a prefix of `log` (I7). The rest follows as credit allows.
     pub fn start_streaming(
         &mut self,
         env: &mut TargetEnv,
@@ -253,11 +298,8 @@ impl MemberState {
         let start = shared.unwrap_or(&log.committed).sequence;
         self.sent = start;
         self.sent_committed = SequenceNumber::default();
-        self.backlog_bytes = [0; 2];
+        self.abandon_charges(env.context);
         self.sample = Some(LatencySample { sequence: start, sent_at: env.context.now });
-        for entry in log.entries.iter().filter(|entry| entry.position.sequence > start) {
-            self.send_entry(env, entry, log.committed.sequence);
-        }
         // The log may have committed the local replica's tail while this session was closed, and reads
         // see only what that replica has committed.
         if self.link.is_none() {
@@ -266,13 +308,16 @@ impl MemberState {
     }
 
     /// Returns whether this completed a latency measurement.
-    pub fn handle_durable(&mut self, now: Timestamp, sequence: SequenceNumber) -> bool {
+    pub fn handle_durable(&mut self, context: &mut Context, sequence: SequenceNumber) -> bool {
+        let now = context.now;
         self.durable = sequence.min(self.sent);
+        while let Some((_, charge)) = self.charges.pop_front_if(|(sent, _)| *sent <= sequence) {
+            context.credits.release(self.get_resource(), charge, Some(now));
+        }
         let Some(sample) = self.sample.take_if(|sample| sample.sequence <= sequence) else { return false };
         self.latency = now.saturating_sub(sample.sent_at);
         self.sample =
             (self.durable < self.sent).then_some(LatencySample { sequence: self.sent, sent_at: now });
-        self.backlog_bytes = [if self.sample.is_some() { self.backlog_bytes[1] } else { 0 }, 0];
         true
     }
 
@@ -283,22 +328,37 @@ impl MemberState {
         }
     }
 
-    /// Returns how long the oldest unanswered request has waited, counting barriers if `has_reads`.
-    pub fn get_wait_time(&self, context: &Context, has_reads: bool) -> Option<Duration> {
+    /// Returns how long the oldest unanswered request has waited, counting barriers if `has_reads`. While
+    /// the volume waits for credit, from `blocked_since`, the entries of other volumes count as its own.
+    pub fn get_wait_time(
+        &self,
+        context: &Context,
+        has_reads: bool,
+        blocked_since: Option<Timestamp>,
+    ) -> Option<Duration> {
         let start = match self.state {
             SessionState::Closed | SessionState::Described { .. } => None,
             SessionState::Opening { .. } => Some(self.changed_at),
             SessionState::Streaming { .. } => {
                 let barrier_link = self.link.filter(|_| has_reads && self.is_awaited());
                 let barrier_time = barrier_link.and_then(|key| context.links.get_oldest_barrier_time(key));
-                self.sample.map(|sample| sample.sent_at).into_iter().chain(barrier_time).min()
+                let credit_time = blocked_since
+                    .filter(|_| self.is_awaited())
+                    .and_then(|since| Some(since.max(context.credits.get_stall_start(self.get_resource())?)));
+                self.sample
+                    .map(|sample| sample.sent_at)
+                    .into_iter()
+                    .chain(barrier_time)
+                    .chain(credit_time)
+                    .min()
             }
         };
         start.map(|start| context.get_age(start))
     }
 
     /// Ends a session that the replica no longer has. It reopens after a backoff.
-    pub fn reset(&mut self, now: Timestamp, failure: Option<FailureReason>) {
+    pub fn reset(&mut self, context: &mut Context, failure: Option<FailureReason>) {
+        self.abandon_charges(context);
         self.backoff.record_failure();
         *self = Self {
             link: self.link,
@@ -306,7 +366,7 @@ impl MemberState {
             failed_log: self.failed_log.take(),
             provisional_version: self.provisional_version,
             backoff: self.backoff,
-            ..Self::new(self.record, self.epoch, now)
+            ..Self::new(self.record, self.epoch, context.now)
         };
     }
 
@@ -324,5 +384,6 @@ impl MemberState {
     pub fn close(&mut self, env: &mut TargetEnv, committed: SequenceNumber) {
         self.send_commit(env, committed);
         self.send(env, SessionRequest::Close);
+        self.abandon_charges(env.context);
     }
 }

@@ -11,11 +11,9 @@ use voldrain_types::{FailureReason, Member, Role, VolumeRecord};
 use super::member::{MemberState, SessionState, SlowPeriod};
 use super::{Stage, Target, TargetEnv};
 use crate::Safeguard;
-use crate::context::CONTENTION_DURATION;
+use crate::flow::Direction;
 use crate::message::{OpenMode, Revocation, SessionId, SessionReply};
 
-/// A member that is not awaited loses its session when this much data is unacknowledged.
-const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// When no member answers, the fault is probably not theirs, so they get this many member timeouts.
 const SHARED_STALL_FACTOR: u32 = 5;
 const SLOW_LATENCY_FACTOR: u32 = 10;
@@ -53,6 +51,8 @@ impl Target {
                 self.members.push(MemberState::new(*listed, record.epoch, env.context.now));
             }
         }
+        self.rate_limiter.set_limits(record.rate_limits);
+        env.context.credits.request_schedule(Direction::Write);
         self.record = record;
         self.has_status_change = true;
         self.open_sessions(env);
@@ -83,12 +83,14 @@ impl Target {
         match reply {
             SessionReply::Durable(sequence) => {
                 self.has_status_change |= !member.record.role.is_required();
-                if member.handle_durable(now, sequence) {
+                if member.handle_durable(env.context, sequence) {
                     self.check_latency(env, index);
                 }
                 return;
             }
-            SessionReply::Contended => return self.contended_until = now + CONTENTION_DURATION,
+            SessionReply::Contended => {
+                return env.context.credits.get_window(member.get_resource()).mark_contended(now);
+            }
             SessionReply::Opened(summary) => {
                 member.failure = None;
                 match self.stage {
@@ -100,7 +102,7 @@ impl Target {
                 }
             }
             SessionReply::Failed(summary) => {
-                member.reset(now, Some(FailureReason::Refused));
+                member.reset(env.context, Some(FailureReason::Refused));
                 if self.stage == Stage::Choosing {
                     member.failed_log = Some(summary);
                     self.try_choose_log(env);
@@ -111,7 +113,7 @@ impl Target {
             SessionReply::Revoked(revocation) => {
                 // A new member's node may not have received its assignment yet.
                 let is_refused = revocation == Revocation::StorageFailed || member.has_exhausted_retries();
-                member.reset(now, is_refused.then_some(FailureReason::Refused));
+                member.reset(env.context, is_refused.then_some(FailureReason::Refused));
             }
         }
         self.has_status_change = true;
@@ -166,10 +168,12 @@ impl Target {
 
     /// Applies the member timeout. Returns whether any request is outstanding.
     pub(super) fn check_member_timeouts(&mut self, env: &mut TargetEnv) -> bool {
-        let has_reads = self.has_reads();
+        let (has_reads, blocked_since) =
+            (self.has_reads(), self.flows[Direction::Write as usize].waiting_since);
         let timeout = env.context.config.member_timeout;
-        let get_wait_time =
-            |member: &MemberState, env: &TargetEnv| member.get_wait_time(env.context, has_reads);
+        let get_wait_time = |member: &MemberState, env: &TargetEnv| {
+            member.get_wait_time(env.context, has_reads, blocked_since)
+        };
         let is_shared_stall = self
             .members
             .iter()
@@ -192,10 +196,9 @@ impl Target {
             } else if matches!(member.state, SessionState::Streaming { .. }) && wait_time.is_none() {
                 member.failure.take_if(|reason| *reason == FailureReason::Timeout);
             }
-            let has_backlog = is_overdue || member.get_backlog_bytes() > MAX_BACKLOG_BYTES;
-            if has_backlog && member.is_streaming() && !member.is_awaited() {
+            if is_overdue && member.is_streaming() && !member.is_awaited() {
                 member.close(env, self.log.committed.sequence);
-                member.reset(env.context.now, Some(FailureReason::Timeout));
+                member.reset(env.context, Some(FailureReason::Timeout));
             }
             self.has_status_change |= member.failure != previous_failure;
         }

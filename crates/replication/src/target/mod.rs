@@ -4,6 +4,7 @@
 //! whole batch of events.
 
 mod activation;
+mod admission;
 mod env;
 mod host_io;
 mod log;
@@ -20,10 +21,12 @@ use voldrain_types::{
     Timestamp, VolumeRecord,
 };
 
+use self::admission::Flow;
 pub(crate) use self::env::TargetEnv;
 use self::host_io::HostQueues;
 use self::log::Log;
 use self::member::MemberState;
+use crate::flow::{Class, Direction, RateLimiter};
 use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply, Request, Safeguard};
 
 /// Members keep entries in memory until they hear of the commit, so a commit this large does not wait for
@@ -65,7 +68,9 @@ pub(crate) struct Target {
     /// A member that was reported slow, and until when it is not awaited again.
     excluded_member: Option<(ReplicaId, Timestamp)>,
     committed_at: Timestamp,
-    contended_until: Timestamp,
+    rate_limiter: RateLimiter,
+    /// By `Direction`.
+    flows: [Flow; 2],
     pub has_status_change: bool,
     reported_status: Option<TargetStatus>,
 }
@@ -90,7 +95,8 @@ impl Target {
 
             excluded_member: None,
             committed_at: context.now,
-            contended_until: Timestamp::ZERO,
+            rate_limiter: RateLimiter::default(),
+            flows: Default::default(),
             has_status_change: true,
             reported_status: None,
         };
@@ -144,7 +150,7 @@ impl Target {
         let previous_stage = std::mem::replace(&mut self.stage, Stage::Stopped);
         self.has_status_change = true;
         env.set_path_state(PathState::Inaccessible);
-        self.queues.fail_all(env);
+        self.fail_all_requests(env);
         for mut member in self.members.drain(..) {
             member.close(env, self.log.committed.sequence);
         }
@@ -162,7 +168,7 @@ impl Target {
         }
         self.stage = Stage::Running(Admission::HandingOff { requester: Some((connection, epoch)) });
         env.set_path_state(PathState::Inaccessible);
-        self.queues.fail_queued_writes(env);
+        self.fail_queued_requests(env);
     }
 
     fn finish_handoff(&self, env: &mut TargetEnv, (connection, epoch): (ConnectionId, Epoch)) {
@@ -178,7 +184,7 @@ impl Target {
     pub fn handle_link_down(&mut self, env: &mut TargetEnv, key: LinkKey) {
         let is_affected = |member: &&mut MemberState| member.link == Some(key) && !member.is_closed();
         for member in self.members.iter_mut().filter(is_affected) {
-            member.reset(env.context.now, Some(FailureReason::Unreachable));
+            member.reset(env.context, Some(FailureReason::Unreachable));
             self.has_status_change = true;
         }
         if self.stage == Stage::AwaitingHandoff(key) {
@@ -187,15 +193,22 @@ impl Target {
         self.open_sessions(env);
     }
 
-    fn append(&mut self, env: &mut TargetEnv, operation: Operation) -> SequenceNumber {
-        let entry = self.log.append(self.record.epoch, operation);
+    /// Logs `operation` and sends it. The caller has checked the credit of the awaited members.
+    fn append(&mut self, env: &mut TargetEnv, operation: Operation, class: Class) -> SequenceNumber {
+        let position = self.log.append(self.record.epoch, operation);
         for member in self.members.iter_mut().filter(|member| member.is_streaming()) {
-            member.send_entry(env, &entry, self.log.committed.sequence);
+            // Nothing slows the volume down for a member that is not awaited, so it has to keep up.
+            if !member.is_awaited() && env.context.credits.get_window(member.get_resource()).is_overflowing {
+                member.close(env, self.log.committed.sequence);
+                member.reset(env.context, Some(FailureReason::Timeout));
+                self.has_status_change = true;
+            }
+            member.send_entries_through(env, &self.log, position.sequence, class);
         }
         if !env.context.config.has_safeguard(Safeguard::CommittedReads) && self.record.is_initialized {
-            env.replica.commit_known(env.context, entry.position);
+            env.replica.commit_known(env.context, position);
         }
-        entry.position.sequence
+        position.sequence
     }
 
     /// Returns the number up to which all awaited members are durable, if they are enough (I3).
@@ -236,8 +249,11 @@ impl Target {
                 self.stage = Stage::Running(Admission::Open);
             }
             env.set_path_state(self.get_path_state());
-            self.log_queued_writes(env);
-            self.advance_reads(env, self.get_committed().is_some() && !self.is_restoring());
+            while let Some(request) = self.rate_limiter.take_ready_request(env.context.now) {
+                self.queue_request(env, request);
+            }
+            self.start_requests(env, Direction::Write);
+            self.advance_reads(env);
             if let Admission::HandingOff { requester: Some(requester) } = admission
                 && self.log.entries.is_empty()
             {
@@ -257,6 +273,11 @@ impl Target {
     }
 
     fn commit(&mut self, env: &mut TargetEnv, sequence: SequenceNumber) {
+        // The log is about to drop these entries.
+        self.members
+            .iter_mut()
+            .for_each(|member| member.send_entries_through(env, &self.log, sequence, Class::Heavy));
+        self.flows[Direction::Write as usize].progress_at = env.context.now;
         let committed_bytes = self.log.commit_through(sequence);
         let is_announced = committed_bytes >= MIN_ANNOUNCED_COMMIT_BYTES && self.log.entries.is_empty();
         self.committed_at = env.context.now;
@@ -322,7 +343,12 @@ impl Target {
     pub fn get_urgent_deadline(&self, env: &TargetEnv) -> Option<Timestamp> {
         match self.stage {
             Stage::AwaitingHandoff(_) => Some(self.started_at + env.context.config.handoff_timeout),
-            _ => self.members.iter().filter_map(|member| member.get_retry_time(env.context.now)).min(),
+            _ => self
+                .members
+                .iter()
+                .filter_map(|member| member.get_retry_time(env.context.now))
+                .chain(self.rate_limiter.get_next_deadline())
+                .min(),
         }
     }
 
@@ -343,16 +369,7 @@ impl Target {
             Stage::Running(_) => self.open_sessions(env),
         }
         let mut is_waiting = self.check_member_timeouts(env);
-        if let Some(arrived_at) = self.queues.get_oldest_arrival() {
-            is_waiting = true;
-            if env.context.get_age(arrived_at) > env.context.config.hold_limit {
-                if self.stage == Stage::Running(Admission::Open) {
-                    self.stage = Stage::Running(Admission::Stalled);
-                }
-                env.set_path_state(PathState::Inaccessible);
-                self.queues.fail_all(env);
-            }
-        }
+        is_waiting |= self.check_request_timeouts(env);
         let committed = self.log.committed.sequence;
         for member in self.members.iter_mut().filter(|member| member.is_streaming()) {
             if now >= self.committed_at + env.context.config.commit_delay {

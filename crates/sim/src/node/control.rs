@@ -97,7 +97,11 @@ impl NodeProcess {
                 self.disk.is_approved = false;
                 self.drain_engine(environment);
                 self.reporter.start_snapshot(snapshot_number);
-                let config = nvme::ServerConfig { node, random_seed: [0; 32] };
+                let config = nvme::ServerConfig {
+                    node,
+                    random_seed: [0; 32],
+                    buffer_bytes: if super::has_tight_limits(environment) { 128 << 10 } else { 512 << 20 },
+                };
                 let target = self.target.get_or_insert_with(|| nvme::NvmeServer::new(config));
                 target.skips_round_trip =
                     environment.settings.removed_safeguard == Some(Safeguard::WriteRoundTrip);

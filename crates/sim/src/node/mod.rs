@@ -30,6 +30,11 @@ enum SocketRole {
     Nvme(nvme::ConnectionKey, BytesMut),
 }
 
+/// Runs with a short log window also get so little memory and credit that the hosts' few small requests wait.
+fn has_tight_limits(environment: &Environment) -> bool {
+    environment.settings.window_entry_count < 512
+}
+
 pub struct NodeProcess {
     index: usize,
     run: RunId,
@@ -65,8 +70,7 @@ impl NodeProcess {
         let run = RunId(environment.random.random());
         let config = EngineConfig {
             window_entry_count: environment.settings.window_entry_count,
-            contended_window_bytes: 16 << 10,
-            contended_window_entry_count: environment.settings.window_entry_count.min(8),
+            min_window_bytes: if has_tight_limits(environment) { 16 << 10 } else { 256 << 10 },
             copy_bytes: 16 << 10,
             slow_duration: Duration::from_secs(2),
             removed_safeguard: environment.settings.removed_safeguard,

@@ -9,6 +9,7 @@ mod faults;
 mod harness;
 mod listings;
 mod moves;
+mod overload;
 mod packaging;
 mod rollout;
 mod tls;

@@ -7,6 +7,7 @@ mod ghost_writes;
 mod guest;
 mod kernel_target;
 mod maintenance;
+mod overload;
 mod pauses;
 
 /// Defines the tests `linux_6_1::SCENARIO` and `linux_6_12::SCENARIO` for functions of a `Kernel`.

@@ -45,6 +45,7 @@ define_schema! {
             2 => result: Option<ScanReply>,
         },
         // 5 is reserved.
+        6 => Grant(u64),
     }
 
     message Address for message::Address {

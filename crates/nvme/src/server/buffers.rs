@@ -1,0 +1,174 @@
+//! Shares a bounded amount of memory among the data of I/O commands.
+//!
+//! A *lane* is the large or the small commands of one namespace on one association. It may take memory while
+//! it holds less than remains free. So n busy lanes each get 1/(n+1) of it, and a lane whose volume is stalled
+//! or whose host does not read cannot take what the others need. Large and small commands have half of the memory each.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
+use super::{CAPSULE_DATA_BYTES, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_QUEUE_SIZE, NAMESPACE_BUFFER_BYTES};
+
+const MIN_QUEUE_SIZE: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct LaneKey {
+    pub association: ConnectionKey,
+    nsid: u32,
+    is_large: bool,
+}
+
+impl LaneKey {
+    pub fn new(association: ConnectionKey, nsid: u32, length_bytes: u32) -> Self {
+        Self { association, nsid, is_large: length_bytes as usize > CAPSULE_DATA_BYTES }
+    }
+}
+
+#[derive(Default)]
+struct Lane {
+    reserved_bytes: usize,
+    /// The index and the length of each command that waits for memory, oldest first.
+    waiting_commands: VecDeque<(usize, usize)>,
+}
+
+pub(super) struct BufferPool {
+    capacity_bytes: usize,
+    /// The reservations of small commands, and of large ones.
+    reserved_bytes: [usize; 2],
+    /// The sum of `unsent_bytes`. It counts against both halves.
+    total_unsent_bytes: usize,
+    lanes: FxHashMap<LaneKey, Lane>,
+    /// The lanes with waiting commands. The one that was served longest ago is first.
+    waiting_lanes: VecDeque<LaneKey>,
+    /// The read data in each association's transmit queues, where there is any.
+    unsent_bytes: FxHashMap<ConnectionKey, usize>,
+    /// Whether memory was released since the last `take_granted_commands`.
+    has_released: bool,
+}
+
+impl BufferPool {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self {
+            capacity_bytes,
+            reserved_bytes: [0; 2],
+            total_unsent_bytes: 0,
+            lanes: Default::default(),
+            waiting_lanes: VecDeque::new(),
+            unsent_bytes: Default::default(),
+            has_released: false,
+        }
+    }
+
+    /// Returns the queue size at which the in-capsule writes of one host fit in the half that they may take of
+    /// the memory for small commands.
+    pub fn get_queue_size(&self) -> u32 {
+        let entry_bytes = 4 * usize::from(MAX_IO_QUEUE_COUNT) * CAPSULE_DATA_BYTES;
+        (self.capacity_bytes / entry_bytes).clamp(MIN_QUEUE_SIZE, MAX_QUEUE_SIZE as usize) as u32
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        self.reserved_bytes.iter().sum::<usize>() + self.total_unsent_bytes
+    }
+
+    fn has_room(&self, key: LaneKey, lane: Option<&Lane>) -> bool {
+        let held_bytes = lane.map_or(0, |lane| lane.reserved_bytes) + self.get_unsent_bytes(key.association);
+        let used_bytes = self.reserved_bytes[usize::from(key.is_large)] + self.total_unsent_bytes;
+        let free_bytes = (self.capacity_bytes / 2).saturating_sub(used_bytes);
+        held_bytes < if key.is_large { free_bytes.min(NAMESPACE_BUFFER_BYTES) } else { free_bytes }
+    }
+
+    /// Reserves `length_bytes` for command `index` and returns true, or queues the command.
+    pub fn reserve_or_queue(&mut self, key: LaneKey, index: usize, length_bytes: usize) -> bool {
+        // Memory that was just released goes to the lanes that wait. A small write cannot wait with its data.
+        let is_overtaking = key.is_large && self.has_released && !self.waiting_lanes.is_empty();
+        let has_room = !is_overtaking && self.has_room(key, self.lanes.get(&key));
+        let lane = self.lanes.entry(key).or_default();
+        if has_room && (lane.waiting_commands.is_empty() || !key.is_large) {
+            lane.reserved_bytes += length_bytes;
+            self.reserved_bytes[usize::from(key.is_large)] += length_bytes;
+            return true;
+        }
+        if lane.waiting_commands.is_empty() {
+            self.waiting_lanes.push_back(key);
+        }
+        lane.waiting_commands.push_back((index, length_bytes));
+        false
+    }
+
+    pub fn release(&mut self, key: LaneKey, length_bytes: usize) {
+        let Some(lane) = self.lanes.get_mut(&key).filter(|_| length_bytes > 0) else { return };
+        lane.reserved_bytes -= length_bytes;
+        if lane.reserved_bytes == 0 && lane.waiting_commands.is_empty() {
+            self.lanes.remove(&key);
+        }
+        self.reserved_bytes[usize::from(key.is_large)] -= length_bytes;
+        self.has_released = true;
+    }
+
+    pub fn get_unsent_bytes(&self, association: ConnectionKey) -> usize {
+        self.unsent_bytes.get(&association).copied().unwrap_or(0)
+    }
+
+    pub fn iter_unsent_bytes(&self) -> impl Iterator<Item = (ConnectionKey, usize)> {
+        self.unsent_bytes.iter().map(|(association, byte_count)| (*association, *byte_count))
+    }
+
+    pub fn set_unsent_bytes(&mut self, association: ConnectionKey, byte_count: usize) {
+        let previous_count = match byte_count {
+            0 => self.unsent_bytes.remove(&association),
+            _ => self.unsent_bytes.insert(association, byte_count),
+        }
+        .unwrap_or(0);
+        self.total_unsent_bytes = self.total_unsent_bytes - previous_count + byte_count;
+        self.has_released |= byte_count < previous_count;
+    }
+
+    pub fn has_waiting_commands(&self) -> bool {
+        !self.waiting_lanes.is_empty()
+    }
+
+    pub fn can_grant(&self) -> bool {
+        self.has_released && self.has_waiting_commands()
+    }
+
+    /// Reserves memory for waiting commands, one of each lane in turn, and returns their indexes.
+    pub fn take_granted_commands(&mut self) -> Vec<usize> {
+        let (mut indexes, mut blocked_count) = (Vec::new(), 0);
+        if !std::mem::take(&mut self.has_released) {
+            return indexes;
+        }
+        while let Some(&key) = self.waiting_lanes.get(blocked_count) {
+            if !self.has_room(key, self.lanes.get(&key)) {
+                blocked_count += 1;
+                continue;
+            }
+            self.waiting_lanes.remove(blocked_count);
+            let lane = self.lanes.get_mut(&key).expect("a waiting lane exists");
+            let (index, length_bytes) = lane.waiting_commands.pop_front().expect("it has a waiting command");
+            lane.reserved_bytes += length_bytes;
+            self.reserved_bytes[usize::from(key.is_large)] += length_bytes;
+            self.waiting_lanes.extend((!lane.waiting_commands.is_empty()).then_some(key));
+            indexes.push(index);
+        }
+        indexes
+    }
+
+    /// Removes the waiting commands for whose index `should_remove` holds, and returns those indexes.
+    pub fn remove_waiting_commands(&mut self, should_remove: impl Fn(usize) -> bool) -> Vec<usize> {
+        let mut indexes = Vec::new();
+        self.waiting_lanes.retain(|key| {
+            let lane = self.lanes.get_mut(key).expect("a waiting lane exists");
+            indexes.extend(
+                lane.waiting_commands.iter().map(|(index, _)| *index).filter(|index| should_remove(*index)),
+            );
+            lane.waiting_commands.retain(|(index, _)| !should_remove(*index));
+            let is_waiting = !lane.waiting_commands.is_empty();
+            if !is_waiting && lane.reserved_bytes == 0 {
+                self.lanes.remove(key);
+            }
+            is_waiting
+        });
+        indexes
+    }
+}

@@ -1,0 +1,116 @@
+//! The bound on the memory of all hosts' commands, and how it reaches the hosts.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use voldrain_nvme::codec::*;
+use voldrain_nvme::server::*;
+use voldrain_types::control::Update;
+use voldrain_types::*;
+
+use crate::fixture::*;
+
+const QUEUE_DEPTH: usize = 100;
+
+/// Returns the I/O queues of `count` hosts. Host `n` has volume `n` as `NSID`.
+fn connect_hosts(count: u32) -> (Fixture, Vec<ConnectionKey>) {
+    let mut fixture = Fixture::new();
+    let connect_host = |index: u32| {
+        let (host, volume) = (create_host(HostId(100 + index)), VolumeId(100 + u64::from(index)));
+        fixture.apply_update(Update {
+            hosts: vec![host.clone()],
+            ..assign_record(create_record(volume, host.id, NSID))
+        });
+        fixture.target.handle_path_state(fixture.now, volume, PathState::Optimized { epoch: Epoch(1) });
+        fixture.connect_admin(&host.host_nqn, &host.subsystem_nqn);
+        let io = fixture.open_queue(&host.host_nqn, &host.subsystem_nqn, 1);
+        assert_eq!(fixture.receive_completion(io).status, Status::SUCCESS);
+        io
+    };
+    let queues = (0..count).map(connect_host).collect();
+    (fixture, queues)
+}
+
+fn send_large_writes(fixture: &mut Fixture, io: ConnectionKey, count: usize) {
+    let write = Operation::Write { nsid: NSID, start_block: 0, block_count: 256 };
+    (0..count).for_each(|_| fixture.send_command(io, write, DataTransfer::Transport(1 << 20), &[]));
+}
+
+fn receive_all_pdus(fixture: &mut Fixture, io: ConnectionKey) -> Vec<Pdu> {
+    std::iter::from_fn(|| fixture.receive_pdu(io)).collect()
+}
+
+fn is_returned(pdu: &Pdu) -> bool {
+    matches!(pdu, Pdu::Response(completion) if completion.status == Status::INTERNAL_PATH_ERROR)
+}
+
+#[test]
+fn transfers_of_many_hosts_stay_within_the_bound_and_leave_room_for_another() {
+    let (mut fixture, queues) = connect_hosts(41);
+    for _ in 0..QUEUE_DEPTH {
+        queues[1..].iter().for_each(|io| send_large_writes(&mut fixture, *io, 1));
+    }
+    let counts = Vec::from_iter(queues[1..].iter().map(|io| receive_all_pdus(&mut fixture, *io).len()));
+    assert!(counts.iter().all(|count| (3..=4).contains(count)), "{counts:?}");
+    assert!(fixture.target.get_buffered_bytes() <= BUFFER_BYTES / 2);
+    send_large_writes(&mut fixture, queues[0], 1);
+    fixture.receive_transfer_request(queues[0]);
+    fixture.send_write(queues[1], 1);
+    assert_eq!(fixture.requests.len(), 1);
+}
+
+#[test]
+fn command_that_waits_for_memory_is_returned_before_10_s_and_its_path_stays_optimized() {
+    let (mut fixture, Queues { admin, io }) = Fixture::new_serving();
+    send_large_writes(&mut fixture, io, QUEUE_DEPTH);
+    let transfer_count = receive_all_pdus(&mut fixture, io).len();
+    assert_eq!(transfer_count, NAMESPACE_BUFFER_BYTES >> 20);
+    fixture.advance_time(Duration::from_secs(4));
+    assert_eq!(receive_all_pdus(&mut fixture, io), []);
+    fixture.advance_time(Duration::from_secs(2));
+    let pdus = receive_all_pdus(&mut fixture, io);
+    assert!(pdus.len() == QUEUE_DEPTH - transfer_count && pdus.iter().all(is_returned), "{pdus:?}");
+    assert_eq!(fixture.fetch_ana_state(admin), AnaState::Optimized);
+}
+
+#[test]
+fn capsule_writes_beyond_the_bound_are_returned_once_there_is_room_and_never_submitted() {
+    let (mut fixture, queues) = connect_hosts(60);
+    let write = Operation::Write { nsid: NSID, start_block: 0, block_count: 8 };
+    for _ in 0..QUEUE_DEPTH {
+        queues.iter().for_each(|io| fixture.send_capsule(*io, write, &[1; CAPSULE_DATA_BYTES]));
+    }
+    assert!((BUFFER_BYTES / 4..=BUFFER_BYTES / 2).contains(&(fixture.requests.len() * CAPSULE_DATA_BYTES)));
+    assert!(queues.iter().all(|io| fixture.receive_pdu(*io).is_none()));
+    let mut submitted_count = 0;
+    while !fixture.requests.is_empty() {
+        fixture.answer_request(Ok(Bytes::new()));
+        submitted_count += 1;
+    }
+    fixture.advance_time(Duration::ZERO);
+    let pdus = Vec::from_iter(queues.iter().flat_map(|io| receive_all_pdus(&mut fixture, *io)));
+    assert_eq!(pdus.len(), queues.len() * QUEUE_DEPTH);
+    assert_eq!(pdus.iter().filter(|pdu| !is_returned(pdu)).count(), submitted_count);
+    assert!(submitted_count < pdus.len());
+    assert_eq!(fixture.target.get_buffered_bytes(), 0);
+}
+
+#[test]
+fn memory_of_a_closed_association_returns_when_its_requests_are_answered() {
+    let (mut fixture, Queues { io, .. }) = Fixture::new_serving();
+    fixture.send_write(io, 1);
+    send_large_writes(&mut fixture, io, QUEUE_DEPTH);
+    fixture.target.handle_connection_closed(fixture.now, io);
+    assert_eq!(fixture.target.get_buffered_bytes(), 4096);
+    fixture.answer_request(Ok(Bytes::new()));
+    assert_eq!(fixture.target.get_buffered_bytes(), 0);
+}
+
+#[test]
+fn queue_size_follows_the_memory() {
+    let (mut fixture, Queues { admin, .. }) = Fixture::new_serving();
+    let capabilities =
+        fixture.execute_command(admin, Operation::GetProperty { offset: property::CAPABILITIES });
+    // Four queues of 512 capsules of 32 KiB are a quarter of `BUFFER_BYTES`.
+    assert_eq!(capabilities.result as u16, 511);
+}

@@ -1,0 +1,167 @@
+//! Flow control: what may be in flight to each link and disk, and whose turn it is.
+//!
+//! A target takes credit for each entry from the [`Window`] of every member that it waits for, and returns it
+//! when that member has the entry on disk. A read takes credit from the window of the local disk. So the queues
+//! that volumes share stay short, and the backlog of an overloaded volume stays in that volume's own queue.
+//! A member that stalls holds only the credit of its own link.
+//!
+//! Volumes that wait for credit are served in the order of their recent [`Usage`], least first.
+
+mod grants;
+mod rate_limit;
+mod usage;
+mod window;
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use voldrain_types::{Timestamp, VolumeId};
+
+use self::grants::MIN_GRANT_BYTES;
+pub(crate) use self::grants::{DEFAULT_GRANT_BYTES, Grants};
+pub(crate) use self::rate_limit::RateLimiter;
+pub(crate) use self::usage::{Intensity, Usage};
+pub(crate) use self::window::{Charge, Class, Turn, Window};
+use crate::{EngineConfig, LinkKey};
+
+/// How long after a light request the windows that it passed through keep their queues short.
+pub(crate) const CONTENTION_DURATION: Duration = Duration::from_millis(500);
+
+/// A queue that several volumes share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Resource {
+    /// The link to a peer's shard, and that shard's disk.
+    Link(LinkKey),
+    LocalWrites,
+    LocalReads,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Read,
+    Write,
+}
+
+/// What a volume did with its turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TurnOutcome {
+    /// Nothing of it waits for credit any longer.
+    Finished,
+    /// It has used its quantum and has more to send.
+    Yielded,
+    Blocked,
+}
+
+/// The windows of one shard, and the volumes that wait for them.
+pub(crate) struct Credits {
+    min_window_bytes: usize,
+    /// The limit on `unawaited_bytes`.
+    max_unawaited_bytes: usize,
+    /// The bytes in flight to members that no target waits for.
+    unawaited_bytes: usize,
+    windows: FxHashMap<Resource, Window>,
+    /// By `Direction`.
+    waiting_volumes: [Vec<VolumeId>; 2],
+    /// The least usage among the waiting volumes, or else that of the last heavy one, by `Direction`.
+    pub busy_usage: [Usage; 2],
+    /// Whether a waiting volume may be able to proceed, by `Direction`.
+    is_schedule_due: [bool; 2],
+    /// The last two volumes with a light request on this shard, and its time, newest first. A burst starts
+    /// with light requests, which must not hide those of another volume.
+    light_requests: [Option<(VolumeId, Timestamp)>; 2],
+}
+
+impl Credits {
+    pub fn new(config: &EngineConfig) -> Self {
+        Self {
+            min_window_bytes: config.min_window_bytes,
+            max_unawaited_bytes: config.buffer_bytes / 2,
+            unawaited_bytes: 0,
+            windows: FxHashMap::default(),
+            waiting_volumes: Default::default(),
+            busy_usage: Default::default(),
+            is_schedule_due: [false; 2],
+            light_requests: [None; 2],
+        }
+    }
+
+    pub fn get_window(&mut self, resource: Resource) -> &mut Window {
+        let is_remote = matches!(resource, Resource::Link(_));
+        self.windows.entry(resource).or_insert_with(|| Window::new(self.min_window_bytes, is_remote))
+    }
+
+    /// Returns since when the resource has had work in flight without finishing any.
+    pub fn get_stall_start(&self, resource: Resource) -> Option<Timestamp> {
+        self.windows.get(&resource)?.get_stall_start()
+    }
+
+    pub fn charge(
+        &mut self,
+        now: Timestamp,
+        resource: Resource,
+        class: Class,
+        length_bytes: usize,
+    ) -> Charge {
+        let charge = Charge::new(now, class, length_bytes);
+        if class == Class::Unawaited {
+            self.unawaited_bytes += charge.cost_bytes;
+        }
+        let is_over_limit = self.unawaited_bytes > self.max_unawaited_bytes;
+        self.get_window(resource).add_charge(charge, is_over_limit);
+        charge
+    }
+
+    /// Returns the credit of `charge`. `finished_at` is `None` if its request was abandoned.
+    pub fn release(&mut self, resource: Resource, charge: Charge, finished_at: Option<Timestamp>) {
+        if charge.class == Class::Unawaited {
+            self.unawaited_bytes -= charge.cost_bytes;
+        }
+        self.get_window(resource).remove_charge(charge, finished_at);
+        self.request_schedule(if resource == Resource::LocalReads {
+            Direction::Read
+        } else {
+            Direction::Write
+        });
+    }
+
+    pub fn set_grant(&mut self, key: LinkKey, byte_count: usize) {
+        self.get_window(Resource::Link(key)).granted_bytes = Some(byte_count.max(MIN_GRANT_BYTES));
+        self.request_schedule(Direction::Write);
+    }
+
+    pub fn request_schedule(&mut self, direction: Direction) {
+        self.is_schedule_due[direction as usize] = true;
+    }
+
+    pub fn is_schedule_due(&self) -> bool {
+        self.is_schedule_due.contains(&true)
+    }
+
+    pub fn has_waiting_volumes(&self, direction: Direction) -> bool {
+        !self.waiting_volumes[direction as usize].is_empty()
+    }
+
+    pub fn add_waiting_volume(&mut self, direction: Direction, volume: VolumeId) {
+        self.waiting_volumes[direction as usize].push(volume);
+    }
+
+    /// Returns the waiting volumes if any of them may be able to proceed.
+    pub fn take_due_volumes(&mut self, direction: Direction) -> Vec<VolumeId> {
+        match std::mem::take(&mut self.is_schedule_due[direction as usize]) {
+            true => std::mem::take(&mut self.waiting_volumes[direction as usize]),
+            false => Vec::new(),
+        }
+    }
+
+    /// Records a request to this shard's disk. Returns whether it is a heavy one beside another volume's light ones.
+    pub fn record_request(&mut self, now: Timestamp, volume: VolumeId, class: Class) -> bool {
+        if class == Class::Light {
+            let previous = self.light_requests[0].replace((volume, now));
+            self.light_requests[1] =
+                previous.filter(|(other, _)| *other != volume).or(self.light_requests[1]);
+            return false;
+        }
+        let mut light_requests = self.light_requests.into_iter().flatten();
+        light_requests.any(|(other, time)| other != volume && now < time + CONTENTION_DURATION)
+    }
+}

@@ -1,0 +1,83 @@
+//! Delays a volume's requests to its IOPS and bandwidth limits, by the generic cell rate algorithm.
+
+use std::collections::VecDeque;
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use bytes::Bytes;
+use voldrain_types::{HostOperation, HostRequest, RateLimits, Timestamp};
+
+/// An idle volume may use this much of its limits at once.
+const BURST_DURATION: Duration = Duration::from_millis(100);
+/// Delayed requests are released at multiples of this, which bounds the timer events of a shard.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(crate) struct RateLimiter {
+    limits: RateLimits,
+    /// When the requests so far would have finished at the IOPS limit, and at the bandwidth limit.
+    busy_until: [Timestamp; 2],
+    delayed_requests: VecDeque<HostRequest>,
+}
+
+impl RateLimiter {
+    pub fn set_limits(&mut self, limits: RateLimits) {
+        if std::mem::replace(&mut self.limits, limits) != limits {
+            self.busy_until = Default::default();
+        }
+    }
+
+    /// Returns `request` if it is within the limits, and otherwise keeps it.
+    pub fn admit_request(&mut self, now: Timestamp, mut request: HostRequest) -> Option<HostRequest> {
+        if self.delayed_requests.is_empty() && self.get_ready_time() <= now {
+            self.charge_request(now, &request.operation);
+            return Some(request);
+        }
+        if let HostOperation::Write { data, .. } = &mut request.operation {
+            // The data is a slice of a socket's receive buffer, all of which it would keep allocated.
+            *data = Bytes::copy_from_slice(data);
+        }
+        self.delayed_requests.push_back(request);
+        None
+    }
+
+    pub fn take_ready_request(&mut self, now: Timestamp) -> Option<HostRequest> {
+        let is_ready = self.get_ready_time() <= now;
+        let request = self.delayed_requests.pop_front_if(|_| is_ready)?;
+        self.charge_request(now, &request.operation);
+        Some(request)
+    }
+
+    /// Returns the requests that were received by `time`, and counts them against no limit.
+    pub fn take_requests_received_by(&mut self, time: Timestamp) -> Vec<HostRequest> {
+        let (older, newer): (Vec<_>, Vec<_>) =
+            self.delayed_requests.drain(..).partition(|request| request.received_at <= time);
+        self.delayed_requests = newer.into();
+        older
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        self.delayed_requests.front()?;
+        let nanoseconds = self.get_ready_time().as_nanos().next_multiple_of(RELEASE_INTERVAL.as_nanos());
+        Some(Timestamp::from_nanos(nanoseconds as u64))
+    }
+
+    fn get_ready_time(&self) -> Timestamp {
+        self.busy_until[0].max(self.busy_until[1]).saturating_sub(BURST_DURATION)
+    }
+
+    fn charge_request(&mut self, now: Timestamp, operation: &HostOperation) {
+        let length_bytes = match operation {
+            HostOperation::Read { length_bytes, .. } => u64::from(*length_bytes),
+            HostOperation::Write { data, .. } => data.len() as u64,
+            HostOperation::Zero { .. } => 0,
+        };
+        let charge = |busy_until: &mut Timestamp, amount: u64, limit: Option<NonZeroU64>| {
+            if let Some(limit) = limit {
+                *busy_until = now.max(*busy_until) + Duration::from_nanos(amount * 1_000_000_000 / limit);
+            }
+        };
+        charge(&mut self.busy_until[0], 1, self.limits.max_iops);
+        charge(&mut self.busy_until[1], length_bytes, self.limits.max_bytes_per_second);
+    }
+}

@@ -1,0 +1,179 @@
+//! The bytes that one shard may have in flight to one link or disk.
+//!
+//! The size follows the measured latency, as in delay-based congestion control, so that any number of senders
+//! keep a shared disk's queue short without knowing of each other. journal/flow-control.md has the measurements.
+
+use std::time::Duration;
+
+use voldrain_types::{BLOCK_SIZE, Timestamp};
+
+use super::CONTENTION_DURATION;
+use super::grants::DEFAULT_GRANT_BYTES;
+
+const MAX_WINDOW_BYTES: usize = 32 << 20;
+/// The first size, as a multiple of the smallest.
+const INITIAL_FACTOR: usize = 4;
+/// The latency target is the unloaded latency and a queueing delay of this multiple of it.
+const QUEUE_DELAY_FACTOR: f64 = 1.5;
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
+/// The lowest target beside light requests, and otherwise.
+const MIN_CONTENDED_TARGET: Duration = Duration::from_millis(1);
+const MIN_TARGET: Duration = Duration::from_millis(50);
+
+/// The part of a window that a request counts against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    /// Has room of its own, so that it does not wait for heavy requests to finish.
+    Light,
+    Heavy,
+    /// An entry for a member that the target does not wait for. It needs no credit.
+    Unawaited,
+}
+
+/// With which priority a volume asks for credit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Turn {
+    /// Other volumes wait and the scheduler has not ordered this one, so only light requests may pass.
+    Unscheduled,
+    First,
+    /// A volume with less usage is blocked. Half of each window is left to it, because it may need
+    /// room in several at once.
+    Overtaking,
+}
+
+/// The credit that one request holds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Charge {
+    pub class: Class,
+    pub cost_bytes: usize,
+    sent_at: Timestamp,
+}
+
+impl Charge {
+    pub(super) fn new(now: Timestamp, class: Class, length_bytes: usize) -> Self {
+        Self { class, cost_bytes: length_bytes.max(BLOCK_SIZE), sent_at: now }
+    }
+}
+
+/// The measurements of one round, which ends when a request that was sent in it finishes.
+#[derive(Default)]
+struct Round {
+    start: Timestamp,
+    latency_sum: Duration,
+    sample_count: u32,
+    max_heavy_bytes: usize,
+    has_refused: bool,
+}
+
+pub(crate) struct Window {
+    min_bytes: usize,
+    /// The limit on heavy requests, as `min_bytes` is on light ones. The last one admitted may exceed it.
+    size_bytes: usize,
+    /// The receiver's limit on light and heavy requests together. `None` for this shard's own disk.
+    pub granted_bytes: Option<usize>,
+    /// By `Class`.
+    in_flight_bytes: [usize; 3],
+    /// The moving average of the latency in rounds without heavy requests. A loaded round only lowers it, or
+    /// senders that share a disk would each take the others' queue for the disk's own latency.
+    unloaded_latency: Option<Duration>,
+    round: Round,
+    last_progress_at: Timestamp,
+    contended_until: Timestamp,
+    /// Members that are not awaited have fallen too far behind. Cleared when they have nothing in flight.
+    pub is_overflowing: bool,
+}
+
+impl Window {
+    pub(super) fn new(min_bytes: usize, is_remote: bool) -> Self {
+        Self {
+            min_bytes,
+            size_bytes: min_bytes * INITIAL_FACTOR,
+            granted_bytes: is_remote.then_some(DEFAULT_GRANT_BYTES),
+            in_flight_bytes: [0; 3],
+            unloaded_latency: None,
+            round: Round::default(),
+            last_progress_at: Timestamp::ZERO,
+            contended_until: Timestamp::ZERO,
+            is_overflowing: false,
+        }
+    }
+
+    /// Lowers the latency target for a while, because light requests queue behind this window's.
+    pub fn mark_contended(&mut self, now: Timestamp) {
+        self.contended_until = now + CONTENTION_DURATION;
+    }
+
+    /// Returns the length of the parts in which a longer write is sent. Two fit in the window, so that one is
+    /// transferred while the other is logged.
+    pub fn get_part_bytes(&self) -> usize {
+        let small_grant = self.granted_bytes.filter(|granted_bytes| *granted_bytes < DEFAULT_GRANT_BYTES);
+        let limit_bytes = small_grant.unwrap_or(usize::MAX).min(self.size_bytes);
+        (limit_bytes / self.min_bytes).max(1) * (self.min_bytes / 2)
+    }
+
+    /// Returns the class in which there is room for a request of `class`, if there is one.
+    pub fn find_room(&mut self, class: Class, turn: Turn) -> Option<Class> {
+        let [light_bytes, heavy_bytes, _] = self.in_flight_bytes;
+        let divisor = if turn == Turn::Overtaking { 2 } else { 1 };
+        let granted_bytes = self.granted_bytes.unwrap_or(usize::MAX);
+        // Light requests get at most a quarter of the grant and heavy ones the rest, so neither starves the other.
+        if class == Class::Light && light_bytes < self.min_bytes.min(granted_bytes / 4) {
+            return Some(Class::Light);
+        }
+        if turn == Turn::Unscheduled || heavy_bytes >= (granted_bytes - granted_bytes / 4) / divisor {
+            return None;
+        }
+        let has_room = heavy_bytes < self.size_bytes / divisor;
+        self.round.has_refused |= !has_room;
+        has_room.then_some(Class::Heavy)
+    }
+
+    pub(super) fn get_stall_start(&self) -> Option<Timestamp> {
+        (self.in_flight_bytes != [0; 3]).then_some(self.last_progress_at)
+    }
+
+    pub(super) fn add_charge(&mut self, charge: Charge, is_unawaited_over_limit: bool) {
+        self.last_progress_at = self.get_stall_start().unwrap_or(charge.sent_at);
+        self.in_flight_bytes[charge.class as usize] += charge.cost_bytes;
+        let [_, heavy_bytes, unawaited_bytes] = self.in_flight_bytes;
+        self.round.max_heavy_bytes = self.round.max_heavy_bytes.max(heavy_bytes);
+        self.is_overflowing |=
+            is_unawaited_over_limit && unawaited_bytes > self.granted_bytes.unwrap_or(self.size_bytes);
+    }
+
+    pub(super) fn remove_charge(&mut self, charge: Charge, finished_at: Option<Timestamp>) {
+        self.in_flight_bytes[charge.class as usize] -= charge.cost_bytes;
+        self.is_overflowing &= self.in_flight_bytes[Class::Unawaited as usize] > 0;
+        let Some(now) = finished_at else { return };
+        self.last_progress_at = now;
+        self.round.latency_sum += now.saturating_sub(charge.sent_at);
+        self.round.sample_count += 1;
+        if charge.sent_at > self.round.start {
+            self.finish_round(now);
+        }
+    }
+
+    fn finish_round(&mut self, now: Timestamp) {
+        let max_heavy_bytes = self.in_flight_bytes[Class::Heavy as usize];
+        let round =
+            std::mem::replace(&mut self.round, Round { start: now, max_heavy_bytes, ..Round::default() });
+        let latency = round.latency_sum / round.sample_count;
+        let is_contended = now < self.contended_until;
+        let unloaded_latency = self.unloaded_latency.get_or_insert(latency);
+        if latency < *unloaded_latency || (round.max_heavy_bytes == 0 && !is_contended) {
+            *unloaded_latency = (*unloaded_latency * 15 + latency) / 16;
+        }
+        let target = *unloaded_latency + unloaded_latency.mul_f64(QUEUE_DELAY_FACTOR).min(MAX_QUEUE_DELAY);
+        let target = target.max(if is_contended { MIN_CONTENDED_TARGET } else { MIN_TARGET });
+        let size_bytes = match round.has_refused {
+            _ if latency > target && round.max_heavy_bytes > 0 => {
+                (self.size_bytes as f64 * target.div_duration_f64(latency).max(0.5)) as usize
+            }
+            // The latency is that of the previous size, so a larger step would overshoot the target.
+            true if latency < target / 2 => self.size_bytes + self.size_bytes / 2,
+            true => self.size_bytes + self.min_bytes / 4,
+            false => self.size_bytes,
+        };
+        self.size_bytes = size_bytes.clamp(self.min_bytes, MAX_WINDOW_BYTES);
+    }
+}

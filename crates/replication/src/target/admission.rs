@@ -1,0 +1,142 @@
+//! When a target's requests get credit, and what happens to those that wait too long.
+//!
+//! A request waits in turn for the volume's rate limits and for credit. Only a volume that makes no progress
+//! gives up its path. In any other, a request is answered before its host's timeout, if need be with `Busy`.
+
+use voldrain_types::{HostError, HostRequest, PathState, Timestamp};
+
+use super::{Admission, Stage, Target, TargetEnv};
+use crate::flow::{Class, Direction, Intensity, Resource, Turn, TurnOutcome, Usage};
+
+/// What a volume may send in one turn. It always finishes a write that it has begun.
+pub(super) const QUANTUM_BYTES: usize = 64 << 10;
+
+/// The flow control of a volume's reads, or of its writes.
+#[derive(Default)]
+pub(super) struct Flow {
+    pub usage: Usage,
+    pub intensity: Intensity,
+    /// Set while the scheduler lists the volume.
+    pub waiting_since: Option<Timestamp>,
+    /// When a request last finished, or got the credit that it had waited for.
+    pub progress_at: Timestamp,
+}
+
+impl Target {
+    /// Takes a request that arrived while the path was optimized in this epoch.
+    pub fn handle_host_request(&mut self, env: &mut TargetEnv, request: HostRequest) {
+        match self.rate_limiter.admit_request(env.context.now, request) {
+            Some(request) => self.queue_request(env, request),
+            None => env.context.statistics.rate_limited_count += 1,
+        }
+    }
+
+    /// Returns the usage that the volume will have after its next request. The lowest is served first.
+    pub fn get_rank(&self, direction: Direction, now: Timestamp) -> u64 {
+        self.flows[direction as usize].usage.get_bytes(now) + self.queues.get_next_length(direction)
+    }
+
+    /// Starts the requests that need not wait for other volumes, and lists the volume if any remain.
+    pub(super) fn start_requests(&mut self, env: &mut TargetEnv, direction: Direction) {
+        let turn =
+            if env.context.credits.has_waiting_volumes(direction) { Turn::Unscheduled } else { Turn::First };
+        let mut outcome = TurnOutcome::Yielded;
+        while outcome == TurnOutcome::Yielded {
+            outcome = self.send_requests(env, direction, turn);
+        }
+        let flow = &mut self.flows[direction as usize];
+        let busy_usage = &mut env.context.credits.busy_usage[direction as usize];
+        if turn == Turn::First
+            && outcome == TurnOutcome::Finished
+            && flow.intensity.get_class(env.context.now) == Class::Heavy
+        {
+            *busy_usage = flow.usage;
+        }
+        if outcome == TurnOutcome::Blocked && flow.waiting_since.is_none() {
+            flow.usage.raise_toward(env.context.now, *busy_usage);
+            flow.waiting_since = Some(env.context.now);
+            env.context.statistics.credit_wait_count += 1;
+            env.context.credits.add_waiting_volume(direction, self.record.id);
+            env.context.credits.request_schedule(direction);
+        }
+    }
+
+    /// Sends what the windows allow, up to `QUANTUM_BYTES`. The caller keeps the volume listed unless it has finished.
+    pub fn take_turn(&mut self, env: &mut TargetEnv, direction: Direction, turn: Turn) -> TurnOutcome {
+        let outcome = self.send_requests(env, direction, turn);
+        let flow = &mut self.flows[direction as usize];
+        match (outcome, turn) {
+            (TurnOutcome::Finished, _) => (flow.waiting_since, flow.progress_at) = (None, env.context.now),
+            (TurnOutcome::Blocked, Turn::First) => {
+                env.context.credits.busy_usage[direction as usize] = flow.usage
+            }
+            _ => {}
+        }
+        outcome
+    }
+
+    fn send_requests(&mut self, env: &mut TargetEnv, direction: Direction, turn: Turn) -> TurnOutcome {
+        match (self.stage, direction) {
+            (Stage::Running(_), Direction::Read) => self.start_reads(env, turn),
+            (Stage::Running(_), Direction::Write) => self.log_queued_writes(env, turn),
+            _ => TurnOutcome::Finished,
+        }
+    }
+
+    /// Returns since when the volume has had requests of `direction` and made no progress with them. Waiting
+    /// for credit is progress as long as other volumes' requests finish.
+    fn get_stall_start(&self, env: &TargetEnv, direction: Direction) -> Option<Timestamp> {
+        let (context, flow) = (&*env.context, &self.flows[direction as usize]);
+        let start = self.queues.get_oldest_arrival(direction)?.max(flow.progress_at);
+        let get_progress_time = |resource| context.credits.get_stall_start(resource).unwrap_or(context.now);
+        let awaited_members = self.members.iter().filter(|member| member.is_awaited());
+        let shared_progress_at = match direction {
+            _ if flow.waiting_since.is_none() => None,
+            Direction::Read => Some(get_progress_time(Resource::LocalReads)),
+            Direction::Write => awaited_members
+                .map(|member| member.is_complete().then(|| get_progress_time(member.get_resource())))
+                .min()
+                .flatten(),
+        };
+        Some(start.max(shared_progress_at.unwrap_or_default()))
+    }
+
+    /// Applies the hold limit and the request timeout. Returns whether any request remains.
+    pub(super) fn check_request_timeouts(&mut self, env: &mut TargetEnv) -> bool {
+        let (now, config) = (env.context.now, &env.context.config);
+        let (hold_limit, request_timeout) = (config.hold_limit, config.request_timeout);
+        if let Some(time) = now.checked_sub(config.max_rate_limit_delay) {
+            for request in self.rate_limiter.take_requests_received_by(time) {
+                env.context.statistics.rate_limit_overrun_count += 1;
+                self.queue_request(env, request);
+            }
+        }
+        let stall_start = [Direction::Read, Direction::Write]
+            .into_iter()
+            .filter_map(|direction| self.get_stall_start(env, direction))
+            .min();
+        if stall_start.is_some_and(|start| env.context.get_age(start) > hold_limit) {
+            if self.stage == Stage::Running(Admission::Open) {
+                self.stage = Stage::Running(Admission::Stalled);
+            }
+            env.set_path_state(PathState::Inaccessible);
+            self.fail_all_requests(env);
+        } else if let Some(time) = now.checked_sub(request_timeout) {
+            self.queues.expire_requests(env, time);
+        }
+        stall_start.is_some() || self.rate_limiter.get_next_deadline().is_some()
+    }
+
+    /// Fails the requests that have not started: those behind the rate limits, and writes without a number.
+    pub(super) fn fail_queued_requests(&mut self, env: &mut TargetEnv) {
+        for request in self.rate_limiter.take_requests_received_by(Timestamp::MAX) {
+            env.context.respond_to_host(request.tag, Err(HostError::Inaccessible));
+        }
+        self.queues.fail_queued_writes(env);
+    }
+
+    pub(super) fn fail_all_requests(&mut self, env: &mut TargetEnv) {
+        self.fail_queued_requests(env);
+        self.queues.fail_started_requests(env);
+    }
+}

@@ -1,0 +1,218 @@
+//! Overload on a link of finite bandwidth, and rate limits. A response's tag is its volume.
+
+use std::num::NonZeroU64;
+
+use super::*;
+
+const MIB: usize = 1 << 20;
+const SECOND: Duration = Duration::from_secs(1);
+
+fn start_with_slow_link(bytes_per_millisecond: usize) -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.slow_link = Some(SlowLink { bytes_per_millisecond, ..SlowLink::default() });
+    cluster
+}
+
+impl Cluster {
+    fn submit_writes(&mut self, volume: u64, count: usize, length_bytes: usize) {
+        let write = build_write(length_bytes);
+        (0..count).for_each(|_| self.submit_request(0, 1, volume, write.clone()));
+    }
+
+    fn count_responses(&self, volume: u64, expected: Result<(), HostError>) -> usize {
+        let responses = self.responses.iter().filter(|response| response.tag == volume);
+        responses.filter(|response| response.result.clone().map(drop) == expected).count()
+    }
+
+    fn get_queued_link_bytes(&self) -> usize {
+        self.slow_link.iter().flat_map(|link| &link.queue).map(|(_, length_bytes, _)| length_bytes).sum()
+    }
+
+    /// Returns the latency of one small write to volume 1.
+    fn measure_light_write(&mut self) -> Duration {
+        let (start, previous_count) = (self.now, self.count_responses(1, Ok(())));
+        self.submit_writes(1, 1, 4096);
+        while self.count_responses(1, Ok(())) == previous_count {
+            self.run_for(MILLISECOND);
+            assert!(self.now < start + SECOND, "the light write did not finish");
+        }
+        self.now - start
+    }
+
+    fn set_rate_limits(&mut self, max_iops: u64, max_bytes_per_second: u64) {
+        let [max_iops, max_bytes_per_second] = [max_iops, max_bytes_per_second].map(NonZeroU64::new);
+        self.records[0].rate_limits = RateLimits { max_iops, max_bytes_per_second };
+        self.send_records();
+    }
+}
+
+#[test]
+fn light_writer_waits_for_a_few_parts_beside_large_or_deep_writers() {
+    for (count, length_bytes) in [(100, MIB), (25_000, 4096)] {
+        // A full window of 8 MiB would take 64 ms.
+        let mut cluster = start_with_slow_link(128 << 10);
+        cluster.submit_writes(0, count, length_bytes);
+        let start = cluster.now;
+        let latencies = Vec::from_iter((0..100).map(|_| cluster.measure_light_write()));
+        assert!(latencies[20..].iter().all(|latency| *latency <= 4 * MILLISECOND), "{latencies:?}");
+        let capacity_bytes = (cluster.now - start).as_millis() as usize * (128 << 10);
+        let written_bytes = cluster.count_responses(0, Ok(())) * length_bytes;
+        assert!(written_bytes > capacity_bytes * 9 / 10, "{written_bytes} of {capacity_bytes} bytes");
+    }
+}
+
+#[test]
+fn lone_writer_gets_a_window_that_covers_a_long_round_trip() {
+    let mut cluster = Cluster::start();
+    cluster.submit_writes(0, 8192, 4096);
+    // The disk of node 1 finishes everything once in 10 ms. The smallest window would need 128 rounds.
+    for _ in 0..24 {
+        cluster.stalled_index = Some(1);
+        cluster.run_for(9 * MILLISECOND);
+        cluster.stalled_index = None;
+        cluster.run_for(MILLISECOND);
+    }
+    assert_eq!(cluster.count_responses(0, Ok(())), 8192);
+}
+
+#[test]
+fn large_and_small_writers_share_a_link_equally_also_when_one_starts_late() {
+    let mut cluster = start_with_slow_link(32 << 10);
+    cluster.submit_writes(0, 100, MIB);
+    cluster.run_for(SECOND);
+    cluster.submit_writes(1, 8192, 4096);
+    cluster.responses.clear();
+    cluster.run_for(SECOND / 2);
+    let written_bytes = [cluster.count_responses(0, Ok(())) * MIB, cluster.count_responses(1, Ok(())) * 4096];
+    assert!(
+        written_bytes.iter().all(|byte_count| (6 * MIB..=10 * MIB).contains(byte_count)),
+        "{written_bytes:?}"
+    );
+}
+
+#[test]
+fn overloaded_volume_keeps_its_path_and_members_and_answers_everything_within_10_s() {
+    // 100 MiB on a link of 4 MiB/s, where one full window of a volume would exceed the member timeout.
+    let mut cluster = start_with_slow_link(4 << 10);
+    let connect_count = cluster.connect_times.len();
+    (0..2).for_each(|volume| cluster.submit_writes(volume, 50, MIB));
+    for _ in 0..100 {
+        cluster.run_for(SECOND / 10);
+        assert!(cluster.get_queued_link_bytes() <= 2 * MIB, "{}", cluster.get_queued_link_bytes());
+    }
+    for volume in 0..2 {
+        let [success_count, busy_count] =
+            [Ok(()), Err(HostError::Busy)].map(|result| cluster.count_responses(volume, result));
+        assert!(success_count >= 17 && success_count + busy_count == 50, "{success_count}, {busy_count}");
+    }
+    assert_eq!((cluster.failure_count, cluster.connect_times.len()), (0, connect_count));
+}
+
+#[test]
+fn volume_that_waits_for_the_credit_of_a_dead_link_reports_it_and_gives_up_its_path() {
+    let mut cluster = start_with_slow_link(0);
+    cluster.submit_writes(1, 8, MIB);
+    cluster.run_for(10 * MILLISECOND);
+    cluster.submit_writes(0, 1, MIB);
+    cluster.run_for(1200 * MILLISECOND);
+    assert_eq!(cluster.failure_count, 2);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.count_responses(0, Err(HostError::Inaccessible)), 1);
+}
+
+#[test]
+fn tail_is_sent_again_within_the_window_after_a_link_reopens() {
+    let mut cluster = start_with_slow_link(32 << 10);
+    let key = LinkKey { node: NodeId(1), shard: 0, class: LinkClass::Live };
+    cluster.engines[0].handle_link_down(cluster.now, key);
+    // Meanwhile the other members take a full window of each volume.
+    (0..2).for_each(|volume| cluster.submit_writes(volume, 64, 128 << 10));
+    for _ in 0..1000 {
+        cluster.run_for(MILLISECOND);
+        assert!(cluster.get_queued_link_bytes() <= 3 * MIB, "{}", cluster.get_queued_link_bytes());
+    }
+    assert_eq!([0, 1].map(|volume| cluster.count_responses(volume, Ok(()))), [64; 2]);
+}
+
+#[test]
+fn syncing_member_that_falls_behind_loses_its_session_and_slows_no_write() {
+    let mut cluster = start_with_slow_link(0);
+    cluster.records[0].members[1].role = Role::Stale;
+    cluster.records[0].membership_version = MembershipVersion(2);
+    cluster.send_records();
+    assert!(cluster.try_request(0, 1, build_write(4096)));
+    cluster.records[0].members[1].role = Role::Syncing;
+    cluster.records[0].membership_version = MembershipVersion(3);
+
+    cluster.slow_link.as_mut().unwrap().bytes_per_millisecond = 1;
+    cluster.send_records();
+    // Its session opens, and it has no time to catch up.
+    cluster.run_for(MILLISECOND);
+    cluster.submit_writes(0, 200, MIB);
+    cluster.run_for(100 * MILLISECOND);
+    assert_eq!(cluster.count_responses(0, Ok(())), 200);
+    assert!(
+        (64 * MIB..=130 * MIB).contains(&cluster.get_queued_link_bytes()),
+        "{}",
+        cluster.get_queued_link_bytes()
+    );
+}
+
+#[test]
+fn split_write_is_acknowledged_once_and_reads_back_whole() {
+    let mut cluster = start_with_slow_link(128 << 10);
+    cluster.submit_writes(0, 20, MIB);
+    (0..100).for_each(|_| _ = cluster.measure_light_write());
+    cluster.run_for(100 * MILLISECOND);
+    let data: Bytes = (0..900u32 << 10).map(|index| (index % 251) as u8).collect();
+    (cluster.request_count, cluster.responses) = (0, Vec::new());
+    cluster.submit_request(0, 1, 0, HostOperation::Write { offset_bytes: 8192, data: data.clone() });
+    cluster.run_for(20 * MILLISECOND);
+    assert!(cluster.request_count >= 2 * 4, "the write was not split");
+    cluster.submit_request(0, 1, 0, HostOperation::Read { offset_bytes: 8192, length_bytes: 900 << 10 });
+    cluster.run_for(5 * MILLISECOND);
+    let results: Vec<_> = cluster.responses.drain(..).map(|response| response.result).collect();
+    assert!(results == [Ok(Bytes::new()), Ok(data)]);
+}
+
+#[test]
+fn each_rate_limit_holds_and_delays_no_other_volume() {
+    for (max_iops, max_bytes_per_second) in [(1000, 0), (0, 4096 * 1000), (5000, 4096 * 1000)] {
+        let mut cluster = Cluster::start();
+        cluster.set_rate_limits(max_iops, max_bytes_per_second);
+        for _ in 0..2500 {
+            cluster.submit_writes(0, 1, 4096);
+            cluster.submit_request(0, 1, 0, READ);
+        }
+        assert_eq!(cluster.measure_light_write(), MILLISECOND);
+        cluster.run_for(3 * SECOND);
+        // An idle volume may start with a tenth of a second of its limit.
+        assert!((3080..=3110).contains(&cluster.count_responses(0, Ok(()))), "{}", cluster.responses.len());
+        cluster.set_rate_limits(0, 0);
+        cluster.run_for(10 * MILLISECOND);
+        assert_eq!(cluster.count_responses(0, Ok(())), 5000);
+    }
+}
+
+#[test]
+fn rate_limit_yields_before_a_request_has_waited_10_s() {
+    let mut cluster = Cluster::start();
+    cluster.set_rate_limits(1, 0);
+    cluster.submit_writes(0, 128, 4096);
+    cluster.run_for(7 * SECOND + SECOND / 2);
+    assert_eq!(cluster.count_responses(0, Ok(())), 8);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.count_responses(0, Ok(())), 128);
+}
+
+#[test]
+fn switchover_returns_the_requests_behind_a_rate_limit() {
+    let mut cluster = Cluster::start();
+    cluster.set_rate_limits(1, 0);
+    cluster.submit_writes(0, 10, 4096);
+    cluster.move_target(1, Some(NodeId(0)));
+    assert_eq!(
+        [Ok(()), Err(HostError::Inaccessible)].map(|result| cluster.count_responses(0, result)),
+        [1, 9]
+    );
+}

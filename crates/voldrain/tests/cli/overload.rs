@@ -1,0 +1,106 @@
+//! Load far beyond a cluster's capacity, and the rate limits of a volume.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use serde_json::{Value, json};
+use voldrain_client::{Endpoint, Host, HostConfig, Volume};
+
+use crate::harness::{HOST_NQN, TIMEOUT, Workspace};
+
+const MIB: usize = 1 << 20;
+
+async fn open_volume(volume: &Value) -> (Host, Volume) {
+    let attachment: voldrain_api::Attachment =
+        serde_json::from_value(volume["attachments"][0].clone()).unwrap();
+    let endpoints =
+        attachment.paths.into_iter().map(|path| Endpoint { address: path.address, port: path.port });
+    let mut config = HostConfig::new(attachment.host_nqn, endpoints.collect());
+    config.io_timeout = TIMEOUT;
+    let host = Host::start(config).unwrap();
+    let volume = host.open_volume(attachment.nsid).await.unwrap();
+    (host, volume)
+}
+
+fn read_peak_memory_bytes(pid: &Value) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() << 10
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn deep_writes_of_150_hosts_cause_no_failover_and_stay_within_the_memory_bound() {
+    let settings =
+        ["buffer_memory=128MiB", "cache_size=16MiB", "max_log_size=32MiB"].join(" --node-setting ");
+    let workspace = Workspace::with_cluster(&format!("--nodes 3 --node-setting {settings}")).await;
+    let describe_volume = |index| json!({"name": format!("v{index}"), "size": "8MiB", "hosts": [format!("{HOST_NQN}-{index}")]});
+    workspace.write_file(
+        "volumes.json",
+        json!({"volumes": Vec::from_iter((0..150).map(describe_volume))}).to_string(),
+    );
+    workspace.run_ok("apply -f volumes.json").await;
+    let listed = workspace.get_json("get volumes").await;
+    let volumes = join_all(listed.as_array().unwrap().iter().map(open_volume)).await;
+    let blocks = Vec::from_iter((0..8).map(|index| Bytes::from(vec![index + 1; MIB])));
+
+    let accesses = || {
+        volumes
+            .iter()
+            .flat_map(|(_, volume)| (0..).step_by(MIB).zip(&blocks).map(move |access| (volume, access)))
+    };
+    join_all(
+        accesses().map(async |(volume, (offset, data))| volume.write(offset, data.clone()).await.unwrap()),
+    )
+    .await;
+    join_all(
+        accesses()
+            .map(async |(volume, (offset, data))| assert!(volume.read(offset, MIB).await.unwrap() == data)),
+    )
+    .await;
+
+    // A failover would raise an epoch, and a dropped replica would have to catch up.
+    let current = workspace.get_json("get volumes").await;
+    for (before, after) in listed.as_array().unwrap().iter().zip(current.as_array().unwrap()) {
+        assert_eq!((&after["epoch"], &after["health"]), (&before["epoch"], &json!("healthy")), "{after}");
+    }
+    assert!(
+        workspace
+            .get_json("get nodes")
+            .await
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|node| node["catch_up_bytes"] == 0)
+    );
+    // Every node has 1,200 MiB of these writes pass through it.
+    for process in workspace.get_json("cluster status --dir cluster").await.as_array().unwrap() {
+        let peak_bytes = read_peak_memory_bytes(&process["pid"]);
+        println!("{} used {} MiB", process["name"], peak_bytes / MIB);
+        assert!(peak_bytes < 384 * MIB, "{} used {} MiB", process["name"], peak_bytes / MIB);
+    }
+}
+
+#[tokio::test]
+async fn rate_limits_are_set_kept_enforced_and_removed() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    let get_limits = |volume: &Value| json!([volume["max_iops"], volume["max_bandwidth"]]);
+    let volume =
+        workspace.get_json(&format!("create volume v --size 1MiB --max-iops 20 --host {HOST_NQN}")).await;
+    assert_eq!(get_limits(&volume), json!([20, null]));
+    let (_host, volume) = open_volume(&volume).await;
+    let start = Instant::now();
+    join_all((0..24).map(async |_| volume.read(0, 4096).await.unwrap())).await;
+    assert!(start.elapsed() > Duration::from_secs(1), "{:?}", start.elapsed());
+
+    assert_eq!(
+        get_limits(&workspace.get_json("set volume v --max-bandwidth 2MiB").await),
+        json!([20, 2 * MIB])
+    );
+    workspace.write_file("v.yaml", "volumes: [{name: v, size: 1MiB, max_iops: 0}]");
+    workspace.run_ok("apply -f v.yaml").await;
+    assert_eq!(get_limits(&workspace.get_json("get volumes v").await[0]), json!([null, 2 * MIB]));
+    workspace.run("set volume v").await.expect_exit_code(2);
+    workspace.run("set volume v --max-iops many").await.expect_exit_code(2);
+    workspace.run("create volume v --size 1MiB --max-iops 5").await.expect_error("other settings");
+}

@@ -1,0 +1,34 @@
+# Flow control from disk to host
+
+**Problem.** 150 volumes with eight 1 MiB writes each, on three nodes and tmpfs, caused 701 failovers in 25 s and 3.8 GiB in one node, and every volume was still unavailable 40 s after the hosts had gone. Each volume could put 8 MiB into links and logs that all share, so a request waited behind up to 1.2 GiB. That exceeded the member timeout and the hold limit, a link closed at 256 MiB, and every tail was then sent again at once. Each reaction added load.
+
+## Where the bound is
+
+| Option | Verdict |
+|---|---|
+| One budget for a shard, held until the commit | A stalled volume keeps it and pauses the others. [Rejected before](fairness.md), for that reason |
+| A fair queue at the receiver, before its log | Bounds the disk exactly. But a commit, a close and a scan must then be ordered against queued entries, and the local replica has to commit before each acknowledgement. Not built |
+| Fixed windows, granted by the receiver | The right size is 256 KiB on one disk and 16 MiB on another, and depends on the round trip, which the receiver does not know. Kept only as the bound on memory |
+| **A window for each link and disk at the sender, sized by latency** | Covers the link, the peer's CPU and its disk with one measurement, for any number of senders. Credit returns for each member, so a stalled one holds only its own |
+
+Light requests have separate room in each window. With one limit and a higher threshold for them, a crowd of shallow volumes would starve the heavy ones.
+
+## Whose turn it is
+
+Start-time fair queueing needs one virtual time, but each link is its own bottleneck: volumes on a fast link would race ahead and starve any volume on a slow one that paused once. So the order is by usage that decays with a half-life of 500 ms. Three corrections followed.
+
+- Least-served-first lets a new heavy volume stop the others until it has caught up with them. It now starts at most 256 KiB below the volumes that wait.
+- With 150 writers of 1 MiB, each has as little usage just before its turn as a light volume, whose p99 was 885 ms. The order now includes the next request's length.
+- A volume was classified only when a request arrived, so a deep backlog became light after a second without arrivals and took 20 of 36 turns. The first guess was the stepwise decay; a continuous one changed nothing.
+
+## A slower disk is not a queue, and the reverse
+
+A simulated disk whose latency rose to 1 s kept its window at the floor, which the simulator had scaled to 16 KiB, and a request took 5.1 s. Taking the latency at the floor as the new unloaded latency fixes that for one sender. It was built and removed: with many senders on one disk each adopts the others' queue, and the target ratchets up to the memory bound, as in LEDBAT's late-comer problem. A disk that slows down for good therefore keeps the floor of 64 entries on each link until it has an unloaded round.
+
+## Reaching the host
+
+An R2T can wait, and a read can. A write of up to 32 KiB brings its data along, and 450 hosts with four queues of 128 could send 7 GiB. Reserving that for each association would leave 18 entries for each queue in 1 GiB, most of it for standing paths that carry nothing. Not reading the socket would stop the host's other volumes. So the queues are overcommitted, and a write beyond the bound loses its data and is returned later with Internal Path Error, the one status that Linux retries without limit and without disabling the path.
+
+The same status keeps every command under 10 s when the hosts have more in flight than the disks can write in that time. A return is safe at any moment: a write that is in the log already precedes its retry, and any other is dropped. On Linux 6.1 and 6.12, with the command timeout lowered to 10 s and a limit of 1 IOPS, 100 small writes took at most 8.1 s, and 64 large ones 14.5 and 15.7 s with a return in between. Neither kernel logged a timeout.
+
+Small and large commands first shared one pool, of which large ones could use the first half. Small ones could then fill that half and starve them, so each kind has its own.
