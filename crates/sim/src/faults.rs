@@ -180,9 +180,10 @@ impl World {
                 self.damage_disk(unreliable_node, |disk| disk.set_fault_rule(fail_container_write))
             }
             Fault::FailSync => self.damage_disk(unreliable_node, |disk| disk.set_next_flush_failing(true)),
-            Fault::CorruptBlock => {
-                self.damage_disk(unreliable_node, |disk| _ = disk.corrupt_random_bit("container"))
-            }
+            // Most of a container is free or superseded, so a single bit seldom hits a block that is read.
+            Fault::CorruptBlock => self.damage_disk(unreliable_node, |disk| {
+                (0..4).for_each(|_| _ = disk.corrupt_random_bit("container"))
+            }),
             Fault::DamageFile => {
                 self.damage_random_file(unreliable_node);
                 if is_variant {
