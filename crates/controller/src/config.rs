@@ -187,7 +187,7 @@ impl Settings {
             "leader_timeout is {leader_timeout:?}, expected {LEADER_TIMEOUT_RANGE:?}"
         );
         let mut policy = self.policy.unwrap_or_default();
-        policy.rebuild_timeout = self.rebuild_after.unwrap_or(policy.rebuild_timeout);
+        policy.rebuild_after = self.rebuild_after.unwrap_or(policy.rebuild_after);
         validate_policy(&policy)?;
         Ok(Config {
             name,

@@ -15,31 +15,28 @@ mod rollout;
 use std::time::{Duration, Instant};
 
 use voldrain_api::NodeState;
-use voldrain_reconciler::planner::PlannerKind;
-use voldrain_reconciler::{Command, Config, Mechanisms};
+use voldrain_reconciler::{Command, Config};
 
 use crate::model::Model;
 use crate::planning::*;
 
 fn measure_planners() {
     for (node_count, move_count) in [(27, 450), (290, 1500), (967, 4950)] {
-        for kind in [PlannerKind::Greedy, PlannerKind::Flow] {
-            let (mut worst_excess, mut optimal_count, mut load_sum, mut slowest) = (0, 0, 0, Duration::ZERO);
-            for seed in 100..120 {
-                let (nodes, demands) = generate_wave(seed, node_count, move_count);
-                let start = Instant::now();
-                let (busiest, load) = run_planner(kind, &nodes, &demands);
-                slowest = slowest.max(start.elapsed());
-                let excess = busiest - compute_optimum(&nodes, &demands);
-                worst_excess = worst_excess.max(excess);
-                optimal_count += u32::from(excess == 0);
-                load_sum += load;
-            }
-            println!(
-                "{move_count} moves, {kind:?}: optimal in {optimal_count} of 20, worst excess {worst_excess}, mean peak load {}, slowest {slowest:?}",
-                load_sum / 20
-            );
+        let (mut worst_excess, mut optimal_count, mut load_sum, mut slowest) = (0, 0, 0, Duration::ZERO);
+        for seed in 100..120 {
+            let (nodes, demands) = generate_wave(seed, node_count, move_count);
+            let start = Instant::now();
+            let (busiest, load) = run_planner(&nodes, &demands);
+            slowest = slowest.max(start.elapsed());
+            let excess = busiest - compute_optimum(&nodes, &demands);
+            worst_excess = worst_excess.max(excess);
+            optimal_count += u32::from(excess == 0);
+            load_sum += load;
         }
+        println!(
+            "{move_count} moves: optimal in {optimal_count} of 20, worst excess {worst_excess}, mean peak load {}, slowest {slowest:?}",
+            load_sum / 20
+        );
     }
     for interval in [0, 100, 300, 1000].map(Duration::from_millis) {
         println!(
@@ -100,19 +97,9 @@ fn measure_fleet_sizes() {
 }
 
 fn measure_pacing() {
-    let all = Mechanisms::default();
-    let cases = [
-        (all, 2, 15),
-        (all, 50, 15),
-        (all, 2, 1),
-        (all, 2, 300),
-        (Mechanisms { pacing: false, ..all }, 2, 15),
-        (Mechanisms { batching: false, ..all }, 2, 5),
-    ];
-    for (mechanisms, pause_ms, store_latency_ms) in cases {
+    for (pause_ms, store_latency_ms) in [(2, 15), (50, 15), (2, 1), (2, 300)] {
         let mut model = Model::with_config(300, 30, Config::default());
         model.create_fleet(45_000);
-        model.config.mechanisms = mechanisms;
         model.restart_controller();
         model.wait_until_healthy();
         model.set_pauses(Duration::from_millis(2), Duration::from_millis(pause_ms));
@@ -121,7 +108,7 @@ fn measure_pacing() {
         model.drain(&wave, "patch", false);
         let elapsed = model.wait_for_state(&wave, NodeState::Drained);
         println!(
-            "{mechanisms:?}, pause {pause_ms} ms, store {store_latency_ms} ms: {elapsed:?}, {} transactions, largest batch {:?}",
+            "pause {pause_ms} ms, store {store_latency_ms} ms: {elapsed:?}, {} transactions, largest batch {:?}",
             model.transaction_count - transaction_count,
             model.switchover_batches.iter().max()
         );

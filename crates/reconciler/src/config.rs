@@ -1,10 +1,8 @@
-//! Tunable timeouts and limits, and switches that disable one mechanism to measure it.
+//! Tunable timeouts and limits.
 
 use std::time::Duration;
 
 use serde::Deserialize;
-
-use crate::planner::PlannerKind;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -23,8 +21,8 @@ pub struct Config {
     #[serde(with = "humantime_serde")]
     pub election_grace: Duration,
     /// The replicas of a node that is offline for this long are rebuilt elsewhere.
-    #[serde(with = "humantime_serde")]
-    pub rebuild_timeout: Duration,
+    #[serde(skip)]
+    pub rebuild_after: Duration,
     /// Drain commands less than this far apart are planned as one wave.
     #[serde(with = "humantime_serde")]
     pub wave_window: Duration,
@@ -36,9 +34,10 @@ pub struct Config {
     pub batch_interval: Duration,
     /// Resyncs that start on one node at a time.
     pub max_resyncs_per_node: usize,
-    pub planner: PlannerKind,
+    /// A transaction ends with the record that exceeds this. etcd's limit is 1.5 MiB by default.
+    #[serde(skip)]
+    pub max_transaction_record_bytes: usize,
     pub pacing: PacingConfig,
-    pub mechanisms: Mechanisms,
 }
 
 impl Default for Config {
@@ -48,14 +47,13 @@ impl Default for Config {
             heartbeat_timeout: Duration::from_millis(1500),
             mass_loss_timeout: Duration::from_secs(30),
             election_grace: Duration::from_secs(3),
-            rebuild_timeout: Duration::from_secs(30 * 60),
+            rebuild_after: Duration::from_secs(30 * 60),
             wave_window: Duration::from_millis(150),
             prepare_timeout: Duration::from_secs(2),
             batch_interval: Duration::from_millis(25),
             max_resyncs_per_node: 64,
-            planner: PlannerKind::Flow,
+            max_transaction_record_bytes: 512 << 10,
             pacing: PacingConfig::default(),
-            mechanisms: Mechanisms::default(),
         }
     }
 }
@@ -93,38 +91,6 @@ impl Default for PacingConfig {
             max_preparation_spread: Duration::from_secs(1),
             pause_threshold: Duration::from_millis(10),
             store_latency_threshold: Duration::from_millis(250),
-        }
-    }
-}
-
-/// All on by default. Turn one off only to measure its effect: data stays safe, and pauses or
-/// drains get longer. See journal/drain-pacing.md.
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Mechanisms {
-    /// Off: every prepared move is committed at once.
-    pub pacing: bool,
-    /// Off: one volume a transaction.
-    pub batching: bool,
-    /// Off: a move is committed without preparing its destination.
-    pub prepare: bool,
-    /// Off: a move fences the old target like a failover.
-    pub handoff: bool,
-    /// Off: replicas stay required until their node is found offline, and `retired` means `drained`.
-    pub retirement: bool,
-    /// Off: a host has paths only to its volumes' targets, and connects to a new one after the move.
-    pub standing_paths: bool,
-}
-
-impl Default for Mechanisms {
-    fn default() -> Self {
-        Self {
-            pacing: true,
-            batching: true,
-            prepare: true,
-            handoff: true,
-            retirement: true,
-            standing_paths: true,
         }
     }
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use voldrain_types::{Member, MemberHealth, Role, TargetPhase, VolumeId};
 
-use crate::commit::Priority;
-use crate::volume::Volume;
-use crate::{Reconciler, RecordKey};
+use crate::RecordKey;
+use crate::membership::add_restore_member;
+use crate::redundancy::{find_shortfall, is_retirement_final};
+use crate::state::{ClusterState, Priority, Volume};
 
 /// Bounds the delay between epochs of a volume whose targets keep stopping.
 const MAX_EPOCH_BACKOFF: Duration = Duration::from_secs(2);
@@ -46,182 +47,170 @@ impl TargetFault {
     }
 }
 
-impl Reconciler {
-    pub(crate) fn reconcile_target(&mut self, id: VolumeId) {
-        let volume = &self.volumes[&id];
-        let Some(fault) = self.find_target_fault(volume) else { return };
-        self.writes.raise_priority(RecordKey::Volume(id), Priority::Urgent);
-        let Some(choice) = self.choose_target(volume, fault) else { return };
-        let retry_time = volume.epoch_backoff.get_retry_time(Some(MAX_EPOCH_BACKOFF));
-        if !matches!(fault, TargetFault::Offline | TargetFault::Restarted) && self.now < retry_time {
-            return self.set_timer(id, retry_time);
-        }
-        let source = volume.get_record().target_node;
-        let target = match choice {
-            TargetChoice::Member(member) => member,
-            TargetChoice::NewReplica => match self.add_restore_member(id) {
-                Some(member) => member,
-                None => return,
-            },
-        };
-        let kind = if target.role == Role::InSync { "failover" } else { "restore" };
-        let message = format!(
-            "the target moves from {} to {}: {}",
-            self.get_node_name(source),
-            self.get_node_name(target.node),
-            fault.describe()
-        );
-        let now = self.now;
-        self.cancel_move(id);
-        self.get_volume_mut(id).epoch_backoff.record_failure(now);
-        let should_drop = fault == TargetFault::Offline && self.can_drop_target(&self.volumes[&id]);
-        self.start_epoch(id, target.node, None, Priority::Urgent);
-        if should_drop {
-            self.get_volume_mut(id).record_member_failure(source, now);
-            self.update_volume(id, Priority::Urgent, |record| {
-                let dropped = record.members.iter_mut().filter(|member| member.node == source);
-                dropped.for_each(|member| member.role = Role::Stale);
-            });
-        }
-        self.counters.failover_count += 1;
-        self.log_event(kind, None, Some(source), Some(id), message);
+pub fn reconcile_target(cluster: &mut ClusterState, id: VolumeId) {
+    let Some(fault) = find_target_fault(cluster, &cluster.volumes[&id]) else { return };
+    cluster.writes.raise_priority(RecordKey::Volume(id), Priority::Urgent);
+    let volume = &cluster.volumes[&id];
+    let Some(choice) = choose_target(cluster, volume, fault) else { return };
+    let retry_time = volume.observed.target_failures.get_retry_time(Some(MAX_EPOCH_BACKOFF));
+    if !matches!(fault, TargetFault::Offline | TargetFault::Restarted) && cluster.now < retry_time {
+        return cluster.work.set_timer(id, retry_time);
     }
-
-    /// Whether the failover may also drop the old target's replica, which saves the new target from
-    /// reporting it and waiting for a second commit. The old target's last report must allow the drop,
-    /// and no other member may be in doubt. Otherwise the new target's report decides.
-    fn can_drop_target(&self, volume: &Volume) -> bool {
-        let record = volume.get_record();
-        let mut others = record.iter_required_members().filter(|member| member.node != record.target_node);
-        record.is_initialized
-            && !record.requires_full_comparison
-            && volume.get_current_status().is_some_and(|status| status.phase == TargetPhase::Serving)
-            && record.iter_required_members().count() > usize::from(record.min_copies)
-            && others.all(|member| {
-                member.role == Role::InSync
-                    && self.nodes[&member.node].is_healthy()
-                    && !self.nodes[&member.node].is_shutdown_permitted
-                    && volume.is_member_ready(member)
-                    && !volume.has_storage_failed(member)
-                    && self.is_replica_trusted(volume, member)
-            })
+    let target = match choice {
+        TargetChoice::Member(member) => Some(member),
+        TargetChoice::NewReplica => add_restore_member(cluster, id),
+    };
+    if let Some(target) = target {
+        start_failover(cluster, id, target, fault);
     }
+}
 
-    fn find_target_fault(&self, volume: &Volume) -> Option<TargetFault> {
-        let (record, member) = (volume.get_record(), volume.get_target_member());
-        let node = &self.nodes[&record.target_node];
-        let phase = volume.get_epoch_status().map(|status| status.phase);
-        if node.record.run != record.target_run {
-            Some(TargetFault::Restarted)
-        } else if node.is_offline() {
-            Some(TargetFault::Offline)
-        } else if volume.has_storage_failed(member) {
-            Some(TargetFault::StorageFailed)
-        } else if phase == Some(TargetPhase::Stopped) {
-            Some(TargetFault::Stopped)
-        } else if node.statistics.is_inventory_stalled && volume.get_current_status().is_none() {
-            Some(TargetFault::InventoryStalled)
-        } else if node.is_impaired() {
-            Some(TargetFault::Impaired)
-        } else if phase == Some(TargetPhase::Restoring)
-            || (phase.is_some() && volume.is_member_faulty(member))
-        {
-            Some(TargetFault::ReplicaNotReady)
-        } else {
-            None
-        }
+fn start_failover(cluster: &mut ClusterState, id: VolumeId, target: Member, fault: TargetFault) {
+    let (now, source) = (cluster.now, cluster.volumes[&id].get_record().target_node);
+    let should_drop = fault == TargetFault::Offline && can_drop_target(cluster, &cluster.volumes[&id]);
+    cluster.cancel_move(id);
+    cluster.observe_volume(id).target_failures.record_failure(now);
+    cluster.start_epoch(id, target.node, None, Priority::Urgent);
+    if should_drop {
+        cluster.observe_volume(id).record_member_failure(source, now);
+        cluster.update_volume(id, Priority::Urgent, |record| {
+            let dropped = record.members.iter_mut().filter(|member| member.node == source);
+            dropped.for_each(|member| member.role = Role::Stale);
+        });
     }
+    cluster.counters.failover_count += 1;
+    let kind = if target.role == Role::InSync { "failover" } else { "restore" };
+    let (from, to) = (cluster.get_node_name(source), cluster.get_node_name(target.node));
+    let message = format!("the target moves from {from} to {to}: {}", fault.describe());
+    cluster.log_event(kind, None, Some(source), Some(id), message);
+}
 
-    fn choose_target(&self, volume: &Volume, fault: TargetFault) -> Option<TargetChoice> {
-        let record = volume.get_record();
-        let is_usable = |member: &&Member| {
-            let node = &self.nodes[&member.node];
-            node.is_reachable()
-                && !node.is_shutdown_permitted
-                && !node.statistics.is_inventory_stalled
+/// Whether the failover may also drop the old target's replica, which saves the new target from
+/// reporting it and waiting for a second commit. The old target's last report must allow the drop,
+/// and no other member may be in doubt. Otherwise the new target's report decides.
+fn can_drop_target(cluster: &ClusterState, volume: &Volume) -> bool {
+    let record = volume.get_record();
+    let mut others = record.iter_required_members().filter(|member| member.node != record.target_node);
+    record.is_initialized
+        && !record.requires_full_comparison
+        && volume.get_current_status().is_some_and(|status| status.phase == TargetPhase::Serving)
+        && find_shortfall(cluster, volume, &record.members, |member| member.node == record.target_node)
+            .is_none()
+        && others.all(|member| {
+            member.role == Role::InSync
+                && cluster.nodes[&member.node].is_healthy()
+                && !cluster.nodes[&member.node].observed.is_shutdown_permitted
+                && volume.is_member_ready(member)
                 && !volume.has_storage_failed(member)
-        };
-        let usable = || record.members.iter().filter(is_usable);
-        let is_improvement = |member: &&Member| match fault {
-            TargetFault::Impaired => {
-                self.nodes[&member.node].is_healthy()
-                    && self.is_replica_trusted(volume, member)
-                    && volume.get_member_health(member) != MemberHealth::Behind
-            }
-            TargetFault::ReplicaNotReady => {
-                member.node != record.target_node && volume.is_member_ready(member)
-            }
-            _ => true,
-        };
-        let in_sync = usable().filter(|member| member.role == Role::InSync).filter(is_improvement);
-        if let Some(best) = in_sync.min_by_key(|member| self.rank_target(volume, member)) {
-            // A restarted replica cannot serve before it is compared with another. Waiting for that
-            // one keeps the first node to return after a power loss from getting every target.
-            let can_be_compared = |member: &&Member| {
-                let node = &self.nodes[&member.node];
-                self.is_disk_lost(member.node) || (node.is_reachable() && !node.is_shutdown_permitted)
-            };
-            let needs_comparison = record.is_initialized
-                && record.iter_required_members().count() > 1
-                && record.iter_required_members().filter(can_be_compared).count() == 1
-                && volume
-                    .find_replica_status(best)
-                    .map_or(!self.nodes[&best.node].has_reported, |status| !status.is_trusted());
-            return (!needs_comparison).then_some(TargetChoice::Member(*best));
+                && is_replica_trusted(volume, member)
+        })
+}
+
+fn find_target_fault(cluster: &ClusterState, volume: &Volume) -> Option<TargetFault> {
+    let (record, member) = (volume.get_record(), volume.get_target_member());
+    let node = &cluster.nodes[&record.target_node];
+    let phase = volume.get_epoch_status().map(|status| status.phase);
+    if node.record.run != record.target_run {
+        Some(TargetFault::Restarted)
+    } else if node.is_offline() {
+        Some(TargetFault::Offline)
+    } else if volume.has_storage_failed(member) {
+        Some(TargetFault::StorageFailed)
+    } else if phase == Some(TargetPhase::Stopped) {
+        Some(TargetFault::Stopped)
+    } else if node.observed.statistics.is_inventory_stalled && volume.get_current_status().is_none() {
+        Some(TargetFault::InventoryStalled)
+    } else if node.is_impaired() {
+        Some(TargetFault::Impaired)
+    } else if phase == Some(TargetPhase::Restoring) || (phase.is_some() && volume.is_member_faulty(member)) {
+        Some(TargetFault::ReplicaNotReady)
+    } else {
+        None
+    }
+}
+
+fn choose_target(cluster: &ClusterState, volume: &Volume, fault: TargetFault) -> Option<TargetChoice> {
+    let record = volume.get_record();
+    let is_usable = |member: &&Member| {
+        let node = &cluster.nodes[&member.node];
+        node.is_reachable()
+            && !node.observed.is_shutdown_permitted
+            && !node.observed.statistics.is_inventory_stalled
+            && !volume.has_storage_failed(member)
+    };
+    let usable = || record.members.iter().filter(is_usable);
+    let is_improvement = |member: &&Member| match fault {
+        TargetFault::Impaired => {
+            cluster.nodes[&member.node].is_healthy()
+                && is_replica_trusted(volume, member)
+                && volume.get_member_health(member) != MemberHealth::Behind
         }
-        let is_in_sync_lost = record
-            .members
-            .iter()
-            .filter(|member| member.role == Role::InSync)
-            .all(|member| self.nodes[&member.node].is_offline() || volume.has_storage_failed(member));
-        let can_restore = !matches!(fault, TargetFault::Impaired | TargetFault::ReplicaNotReady)
-            && is_in_sync_lost
-            && usable().any(|member| member.role == Role::Delta);
-        let (retired_bases, bases): (Vec<&Member>, Vec<&Member>) = usable()
-            .filter(|member| can_restore && member.is_full())
-            .partition(|member| self.is_retirement_final(member.node));
-        // The replica that left last has the least to copy.
-        bases
-            .into_iter()
-            .min_by_key(|member| {
-                let is_unfinished = volume.stored.unfinished_replicas.contains(&member.replica);
-                let is_retiring = self.nodes[&member.node].is_retiring();
-                (
-                    is_retiring,
-                    is_unfinished,
-                    member.role == Role::Stale,
-                    Reverse(volume.get_stale_version(member)),
-                )
-            })
-            .map(|member| TargetChoice::Member(*member))
-            .or((!retired_bases.is_empty()).then_some(TargetChoice::NewReplica))
+        TargetFault::ReplicaNotReady => member.node != record.target_node && volume.is_member_ready(member),
+        _ => true,
+    };
+    let in_sync = usable().filter(|member| member.role == Role::InSync).filter(is_improvement);
+    if let Some(best) = in_sync.min_by_key(|member| rank_target(cluster, volume, member)) {
+        // A restarted replica cannot serve before it is compared with another. Waiting for that
+        // one keeps the first node to return after a power loss from getting every target.
+        let can_be_compared = |member: &&Member| {
+            let node = &cluster.nodes[&member.node];
+            cluster.is_disk_lost(member.node) || (node.is_reachable() && !node.observed.is_shutdown_permitted)
+        };
+        let needs_comparison = record.is_initialized
+            && record.iter_required_members().count() > 1
+            && record.iter_required_members().filter(can_be_compared).count() == 1
+            && volume
+                .find_replica_status(best)
+                .map_or(!cluster.nodes[&best.node].has_reported(), |status| !status.is_trusted());
+        return (!needs_comparison).then_some(TargetChoice::Member(*best));
     }
+    let is_in_sync_lost = record
+        .members
+        .iter()
+        .filter(|member| member.role == Role::InSync)
+        .all(|member| cluster.nodes[&member.node].is_offline() || volume.has_storage_failed(member));
+    let can_restore = !matches!(fault, TargetFault::Impaired | TargetFault::ReplicaNotReady)
+        && is_in_sync_lost
+        && usable().any(|member| member.role == Role::Delta);
+    let (retired_bases, bases): (Vec<&Member>, Vec<&Member>) = usable()
+        .filter(|member| can_restore && member.is_full())
+        .partition(|member| is_retirement_final(cluster, member.node));
+    // The replica that left last has the least to copy.
+    bases
+        .into_iter()
+        .min_by_key(|member| {
+            let is_unfinished = volume.is_unfinished(member);
+            let is_retiring = cluster.nodes[&member.node].is_retiring();
+            (
+                is_retiring,
+                is_unfinished,
+                member.role == Role::Stale,
+                Reverse(volume.get_stale_version(member)),
+            )
+        })
+        .map(|member| TargetChoice::Member(*member))
+        .or((!retired_bases.is_empty()).then_some(TargetChoice::NewReplica))
+}
 
-    /// Whether the disk of `node` is declared lost.
-    pub(crate) fn is_disk_lost(&self, node: voldrain_types::NodeId) -> bool {
-        self.nodes[&node].record.disks.is_lost()
-    }
+fn is_replica_trusted(volume: &Volume, member: &Member) -> bool {
+    !volume.get_record().is_initialized
+        || volume.find_replica_status(member).is_some_and(|status| status.is_trusted())
+}
 
-    fn is_replica_trusted(&self, volume: &Volume, member: &Member) -> bool {
-        !volume.get_record().is_initialized
-            || volume.find_replica_status(member).is_some_and(|status| status.is_trusted())
-    }
-
-    /// Orders the candidates of a failover. A labelled node is a last resort.
-    fn rank_target(&self, volume: &Volume, member: &Member) -> impl Ord + use<> {
-        let node = &self.nodes[&member.node];
-        let lacks_blocks =
-            volume.get_member_health(member) == MemberHealth::Behind || volume.is_incomplete(member);
-        (
-            lacks_blocks && volume.get_record().is_initialized,
-            !node.is_healthy(),
-            !self.is_replica_trusted(volume, member),
-            node.is_retiring(),
-            node.is_draining(),
-            node.is_cordoned(),
-            Reverse(self.count_connected_hosts(volume, member.node)),
-            node.get_projected_target_count(),
-            member.node,
-        )
-    }
+/// Orders the candidates of a failover. A labelled node is a last resort.
+fn rank_target(cluster: &ClusterState, volume: &Volume, member: &Member) -> impl Ord + use<> {
+    let node = &cluster.nodes[&member.node];
+    let is_missing_blocks =
+        volume.get_member_health(member) == MemberHealth::Behind || volume.is_incomplete(member);
+    (
+        is_missing_blocks && volume.get_record().is_initialized,
+        !node.is_healthy(),
+        !is_replica_trusted(volume, member),
+        node.is_retiring(),
+        node.is_draining(),
+        node.is_cordoned(),
+        Reverse(cluster.count_connected_hosts(volume, member.node)),
+        node.get_projected_target_count(),
+        member.node,
+    )
 }

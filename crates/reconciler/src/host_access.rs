@@ -7,8 +7,8 @@ use voldrain_nvme::auth::Secret;
 use voldrain_types::control::{AcceptedSecrets, HostSecret};
 use voldrain_types::{HostId, HostStatus, NodeId};
 
-use crate::commit::Priority;
-use crate::{HostRecord, Reconciler, RecordKey};
+use crate::HostRecord;
+use crate::state::{ClusterState, Priority};
 
 /// The summary names this many hosts for each kind of warning.
 const MAX_LISTED_HOSTS: usize = 10;
@@ -19,10 +19,6 @@ pub(crate) struct HostAccess {
     statuses: BTreeMap<HostId, BTreeMap<NodeId, HostStatus>>,
     /// The hosts in whose `statuses` some node reports a conflict.
     conflicting_hosts: BTreeSet<HostId>,
-    /// The hosts that have a previous secret.
-    rotating_hosts: BTreeSet<HostId>,
-    /// Those of `rotating_hosts` that may be using their current secret.
-    switching_hosts: BTreeSet<HostId>,
 }
 
 fn get_fingerprint(secret: &HostSecret) -> Option<u64> {
@@ -30,34 +26,21 @@ fn get_fingerprint(secret: &HostSecret) -> Option<u64> {
 }
 
 impl HostAccess {
-    /// Call it for a new record and after each change of its secrets.
-    pub fn index_secrets(&mut self, record: &HostRecord) {
-        if record.secret.as_ref().is_some_and(|secrets| secrets.previous.is_some()) {
-            self.rotating_hosts.insert(record.id);
-            self.switching_hosts.insert(record.id);
-        } else {
-            self.rotating_hosts.remove(&record.id);
-            self.switching_hosts.remove(&record.id);
-        }
-    }
-
     pub fn forget_host(&mut self, host: HostId) {
         self.statuses.remove(&host);
-        for hosts in [&mut self.conflicting_hosts, &mut self.rotating_hosts, &mut self.switching_hosts] {
-            hosts.remove(&host);
-        }
+        self.conflicting_hosts.remove(&host);
     }
 
     /// Returns whether `status` is the first that reports the host's present conflict.
-    fn replace_status(&mut self, node: NodeId, status: HostStatus) -> bool {
+    fn replace_status(&mut self, cluster: &mut ClusterState, node: NodeId, status: HostStatus) -> bool {
         let host = status.host;
         let statuses = self.statuses.entry(host).or_default();
         match status.is_empty() {
             true => statuses.remove(&node),
             false => statuses.insert(node, status),
         };
-        if self.rotating_hosts.contains(&host) {
-            self.switching_hosts.insert(host);
+        if cluster.index.rotating_hosts.contains(&host) {
+            cluster.work.changed_hosts.insert(host);
         }
         if statuses.values().any(|status| !status.conflicting_addresses.is_empty()) {
             return self.conflicting_hosts.insert(host);
@@ -67,10 +50,10 @@ impl HostAccess {
     }
 
     /// Discards the reports of a node, which repeats them on its next stream.
-    pub fn forget_node(&mut self, node: NodeId) {
+    pub fn forget_node(&mut self, cluster: &mut ClusterState, node: NodeId) {
         let reported = self.statuses.iter().filter(|(_, statuses)| statuses.contains_key(&node));
         for host in Vec::from_iter(reported.map(|(host, _)| *host)) {
-            self.replace_status(node, HostStatus { host, ..HostStatus::default() });
+            self.replace_status(cluster, node, HostStatus { host, ..HostStatus::default() });
         }
     }
 
@@ -100,64 +83,63 @@ impl HostAccess {
         };
         AcceptedSecrets { previous: Some(held_secret.clone()).filter(|held| !is_next(held)), current: next }
     }
-}
 
-impl Reconciler {
-    pub(crate) fn handle_host_status(&mut self, node: NodeId, status: HostStatus) {
+    pub fn record_status(&mut self, cluster: &mut ClusterState, node: NodeId, status: HostStatus) {
         let host = status.host;
-        if self.hosts.contains_key(&host) && self.host_access.replace_status(node, status) {
-            let message = self.describe_conflict(host);
+        if cluster.hosts.contains_key(&host) && self.replace_status(cluster, node, status) {
+            let message = self.describe_conflict(cluster, host);
             tracing::warn!("{message}");
-            self.log_event("host-conflict", None, Some(node), None, message);
+            cluster.log_event("host-conflict", None, Some(node), None, message);
         }
     }
 
     /// Drops the previous secret of each host that uses its current one, and no longer the previous one.
-    pub(crate) fn finish_secret_rotations(&mut self) {
-        for id in std::mem::take(&mut self.host_access.switching_hosts) {
+    pub fn finish_rotations(&self, cluster: &mut ClusterState) {
+        for id in std::mem::take(&mut cluster.work.changed_hosts) {
             // A node that has not reported may have an association with the previous secret.
             let mut nodes =
-                self.publisher.list_path_nodes(id).into_iter().filter_map(|node| self.nodes.get(&node));
-            if !nodes.all(|node| node.is_offline() || (node.is_reachable() && node.has_reported)) {
-                self.host_access.switching_hosts.insert(id);
+                cluster.publisher.list_path_nodes(id).into_iter().filter_map(|node| cluster.nodes.get(&node));
+            if !nodes.all(|node| node.is_offline() || (node.is_reachable() && node.has_reported())) {
+                cluster.work.changed_hosts.insert(id);
                 continue;
             }
-            let record = &mut self.hosts.get_mut(&id).expect("indexed hosts exist").record;
-            let Some(AcceptedSecrets { current, previous }) = &mut record.secret else { continue };
-            let is_used = |secret: &HostSecret| self.host_access.is_secret_used(id, secret);
-            if is_used(current) && previous.take_if(|previous| !is_used(previous)).is_some() {
-                self.host_access.index_secrets(record);
+            let record = &cluster.hosts[&id].record;
+            let Some(AcceptedSecrets { current, previous: Some(previous) }) = &record.secret else {
+                continue;
+            };
+            if self.is_secret_used(id, current) && !self.is_secret_used(id, previous) {
                 let message =
                     format!("{} uses its new secret, so the previous one is dropped", record.host_nqn);
-                self.writes.enqueue(RecordKey::Host(id), Priority::Command);
-                self.log_event("host-secret", None, None, None, message);
+                let secrets = AcceptedSecrets::from(current.clone());
+                cluster.update_host(id, Priority::Command, |record| record.secret = Some(secrets));
+                cluster.log_event("host-secret", None, None, None, message);
             }
         }
     }
 
-    fn describe_conflict(&self, host: HostId) -> String {
+    fn describe_conflict(&self, cluster: &ClusterState, host: HostId) -> String {
         format!(
             "several machines or programs use the host NQN {} (from {}) and can corrupt its volumes; stop all \
              but one, and give each its own NQN",
-            self.hosts[&host].record.host_nqn,
-            self.host_access.list_conflicting_addresses(host).join(", ")
+            cluster.hosts[&host].record.host_nqn,
+            self.list_conflicting_addresses(host).join(", ")
         )
     }
 
-    pub(crate) fn list_host_warnings(&self) -> Vec<String> {
-        let HostAccess { conflicting_hosts, rotating_hosts, .. } = &self.host_access;
+    pub fn list_host_warnings(&self, cluster: &ClusterState) -> Vec<String> {
+        let (conflicting_hosts, rotating_hosts) = (&self.conflicting_hosts, &cluster.index.rotating_hosts);
         let describe_rotation = |host: &HostId| {
             format!(
                 "host {} is still admitted with its previous secret; give it the new one, or repeat `voldrain \
                  host-secret set` with --revoke-previous",
-                self.hosts[host].record.host_nqn
+                cluster.hosts[host].record.host_nqn
             )
         };
         let describe_others = |hosts: &BTreeSet<HostId>, condition: &str| {
             let count = hosts.len().saturating_sub(MAX_LISTED_HOSTS);
             (count > 0).then(|| format!("{count} more hosts {condition}; `voldrain get hosts` lists them"))
         };
-        (conflicting_hosts.iter().take(MAX_LISTED_HOSTS).map(|host| self.describe_conflict(*host)))
+        (conflicting_hosts.iter().take(MAX_LISTED_HOSTS).map(|host| self.describe_conflict(cluster, *host)))
             .chain(describe_others(conflicting_hosts, "have an NQN that several machines use"))
             .chain(rotating_hosts.iter().take(MAX_LISTED_HOSTS).map(describe_rotation))
             .chain(describe_others(rotating_hosts, "are still admitted with a previous secret"))

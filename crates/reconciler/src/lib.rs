@@ -12,53 +12,59 @@
 //!   from the publisher, which sees only committed transactions.
 //! - A change of roles follows from a report for the working epoch and membership version.
 //! - Work follows changes: only volumes in the dirty queue are reconciled.
+//!
+//! Each group of modules below uses only the groups before it. `drain` describes a drain from its command to
+//! its last commit, and is a good place to start.
 
-mod certificates;
-mod commands;
-mod commit;
+// The data.
 mod config;
-mod deletions;
-mod disks;
-mod failover;
-mod host;
-mod host_access;
-mod host_secrets;
-mod index;
-mod liveness;
-mod load;
-mod membership;
-mod moves;
-mod node;
-mod pacing;
+mod records;
+mod state;
+
+// Rules: functions of the state, which decisions and views share.
+mod certificates;
 mod placement;
 pub mod planner;
-mod publisher;
-mod rebalance;
-mod reconcile;
-mod records;
-mod retirement;
+mod redundancy;
+mod validation;
+
+// Components. Each owns its state, decides from `&ClusterState`, and returns or applies its actions.
+mod disks;
+mod drain;
+mod failover;
+mod failure_detector;
+mod host_access;
+mod membership;
+mod moves;
 mod rollback;
 mod rollout;
+
+// The inputs and outputs of `Reconciler`, which call the components in order.
+mod commands;
+mod reconcile;
 mod streams;
 mod views;
-mod volume;
-mod waves;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+use std::collections::VecDeque;
 
-use rand::rngs::StdRng;
-use rustc_hash::FxHashMap;
-use voldrain_api::{self as api, ApiError};
-use voldrain_types::control::ControllerMessage;
-use voldrain_types::{HostId, NodeId, Timestamp, VolumeId};
+use voldrain_api::ApiError;
+use voldrain_types::control::{AcceptedSecrets, ControllerMessage};
+use voldrain_types::{HostId, Timestamp};
 
-pub use certificates::LeaderCredentials;
+use crate::disks::DiskAdmission;
+use crate::failure_detector::FailureDetector;
+use crate::host_access::HostAccess;
+use crate::membership::Membership;
+use crate::moves::Moves;
+use crate::moves::rebalance::Rebalancer;
+use crate::rollback::RollbackRecovery;
+use crate::rollback::confirmation::withhold_assignments;
+use crate::rollout::Rollouts;
+use crate::state::{ClusterState, Priority};
 pub use commands::{Command, Reply};
-pub use commit::{MAX_TRANSACTION_OPERATIONS, Transaction};
-pub use config::{Config, Mechanisms, PacingConfig};
+pub use config::{Config, PacingConfig};
 pub use records::*;
-pub use rollback::{SkippedRange, StoreHistory, StoreOrigin, StoreRecovery};
+pub use state::{LeaderCredentials, MAX_TRANSACTION_OPERATIONS, Pause, Transaction};
 
 /// Identifies a connection from a node. Chosen by the driver and never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -82,105 +88,99 @@ pub enum Output {
     },
 }
 
-/// The time for which a new target held I/O before it served.
-#[derive(Clone, Copy, Debug)]
-pub struct Pause {
-    pub is_switchover: bool,
-    pub duration: Duration,
-}
-
 pub struct Reconciler {
-    config: Config,
-    now: Timestamp,
-    rng: StdRng,
+    cluster: ClusterState,
 
-    cluster: ClusterRecord,
-    nodes: FxHashMap<NodeId, node::Node>,
-    /// The keys of `nodes`, for random sampling.
-    node_ids: Vec<NodeId>,
-    node_names: BTreeMap<String, NodeId>,
-    hosts: FxHashMap<HostId, host::Host>,
-    host_names: BTreeMap<String, HostId>,
-    host_access: host_access::HostAccess,
-    volumes: FxHashMap<VolumeId, Box<volume::Volume>>,
-    volume_names: BTreeMap<String, VolumeId>,
-    rollouts: BTreeMap<u64, RolloutRecord>,
-    deletions: deletions::Deletions,
-    refusals: disks::Refusals,
+    detector: FailureDetector,
+    moves: Moves,
+    rebalancer: Rebalancer,
+    membership: Membership,
+    rollouts: Rollouts,
+    recovery: RollbackRecovery,
+    disks: DiskAdmission,
+    host_access: HostAccess,
 
-    work: reconcile::WorkQueues,
-    moves: moves::MoveQueues,
-    rebalances: rebalance::RebalanceQueue,
-    pacer: pacing::Pacer,
-    certificates: certificates::CertificateMonitor,
-    detector: liveness::FailureDetector,
-    rollout_progress: rollout::RolloutProgress,
-    rollback: rollback::RollbackGuard,
-    writes: commit::WriteQueue,
-    publisher: publisher::Publisher,
-    streams: FxHashMap<StreamId, NodeId>,
-    /// Nodes whose snapshot waits for a transaction.
-    joining_nodes: BTreeSet<NodeId>,
-    /// Set while confirmed nodes remain in `joining_nodes`.
-    has_waiting_snapshots: bool,
+    mode: reconcile::Mode,
+    streams: streams::NodeStreams,
     commands: commands::PendingCommands,
     outputs: VecDeque<Output>,
-
-    volume_counts: api::VolumeCounts,
-    counters: api::Counters,
     pauses: Vec<Pause>,
-    change_count: u64,
 }
 
 impl Reconciler {
-    /// Handles expired timers and everything that earlier inputs made dirty.
-    pub fn process(&mut self, now: Timestamp) {
-        self.advance_time(now);
-        self.run_periodic_checks();
-        if self.has_waiting_snapshots {
-            self.admit_joining_nodes();
-        }
-        self.advance_rebalance();
-        self.reconcile_all();
-        self.publisher.flush(&mut self.outputs);
+    /// Starts a leader from all `records` of the store, or a new cluster from none. `seed` is the
+    /// source of UUIDs and placement choices, and must differ between leaders.
+    pub fn new(config: Config, seed: u128, records: Vec<Record>, now: Timestamp) -> Result<Self, LoadError> {
+        let mut cluster = ClusterState::load(config, seed, records, now)?;
+        let mut reconciler = Self {
+            detector: FailureDetector::new(&cluster),
+            moves: Moves::new(&cluster.config),
+            rebalancer: Default::default(),
+            membership: Default::default(),
+            rollouts: Default::default(),
+            recovery: RollbackRecovery::start_tenure(&mut cluster),
+            disks: Default::default(),
+            host_access: Default::default(),
+            mode: Default::default(),
+            streams: Default::default(),
+            commands: Default::default(),
+            outputs: Default::default(),
+            pauses: Vec::new(),
+            cluster,
+        };
+        reconciler.process(now);
+        Ok(reconciler)
     }
 
-    /// Whether `process` has left snapshots or dirty volumes to its next call, which is due at once.
-    /// Until then views may describe those volumes as they were before a node failed or joined.
-    pub fn has_unfinished_work(&self) -> bool {
-        self.has_waiting_snapshots || self.work.is_stepwise()
+    /// Returns the next transaction with the decisions of `process`, unless one is in flight or nothing is due.
+    pub fn poll_transaction(&mut self, now: Timestamp) -> Option<Transaction> {
+        self.advance_time(now);
+        self.cluster.start_transaction()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
         let mut output = self.outputs.pop_front()?;
-        if let Output::Send { stream, message } = &mut output {
-            self.withhold_assignments(*stream, message);
+        if let Output::Send {
+            stream,
+            message: ControllerMessage::Snapshot { update, .. } | ControllerMessage::Update(update),
+        } = &mut output
+        {
+            withhold_assignments(&self.cluster, self.streams.find_node(*stream), update);
         }
         Some(output)
     }
 
-    /// Returns the latest time at which to call `process` and `poll_transaction` again.
-    pub fn get_next_deadline(&self) -> Timestamp {
-        [
-            self.has_unfinished_work().then(|| self.now + Duration::from_micros(1)),
-            self.work.get_next_timer(),
-            self.rebalances.get_next_deadline(),
-            Some(self.moves.wave_deadline),
-            Some(self.writes.next_batch_at),
-        ]
-        .into_iter()
-        .flatten()
-        .filter(|&deadline| deadline > self.now)
-        .fold(self.detector.next_check_at, Timestamp::min)
-    }
-
     /// Returns a counter that increases whenever a view may have changed, statistics excepted.
     pub fn get_change_count(&self) -> u64 {
-        self.change_count
+        self.cluster.change_count
     }
 
     /// Returns the pauses reported since the last call.
     pub fn take_pauses(&mut self) -> Vec<Pause> {
         std::mem::take(&mut self.pauses)
+    }
+
+    pub fn set_leader_credentials(&mut self, credentials: LeaderCredentials) {
+        self.cluster.change_count +=
+            u64::from(self.cluster.leader_credentials.as_ref() != Some(&credentials));
+        self.cluster.leader_credentials = Some(credentials);
+    }
+
+    /// Returns the working copy of each host's secrets, which the driver encrypts for the store. A change to
+    /// them queues no write.
+    pub fn iter_host_secrets_mut(&mut self) -> impl Iterator<Item = (HostId, &mut AcceptedSecrets)> {
+        self.cluster.iter_host_secrets_mut()
+    }
+
+    /// Commits the record of `host` again, and then publishes its secrets if they have changed.
+    pub fn rewrite_host(&mut self, host: HostId) {
+        if self.cluster.hosts.contains_key(&host) {
+            self.cluster.update_host(host, Priority::Command, |_| {});
+        }
+    }
+
+    /// Panics if an index differs from the records. For tests: it visits every volume.
+    pub fn assert_indexes(&self) {
+        self.cluster.assert_indexes();
     }
 }

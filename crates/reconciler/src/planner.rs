@@ -1,7 +1,7 @@
 //! Assigns targets to nodes, as a pure function. See journal/wave-planning.md.
 //!
-//! Both planners place the busiest volumes first, hot ones by I/O load and the rest by target
-//! count. The flow planner then shifts volumes along augmenting paths, from a node to one with at
+//! It first places the busiest volumes, hot ones by I/O load and the rest by target
+//! count. It then shifts volumes along augmenting paths, from a node to one with at
 //! least two fewer targets, until no such path exists. That minimizes the highest target count.
 
 use std::cmp::Reverse;
@@ -12,15 +12,6 @@ use smallvec::SmallVec;
 
 /// A volume is hot if its load exceeds the mean of the planned volumes by this factor.
 const HOT_LOAD_FACTOR: u64 = 3;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum PlannerKind {
-    /// One pass. It saves about a millisecond a wave, but its busiest node can exceed the optimum
-    /// when volumes have few candidates, so it serves for comparison. See journal/wave-planning.md.
-    Greedy,
-    Flow,
-}
 
 /// The targets that a node has beside the planned ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,12 +30,10 @@ pub struct Demand {
 }
 
 /// Returns the node index for each demand, and adds the demands to `nodes`.
-pub fn plan_targets(kind: PlannerKind, nodes: &mut [NodeLoad], demands: &[Demand]) -> Vec<usize> {
+pub fn plan_targets(nodes: &mut [NodeLoad], demands: &[Demand]) -> Vec<usize> {
     let mut plan = Plan::new(nodes.to_vec(), demands.to_vec());
-    if kind == PlannerKind::Flow {
-        plan.start_balancing(None);
-        plan.advance(usize::MAX);
-    }
+    plan.start_balancing(None);
+    plan.advance(usize::MAX);
     nodes.copy_from_slice(&plan.nodes);
     plan.assignments
 }

@@ -1,26 +1,26 @@
 //! The records of the control store and their encoding: a format version byte, then Protocol Buffers.
 
+mod history;
+mod rollout;
 mod schema;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+pub use self::history::{SkippedRange, StoreHistory, StoreOrigin, StoreRecovery};
+pub use self::rollout::{RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
 use uuid::Uuid;
 use voldrain_schema::{DecodeError, Schema};
 use voldrain_types::control::{AcceptedSecrets, Endpoint, Hello};
 use voldrain_types::{
-    HostId, MembershipVersion, NodeDisks, NodeId, ReplicaId, RunId, StoreRevision, VolumeId, VolumeRecord,
+    HostId, MembershipVersion, NodeDisks, NodeId, ReplicaId, Role, RunId, StoreRevision, VolumeId,
+    VolumeRecord,
 };
-
-pub use crate::retirement::DrainLabel;
-pub use crate::rollout::{RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
 
 /// New fields and kinds of record do not change it. A later release raises it in the records that this
 /// release must not load, because it would ignore their new fields and drop them when it rewrites them.
 const FORMAT_VERSION: u8 = 2;
-
-use crate::StoreHistory;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
@@ -72,7 +72,21 @@ pub struct NodeRecord {
     pub has_unverified_disk: bool,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DrainLabel {
+    /// Its owner asked for retirement, and may cut the node's power until it removes the label.
+    pub is_retiring: bool,
+}
+
 impl NodeRecord {
+    pub(crate) fn iter_retire_labels(&self) -> impl Iterator<Item = &str> {
+        self.drain_labels.iter().filter(|(_, label)| label.is_retiring).map(|(name, _)| name.as_str())
+    }
+
+    pub(crate) fn is_retiring_for(&self, label: &str) -> bool {
+        self.drain_labels.get(label).is_some_and(|label| label.is_retiring)
+    }
+
     pub(crate) fn apply_hello(&mut self, hello: Hello) {
         self.disks.admit(&hello.disks);
         self.name = hello.name;
@@ -94,6 +108,12 @@ pub struct HostRecord {
     pub secret: Option<AcceptedSecrets>,
     /// Namespace identifiers are assigned round-robin after this one, to delay their reuse.
     pub last_nsid: u32,
+}
+
+impl HostRecord {
+    pub(crate) fn has_previous_secret(&self) -> bool {
+        self.secret.as_ref().is_some_and(|secrets| secrets.previous.is_some())
+    }
 }
 
 /// A volume's record, and the history that only the controller needs.
@@ -119,6 +139,26 @@ impl StoredVolume {
             unfinished_replicas: Vec::new(),
             needs_all_nodes: false,
         }
+    }
+
+    /// Replaces the record, and updates the history with what changed.
+    pub(crate) fn replace_record(&mut self, record: VolumeRecord) {
+        let previous_target = self.record.target_node;
+        if record.target_node != previous_target && !self.previous_targets.contains(&previous_target) {
+            self.previous_targets.push(previous_target);
+        }
+        let find_role = |replica| {
+            record.members.iter().find(|member| member.replica == replica).map(|member| member.role)
+        };
+        self.stale_since.retain(|&(replica, _)| find_role(replica) == Some(Role::Stale));
+        for member in record.members.iter().filter(|member| member.role == Role::Stale) {
+            if self.stale_since.iter().all(|&(replica, _)| replica != member.replica) {
+                self.stale_since.push((member.replica, record.membership_version));
+            }
+        }
+        self.unfinished_replicas
+            .retain(|&replica| find_role(replica).is_some_and(|role| role != Role::InSync));
+        self.record = Arc::new(record);
     }
 }
 

@@ -87,7 +87,7 @@ impl ControllerProcess {
             let records =
                 store.records.values().map(|bytes| Record::decode(bytes).expect("a stored record decodes"));
             let config = Config {
-                rebuild_timeout: environment.settings.rebuild_timeout,
+                rebuild_after: environment.settings.rebuild_after,
                 unix_time_at_origin_ms: UNIX_TIME_AT_START_MS,
                 ..Config::default()
             };
@@ -179,6 +179,7 @@ impl Process for ControllerProcess {
                 let delay = environment.choose_delay(environment.settings.max_store_delay);
                 self.transaction = Some((now + delay, PendingTransaction::Sent(transaction)));
             }
+            reconciler.assert_indexes();
             reconciler.take_pauses();
             while let Some(output) = reconciler.poll_output() {
                 match output {

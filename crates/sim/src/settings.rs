@@ -23,7 +23,7 @@ pub struct Settings {
     /// The mean interval between a host's requests is a seventh of this.
     pub max_request_interval: Duration,
     pub window_entry_count: usize,
-    pub rebuild_timeout: Duration,
+    pub rebuild_after: Duration,
     pub removed_safeguard: Option<Safeguard>,
     pub removed_rollback_safeguard: Option<RollbackSafeguard>,
 }
@@ -40,7 +40,7 @@ impl Settings {
             max_disk_delay: choose_milliseconds(&[1, 5, 30]),
             max_store_delay: choose_milliseconds(&[5, 30, 300]),
             max_request_interval: choose_milliseconds(&[50, 200, 1000]),
-            rebuild_timeout: choose_milliseconds(&[3000, 1_800_000, 1_800_000]),
+            rebuild_after: choose_milliseconds(&[3000, 1_800_000, 1_800_000]),
             node_count: random.random_range(4..=7),
             failure_domain_count: random.random_range(3..=7),
             controller_count: random.random_range(1..=2),

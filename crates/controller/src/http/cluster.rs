@@ -15,7 +15,7 @@ use voldrain_api::*;
 use voldrain_reconciler::Command;
 
 use super::ServerState;
-use super::extract::{Body, HttpError, HttpResult, Parameters, Session};
+use super::extract::{Body, HttpError, HttpResult, LeaderAccess, Parameters};
 use super::paging::{build_page, validate_page_size};
 use crate::leader::{EXPIRED_LEASE_MESSAGE, LeaderHandle, SOFTWARE_VERSION};
 
@@ -82,35 +82,38 @@ impl ServerState {
 
 /// Get the cluster's summary
 #[utoipa::path(get, path = "/v1/cluster", tag = "cluster", responses((status = OK, body = ClusterSummary)))]
-async fn get_cluster(session: Session) -> HttpResult<ClusterSummary> {
-    session.read_state(|state| Ok(state.build_summary())).await
+async fn get_cluster(access: LeaderAccess) -> HttpResult<ClusterSummary> {
+    access.read_state(|state| Ok(state.build_summary())).await
 }
 
 /// Get a backup of the control store, for `voldrain controller restore`
 #[utoipa::path(post, path = "/v1/backup", tag = "cluster",
     responses((status = OK, content_type = "application/octet-stream")))]
-async fn back_up_store(session: Session) -> Result<Vec<u8>, HttpError> {
-    Ok(session.leader.back_up_store().await?)
+async fn back_up_store(access: LeaderAccess) -> Result<Vec<u8>, HttpError> {
+    Ok(access.leader.back_up_store().await?)
 }
 
 /// Declare whether the store is a backup, if the controller cannot tell
 #[utoipa::path(post, path = "/v1/recover-store", tag = "cluster", request_body = RecoverStoreRequest,
     responses((status = OK, body = ClusterSummary)))]
 async fn recover_store(
-    session: Session,
+    access: LeaderAccess,
     Body(request): Body<RecoverStoreRequest>,
 ) -> HttpResult<ClusterSummary> {
-    session.execute_command(Command::RecoverStore(request)).await?;
-    get_cluster(session).await
+    access.execute_command(Command::RecoverStore(request)).await?;
+    get_cluster(access).await
 }
 
 /// List events, oldest first
 #[utoipa::path(get, path = "/v1/events", tag = "cluster", params(EventQuery),
     responses((status = OK, body = Page<Event>)))]
-async fn list_events(session: Session, Parameters(query): Parameters<EventQuery>) -> HttpResult<Page<Event>> {
+async fn list_events(
+    access: LeaderAccess,
+    Parameters(query): Parameters<EventQuery>,
+) -> HttpResult<Page<Event>> {
     if query.last.is_some() {
         let count = validate_page_size(query.last)?;
-        return session
+        return access
             .read_state(move |state| {
                 let mut items: Vec<_> =
                     state.events.iter_matches(&query).rev().take(count).cloned().collect();
@@ -120,7 +123,7 @@ async fn list_events(session: Session, Parameters(query): Parameters<EventQuery>
             .await;
     }
     let get_cursor = |event: &Event| event.sequence.to_string();
-    build_page(&session, query.limit, get_cursor, move |state, previous, count| {
+    build_page(&access, query.limit, get_cursor, move |state, previous, count| {
         let query =
             EventQuery { after: previous.map(|event| event.sequence).or(query.after), ..query.clone() };
         Ok(state.events.iter_matches(&query).take(count).cloned().collect())
@@ -131,13 +134,13 @@ async fn list_events(session: Session, Parameters(query): Parameters<EventQuery>
 /// Wait until a condition holds, or until the timeout
 #[utoipa::path(post, path = "/v1/wait", tag = "cluster", request_body = WaitRequest,
     responses((status = OK, body = WaitResult)))]
-async fn wait_until(mut session: Session, Body(request): Body<WaitRequest>) -> HttpResult<WaitResult> {
+async fn wait_until(mut access: LeaderAccess, Body(request): Body<WaitRequest>) -> HttpResult<WaitResult> {
     check_limit("timeout_ms", request.timeout_ms as usize, limits::MAX_WAIT.as_millis() as usize)?;
     let deadline = Instant::now() + Duration::from_millis(request.timeout_ms);
     let condition = Arc::new(request.until);
     loop {
         let condition = condition.clone();
-        let (result, evaluation_time) = (session.leader)
+        let (result, evaluation_time) = (access.leader)
             .read_state(move |state| {
                 let start_time = Instant::now();
                 Ok((state.reconciler.check_condition(&condition)?, start_time.elapsed()))
@@ -148,7 +151,7 @@ async fn wait_until(mut session: Session, Body(request): Body<WaitRequest>) -> H
         }
         let wait_for_change = async {
             sleep(MIN_WAIT_INTERVAL.max(evaluation_time * WAIT_BACKOFF_FACTOR)).await;
-            session.leader.wait_for_change().await;
+            access.leader.wait_for_change().await;
         };
         _ = timeout_at(deadline.min(Instant::now() + MAX_WAIT_INTERVAL), wait_for_change).await;
     }
@@ -158,13 +161,13 @@ async fn wait_until(mut session: Session, Body(request): Body<WaitRequest>) -> H
 #[utoipa::path(get, path = "/v1/watch", tag = "cluster", params(WatchQuery),
     responses((status = OK, body = WatchItem, content_type = "application/x-ndjson")))]
 async fn watch_cluster(
-    session: Session,
+    access: LeaderAccess,
     Parameters(query): Parameters<WatchQuery>,
 ) -> Result<impl IntoResponse, HttpError> {
-    let last_sequence = session.leader.read_state(|state| Ok(state.events.get_last_sequence())).await?;
+    let last_sequence = access.leader.read_state(|state| Ok(state.events.get_last_sequence())).await?;
     // A cursor beyond the log comes from a store that has since been restored.
     let sequence = query.after.map_or(last_sequence, |after| after.min(last_sequence));
-    let watcher = Watcher { leader: session.leader, sequence, is_caught_up: false };
+    let watcher = Watcher { leader: access.leader, sequence, is_caught_up: false };
     // The stream is polled only when the client has read the previous lines, so nothing queues up.
     let lines = futures::stream::unfold(watcher, async |mut watcher| {
         Some((Ok::<_, std::convert::Infallible>(watcher.read_lines().await.ok()?), watcher))

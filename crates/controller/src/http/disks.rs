@@ -7,7 +7,7 @@ use voldrain_reconciler::Command;
 use voldrain_types::ReplicaId;
 
 use super::ServerState;
-use super::extract::{Body, HttpResult, Name, Parameters, Session, respond_to_command};
+use super::extract::{Body, HttpResult, LeaderAccess, Name, Parameters, respond_to_command};
 use super::paging::build_page;
 
 pub fn build_router() -> OpenApiRouter<ServerState> {
@@ -21,22 +21,22 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
 #[utoipa::path(post, path = "/v1/nodes/{name}/replace", tag = "nodes", params(("name" = String, Path)),
     request_body = ReplaceNodeRequest, responses((status = OK, body = NodeReplacement)))]
 async fn replace_node(
-    session: Session,
+    access: LeaderAccess,
     Name(node): Name,
     Body(request): Body<ReplaceNodeRequest>,
 ) -> HttpResult<NodeReplacement> {
-    respond_to_command!(session, Command::ReplaceNode { node, request }, Replaced)
+    respond_to_command!(access, Command::ReplaceNode { node, request }, Replaced)
 }
 
 /// List the replicas that no volume record names
 #[utoipa::path(get, path = "/v1/orphans", tag = "nodes", params(OrphanQuery),
     responses((status = OK, body = Page<Orphan>)))]
 async fn list_orphans(
-    session: Session,
+    access: LeaderAccess,
     Parameters(query): Parameters<OrphanQuery>,
 ) -> HttpResult<Page<Orphan>> {
     let get_cursor = |orphan: &Orphan| orphan.name.clone();
-    build_page(&session, query.limit, get_cursor, move |state, previous, count| {
+    build_page(&access, query.limit, get_cursor, move |state, previous, count| {
         let after = previous.map(|orphan| orphan.name).or(query.after.clone());
         Ok(state.reconciler.iter_orphans(&OrphanQuery { after, ..query.clone() })?.take(count).collect())
     })
@@ -47,11 +47,11 @@ async fn list_orphans(
 #[utoipa::path(delete, path = "/v1/orphans/{name}", tag = "nodes", params(("name" = String, Path), DeleteOrphanQuery),
     responses((status = OK, body = Deletion)))]
 async fn delete_orphan(
-    session: Session,
+    access: LeaderAccess,
     Name(name): Name,
     Parameters(query): Parameters<DeleteOrphanQuery>,
 ) -> HttpResult<Deletion> {
     let (node, replica) = parse_orphan_name(&name)?;
     let command = Command::DeleteOrphan { node, replica: ReplicaId(replica), force: query.force };
-    respond_to_command!(session, command, Deleted)
+    respond_to_command!(access, command, Deleted)
 }

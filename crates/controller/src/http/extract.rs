@@ -16,7 +16,7 @@ use voldrain_reconciler::{Command, Reply};
 use super::ServerState;
 use super::access::Caller;
 use crate::daemon::Role;
-use crate::leader::{ClusterState, LeaderHandle};
+use crate::leader::{LeaderHandle, LeaderState};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
@@ -114,12 +114,12 @@ impl ServerState {
 }
 
 /// A request's access to the leader. Refuses the request on a standby.
-pub struct Session {
+pub struct LeaderAccess {
     pub leader: LeaderHandle,
     actor: String,
 }
 
-impl FromRequestParts<ServerState> for Session {
+impl FromRequestParts<ServerState> for LeaderAccess {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, state: &ServerState) -> Result<Self, HttpError> {
@@ -128,10 +128,10 @@ impl FromRequestParts<ServerState> for Session {
     }
 }
 
-impl Session {
+impl LeaderAccess {
     pub async fn read_state<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&ClusterState) -> Result<T, ApiError> + Send + 'static,
+        read: impl FnOnce(&LeaderState) -> Result<T, ApiError> + Send + 'static,
     ) -> HttpResult<T> {
         Ok(Json(self.leader.read_state(read).await?))
     }
@@ -153,8 +153,8 @@ impl Session {
 
 /// Executes a command and responds with the content of the `Reply` variant that it yields.
 macro_rules! respond_to_command {
-    ($session:expr, $command:expr, $variant:ident) => {
-        match $session.execute_command($command).await? {
+    ($access:expr, $command:expr, $variant:ident) => {
+        match $access.execute_command($command).await? {
             voldrain_reconciler::Reply::$variant(value) => Ok(axum::Json(value)),
             _ => Err($crate::http::extract::HttpError(voldrain_api::ApiError::new(
                 voldrain_api::ErrorKind::Internal,

@@ -18,7 +18,7 @@ use utoipa_axum::routes;
 use voldrain_api::{Certificate, ClusterSummary, Distribution, Drain, NodeQuery, NodeState, RolloutState};
 
 use super::ServerState;
-use crate::leader::{ClusterState, SOFTWARE_VERSION};
+use crate::leader::{LeaderState, SOFTWARE_VERSION};
 use crate::store::Usage;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -64,7 +64,7 @@ struct ClusterMetrics {
 }
 
 impl ClusterMetrics {
-    fn collect(state: &ClusterState) -> Self {
+    fn collect(state: &LeaderState) -> Self {
         Self {
             summary: state.build_summary(),
             node_states: state.reconciler.iter_nodes(&NodeQuery::default()).map(|node| node.state).collect(),

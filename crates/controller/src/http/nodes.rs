@@ -7,7 +7,7 @@ use voldrain_api::*;
 use voldrain_reconciler::Command;
 
 use super::ServerState;
-use super::extract::{Body, HttpResult, Name, Parameters, Session, respond_to_command};
+use super::extract::{Body, HttpResult, LeaderAccess, Name, Parameters, respond_to_command};
 use super::paging::build_page;
 
 pub fn build_router() -> OpenApiRouter<ServerState> {
@@ -30,9 +30,12 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
 /// List nodes
 #[utoipa::path(get, path = "/v1/nodes", tag = "nodes", params(NodeQuery),
     responses((status = OK, body = Page<Node>)))]
-async fn list_nodes(session: Session, Parameters(query): Parameters<NodeQuery>) -> HttpResult<Page<Node>> {
+async fn list_nodes(
+    access: LeaderAccess,
+    Parameters(query): Parameters<NodeQuery>,
+) -> HttpResult<Page<Node>> {
     let get_cursor = |node: &Node| node.name.clone();
-    build_page(&session, query.limit, get_cursor, move |state, previous, count| {
+    build_page(&access, query.limit, get_cursor, move |state, previous, count| {
         let after = previous.map(|node| node.name).or(query.after.clone());
         Ok(state.reconciler.iter_nodes(&NodeQuery { after, ..query.clone() }).take(count).collect())
     })
@@ -42,61 +45,61 @@ async fn list_nodes(session: Session, Parameters(query): Parameters<NodeQuery>) 
 /// Get a node
 #[utoipa::path(get, path = "/v1/nodes/{name}", tag = "nodes", params(("name" = String, Path)),
     responses((status = OK, body = Node)))]
-async fn get_node(session: Session, Name(name): Name) -> HttpResult<Node> {
-    session.read_state(move |state| state.reconciler.get_node(&name)).await
+async fn get_node(access: LeaderAccess, Name(name): Name) -> HttpResult<Node> {
+    access.read_state(move |state| state.reconciler.get_node(&name)).await
 }
 
 /// Remove a node from the cluster
 #[utoipa::path(delete, path = "/v1/nodes/{name}", tag = "nodes", params(("name" = String, Path), RemoveNodeQuery),
     responses((status = OK, body = Deletion)))]
 async fn remove_node(
-    session: Session,
+    access: LeaderAccess,
     Name(node): Name,
     Parameters(query): Parameters<RemoveNodeQuery>,
 ) -> HttpResult<Deletion> {
-    respond_to_command!(session, Command::RemoveNode { node, force: query.force }, Deleted)
+    respond_to_command!(access, Command::RemoveNode { node, force: query.force }, Deleted)
 }
 
 /// Add a cordon label
 #[utoipa::path(post, path = "/v1/cordon", tag = "nodes", request_body = LabelRequest,
     responses((status = OK, body = Vec<Node>)))]
-async fn cordon_nodes(session: Session, Body(request): Body<LabelRequest>) -> HttpResult<Vec<Node>> {
-    respond_to_command!(session, Command::Cordon(request), Nodes)
+async fn cordon_nodes(access: LeaderAccess, Body(request): Body<LabelRequest>) -> HttpResult<Vec<Node>> {
+    respond_to_command!(access, Command::Cordon(request), Nodes)
 }
 
 /// Remove a cordon or drain label
 #[utoipa::path(post, path = "/v1/uncordon", tag = "nodes", request_body = LabelRequest,
     responses((status = OK, body = Vec<Node>)))]
-async fn uncordon_nodes(session: Session, Body(request): Body<LabelRequest>) -> HttpResult<Vec<Node>> {
-    respond_to_command!(session, Command::Uncordon(request), Nodes)
+async fn uncordon_nodes(access: LeaderAccess, Body(request): Body<LabelRequest>) -> HttpResult<Vec<Node>> {
+    respond_to_command!(access, Command::Uncordon(request), Nodes)
 }
 
 /// Rebuild the nodes' replicas elsewhere
 #[utoipa::path(post, path = "/v1/evacuate", tag = "nodes", request_body = EvacuateRequest,
     responses((status = OK, body = Vec<Node>)))]
-async fn evacuate_nodes(session: Session, Body(request): Body<EvacuateRequest>) -> HttpResult<Vec<Node>> {
-    respond_to_command!(session, Command::Evacuate(request), Nodes)
+async fn evacuate_nodes(access: LeaderAccess, Body(request): Body<EvacuateRequest>) -> HttpResult<Vec<Node>> {
+    respond_to_command!(access, Command::Evacuate(request), Nodes)
 }
 
 /// List the drains in effect
 #[utoipa::path(get, path = "/v1/drains", tag = "drains", responses((status = OK, body = Vec<Drain>)))]
-async fn list_drains(session: Session) -> HttpResult<Vec<Drain>> {
-    session.read_state(|state| Ok(state.reconciler.list_drains())).await
+async fn list_drains(access: LeaderAccess) -> HttpResult<Vec<Drain>> {
+    access.read_state(|state| Ok(state.reconciler.list_drains())).await
 }
 
 /// Add a drain label
 #[utoipa::path(post, path = "/v1/drains", tag = "drains", request_body = DrainRequest,
     responses((status = OK, body = Vec<Drain>)))]
-async fn drain_nodes(session: Session, Body(request): Body<DrainRequest>) -> HttpResult<Vec<Drain>> {
-    respond_to_command!(session, Command::Drain(request), Drains)
+async fn drain_nodes(access: LeaderAccess, Body(request): Body<DrainRequest>) -> HttpResult<Vec<Drain>> {
+    respond_to_command!(access, Command::Drain(request), Drains)
 }
 
 /// Get the drains of the given nodes
 #[utoipa::path(post, path = "/v1/drain-status", tag = "drains", request_body = DrainStatusRequest,
     responses((status = OK, body = Vec<Drain>)))]
-async fn get_drains(session: Session, Body(request): Body<DrainStatusRequest>) -> HttpResult<Vec<Drain>> {
+async fn get_drains(access: LeaderAccess, Body(request): Body<DrainStatusRequest>) -> HttpResult<Vec<Drain>> {
     check_limit("the node count", request.nodes.len(), limits::MAX_NODES_PER_REQUEST)?;
-    session
+    access
         .read_state(move |state| request.nodes.iter().map(|node| state.reconciler.get_drain(node)).collect())
         .await
 }
@@ -104,51 +107,57 @@ async fn get_drains(session: Session, Body(request): Body<DrainStatusRequest>) -
 /// Plan a drain without starting it
 #[utoipa::path(post, path = "/v1/drain-plan", tag = "drains", request_body = DrainRequest,
     responses((status = OK, body = DrainPlan)))]
-async fn plan_drain(session: Session, Body(request): Body<DrainRequest>) -> HttpResult<DrainPlan> {
-    session.read_state(move |state| state.reconciler.plan_drain(&request)).await
+async fn plan_drain(access: LeaderAccess, Body(request): Body<DrainRequest>) -> HttpResult<DrainPlan> {
+    access.read_state(move |state| state.reconciler.plan_drain(&request)).await
 }
 
 /// Ask whether the nodes can be stopped together
 #[utoipa::path(post, path = "/v1/ok-to-stop", tag = "drains", request_body = OkToStopRequest,
     responses((status = OK, body = OkToStop)))]
-async fn check_ok_to_stop(session: Session, Body(request): Body<OkToStopRequest>) -> HttpResult<OkToStop> {
-    session.read_state(move |state| state.reconciler.check_ok_to_stop(&request)).await
+async fn check_ok_to_stop(
+    access: LeaderAccess,
+    Body(request): Body<OkToStopRequest>,
+) -> HttpResult<OkToStop> {
+    access.read_state(move |state| state.reconciler.check_ok_to_stop(&request)).await
 }
 
 /// Even out the targets by switchovers
 #[utoipa::path(post, path = "/v1/rebalance", tag = "drains", request_body = RebalanceRequest,
     responses((status = OK, body = DrainPlan)))]
-async fn rebalance_targets(session: Session, Body(request): Body<RebalanceRequest>) -> HttpResult<DrainPlan> {
-    respond_to_command!(session, Command::Rebalance(request), Plan)
+async fn rebalance_targets(
+    access: LeaderAccess,
+    Body(request): Body<RebalanceRequest>,
+) -> HttpResult<DrainPlan> {
+    respond_to_command!(access, Command::Rebalance(request), Plan)
 }
 
 /// List rollouts
 #[utoipa::path(get, path = "/v1/rollouts", tag = "rollouts", responses((status = OK, body = Vec<Rollout>)))]
-async fn list_rollouts(session: Session) -> HttpResult<Vec<Rollout>> {
-    session.read_state(|state| Ok(state.reconciler.list_rollouts())).await
+async fn list_rollouts(access: LeaderAccess) -> HttpResult<Vec<Rollout>> {
+    access.read_state(|state| Ok(state.reconciler.list_rollouts())).await
 }
 
 /// Start or resume a rollout
 #[utoipa::path(post, path = "/v1/rollouts", tag = "rollouts", request_body = RolloutRequest,
     responses((status = OK, body = Rollout)))]
-async fn start_rollout(session: Session, Body(request): Body<RolloutRequest>) -> HttpResult<Rollout> {
-    respond_to_command!(session, Command::StartRollout(request), Rollout)
+async fn start_rollout(access: LeaderAccess, Body(request): Body<RolloutRequest>) -> HttpResult<Rollout> {
+    respond_to_command!(access, Command::StartRollout(request), Rollout)
 }
 
 /// Get a rollout
 #[utoipa::path(get, path = "/v1/rollouts/{label}", tag = "rollouts", params(("label" = String, Path)),
     responses((status = OK, body = Rollout)))]
-async fn get_rollout(session: Session, Name(label): Name) -> HttpResult<Rollout> {
-    session.read_state(move |state| state.reconciler.get_rollout(&label)).await
+async fn get_rollout(access: LeaderAccess, Name(label): Name) -> HttpResult<Rollout> {
+    access.read_state(move |state| state.reconciler.get_rollout(&label)).await
 }
 
 /// Pause, resume or abort a rollout, or report on a node's command
 #[utoipa::path(post, path = "/v1/rollouts/{label}/actions", tag = "rollouts", params(("label" = String, Path)),
     request_body = RolloutAction, responses((status = OK, body = Rollout)))]
 async fn update_rollout(
-    session: Session,
+    access: LeaderAccess,
     Name(label): Name,
     Body(action): Body<RolloutAction>,
 ) -> HttpResult<Rollout> {
-    respond_to_command!(session, Command::UpdateRollout { label, action }, Rollout)
+    respond_to_command!(access, Command::UpdateRollout { label, action }, Rollout)
 }

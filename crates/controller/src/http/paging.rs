@@ -6,8 +6,8 @@ use axum::Json;
 use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ErrorKind, Page, limits};
 
-use super::extract::{HttpResult, Session};
-use crate::leader::ClusterState;
+use super::extract::{HttpResult, LeaderAccess};
+use crate::leader::LeaderState;
 
 const ITEMS_PER_READ: usize = 250;
 
@@ -23,14 +23,14 @@ pub fn validate_page_size(limit: Option<usize>) -> Result<usize, ApiError> {
 /// `read_items(state, previous, count)` returns up to `count` items that follow the item `previous`,
 /// or the first ones for `None`.
 pub async fn build_page<T, F>(
-    session: &Session,
+    access: &LeaderAccess,
     limit: Option<usize>,
     get_cursor: fn(&T) -> String,
     read_items: F,
 ) -> HttpResult<Page<T>>
 where
     T: Clone + Send + 'static,
-    F: Fn(&ClusterState, Option<T>, usize) -> Result<Vec<T>, ApiError> + Send + Sync + 'static,
+    F: Fn(&LeaderState, Option<T>, usize) -> Result<Vec<T>, ApiError> + Send + Sync + 'static,
 {
     let limit = validate_page_size(limit)?;
     let read_items = Arc::new(read_items);
@@ -39,7 +39,7 @@ where
     while items.len() <= limit {
         let count = ITEMS_PER_READ.min(limit + 1 - items.len());
         let (read_items, previous) = (read_items.clone(), items.last().cloned());
-        let chunk = session.leader.read_state(move |state| read_items(state, previous, count)).await?;
+        let chunk = access.leader.read_state(move |state| read_items(state, previous, count)).await?;
         let is_last_chunk = chunk.len() < count;
         items.extend(chunk);
         if is_last_chunk {

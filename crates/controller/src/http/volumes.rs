@@ -6,7 +6,7 @@ use voldrain_api::*;
 use voldrain_reconciler::Command;
 
 use super::ServerState;
-use super::extract::{Body, HttpResult, Name, Parameters, Session, respond_to_command};
+use super::extract::{Body, HttpResult, LeaderAccess, Name, Parameters, respond_to_command};
 use super::paging::build_page;
 
 pub fn build_router() -> OpenApiRouter<ServerState> {
@@ -30,11 +30,11 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
 #[utoipa::path(get, path = "/v1/volumes", tag = "volumes", params(VolumeQuery),
     responses((status = OK, body = Page<Volume>)))]
 async fn list_volumes(
-    session: Session,
+    access: LeaderAccess,
     Parameters(query): Parameters<VolumeQuery>,
 ) -> HttpResult<Page<Volume>> {
     let get_cursor = |volume: &Volume| volume.name.clone();
-    build_page(&session, query.limit, get_cursor, move |state, previous, count| {
+    build_page(&access, query.limit, get_cursor, move |state, previous, count| {
         let after = previous.map(|volume| volume.name).or(query.after.clone());
         Ok(state.reconciler.iter_volumes(&VolumeQuery { after, ..query.clone() })?.take(count).collect())
     })
@@ -44,35 +44,35 @@ async fn list_volumes(
 /// Create a volume, or bring an existing one to this specification
 #[utoipa::path(post, path = "/v1/volumes", tag = "volumes", request_body = VolumeSpec,
     responses((status = OK, body = Volume)))]
-async fn create_volume(session: Session, Body(spec): Body<VolumeSpec>) -> HttpResult<Volume> {
+async fn create_volume(access: LeaderAccess, Body(spec): Body<VolumeSpec>) -> HttpResult<Volume> {
     let name = spec.name.clone();
-    session.execute_command(Command::Apply(ApplyRequest { volumes: vec![spec], dry_run: false })).await?;
-    get_volume(session, Name(name)).await
+    access.execute_command(Command::Apply(ApplyRequest { volumes: vec![spec], dry_run: false })).await?;
+    get_volume(access, Name(name)).await
 }
 
 /// Create, grow and attach many volumes
 #[utoipa::path(post, path = "/v1/apply", tag = "volumes", request_body = ApplyRequest,
     responses((status = OK, body = ApplyResult)))]
-async fn apply_volumes(session: Session, Body(request): Body<ApplyRequest>) -> HttpResult<ApplyResult> {
-    respond_to_command!(session, Command::Apply(request), Applied)
+async fn apply_volumes(access: LeaderAccess, Body(request): Body<ApplyRequest>) -> HttpResult<ApplyResult> {
+    respond_to_command!(access, Command::Apply(request), Applied)
 }
 
 /// Get a volume
 #[utoipa::path(get, path = "/v1/volumes/{name}", tag = "volumes", params(("name" = String, Path)),
     responses((status = OK, body = Volume)))]
-async fn get_volume(session: Session, Name(name): Name) -> HttpResult<Volume> {
-    session.read_state(move |state| state.reconciler.get_volume(&name)).await
+async fn get_volume(access: LeaderAccess, Name(name): Name) -> HttpResult<Volume> {
+    access.read_state(move |state| state.reconciler.get_volume(&name)).await
 }
 
 /// Delete a detached volume and its data
 #[utoipa::path(delete, path = "/v1/volumes/{name}", tag = "volumes", params(("name" = String, Path), DeleteVolumeQuery),
     responses((status = OK, body = Deletion)))]
 async fn delete_volume(
-    session: Session,
+    access: LeaderAccess,
     Name(volume): Name,
     Parameters(query): Parameters<DeleteVolumeQuery>,
 ) -> HttpResult<Deletion> {
-    respond_to_command!(session, Command::DeleteVolume { volume, force: query.force }, Deleted)
+    respond_to_command!(access, Command::DeleteVolume { volume, force: query.force }, Deleted)
 }
 
 /// Defines a route that applies a command to one volume and responds with the volume.
@@ -82,11 +82,11 @@ macro_rules! define_volume_route {
         #[utoipa::path(post, path = $path, summary = $summary, tag = "volumes", params(("name" = String, Path)),
                                             request_body = $request, responses((status = OK, body = Volume)))]
         async fn $function(
-            session: Session,
+            access: LeaderAccess,
             Name(volume): Name,
             Body(request): Body<$request>,
         ) -> HttpResult<Box<Volume>> {
-            respond_to_command!(session, Command::$command { volume, request }, Volume)
+            respond_to_command!(access, Command::$command { volume, request }, Volume)
         }
     };
 }
@@ -125,16 +125,19 @@ define_volume_route!(
 /// Compare the in-sync replicas online
 #[utoipa::path(post, path = "/v1/volumes/{name}/verify", tag = "volumes", params(("name" = String, Path)),
     responses((status = OK, body = Verification)))]
-async fn verify_volume(session: Session, Name(volume): Name) -> HttpResult<Verification> {
-    respond_to_command!(session, Command::Verify { volume }, Verified)
+async fn verify_volume(access: LeaderAccess, Name(volume): Name) -> HttpResult<Verification> {
+    respond_to_command!(access, Command::Verify { volume }, Verified)
 }
 
 /// List hosts
 #[utoipa::path(get, path = "/v1/hosts", tag = "hosts", params(HostQuery),
     responses((status = OK, body = Page<Host>)))]
-async fn list_hosts(session: Session, Parameters(query): Parameters<HostQuery>) -> HttpResult<Page<Host>> {
+async fn list_hosts(
+    access: LeaderAccess,
+    Parameters(query): Parameters<HostQuery>,
+) -> HttpResult<Page<Host>> {
     let get_cursor = |host: &Host| host.host_nqn.clone();
-    build_page(&session, query.limit, get_cursor, move |state, previous, count| {
+    build_page(&access, query.limit, get_cursor, move |state, previous, count| {
         let after = previous.map(|host| host.host_nqn).or(query.after.clone());
         Ok(state.reconciler.iter_hosts(&HostQuery { after, ..query.clone() }).take(count).collect())
     })
@@ -145,16 +148,16 @@ async fn list_hosts(session: Session, Parameters(query): Parameters<HostQuery>) 
 #[utoipa::path(delete, path = "/v1/hosts/{nqn}", tag = "hosts", params(("nqn" = String, Path), DeleteHostQuery),
     responses((status = OK, body = Deletion)))]
 async fn delete_host(
-    session: Session,
+    access: LeaderAccess,
     Name(host_nqn): Name,
     Parameters(query): Parameters<DeleteHostQuery>,
 ) -> HttpResult<Deletion> {
-    respond_to_command!(session, Command::DeleteHost { host_nqn, force: query.force }, Deleted)
+    respond_to_command!(access, Command::DeleteHost { host_nqn, force: query.force }, Deleted)
 }
 
 /// Set or remove a host's DH-HMAC-CHAP secret
 #[utoipa::path(put, path = "/v1/host-secret", tag = "hosts", request_body = HostSecretRequest,
     responses((status = OK, body = Host)))]
-async fn set_host_secret(session: Session, Body(request): Body<HostSecretRequest>) -> HttpResult<Host> {
-    respond_to_command!(session, Command::SetHostSecret(request), Host)
+async fn set_host_secret(access: LeaderAccess, Body(request): Body<HostSecretRequest>) -> HttpResult<Host> {
+    respond_to_command!(access, Command::SetHostSecret(request), Host)
 }

@@ -7,7 +7,7 @@ use voldrain_api::{ApiError, ErrorKind};
 use voldrain_reconciler::{Command, Reply, StreamId};
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
 
-use super::ClusterState;
+use super::LeaderState;
 use crate::restore::encode_backup;
 use crate::store::Leadership;
 
@@ -30,7 +30,7 @@ pub enum NodeEvent {
 pub(super) type ReplySender = oneshot::Sender<Result<Reply, ApiError>>;
 
 pub(super) enum Request {
-    Read(Box<dyn FnOnce(&ClusterState) + Send>),
+    Read(Box<dyn FnOnce(&LeaderState) + Send>),
     Command { actor: String, command: Command, reply_sender: ReplySender },
 }
 
@@ -69,7 +69,7 @@ impl LeaderHandle {
     /// Runs `read` on the reconciler's thread, where it delays failovers, so it must be short.
     pub async fn read_state<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&ClusterState) -> Result<T, ApiError> + Send + 'static,
+        read: impl FnOnce(&LeaderState) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let (sender, receiver) = oneshot::channel();
         self.send_request(Request::Read(Box::new(|state| _ = sender.send(read(state)))), receiver).await

@@ -48,7 +48,7 @@ const CREDENTIALS_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_TIME_PER_PASS: Duration = Duration::from_millis(1);
 
 /// What API requests read.
-pub struct ClusterState {
+pub struct LeaderState {
     pub reconciler: Reconciler,
     pub events: EventLog,
     /// The longest time that node messages may have waited for each pass of the event loop.
@@ -62,7 +62,7 @@ pub struct ClusterState {
     store_latencies: DurationRecorder,
 }
 
-impl ClusterState {
+impl LeaderState {
     pub fn build_summary(&self) -> ClusterSummary {
         let mut summary = ClusterSummary {
             leader: self.leader_name.clone(),
@@ -81,7 +81,7 @@ impl ClusterState {
 }
 
 pub struct Leader {
-    state: ClusterState,
+    state: LeaderState,
     leadership: Arc<Leadership>,
     detector: Arc<RestoreDetector>,
     start_time: Instant,
@@ -142,7 +142,7 @@ impl Leader {
             leadership: leadership.clone(),
             join_permits: Arc::new(Semaphore::new(MAX_JOINING_NODE_COUNT)),
         };
-        let state = ClusterState {
+        let state = LeaderState {
             reconciler,
             events,
             pass_times: DurationRecorder::default(),

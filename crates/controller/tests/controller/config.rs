@@ -29,13 +29,13 @@ fn flags_override_a_file_with_crlf_and_a_byte_order_mark() {
 }
 
 #[test]
-fn rebuild_after_overrides_the_rebuild_timeout_of_the_policy() {
+fn rebuild_after_flag_overrides_the_file_and_reaches_the_policy() {
     let directory = TempDir::new().unwrap();
-    let text = "data_dir = \"a\"\n[policy]\nrebuild_timeout = \"7s\"";
+    let text = "data_dir = \"a\"\nrebuild_after = \"7s\"\n[policy]\nwave_window = \"1s\"";
     for (rebuild_after, expected_seconds) in [(None, 7), (Some(Duration::from_secs(9)), 9)] {
         let config =
             load_config(&directory, text, Settings { rebuild_after, ..Settings::default() }).unwrap();
-        assert_eq!(config.policy.rebuild_timeout.as_secs(), expected_seconds);
+        assert_eq!(config.policy.rebuild_after.as_secs(), expected_seconds);
     }
 }
 
@@ -46,6 +46,8 @@ fn invalid_settings_are_refused_with_their_cause() {
         ("", "needs data_dir"),
         ("data_directory = \"a\"", "unknown field `data_directory`"),
         ("data_dir = \"a\"\n[policy]\nunknown = 1", "unknown field `unknown`"),
+        ("data_dir = \"a\"\n[policy]\nrebuild_timeout = \"7s\"", "unknown field `rebuild_timeout`"),
+        ("data_dir = \"a\"\n[policy.mechanisms]\npacing = false", "unknown field `mechanisms`"),
         ("data_dir = \"a\"\napi_listen = \"0.0.0.0:7400\"", "without credentials"),
         ("data_dir = \"a\"\nnode_listen = \"[::]:7401\"", "without credentials"),
         ("data_dir = \"a\"\nleader_timeout = \"0s\"", "leader_timeout is 0ns"),

@@ -11,17 +11,17 @@ use voldrain_types::{
     VolumeRecord,
 };
 
+use super::hosts::{check_host_count, register_host};
 use super::rate_limits::{describe_rate_limits, merge_rate_limits};
-use super::writers::check_writers;
-use super::{
-    Accepted, PendingReply, Reply, reject_argument, validate_host_nqn, validate_name, validate_size,
+use super::writers::{check_writers, list_attached_nqns, set_shared};
+use super::{Accepted, PendingReply, Reply};
+use crate::RecordKey;
+use crate::placement::{Placement, Reservations, choose_node};
+use crate::state::{ClusterState, MAX_VOLUMES_PER_HOST, Priority, generate_uuid};
+use crate::validation::{
+    check_nodes_decided, check_schedulable, find_node, reject_argument, validate_host_nqn, validate_name,
+    validate_size,
 };
-use crate::commit::Priority;
-use crate::host::MAX_VOLUMES_PER_HOST;
-use crate::load::generate_uuid;
-use crate::placement::Placement;
-use crate::volume::Volume;
-use crate::{Reconciler, RecordKey, StoredVolume};
 
 const DEFAULT_REPLICA_COUNT: u8 = 3;
 const DEFAULT_MIN_COPIES: u8 = 2;
@@ -33,10 +33,9 @@ enum Step {
 
 /// What the entries of one request have claimed so far.
 #[derive(Default)]
-struct Reservations<'a> {
+struct Claims<'a> {
     names: BTreeSet<&'a str>,
-    /// Bytes and targets, which are also added to the nodes' counters until the validation ends.
-    nodes: Vec<(NodeId, u64, u64)>,
+    nodes: Reservations,
     attachment_counts: BTreeMap<&'a str, usize>,
 }
 
@@ -44,328 +43,281 @@ fn reject_capacity<T>(message: String) -> Result<T, ApiError> {
     Err(ApiError::new(ErrorKind::InsufficientCapacity, message))
 }
 
-impl Reconciler {
-    pub(super) fn apply_volumes(
-        &mut self,
-        actor: &str,
-        request: &ApplyRequest,
-    ) -> Result<Accepted, ApiError> {
-        check_limit("the number of volumes", request.volumes.len(), limits::MAX_VOLUMES_PER_REQUEST)?;
-        let mut reservations = Reservations::default();
-        let steps: Result<Vec<_>, ApiError> = (request.volumes.iter())
-            .map(|spec| {
-                validate_name("volume name", &spec.name)?;
-                let step = self.plan_step(spec, &mut reservations);
-                let step = step
-                    .map_err(|error| ApiError::new(error.kind, format!("volume {}: {error}", spec.name)))?;
-                Ok((spec, step))
-            })
-            .collect();
-        for (id, size_bytes, target_count) in reservations.nodes {
-            let node = self.get_node_mut(id);
-            node.allocated_bytes -= size_bytes;
-            node.target_count -= target_count;
-        }
-        let mut steps = steps?;
-        let new_hosts =
-            reservations.attachment_counts.keys().filter(|nqn| !self.host_names.contains_key(**nqn));
-        self.check_host_count(new_hosts.count())?;
-        // A host's volumes share transactions, so its paths are announced a few times only.
-        steps.sort_by_key(|(spec, _)| spec.hosts.first());
+pub fn apply_volumes(
+    cluster: &mut ClusterState,
+    actor: &str,
+    request: &ApplyRequest,
+) -> Result<Accepted, ApiError> {
+    check_limit("the number of volumes", request.volumes.len(), limits::MAX_VOLUMES_PER_REQUEST)?;
+    let mut claims = Claims::default();
+    let steps: Result<Vec<_>, ApiError> = (request.volumes.iter())
+        .map(|spec| {
+            validate_name("volume name", &spec.name)?;
+            let step = plan_step(cluster, spec, &mut claims);
+            let step =
+                step.map_err(|error| ApiError::new(error.kind, format!("volume {}: {error}", spec.name)))?;
+            Ok((spec, step))
+        })
+        .collect();
+    let mut steps = steps?;
+    let new_hosts =
+        claims.attachment_counts.keys().filter(|nqn| !cluster.index.host_names.contains_key(**nqn));
+    check_host_count(cluster, new_hosts.count())?;
+    // A host's volumes share transactions, so its paths are announced a few times only.
+    steps.sort_by_key(|(spec, _)| spec.hosts.first());
 
-        let mut result = ApplyResult::default();
-        let mut keys = Vec::new();
-        for (spec, step) in steps {
-            let (counter, id) = match step {
-                Step::Create { .. } if request.dry_run => (&mut result.created_count, None),
-                Step::Create { nodes, target, min_copies } => (
-                    &mut result.created_count,
-                    Some(self.create_volume(actor, spec, &nodes, target, min_copies)),
-                ),
-                Step::Update(id) if self.is_satisfied(id, spec) => (&mut result.unchanged_count, Some(id)),
-                Step::Update(id) => (&mut result.updated_count, Some(id)),
-            };
-            *counter += 1;
-            if let Some(id) = id.filter(|_| !request.dry_run) {
-                self.extend_volume(actor, id, spec);
-                keys.push(RecordKey::Volume(id));
-            }
-        }
-        Ok(Accepted { reply: PendingReply::Fixed(Reply::Applied(result)), keys })
-    }
-
-    fn is_attached(&self, id: VolumeId, nqn: &str) -> bool {
-        self.host_names.get(nqn).is_some_and(|&host| self.volumes[&id].get_record().is_attached(host))
-    }
-
-    fn is_satisfied(&self, id: VolumeId, spec: &VolumeSpec) -> bool {
-        let record = self.volumes[&id].get_record();
-        record.size_bytes == spec.size.0
-            && spec.shared.is_none_or(|is_shared| is_shared == record.is_shared)
-            && merge_rate_limits(record.rate_limits, spec) == record.rate_limits
-            && spec.hosts.iter().all(|nqn| self.is_attached(id, nqn))
-    }
-
-    fn plan_step<'a>(
-        &mut self,
-        spec: &'a VolumeSpec,
-        reservations: &mut Reservations<'a>,
-    ) -> Result<Step, ApiError> {
-        if !reservations.names.insert(&spec.name) {
-            return reject_argument("the request lists it twice".into());
-        }
-        validate_size(spec.size.0)?;
-        check_limit("the number of hosts", spec.hosts.len(), limits::MAX_HOSTS_PER_VOLUME)?;
-        check_limit(
-            "the number of replica nodes",
-            spec.replica_nodes.len(),
-            limits::MAX_REPLICA_COUNT.into(),
-        )?;
-        let existing = self.volume_names.get(&spec.name).copied();
-        let mut host_count = existing.map_or(0, |id| self.volumes[&id].get_record().attachments.len());
-        for nqn in BTreeSet::from_iter(&spec.hosts) {
-            validate_host_nqn(nqn)?;
-            if existing.is_none_or(|id| !self.is_attached(id, nqn)) {
-                host_count += 1;
-                let attached_count =
-                    self.host_names.get(nqn).map_or(0, |host| self.hosts[host].namespaces.len());
-                let count = reservations.attachment_counts.entry(nqn).or_insert(attached_count);
-                *count += 1;
-                check_limit("the number of volumes of its host", *count, MAX_VOLUMES_PER_HOST)?;
-            }
-        }
-        check_limit("the number of attached hosts", host_count, limits::MAX_HOSTS_PER_VOLUME)?;
-        let is_shared = existing.is_some_and(|id| self.volumes[&id].get_record().is_shared);
-        check_writers(spec, is_shared, &existing.map(|id| self.list_attached_nqns(id)).unwrap_or_default())?;
-        match existing {
-            Some(id) => self.plan_update(id, spec, reservations),
-            None => self.plan_creation(spec, reservations),
-        }
-    }
-
-    fn plan_update(
-        &mut self,
-        id: VolumeId,
-        spec: &VolumeSpec,
-        reservations: &mut Reservations,
-    ) -> Result<Step, ApiError> {
-        let record = self.volumes[&id].stored.record.clone();
-        let listed_count = Some(spec.replica_nodes.len() as u8).filter(|&count| count > 0);
-        let fixed_fields = [
-            ("replicas", spec.replicas.or(listed_count).map(u32::from), u32::from(record.replica_count)),
-            ("min_copies", spec.min_copies.map(u32::from), u32::from(record.min_copies)),
-            ("logical_block_size", spec.logical_block_size, record.logical_block_size),
-        ];
-        for (field, requested, actual) in fixed_fields {
-            if let Some(requested) = requested.filter(|&requested| requested != actual) {
-                let message = format!("it exists with {field} {actual}, which cannot change to {requested}");
-                return Err(ApiError::new(ErrorKind::Conflict, message));
-            }
-        }
-        let Some(growth_bytes) = spec.size.0.checked_sub(record.size_bytes) else {
-            let (size, requested) = (ByteSize(record.size_bytes), ByteSize(spec.size.0));
-            let message = format!("it exists with size {size}, and cannot shrink to {requested}");
-            return Err(ApiError::new(ErrorKind::Conflict, message));
+    let mut result = ApplyResult::default();
+    let mut keys = Vec::new();
+    for (spec, step) in steps {
+        let (counter, id) = match step {
+            Step::Create { .. } if request.dry_run => (&mut result.created_count, None),
+            Step::Create { nodes, target, min_copies } => (
+                &mut result.created_count,
+                Some(create_volume(cluster, actor, spec, &nodes, target, min_copies)),
+            ),
+            Step::Update(id) if is_satisfied(cluster, id, spec) => (&mut result.unchanged_count, Some(id)),
+            Step::Update(id) => (&mut result.updated_count, Some(id)),
         };
-        for member in record.members.iter().filter(|member| member.is_full() || member.is_backfilling()) {
-            self.reserve_capacity(member.node, growth_bytes, reservations)?;
+        *counter += 1;
+        if let Some(id) = id.filter(|_| !request.dry_run) {
+            extend_volume(cluster, actor, id, spec);
+            keys.push(RecordKey::Volume(id));
         }
-        Ok(Step::Update(id))
     }
+    Ok(Accepted { reply: PendingReply::Fixed(Reply::Applied(result)), keys })
+}
 
-    fn plan_creation(
-        &mut self,
-        spec: &VolumeSpec,
-        reservations: &mut Reservations,
-    ) -> Result<Step, ApiError> {
-        let mut nodes =
-            spec.replica_nodes.iter().map(|name| self.find_node(name)).collect::<Result<Vec<_>, _>>()?;
-        let default_count = if nodes.is_empty() { DEFAULT_REPLICA_COUNT } else { nodes.len() as u8 };
-        let replica_count = spec.replicas.unwrap_or(default_count);
-        let min_copies = spec.min_copies.unwrap_or(DEFAULT_MIN_COPIES.min(replica_count));
-        let target = spec.target_node.as_deref().map(|name| self.find_node(name)).transpose()?;
-        check_limit("replicas", replica_count.into(), limits::MAX_REPLICA_COUNT.into())?;
-        if replica_count == 0 {
-            return reject_argument("replicas must be at least 1".into());
-        } else if !(1..=replica_count).contains(&min_copies) {
-            return reject_argument(format!(
-                "min_copies is {min_copies}, and must be from 1 to replicas ({replica_count})"
-            ));
-        } else if spec.logical_block_size.is_some_and(|size| size != 512 && size != BLOCK_SIZE as u32) {
-            return reject_argument(format!("logical_block_size must be 512 or {BLOCK_SIZE}"));
-        } else if BTreeSet::from_iter(&nodes).len() < nodes.len() {
-            return reject_argument(format!(
-                "replica_nodes lists a node twice: {}",
-                spec.replica_nodes.join(",")
-            ));
-        } else if !nodes.is_empty() && nodes.len() != usize::from(replica_count) {
-            return reject_argument(format!(
-                "replicas is {replica_count}, but replica_nodes lists {} nodes",
+fn is_attached(cluster: &ClusterState, id: VolumeId, nqn: &str) -> bool {
+    cluster.index.host_names.get(nqn).is_some_and(|&host| cluster.volumes[&id].get_record().is_attached(host))
+}
+
+fn is_satisfied(cluster: &ClusterState, id: VolumeId, spec: &VolumeSpec) -> bool {
+    let record = cluster.volumes[&id].get_record();
+    record.size_bytes == spec.size.0
+        && spec.shared.is_none_or(|is_shared| is_shared == record.is_shared)
+        && merge_rate_limits(record.rate_limits, spec) == record.rate_limits
+        && spec.hosts.iter().all(|nqn| is_attached(cluster, id, nqn))
+}
+
+fn plan_step<'a>(
+    cluster: &mut ClusterState,
+    spec: &'a VolumeSpec,
+    claims: &mut Claims<'a>,
+) -> Result<Step, ApiError> {
+    if !claims.names.insert(&spec.name) {
+        return reject_argument("the request lists it twice".into());
+    }
+    validate_size(spec.size.0)?;
+    check_limit("the number of hosts", spec.hosts.len(), limits::MAX_HOSTS_PER_VOLUME)?;
+    check_limit("the number of replica nodes", spec.replica_nodes.len(), limits::MAX_REPLICA_COUNT.into())?;
+    let existing = cluster.index.volume_names.get(&spec.name).copied();
+    let mut host_count = existing.map_or(0, |id| cluster.volumes[&id].get_record().attachments.len());
+    for nqn in BTreeSet::from_iter(&spec.hosts) {
+        validate_host_nqn(nqn)?;
+        if existing.is_none_or(|id| !is_attached(cluster, id, nqn)) {
+            host_count += 1;
+            let attached_count =
+                cluster.index.host_names.get(nqn).map_or(0, |host| cluster.hosts[host].namespaces.len());
+            let count = claims.attachment_counts.entry(nqn).or_insert(attached_count);
+            *count += 1;
+            check_limit("the number of volumes of its host", *count, MAX_VOLUMES_PER_HOST)?;
+        }
+    }
+    check_limit("the number of attached hosts", host_count, limits::MAX_HOSTS_PER_VOLUME)?;
+    let is_shared = existing.is_some_and(|id| cluster.volumes[&id].get_record().is_shared);
+    check_writers(spec, is_shared, &existing.map(|id| list_attached_nqns(cluster, id)).unwrap_or_default())?;
+    match existing {
+        Some(id) => plan_update(cluster, id, spec, claims),
+        None => plan_creation(cluster, spec, claims),
+    }
+}
+
+fn plan_update(
+    cluster: &ClusterState,
+    id: VolumeId,
+    spec: &VolumeSpec,
+    claims: &mut Claims,
+) -> Result<Step, ApiError> {
+    let record = cluster.volumes[&id].stored.record.clone();
+    let listed_count = Some(spec.replica_nodes.len() as u8).filter(|&count| count > 0);
+    let fixed_fields = [
+        ("replicas", spec.replicas.or(listed_count).map(u32::from), u32::from(record.replica_count)),
+        ("min_copies", spec.min_copies.map(u32::from), u32::from(record.min_copies)),
+        ("logical_block_size", spec.logical_block_size, record.logical_block_size),
+    ];
+    for (field, requested, actual) in fixed_fields {
+        if let Some(requested) = requested.filter(|&requested| requested != actual) {
+            let message = format!("it exists with {field} {actual}, which cannot change to {requested}");
+            return Err(ApiError::new(ErrorKind::Conflict, message));
+        }
+    }
+    let Some(growth_bytes) = spec.size.0.checked_sub(record.size_bytes) else {
+        let (size, requested) = (ByteSize(record.size_bytes), ByteSize(spec.size.0));
+        let message = format!("it exists with size {size}, and cannot shrink to {requested}");
+        return Err(ApiError::new(ErrorKind::Conflict, message));
+    };
+    for member in record.members.iter().filter(|member| member.is_full() || member.is_backfilling()) {
+        reserve_capacity(cluster, member.node, growth_bytes, claims)?;
+    }
+    Ok(Step::Update(id))
+}
+
+fn plan_creation(
+    cluster: &mut ClusterState,
+    spec: &VolumeSpec,
+    claims: &mut Claims,
+) -> Result<Step, ApiError> {
+    let mut nodes =
+        spec.replica_nodes.iter().map(|name| find_node(cluster, name)).collect::<Result<Vec<_>, _>>()?;
+    let default_count = if nodes.is_empty() { DEFAULT_REPLICA_COUNT } else { nodes.len() as u8 };
+    let replica_count = spec.replicas.unwrap_or(default_count);
+    let min_copies = spec.min_copies.unwrap_or(DEFAULT_MIN_COPIES.min(replica_count));
+    let target = spec.target_node.as_deref().map(|name| find_node(cluster, name)).transpose()?;
+    check_limit("replicas", replica_count.into(), limits::MAX_REPLICA_COUNT.into())?;
+    if replica_count == 0 {
+        return reject_argument("replicas must be at least 1".into());
+    } else if !(1..=replica_count).contains(&min_copies) {
+        return reject_argument(format!(
+            "min_copies is {min_copies}, and must be from 1 to replicas ({replica_count})"
+        ));
+    } else if spec.logical_block_size.is_some_and(|size| size != 512 && size != BLOCK_SIZE as u32) {
+        return reject_argument(format!("logical_block_size must be 512 or {BLOCK_SIZE}"));
+    } else if BTreeSet::from_iter(&nodes).len() < nodes.len() {
+        return reject_argument(format!(
+            "replica_nodes lists a node twice: {}",
+            spec.replica_nodes.join(",")
+        ));
+    } else if !nodes.is_empty() && nodes.len() != usize::from(replica_count) {
+        return reject_argument(format!(
+            "replicas is {replica_count}, but replica_nodes lists {} nodes",
+            nodes.len()
+        ));
+    } else if !nodes.is_empty() && target.is_some_and(|target| !nodes.contains(&target)) {
+        let name = spec.target_node.as_deref().unwrap_or_default();
+        return reject_argument(format!("target_node {name} is not one of replica_nodes"));
+    }
+    if nodes.is_empty() {
+        nodes.extend(target);
+    }
+    for &id in &nodes {
+        check_schedulable(cluster, id)?;
+        reserve_capacity(cluster, id, spec.size.0, claims)?;
+    }
+    while nodes.len() < usize::from(replica_count) {
+        let placement = Placement {
+            size_bytes: spec.size.0,
+            excluded_nodes: nodes.as_slice().into(),
+            peer_nodes: nodes.as_slice().into(),
+            ..Placement::default()
+        };
+        let Some(id) = choose_node(cluster, &placement, &claims.nodes) else {
+            check_nodes_decided(cluster)?;
+            let schedulable_count = cluster.nodes.values().filter(|node| node.is_schedulable()).count();
+            return reject_capacity(format!(
+                "{replica_count} replicas need as many schedulable nodes with {} of free capacity, but \
+                 only {} of the {schedulable_count} schedulable nodes have it",
+                ByteSize(spec.size.0),
                 nodes.len()
             ));
-        } else if !nodes.is_empty() && target.is_some_and(|target| !nodes.contains(&target)) {
-            let name = spec.target_node.as_deref().unwrap_or_default();
-            return reject_argument(format!("target_node {name} is not one of replica_nodes"));
-        }
-        if nodes.is_empty() {
-            nodes.extend(target);
-        }
-        for &id in &nodes {
-            self.check_schedulable(id)?;
-            self.reserve_capacity(id, spec.size.0, reservations)?;
-        }
-        while nodes.len() < usize::from(replica_count) {
-            let placement = Placement {
-                size_bytes: spec.size.0,
-                excluded_nodes: nodes.as_slice().into(),
-                peer_nodes: nodes.as_slice().into(),
-                ..Placement::default()
-            };
-            let Some(id) = self.choose_node(&placement) else {
-                self.check_nodes_decided()?;
-                let schedulable_count = self.nodes.values().filter(|node| node.is_schedulable()).count();
-                return reject_capacity(format!(
-                    "{replica_count} replicas need as many schedulable nodes with {} of free capacity, but \
-                     only {} of the {schedulable_count} schedulable nodes have it",
-                    ByteSize(spec.size.0),
-                    nodes.len()
-                ));
-            };
-            self.reserve_capacity(id, spec.size.0, reservations)?;
-            nodes.push(id);
-        }
-        let least_busy = nodes.iter().copied().min_by_key(|id| self.nodes[id].get_projected_target_count());
-        let target = target.or(least_busy).expect("a volume has a replica");
-        self.get_node_mut(target).target_count += 1;
-        reservations.nodes.push((target, 0, 1));
-        Ok(Step::Create { nodes, target, min_copies })
-    }
-
-    /// Asks for a retry while a node that could take work is neither online nor offline.
-    pub(super) fn check_nodes_decided(&self) -> Result<(), ApiError> {
-        match self.nodes.values().find(|node| node.is_undecided() && !node.is_cordoned()) {
-            Some(node) => Err(ApiError::new(
-                ErrorKind::Unavailable,
-                format!("node {} is not responding; try again", node.record.name),
-            )),
-            None => Ok(()),
-        }
-    }
-
-    pub(super) fn check_schedulable(&self, id: NodeId) -> Result<(), ApiError> {
-        let node = &self.nodes[&id];
-        let (kind, condition) = if node.is_cordoned() {
-            (ErrorKind::Conflict, node.get_state().as_str())
-        } else if node.is_offline() {
-            (ErrorKind::Conflict, "offline")
-        } else if !node.is_healthy() {
-            (ErrorKind::Unavailable, "not responding")
-        } else {
-            return Ok(());
         };
-        let name = &node.record.name;
-        Err(ApiError::new(kind, format!("node {name} is {condition}, so it takes no new target or replica")))
+        reserve_capacity(cluster, id, spec.size.0, claims)?;
+        nodes.push(id);
     }
+    let least_busy = nodes.iter().copied().min_by_key(|id| claims.nodes.get_target_count(&cluster.nodes[id]));
+    let target = target.or(least_busy).expect("a volume has a replica");
+    claims.nodes.reserve_target(target);
+    Ok(Step::Create { nodes, target, min_copies })
+}
 
-    fn reserve_capacity(
-        &mut self,
-        id: NodeId,
-        size_bytes: u64,
-        reservations: &mut Reservations,
-    ) -> Result<(), ApiError> {
-        let node = self.get_node_mut(id);
-        if node.get_free_bytes() < size_bytes {
-            let (name, free, size) =
-                (&node.record.name, ByteSize(node.get_free_bytes()), ByteSize(size_bytes));
-            return reject_capacity(format!("node {name} has {free} of free capacity, and {size} is needed"));
-        }
-        node.allocated_bytes += size_bytes;
-        reservations.nodes.push((id, size_bytes, 0));
-        Ok(())
+fn reserve_capacity(
+    cluster: &ClusterState,
+    id: NodeId,
+    size_bytes: u64,
+    claims: &mut Claims,
+) -> Result<(), ApiError> {
+    let node = &cluster.nodes[&id];
+    if claims.nodes.get_free_bytes(node) < size_bytes {
+        let (name, free, size) =
+            (&node.record.name, ByteSize(claims.nodes.get_free_bytes(node)), ByteSize(size_bytes));
+        return reject_capacity(format!("node {name} has {free} of free capacity, and {size} is needed"));
     }
+    claims.nodes.reserve_bytes(id, size_bytes);
+    Ok(())
+}
 
-    fn create_volume(
-        &mut self,
-        actor: &str,
-        spec: &VolumeSpec,
-        nodes: &[NodeId],
-        target: NodeId,
-        min_copies: u8,
-    ) -> VolumeId {
-        self.cluster.last_volume = self.cluster.last_volume.next();
-        let id = self.cluster.last_volume;
-        let create_member = |&node| Member {
-            replica: self.allocate_replica_id(),
-            node,
-            role: Role::InSync,
-            kind: MemberKind::Full,
-        };
-        let members = nodes.iter().map(create_member).collect();
-        let record = VolumeRecord {
-            id,
-            name: spec.name.clone(),
-            uuid: generate_uuid(&mut self.rng),
-            size_bytes: spec.size.0,
-            logical_block_size: spec.logical_block_size.unwrap_or(BLOCK_SIZE as u32),
-            replica_count: nodes.len() as u8,
-            min_copies,
-            epoch: Epoch(1),
-            target_node: target,
-            target_run: self.nodes[&target].record.run,
-            handoff_node: None,
-            membership_version: MembershipVersion(1),
-            members,
-            attachments: Vec::new(),
-            is_initialized: false,
-            requires_full_comparison: false,
-            is_salvaging: false,
-            uncompared_replicas: Vec::new(),
-            revision: self.cluster.revision,
-            is_shared: spec.shared.unwrap_or(false),
-            rate_limits: Default::default(),
-        };
-        self.insert_volume(Volume::new(StoredVolume::new(record)));
-        self.writes.enqueue(RecordKey::Volume(id), Priority::Command);
-        let message = format!("created with size {} and {} replicas", ByteSize(spec.size.0), nodes.len());
-        self.log_event("create", Some(actor), None, Some(id), message);
-        id
+fn create_volume(
+    cluster: &mut ClusterState,
+    actor: &str,
+    spec: &VolumeSpec,
+    nodes: &[NodeId],
+    target: NodeId,
+    min_copies: u8,
+) -> VolumeId {
+    cluster.record.last_volume = cluster.record.last_volume.next();
+    let id = cluster.record.last_volume;
+    let create_member = |&node| Member {
+        replica: cluster.allocate_replica_id(),
+        node,
+        role: Role::InSync,
+        kind: MemberKind::Full,
+    };
+    let members = nodes.iter().map(create_member).collect();
+    let record = VolumeRecord {
+        id,
+        name: spec.name.clone(),
+        uuid: generate_uuid(&mut cluster.rng),
+        size_bytes: spec.size.0,
+        logical_block_size: spec.logical_block_size.unwrap_or(BLOCK_SIZE as u32),
+        replica_count: nodes.len() as u8,
+        min_copies,
+        epoch: Epoch(1),
+        target_node: target,
+        target_run: cluster.nodes[&target].record.run,
+        handoff_node: None,
+        membership_version: MembershipVersion(1),
+        members,
+        attachments: Vec::new(),
+        is_initialized: false,
+        requires_full_comparison: false,
+        is_salvaging: false,
+        uncompared_replicas: Vec::new(),
+        revision: cluster.record.revision,
+        is_shared: spec.shared.unwrap_or(false),
+        rate_limits: Default::default(),
+    };
+    cluster.insert_volume(record, Priority::Command);
+    let message = format!("created with size {} and {} replicas", ByteSize(spec.size.0), nodes.len());
+    cluster.log_event("create", Some(actor), None, Some(id), message);
+    id
+}
+
+/// Brings the size, settings and attachments of a volume up to `spec`.
+fn extend_volume(cluster: &mut ClusterState, actor: &str, id: VolumeId, spec: &VolumeSpec) {
+    if cluster.volumes[&id].get_record().size_bytes < spec.size.0 {
+        cluster.update_volume(id, Priority::Command, |record| record.size_bytes = spec.size.0);
+        cluster.log_event("grow", Some(actor), None, Some(id), format!("grown to {}", ByteSize(spec.size.0)));
     }
-
-    /// Brings the size, settings and attachments of a volume up to `spec`.
-    fn extend_volume(&mut self, actor: &str, id: VolumeId, spec: &VolumeSpec) {
-        if self.volumes[&id].get_record().size_bytes < spec.size.0 {
-            self.update_volume(id, Priority::Command, |record| record.size_bytes = spec.size.0);
-            self.log_event(
-                "grow",
-                Some(actor),
-                None,
-                Some(id),
-                format!("grown to {}", ByteSize(spec.size.0)),
-            );
+    if let Some(is_shared) =
+        spec.shared.filter(|&shared| shared != cluster.volumes[&id].get_record().is_shared)
+    {
+        set_shared(cluster, actor, id, is_shared);
+    }
+    let current_limits = cluster.volumes[&id].get_record().rate_limits;
+    let limits = merge_rate_limits(current_limits, spec);
+    if limits != current_limits {
+        cluster.update_volume(id, Priority::Command, |record| record.rate_limits = limits);
+        cluster.log_event("limit", Some(actor), None, Some(id), describe_rate_limits(limits));
+    }
+    for nqn in &spec.hosts {
+        if is_attached(cluster, id, nqn) {
+            continue;
         }
-        if let Some(is_shared) =
-            spec.shared.filter(|&shared| shared != self.volumes[&id].get_record().is_shared)
-        {
-            self.set_shared(actor, id, is_shared);
-        }
-        let current_limits = self.volumes[&id].get_record().rate_limits;
-        let limits = merge_rate_limits(current_limits, spec);
-        if limits != current_limits {
-            self.update_volume(id, Priority::Command, |record| record.rate_limits = limits);
-            self.log_event("limit", Some(actor), None, Some(id), describe_rate_limits(limits));
-        }
-        for nqn in &spec.hosts {
-            if self.is_attached(id, nqn) {
-                continue;
-            }
-            let host = self.register_host(nqn);
-            let nsid = self.hosts.get_mut(&host).expect("the host is registered").allocate_nsid();
-            self.writes.enqueue(RecordKey::Host(host), Priority::Command);
-            self.update_volume(id, Priority::Command, |record| {
-                assert!(record.is_shared || record.attachments.is_empty(), "a second writer was admitted");
-                record.attachments.push(Attachment { host, nsid })
-            });
-            self.log_event("attach", Some(actor), None, Some(id), format!("attached to {nqn}"));
-        }
+        let host = register_host(cluster, nqn);
+        let nsid = cluster.hosts[&host].find_free_nsid();
+        cluster.update_host(host, Priority::Command, |record| record.last_nsid = nsid);
+        cluster.update_volume(id, Priority::Command, |record| {
+            record.attachments.push(Attachment { host, nsid })
+        });
+        cluster.log_event("attach", Some(actor), None, Some(id), format!("attached to {nqn}"));
     }
 }

@@ -5,19 +5,24 @@ mod hosts;
 mod nodes;
 mod rate_limits;
 mod recover;
-mod validation;
 mod verify;
 mod volumes;
 mod writers;
 
-use std::collections::BTreeMap;
-
 use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::{NodeId, ReplicaId, Timestamp};
 
-use crate::rebalance::Requester;
-use crate::{CommandId, Output, Reconciler, RecordKey};
-pub(crate) use validation::*;
+use self::apply::apply_volumes;
+use self::hosts::{delete_host, set_host_secret};
+use self::nodes::{cordon_nodes, delete_node, delete_orphan, drain_nodes, evacuate_nodes, uncordon_nodes};
+use self::recover::{check_records_confirmed, recover_store, recover_volume};
+use self::volumes::{attach_volume, delete_volume, detach_volume, grow_volume, move_volume, set_volume};
+use crate::disks::replacement::{Replacement, supersede_disks};
+use crate::moves::rebalance::Requester;
+use crate::state::ClusterState;
+use crate::validation::{check_nodes_decided, find_host, find_node};
+use crate::views::build_drain_view;
+use crate::{CommandId, Output, Reconciler, RecordKey, RolloutRecord, rollout};
 
 const MAX_PENDING_COMMANDS: usize = 1024;
 
@@ -121,17 +126,36 @@ pub(crate) struct Accepted {
     pub keys: Vec<RecordKey>,
 }
 
-/// `keys` are all queued deletions of the same kind, because a repeated request must not be answered
-/// before the deletion of the first is durable.
-fn accept_deletion(existed: bool, keys: Vec<RecordKey>) -> Accepted {
-    Accepted { reply: PendingReply::Fixed(Reply::Deleted(api::Deletion { existed })), keys }
+impl Accepted {
+    /// A reply that needs only a transaction that confirms leadership.
+    pub fn with_reply(reply: Reply) -> Self {
+        Self { reply: PendingReply::Fixed(reply), keys: Vec::new() }
+    }
+}
+
+/// Waits for all queued removals, because a repeated request must not be answered before the deletion of the
+/// first is durable.
+fn accept_deletion(cluster: &ClusterState, existed: bool) -> Accepted {
+    Accepted {
+        keys: cluster.list_queued_removals(),
+        ..Accepted::with_reply(Reply::Deleted(api::Deletion { existed }))
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct PendingCommands {
     /// With the index of the first transaction that begins after the command.
     uncommitted: Vec<(CommandId, u64, Accepted)>,
-    verifications: BTreeMap<u64, verify::PendingVerification>,
+    pub verifications: verify::Verifications,
+}
+
+impl PendingCommands {
+    /// Call it when no transaction is in flight.
+    pub fn forget_committed_keys(&mut self, cluster: &ClusterState) {
+        for (_, _, accepted) in &mut self.uncommitted {
+            accepted.keys.retain(|&key| cluster.writes.is_pending(key));
+        }
+    }
 }
 
 impl Reconciler {
@@ -145,14 +169,9 @@ impl Reconciler {
         }
     }
 
-    fn accept_command(&mut self, id: CommandId, accepted: Accepted) {
-        let transaction_index = self.writes.request_confirmation();
+    pub(crate) fn accept_command(&mut self, id: CommandId, accepted: Accepted) {
+        let transaction_index = self.cluster.writes.request_confirmation();
         self.commands.uncommitted.push((id, transaction_index, accepted));
-    }
-
-    /// Sends `reply` once a transaction has confirmed leadership.
-    pub(crate) fn confirm_reply(&mut self, id: CommandId, reply: Reply) {
-        self.accept_command(id, Accepted { reply: PendingReply::Fixed(reply), keys: Vec::new() });
     }
 
     fn run_command(
@@ -161,59 +180,105 @@ impl Reconciler {
         actor: &str,
         command: Command,
     ) -> Result<Option<Accepted>, ApiError> {
-        if self.commands.uncommitted.len() + self.commands.verifications.len() >= MAX_PENDING_COMMANDS {
+        if self.commands.uncommitted.len() + self.commands.verifications.count_pending()
+            >= MAX_PENDING_COMMANDS
+        {
             let message = format!("{MAX_PENDING_COMMANDS} commands are pending already; try again later");
             return Err(ApiError::new(ErrorKind::Unavailable, message));
         }
-        self.check_records_confirmed(&command)?;
+        let cluster = &mut self.cluster;
+        check_records_confirmed(cluster, &self.recovery, &command)?;
         let accepted = match command {
-            Command::Apply(request) => self.apply_volumes(actor, &request),
-            Command::DeleteVolume { volume, force } => self.delete_volume(actor, &volume, force),
-            Command::Grow { volume, request } => self.grow_volume(actor, volume, &request),
-            Command::Attach { volume, request } => self.attach_volume(actor, volume, request),
-            Command::Detach { volume, request } => self.detach_volume(actor, volume, &request),
-            Command::SetVolume { volume, request } => self.set_volume(actor, volume, &request),
-            Command::Move { volume, request } => self.move_volume(actor, volume, &request),
-            Command::Recover { volume, request } => self.recover_volume(actor, volume, &request),
-            Command::Verify { volume } => return self.start_verify(id, &volume).map(|()| None),
-            Command::SetHostSecret(request) => self.set_host_secret(actor, request),
-            Command::DeleteHost { host_nqn, force } => self.delete_host(actor, &host_nqn, force),
-            Command::Cordon(request) => self.cordon_nodes(actor, &request),
-            Command::Uncordon(request) => self.uncordon_nodes(actor, &request),
-            Command::Drain(request) => self.drain_nodes(actor, &request),
-            Command::Evacuate(request) => self.evacuate_nodes(actor, &request),
-            Command::RemoveNode { node, force } => self.remove_node(actor, &node, force),
+            Command::Apply(request) => apply_volumes(cluster, actor, &request),
+            Command::DeleteVolume { volume, force } => delete_volume(cluster, actor, &volume, force),
+            Command::Grow { volume, request } => grow_volume(cluster, actor, volume, &request),
+            Command::Attach { volume, request } => attach_volume(cluster, actor, volume, request),
+            Command::Detach { volume, request } => detach_volume(cluster, actor, volume, &request),
+            Command::SetVolume { volume, request } => set_volume(cluster, actor, volume, &request),
+            Command::Move { volume, request } => move_volume(cluster, actor, volume, &request),
+            Command::Recover { volume, request } => recover_volume(cluster, actor, volume, &request),
+            Command::Verify { volume } => {
+                let (node, message) = self.commands.verifications.start(cluster, id, &volume)?;
+                self.send_message(node, message);
+                return Ok(None);
+            }
+            Command::SetHostSecret(request) => set_host_secret(cluster, &self.host_access, actor, request),
+            Command::DeleteHost { host_nqn, force } => {
+                delete_host(cluster, &mut self.host_access, actor, &host_nqn, force)
+            }
+            Command::Cordon(request) => cordon_nodes(cluster, actor, &request),
+            Command::Uncordon(request) => uncordon_nodes(cluster, actor, &request),
+            Command::Drain(request) => drain_nodes(cluster, actor, &request),
+            Command::Evacuate(request) => evacuate_nodes(cluster, actor, &request),
+            Command::RemoveNode { node, force } => delete_node(cluster, actor, &node, force),
             Command::ReplaceNode { node, request } => self.replace_node(actor, node, request),
             Command::DeleteOrphan { node, replica, force } => {
-                self.delete_orphan(actor, &node, replica, force)
+                delete_orphan(cluster, actor, &node, replica, force)
             }
             Command::Rebalance(request) => {
-                self.check_nodes_decided()?;
+                check_nodes_decided(cluster)?;
                 let requester = Requester::Command { id, actor: actor.to_owned(), dry_run: request.dry_run };
-                return self.rebalances.enqueue(requester).map(|()| None);
+                self.rebalancer.check_capacity()?;
+                self.rebalancer.enqueue(requester);
+                return Ok(None);
             }
-            Command::RecoverStore(request) => self
-                .recover_store(actor, &request)
-                .map(|()| Accepted { reply: PendingReply::Fixed(Reply::Done), keys: Vec::new() }),
-            Command::StartRollout(request) => self.start_rollout(actor, request),
-            Command::UpdateRollout { label, action } => self.update_rollout(actor, label, action),
+            Command::RecoverStore(request) => {
+                if let Some(rollback) = recover_store(cluster, &self.recovery, actor, &request)? {
+                    self.start_recovery(rollback);
+                }
+                Ok(Accepted::with_reply(Reply::Done))
+            }
+            Command::StartRollout(request) => {
+                self.run_rollout_command(|pass| pass.start_rollout(actor, request))
+            }
+            Command::UpdateRollout { label, action } => {
+                self.run_rollout_command(|pass| pass.update_rollout(actor, label, action))
+            }
         };
         accepted.map(Some)
+    }
+
+    fn replace_node(
+        &mut self,
+        actor: &str,
+        name: String,
+        request: api::ReplaceNodeRequest,
+    ) -> Result<Accepted, ApiError> {
+        let id = find_node(&self.cluster, &name)?;
+        let outcome = match self.disks.decide_replacement(&self.cluster, id, request)? {
+            Replacement::Done(outcome) => outcome,
+            Replacement::Supersede(outcome, successor) => {
+                self.disconnect_superseded_node(id);
+                supersede_disks(&mut self.cluster, Some(actor), id, successor.as_deref());
+                outcome
+            }
+        };
+        let reply = Reply::Replaced(api::NodeReplacement { node: name, outcome });
+        Ok(Accepted { reply: PendingReply::Fixed(reply), keys: vec![RecordKey::Node(id)] })
+    }
+
+    fn run_rollout_command(
+        &mut self,
+        run: impl FnOnce(&mut rollout::Pass) -> Result<RolloutRecord, ApiError>,
+    ) -> Result<Accepted, ApiError> {
+        let mut pass = self.start_rollout_pass();
+        let record = run(&mut pass)?;
+        let accepted = Accepted {
+            reply: PendingReply::Rollout(record.label.clone()),
+            keys: vec![RecordKey::Rollout(record.id)],
+        };
+        let mut actions = pass.actions;
+        actions.push(rollout::Action::Save(Box::new(record)));
+        self.apply_rollout_actions(actions);
+        Ok(accepted)
     }
 
     fn finish_command(&mut self, id: CommandId, result: Result<Reply, ApiError>) {
         self.outputs.push_back(Output::CommandFinished { id, result });
     }
 
-    /// Removes the keys that are durable now. Call it when no transaction is in flight.
-    pub(crate) fn record_committed_keys(&mut self) {
-        for (_, _, accepted) in &mut self.commands.uncommitted {
-            accepted.keys.retain(|&key| self.writes.is_pending(key));
-        }
-    }
-
     pub(crate) fn finish_committed_commands(&mut self) {
-        let committed_count = self.writes.committed_count;
+        let committed_count = self.cluster.writes.committed_count;
         let finished: Vec<_> = (self.commands.uncommitted)
             .extract_if(.., |(_, index, accepted)| *index <= committed_count && accepted.keys.is_empty())
             .collect();
@@ -224,16 +289,19 @@ impl Reconciler {
     }
 
     fn build_reply(&self, reply: PendingReply) -> Result<Reply, ApiError> {
-        let find_nodes = |ids: Vec<NodeId>| ids.into_iter().filter_map(|id| self.nodes.get(&id));
+        let cluster = &self.cluster;
+        let iter_nodes = |ids: Vec<NodeId>| ids.into_iter().filter_map(|id| cluster.nodes.get(&id));
         Ok(match reply {
             PendingReply::Fixed(reply) => reply,
             PendingReply::Volume(name) => Reply::Volume(Box::new(self.get_volume(&name)?)),
-            PendingReply::Host(nqn) => Reply::Host(self.build_host_view(&self.hosts[&self.find_host(&nqn)?])),
+            PendingReply::Host(nqn) => {
+                Reply::Host(self.build_host_view(&cluster.hosts[&find_host(cluster, &nqn)?]))
+            }
             PendingReply::Nodes(ids) => {
-                Reply::Nodes(find_nodes(ids).map(|node| self.build_node_view(node)).collect())
+                Reply::Nodes(iter_nodes(ids).map(|node| self.build_node_view(node)).collect())
             }
             PendingReply::Drains(ids) => {
-                Reply::Drains(find_nodes(ids).map(|node| self.build_drain_view(node)).collect())
+                Reply::Drains(iter_nodes(ids).map(|node| build_drain_view(cluster, node)).collect())
             }
             PendingReply::Rollout(label) => Reply::Rollout(self.get_rollout(&label)?),
         })

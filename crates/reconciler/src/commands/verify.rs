@@ -1,5 +1,6 @@
 //! Routes a comparison of replicas to the volume's target, and its result back to the command.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use voldrain_api::{ApiError, ErrorKind, Verification};
@@ -7,49 +8,62 @@ use voldrain_types::control::ControllerMessage;
 use voldrain_types::{NodeId, Timestamp, VerifyReport, VolumeId};
 
 use super::Reply;
-use crate::{CommandId, Reconciler};
+use crate::moves::destinations::is_movable;
+use crate::state::ClusterState;
+use crate::validation::find_volume;
+use crate::views::blockers::describe_volume;
+use crate::{CommandId, Output};
 
 /// Bounds how long a request is remembered whose target never answers.
 const VERIFY_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
-pub(super) struct PendingVerification {
+struct PendingVerification {
     node: NodeId,
     volume: VolumeId,
     deadline: Timestamp,
 }
 
-impl Reconciler {
-    pub(super) fn start_verify(&mut self, id: CommandId, name: &str) -> Result<(), ApiError> {
-        let volume_id = self.find_volume(name)?;
-        let volume = &self.volumes[&volume_id];
+#[derive(Default)]
+pub(crate) struct Verifications(BTreeMap<CommandId, PendingVerification>);
+
+impl Verifications {
+    pub fn count_pending(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns the request for the node of the volume's target.
+    pub fn start(
+        &mut self,
+        cluster: &ClusterState,
+        id: CommandId,
+        name: &str,
+    ) -> Result<(NodeId, ControllerMessage), ApiError> {
+        let volume_id = find_volume(cluster, name)?;
+        let volume = &cluster.volumes[&volume_id];
         // A target that has not seen the latest roles would skip a replica that is listed as in sync.
-        if !self.is_movable(volume) || volume.get_current_status().is_none() {
-            let cause =
-                self.describe_volume(volume).unwrap_or_else(|| "its target or its roles are changing".into());
+        if !is_movable(cluster, volume) || volume.get_current_status().is_none() {
+            let cause = describe_volume(cluster, volume)
+                .unwrap_or_else(|| "its target or its roles are changing".into());
             return Err(ApiError::new(
                 ErrorKind::Unavailable,
                 format!("volume {name} cannot be verified now: {cause}"),
             ));
         }
         let node = volume.get_record().target_node;
-        let pending = PendingVerification { node, volume: volume_id, deadline: self.now + VERIFY_TIMEOUT };
-        self.commands.verifications.insert(id.0, pending);
-        self.send_message(node, ControllerMessage::Verify { request_id: id.0, volume: volume_id });
-        Ok(())
+        let pending = PendingVerification { node, volume: volume_id, deadline: cluster.now + VERIFY_TIMEOUT };
+        self.0.insert(id, pending);
+        Ok((node, ControllerMessage::Verify { request_id: id.0, volume: volume_id }))
     }
 
-    pub(crate) fn finish_verify(
+    pub fn finish(
         &mut self,
+        cluster: &ClusterState,
         node: NodeId,
-        request_id: u64,
+        id: CommandId,
         result: Result<VerifyReport, String>,
-    ) {
-        let Some(pending) =
-            self.commands.verifications.get(&request_id).filter(|pending| pending.node == node)
-        else {
-            return;
-        };
-        let result = match (self.volumes.get(&pending.volume).map(|volume| volume.get_record()), result) {
+    ) -> Option<Output> {
+        let pending = self.0.get(&id).filter(|pending| pending.node == node)?;
+        let result = match (cluster.volumes.get(&pending.volume).map(|volume| volume.get_record()), result) {
             (None, _) => {
                 Err(ApiError::new(ErrorKind::NotFound, "the volume was deleted during its verification"))
             }
@@ -62,7 +76,7 @@ impl Reconciler {
                     let members = record.members.iter().filter(|member| member.is_full());
                     members
                         .filter(|member| report.compared_replicas.contains(&member.replica) == is_compared)
-                        .map(|member| self.get_node_name(member.node).to_owned())
+                        .map(|member| cluster.get_node_name(member.node).to_owned())
                         .collect()
                 };
                 Ok(Reply::Verified(Verification {
@@ -77,36 +91,28 @@ impl Reconciler {
                 }))
             }
         };
-        self.commands.verifications.remove(&request_id);
-        self.finish_command(CommandId(request_id), result);
+        self.0.remove(&id);
+        Some(Output::CommandFinished { id, result })
     }
 
-    pub(crate) fn fail_verifications(&mut self, node: NodeId) {
-        self.abort_verifications(ErrorKind::Unavailable, "the target's node disconnected", |pending| {
-            pending.node == node
-        });
+    pub fn fail_for_node(&mut self, node: NodeId) -> Vec<Output> {
+        self.abort(ErrorKind::Unavailable, "the target's node disconnected", |pending| pending.node == node)
     }
 
-    pub(crate) fn expire_verifications(&mut self) {
-        let now = self.now;
-        self.abort_verifications(ErrorKind::Timeout, "the target did not answer", |pending| {
-            now >= pending.deadline
-        });
+    pub fn expire(&mut self, now: Timestamp) -> Vec<Output> {
+        self.abort(ErrorKind::Timeout, "the target did not answer", |pending| now >= pending.deadline)
     }
 
-    fn abort_verifications(
+    fn abort(
         &mut self,
         kind: ErrorKind,
         cause: &str,
         predicate: impl Fn(&PendingVerification) -> bool,
-    ) {
-        let aborted: Vec<_> =
-            self.commands.verifications.extract_if(.., |_, pending| predicate(pending)).collect();
-        for (request_id, _) in aborted {
-            self.finish_command(
-                CommandId(request_id),
-                Err(ApiError::new(kind, format!("verification failed: {cause}"))),
-            );
-        }
+    ) -> Vec<Output> {
+        let build_output = |(id, _)| Output::CommandFinished {
+            id,
+            result: Err(ApiError::new(kind, format!("verification failed: {cause}"))),
+        };
+        self.0.extract_if(.., |_, pending| predicate(pending)).map(build_output).collect()
     }
 }

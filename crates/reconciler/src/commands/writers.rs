@@ -9,8 +9,7 @@ use std::collections::BTreeSet;
 use voldrain_api::{ApiError, ErrorKind, VolumeSpec};
 use voldrain_types::VolumeId;
 
-use crate::Reconciler;
-use crate::commit::Priority;
+use crate::state::{ClusterState, Priority};
 
 /// Quotes an NQN for a command that the operator may paste into a shell.
 fn quote_argument(text: &str) -> String {
@@ -18,7 +17,7 @@ fn quote_argument(text: &str) -> String {
 }
 
 /// Refuses `spec` if it would leave several hosts on a volume that is not shared.
-pub(super) fn check_writers(spec: &VolumeSpec, is_shared: bool, attached: &[&str]) -> Result<(), ApiError> {
+pub fn check_writers(spec: &VolumeSpec, is_shared: bool, attached: &[&str]) -> Result<(), ApiError> {
     let listed = BTreeSet::from_iter(spec.hosts.iter().map(String::as_str));
     let hosts = Vec::from_iter(&listed | &BTreeSet::from_iter(attached.iter().copied()));
     if spec.shared.unwrap_or(is_shared) || hosts.len() <= 1 {
@@ -48,33 +47,31 @@ pub(super) fn check_writers(spec: &VolumeSpec, is_shared: bool, attached: &[&str
     Err(ApiError::new(ErrorKind::Unsafe, message))
 }
 
-impl Reconciler {
-    pub(super) fn list_attached_nqns(&self, id: VolumeId) -> Vec<&str> {
-        let attachments = self.volumes[&id].get_record().attachments.iter();
-        attachments.map(|attachment| self.hosts[&attachment.host].record.host_nqn.as_str()).collect()
-    }
+pub fn list_attached_nqns(cluster: &ClusterState, id: VolumeId) -> Vec<&str> {
+    let attachments = cluster.volumes[&id].get_record().attachments.iter();
+    attachments.map(|attachment| cluster.hosts[&attachment.host].record.host_nqn.as_str()).collect()
+}
 
-    pub(super) fn set_shared(&mut self, actor: &str, id: VolumeId, is_shared: bool) {
-        self.update_volume(id, Priority::Command, |record| record.is_shared = is_shared);
-        if !is_shared {
-            self.fence_detached_hosts(id);
-        }
-        let (kind, message) = match is_shared {
-            true => ("share", "several hosts may be attached"),
-            false => ("unshare", "only one host may be attached"),
-        };
-        self.log_event(kind, Some(actor), None, Some(id), message.into());
+pub fn set_shared(cluster: &mut ClusterState, actor: &str, id: VolumeId, is_shared: bool) {
+    cluster.update_volume(id, Priority::Command, |record| record.is_shared = is_shared);
+    if !is_shared {
+        fence_detached_hosts(cluster, id);
     }
+    let (kind, message) = match is_shared {
+        true => ("share", "several hosts may be attached"),
+        false => ("unshare", "only one host may be attached"),
+    };
+    cluster.log_event(kind, Some(actor), None, Some(id), message.into());
+}
 
-    /// Ends the current epoch, whose target may not have seen a detach or may still hold queued writes.
-    pub(super) fn fence_detached_hosts(&mut self, id: VolumeId) {
-        let record = self.volumes[&id].get_record();
-        let target = record.target_node;
-        // A run that has ended never serves again. One that is offline may only be cut off.
-        if self.nodes[&target].record.run == record.target_run {
-            self.cancel_move(id);
-            self.start_epoch(id, target, None, Priority::Command);
-        }
-        self.mark_dirty(id);
+/// Ends the current epoch, whose target may not have seen a detach or may still hold queued writes.
+pub fn fence_detached_hosts(cluster: &mut ClusterState, id: VolumeId) {
+    let record = cluster.volumes[&id].get_record();
+    let target = record.target_node;
+    // A run that has ended never serves again. One that is offline may only be cut off.
+    if cluster.nodes[&target].record.run == record.target_run {
+        cluster.cancel_move(id);
+        cluster.start_epoch(id, target, None, Priority::Command);
     }
+    cluster.work.mark_dirty(id);
 }

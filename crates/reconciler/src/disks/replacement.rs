@@ -8,66 +8,62 @@ use voldrain_api::{self as api, ApiError, ErrorKind, ReplacementOutcome, VolumeH
 use voldrain_types::control::Hello;
 use voldrain_types::{DiskOrigin, Member, NodeId, Role};
 
-use crate::commands::{Accepted, PendingReply};
-use crate::node::{Connection, Liveness, Node};
-use crate::volume::Volume;
-use crate::{Reconciler, RecordKey, Reply};
+use super::claims::{Mismatch, check_claims};
+use super::{DiskAdmission, find_disk_owner, is_accepted};
+use crate::state::{ClusterState, Connection, Liveness, Node, Volume};
 
 const MAX_LISTED_VOLUMES: usize = 10;
 
-fn is_connected(node: &Node) -> bool {
-    node.is_reachable() || matches!(node.connection, Connection::Joining { .. })
+/// The answer to `replace node`.
+pub(crate) enum Replacement {
+    /// The records show the outcome already.
+    Done(ReplacementOutcome),
+    /// The recorded disks must be superseded, by those of a process that is kept out if there is one.
+    Supersede(ReplacementOutcome, Option<Box<Hello>>),
 }
 
-impl Reconciler {
-    pub(crate) fn replace_node(
-        &mut self,
-        actor: &str,
-        name: String,
-        request: api::ReplaceNodeRequest,
-    ) -> Result<Accepted, ApiError> {
-        let id = self.find_node(&name)?;
-        let outcome = self.apply_replacement(actor, id, request)?;
-        let reply = Reply::Replaced(api::NodeReplacement { node: name, outcome });
-        Ok(Accepted { reply: PendingReply::Fixed(reply), keys: vec![RecordKey::Node(id)] })
-    }
+fn is_connected(node: &Node) -> bool {
+    node.is_reachable() || matches!(node.observed.connection, Connection::Joining(_))
+}
 
-    fn apply_replacement(
-        &mut self,
-        actor: &str,
+impl DiskAdmission {
+    pub fn decide_replacement(
+        &self,
+        cluster: &ClusterState,
         id: NodeId,
         request: api::ReplaceNodeRequest,
-    ) -> Result<ReplacementOutcome, ApiError> {
-        let node = &self.nodes[&id];
-        let candidate = self.find_candidate(node)?;
+    ) -> Result<Replacement, ApiError> {
+        let node = &cluster.nodes[&id];
+        let candidate = self.find_candidate(cluster, node)?;
         let outcome = match &candidate {
-            Some(hello) if self.is_accepted(id, hello) => return Ok(ReplacementOutcome::Accepted),
+            Some(hello) if is_accepted(cluster, id, hello) => {
+                return Ok(Replacement::Done(ReplacementOutcome::Accepted));
+            }
             Some(_) => ReplacementOutcome::Accepted,
-            None if is_connected(node) => return Ok(ReplacementOutcome::Unchanged),
+            None if is_connected(node) => return Ok(Replacement::Done(ReplacementOutcome::Unchanged)),
             None => ReplacementOutcome::DeclaredLost,
         };
         if candidate.is_none() && node.record.disks.is_lost() {
-            return Ok(outcome);
+            return Ok(Replacement::Done(outcome));
         }
         if outcome == ReplacementOutcome::DeclaredLost
             && node.liveness == Liveness::Suspect
-            && self.now < node.liveness_since + self.config.election_grace
+            && cluster.now < node.liveness_since + cluster.config.election_grace
         {
             let message = format!("node {} may be about to reconnect; try again", node.record.name);
             return Err(ApiError::new(ErrorKind::Unavailable, message));
         }
         if !request.accept_data_loss {
             let mut claims = candidate.iter().flat_map(|hello| &hello.disks);
-            self.check_other_copies(id, claims.any(|claim| claim.origin != DiskOrigin::Empty))?;
+            self.check_other_copies(cluster, id, claims.any(|claim| claim.origin != DiskOrigin::Empty))?;
         }
-        self.supersede_disks(Some(actor), id, candidate.as_ref());
-        Ok(outcome)
+        Ok(Replacement::Supersede(outcome, candidate.map(Box::new)))
     }
 
     /// Returns the `Hello` of the process that is kept out under the node's name, if it may be accepted.
-    fn find_candidate(&self, node: &Node) -> Result<Option<Hello>, ApiError> {
+    fn find_candidate(&self, cluster: &ClusterState, node: &Node) -> Result<Option<Hello>, ApiError> {
         let name = &node.record.name;
-        let refusals = Vec::from_iter(self.refusals.iter_for_name(name));
+        let refusals = Vec::from_iter(self.iter_refusals(name));
         let hello = match refusals[..] {
             [] => return Ok(None),
             [refusal] => &refusal.hello,
@@ -78,15 +74,15 @@ impl Reconciler {
                 return Err(ApiError::new(ErrorKind::Conflict, message));
             }
         };
-        if let Some(owner) = self.find_disk_owner(&hello.disks).filter(|owner| *owner != node.record.id) {
-            let owner = self.get_node_name(owner);
+        if let Some(owner) = find_disk_owner(cluster, &hello.disks).filter(|owner| *owner != node.record.id) {
+            let owner = cluster.get_node_name(owner);
             let message = format!(
                 "the disk that connects as node {name} is the current disk of node {owner}; start it under that \
                  name, or replace or delete {owner} first"
             );
             return Err(ApiError::new(ErrorKind::Conflict, message));
         }
-        if is_connected(node) && !self.is_accepted(node.record.id, hello) {
+        if is_connected(node) && !is_accepted(cluster, node.record.id, hello) {
             let endpoint = &node.record.replication_endpoint;
             // A process at the same endpoint has ended, and its silence is about to be noticed.
             let kind = if *endpoint == hello.replication_endpoint {
@@ -101,49 +97,53 @@ impl Reconciler {
         Ok(Some(hello.clone()))
     }
 
-    /// Whether `member` is on a successor disk and has not been made identical to the others yet.
-    fn is_unverified_successor(&self, volume: &Volume, member: &Member) -> bool {
-        self.nodes[&member.node].record.has_unverified_disk
-            && !volume.find_replica_status(member).is_some_and(|status| status.is_trusted())
-    }
-
     /// Whether nothing suggests that `member` lacks the data that its role promises.
-    fn is_intact(&self, volume: &Volume, member: &Member) -> bool {
-        let node = &self.nodes[&member.node];
-        let is_kept_out =
-            !node.is_reachable() && self.refusals.iter_for_name(&node.record.name).next().is_some();
+    fn is_intact(&self, cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
+        let node = &cluster.nodes[&member.node];
+        let is_kept_out = !node.is_reachable() && self.iter_refusals(&node.record.name).next().is_some();
         let is_defective = volume
             .find_replica_status(member)
             .is_some_and(|status| status.is_empty() || status.is_incomplete() || status.is_failed());
         !(is_kept_out
             || is_defective
             || node.record.disks.is_lost()
-            || self.is_unverified_successor(volume, member)
-            || volume.stored.unfinished_replicas.contains(&member.replica))
+            || is_unverified_successor(cluster, volume, member)
+            || volume.is_unfinished(member))
     }
 
-    fn has_current_copy_elsewhere(&self, volume: &Volume, id: NodeId, has_old_successor: bool) -> bool {
+    fn has_current_copy_elsewhere(
+        &self,
+        cluster: &ClusterState,
+        volume: &Volume,
+        id: NodeId,
+        has_old_successor: bool,
+    ) -> bool {
         let record = volume.get_record();
-        if !record.is_initialized && volume.replicas.iter().all(|status| status.is_empty()) {
+        if !record.is_initialized && volume.observed.replicas.iter().all(|status| status.is_empty()) {
             return true;
         }
         let others = || record.members.iter().filter(|member| member.node != id);
-        let intact = || others().filter(|member| self.is_intact(volume, member));
+        let intact = || others().filter(|member| self.is_intact(cluster, volume, member));
         // Two old members would outvote an absent current one.
         let has_two_old_members = has_old_successor
             && record.iter_required_members().any(|member| member.node == id)
             && others()
-                .any(|member| member.role.is_required() && self.is_unverified_successor(volume, member));
+                .any(|member| member.role.is_required() && is_unverified_successor(cluster, volume, member));
         let has_copy = intact().any(|member| member.role == Role::InSync)
             || (intact().any(|member| member.role == Role::Delta) && intact().any(Member::is_full));
         has_copy && !has_two_old_members
     }
 
-    fn check_other_copies(&self, id: NodeId, has_old_successor: bool) -> Result<(), ApiError> {
-        let node = &self.nodes[&id];
-        let volumes = node.volumes.iter().map(|volume| &*self.volumes[volume]);
+    fn check_other_copies(
+        &self,
+        cluster: &ClusterState,
+        id: NodeId,
+        has_old_successor: bool,
+    ) -> Result<(), ApiError> {
+        let node = &cluster.nodes[&id];
+        let volumes = cluster.iter_node_volumes(node);
         let endangered =
-            volumes.filter(|volume| !self.has_current_copy_elsewhere(volume, id, has_old_successor));
+            volumes.filter(|volume| !self.has_current_copy_elsewhere(cluster, volume, id, has_old_successor));
         let names = Vec::from_iter(endangered.map(|volume| volume.get_record().name.as_str()));
         if names.is_empty() {
             return Ok(());
@@ -158,65 +158,72 @@ impl Reconciler {
         );
         Err(ApiError::new(ErrorKind::Unsafe, message))
     }
+}
 
-    /// Declares the node's disks lost if each of its volumes serves with `min_copies` elsewhere.
-    pub(super) fn replace_ephemeral_disks(&mut self, id: NodeId, hello: &Hello) -> bool {
-        let serves_elsewhere = |volume: &Volume| {
-            let record = volume.get_record();
-            let is_ready_elsewhere = |member: &&Member| {
-                member.node != id && self.nodes[&member.node].is_reachable() && volume.is_member_ready(member)
-            };
-            matches!(volume.health, VolumeHealth::Healthy | VolumeHealth::Degraded)
-                && record.iter_required_members().filter(is_ready_elsewhere).count()
-                    >= usize::from(record.min_copies)
-        };
-        let node = &self.nodes[&id];
-        let is_safe = !is_connected(node)
-            && hello.disks.iter().all(|claim| claim.origin == DiskOrigin::Empty)
-            && node.volumes.iter().all(|volume| serves_elsewhere(&self.volumes[volume]));
-        if is_safe {
-            self.supersede_disks(None, id, None);
-        }
-        is_safe
-    }
+/// Whether `member` is on a successor disk and has not been made identical to the others yet.
+fn is_unverified_successor(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
+    cluster.nodes[&member.node].record.has_unverified_disk
+        && !volume.find_replica_status(member).is_some_and(|status| status.is_trusted())
+}
 
-    fn supersede_disks(&mut self, actor: Option<&str>, id: NodeId, successor: Option<&Hello>) {
-        if let Some(stream) = self.nodes[&id].connection.get_stream() {
-            self.refuse_stream(stream, "the node's disks were superseded".to_owned());
-        }
-        self.forget_run(id);
-        self.set_liveness(id, Liveness::Offline);
-        let counter_floor = self.cluster.history.get_counter_floor();
-        self.update_node(id, |record| {
-            // A node that connects later may report a replacement of a lost history.
-            record.disks.replacement_number = record.disks.replacement_number.max(counter_floor);
-            let claims = successor.map_or(&[][..], |hello| &hello.disks);
-            record.disks.replace(claims);
-            record.shard_count = successor.map_or(record.shard_count, |hello| hello.shard_count);
-            record.has_unverified_disk = true;
-        });
-        let message = match successor {
-            Some(hello) => {
-                format!("accepted the disk at {} in place of the recorded one", hello.replication_endpoint)
-            }
-            None => "superseded the recorded disk; an empty disk may join".to_owned(),
+/// Whether `hello` has the empty ephemeral disks of a node whose volumes all serve with `min_copies` elsewhere.
+pub fn can_replace_ephemeral_disks(cluster: &ClusterState, id: NodeId, hello: &Hello) -> bool {
+    let serves_elsewhere = |volume: &Volume| {
+        let record = volume.get_record();
+        let is_ready_elsewhere = |member: &&Member| {
+            member.node != id && cluster.nodes[&member.node].is_reachable() && volume.is_member_ready(member)
         };
-        self.log_event("disk-replaced", actor, Some(id), None, message);
-    }
+        matches!(volume.health, VolumeHealth::Healthy | VolumeHealth::Degraded)
+            && record.iter_required_members().filter(is_ready_elsewhere).count()
+                >= usize::from(record.min_copies)
+    };
+    let node = &cluster.nodes[&id];
+    hello.has_ephemeral_disks
+        && check_claims(&node.record, &hello.disks, hello.shard_count) == Err(Mismatch::Empty)
+        && !is_connected(node)
+        && hello.disks.iter().all(|claim| claim.origin == DiskOrigin::Empty)
+        && node.index.volumes.iter().all(|volume| serves_elsewhere(&cluster.volumes[volume]))
+}
 
-    /// Clears `has_unverified_disk` of each node whose replicas have all been verified.
-    pub(super) fn finish_replacements(&mut self) {
-        let is_finished = |node: &&Node| {
-            let is_trusted = |volume: &Volume| {
-                let member = volume.get_record().find_member(node.record.id);
-                member.is_none_or(|member| !self.is_unverified_successor(volume, member))
-            };
-            node.record.has_unverified_disk
-                && node.is_reachable()
-                && node.volumes.iter().all(|volume| is_trusted(&self.volumes[volume]))
-        };
-        for id in Vec::from_iter(self.nodes.values().filter(is_finished).map(|node| node.record.id)) {
-            self.update_node(id, |record| record.has_unverified_disk = false);
+/// Call it after closing the node's stream.
+pub fn supersede_disks(
+    cluster: &mut ClusterState,
+    actor: Option<&str>,
+    id: NodeId,
+    successor: Option<&Hello>,
+) {
+    cluster.forget_run(id);
+    cluster.set_liveness(id, Liveness::Offline);
+    let counter_floor = cluster.record.history.get_counter_floor();
+    cluster.update_node(id, |record| {
+        // A node that connects later may report a replacement of a lost history.
+        record.disks.replacement_number = record.disks.replacement_number.max(counter_floor);
+        let claims = successor.map_or(&[][..], |hello| &hello.disks);
+        record.disks.replace(claims);
+        record.shard_count = successor.map_or(record.shard_count, |hello| hello.shard_count);
+        record.has_unverified_disk = true;
+    });
+    let message = match successor {
+        Some(hello) => {
+            format!("accepted the disk at {} in place of the recorded one", hello.replication_endpoint)
         }
+        None => "superseded the recorded disk; an empty disk may join".to_owned(),
+    };
+    cluster.log_event("disk-replaced", actor, Some(id), None, message);
+}
+
+/// Clears `has_unverified_disk` of each node whose replicas have all been verified.
+pub fn finish_replacements(cluster: &mut ClusterState) {
+    let is_finished = |node: &&Node| {
+        let is_trusted = |volume: &Volume| {
+            let member = volume.get_record().find_member(node.record.id);
+            member.is_none_or(|member| !is_unverified_successor(cluster, volume, member))
+        };
+        node.record.has_unverified_disk
+            && node.is_reachable()
+            && node.index.volumes.iter().all(|volume| is_trusted(&cluster.volumes[volume]))
+    };
+    for id in Vec::from_iter(cluster.nodes.values().filter(is_finished).map(|node| node.record.id)) {
+        cluster.update_node(id, |record| record.has_unverified_disk = false);
     }
 }

@@ -14,9 +14,12 @@ use voldrain_types::{
     TargetPhase, Timestamp,
 };
 
-use crate::Reconciler;
-use crate::node::Node;
-use crate::volume::Volume;
+use super::resyncs::ResyncScheduler;
+use crate::redundancy::{
+    count_missing_deltas, find_shortfall, is_member_down, is_member_leaving, is_member_usable,
+    is_retirement_final,
+};
+use crate::state::{ClusterState, Node, Volume};
 
 /// How long a required member on a healthy node may be unreachable before it is dropped. Within
 /// this time the failure detector finds out whether the fault is the target's own.
@@ -50,26 +53,35 @@ pub(super) struct Change {
     /// Why a new full replica is needed.
     pub rebuild_reason: Option<&'static str>,
     pub timer: Option<Timestamp>,
+    /// The volume has served with `min_copies` for the first time.
+    pub initializes: bool,
+    pub ends_comparison: bool,
 }
 
 struct Decision<'a> {
-    core: &'a Reconciler,
+    cluster: &'a ClusterState,
     volume: &'a Volume,
+    resyncs: &'a ResyncScheduler,
     phase: TargetPhase,
     min_copies: usize,
     change: Change,
 }
 
 /// Returns the next change of a volume whose target has reported `phase` for its working record.
-pub(super) fn decide_change(core: &Reconciler, volume: &Volume, phase: TargetPhase) -> Change {
+pub fn decide_change(
+    cluster: &ClusterState,
+    resyncs: &ResyncScheduler,
+    volume: &Volume,
+    phase: TargetPhase,
+) -> Change {
     let record = volume.get_record();
     let change = Change { members: record.members.clone(), ..Change::default() };
-    Decision { core, volume, phase, min_copies: record.min_copies.into(), change }.decide()
+    Decision { cluster, resyncs, volume, phase, min_copies: record.min_copies.into(), change }.decide()
 }
 
 impl<'a> Decision<'a> {
     fn get_node(&self, member: &Member) -> &'a Node {
-        &self.core.nodes[&member.node]
+        &self.cluster.nodes[&member.node]
     }
 
     fn is_target(&self, member: &Member) -> bool {
@@ -77,17 +89,15 @@ impl<'a> Decision<'a> {
     }
 
     fn is_ready(&self, member: &Member) -> bool {
-        self.volume.is_member_ready(member) && !self.is_down(member)
+        is_member_usable(self.cluster, self.volume, member)
     }
 
     fn is_down(&self, member: &Member) -> bool {
-        self.get_node(member).is_offline() || self.volume.has_storage_failed(member)
+        is_member_down(self.cluster, self.volume, member)
     }
 
     fn is_retiring(&self, member: &Member) -> bool {
-        self.core.config.mechanisms.retirement
-            && self.get_node(member).is_retiring()
-            && !self.is_target(member)
+        self.get_node(member).is_retiring() && !self.is_target(member)
     }
 
     fn count_members(&self, predicate: impl Fn(&Member) -> bool) -> usize {
@@ -98,14 +108,10 @@ impl<'a> Decision<'a> {
         self.count_members(|member| member.role == Role::InSync && self.is_ready(member))
     }
 
-    /// Whether enough ready members remain required without `member`.
     fn can_drop(&self, member: &Member) -> bool {
-        let remains = |other: &Member| {
-            other.replica != member.replica && other.role.is_required() && self.is_ready(other)
-        };
+        let is_leaving = |other: &Member| other.replica == member.replica;
         !self.is_target(member)
-            && self.count_members(remains) >= self.min_copies
-            && self.count_members(|other| remains(other) && other.is_full()) > 0
+            && find_shortfall(self.cluster, self.volume, &self.change.members, is_leaving).is_none()
     }
 
     fn is_stalled(&self) -> bool {
@@ -116,10 +122,10 @@ impl<'a> Decision<'a> {
 
     /// Returns whether `time` has come, and otherwise sets the timer for it.
     fn is_due(&mut self, time: Timestamp) -> bool {
-        if self.core.now < time {
+        if self.cluster.now < time {
             self.change.timer = Some(self.change.timer.map_or(time, |timer| timer.min(time)));
         }
-        self.core.now >= time
+        self.cluster.now >= time
     }
 
     fn has_failed(&mut self, member: &Member) -> bool {
@@ -133,8 +139,8 @@ impl<'a> Decision<'a> {
             _ if is_link_fault && self.get_node(member).is_healthy() => ONLINE_MEMBER_GRACE,
             _ => return true,
         };
-        let since = self.volume.failed_since.iter().find(|(replica, _)| *replica == member.replica);
-        self.is_due(since.map_or(self.core.now, |&(_, time)| time) + grace)
+        let since = self.volume.observed.failed_since.iter().find(|(replica, _)| *replica == member.replica);
+        self.is_due(since.map_or(self.cluster.now, |&(_, time)| time) + grace)
     }
 
     /// A salvage waits for every member, so it gives up one whose data was lost after its start.
@@ -143,7 +149,8 @@ impl<'a> Decision<'a> {
             return;
         }
         let is_kept = |member: &Member| {
-            self.is_target(member) || !(self.volume.is_damaged(member) || self.core.is_disk_lost(member.node))
+            self.is_target(member)
+                || !(self.volume.is_damaged(member) || self.cluster.is_disk_lost(member.node))
         };
         let mut members = Vec::from_iter(self.change.members.iter().copied().filter(is_kept));
         if members.len() < self.change.members.len() {
@@ -244,7 +251,7 @@ impl<'a> Decision<'a> {
     fn retire_members(&mut self, may_drop_required: bool) {
         let mut retiring: SmallVec<[Member; 4]> =
             self.change.members.iter().filter(|member| self.is_retiring(member)).copied().collect();
-        // If not all can leave, every volume must choose the same node, or none would retire.
+        // If only some can leave, all volumes must prefer the same node. Otherwise each node keeps a volume.
         retiring.sort_by_key(|member| member.node);
         let is_stalled = self.is_stalled();
         for member in retiring {
@@ -258,12 +265,12 @@ impl<'a> Decision<'a> {
     /// Whether a full member must be replaced by a new one.
     fn is_lost(&self, member: &Member) -> bool {
         let node = self.get_node(member);
-        let is_abandoned_rebuild = self.volume.stored.unfinished_replicas.contains(&member.replica)
-            && (self.volume.get_backoff(member.node).get_failure_count(self.core.now)
+        let is_abandoned_rebuild = self.volume.is_unfinished(member)
+            && (self.volume.observed.get_member_failures(member.node).count_failures(self.cluster.now)
                 >= MAX_REBUILD_FAILURES
-                || (node.is_offline() && self.core.now >= node.liveness_since + REBUILD_OFFLINE_TIMEOUT));
-        node.is_rebuild_due
-            || self.core.is_disk_lost(member.node)
+                || (node.is_offline() && self.cluster.now >= node.liveness_since + REBUILD_OFFLINE_TIMEOUT));
+        node.is_rebuild_due()
+            || self.cluster.is_disk_lost(member.node)
             || node.record.is_evacuating
             || self.volume.has_storage_failed(member)
             || (is_abandoned_rebuild && member.role == Role::Stale)
@@ -308,13 +315,13 @@ impl<'a> Decision<'a> {
                 shares_domain,
                 node.is_draining(),
                 node.is_cordoned(),
-                node.allocated_bytes,
+                node.index.allocated_bytes,
             )
         })?;
         let remaining_count =
             self.count_ready_full() - usize::from(surplus.role == Role::InSync && self.is_ready(&surplus));
         let is_last_path = self.get_node(&surplus).is_reachable()
-            && self.core.find_host_without_path(self.volume, surplus.node, record.target_node).is_some();
+            && self.cluster.find_host_without_path(self.volume, surplus.node, record.target_node).is_some();
         (remaining_count >= replica_count && !is_last_path).then_some(surplus)
     }
 
@@ -325,12 +332,15 @@ impl<'a> Decision<'a> {
         let record = self.volume.get_record();
         let attachments = record.attachments.iter().filter(|_| record.replica_count == 1);
         let removal_times = attachments.filter_map(|attachment| {
-            let change_times = &self.core.hosts.get(&attachment.host)?.connection_change_times;
-            let (node, delay) =
-                match self.core.nodes[&record.target_node].connected_hosts.contains(&attachment.host) {
-                    true => (record.target_node, HOST_SCAN_TIME),
-                    false => (surplus.node, ABSENT_HOST_TIMEOUT),
-                };
+            let change_times = &self.cluster.hosts.get(&attachment.host)?.connection_change_times;
+            let (node, delay) = match self.cluster.nodes[&record.target_node]
+                .observed
+                .connected_hosts
+                .contains(&attachment.host)
+            {
+                true => (record.target_node, HOST_SCAN_TIME),
+                false => (surplus.node, ABSENT_HOST_TIMEOUT),
+            };
             Some(*change_times.get(&node)? + delay)
         });
         removal_times.max().unwrap_or_default()
@@ -339,34 +349,31 @@ impl<'a> Decision<'a> {
     fn reconcile_deltas(&mut self) {
         let mut deltas: SmallVec<[Member; 2]> =
             self.change.members.iter().filter(|member| !member.is_full()).copied().collect();
-        let is_staying = |decision: &Self, member: &Member| {
-            let is_faulty = decision.is_down(member)
-                || (member.role.is_required() && decision.volume.is_member_faulty(member));
-            decision.is_target(member) || !(is_faulty || decision.is_retiring(member))
-        };
-        let full_count = self.count_members(|member| {
-            (member.role == Role::InSync || self.is_target(member)) && is_staying(self, member)
+        let (cluster, volume) = (self.cluster, self.volume);
+        let is_leaving = |member: &Member| is_member_leaving(cluster, volume, member);
+        // Existing deltas count against it below, so that those beyond the need are dropped.
+        let mut needed_count = count_missing_deltas(volume, &self.change.members, |member| {
+            !member.is_full() || is_leaving(member)
         });
-        let mut needed_count = self.min_copies.saturating_sub(full_count);
         let are_deltas_obsolete =
             self.phase == TargetPhase::Serving && self.count_ready_full() >= self.min_copies;
         // After a store rollback, a delta that the record shows as unused may hold acknowledged writes.
         let are_roles_trusted = !self.volume.get_record().requires_full_comparison;
         deltas.sort_by_key(|member| !member.role.is_required());
         for member in deltas {
-            if member.role != Role::Stale && needed_count > 0 && is_staying(self, &member) {
+            if member.role != Role::Stale && needed_count > 0 && !is_leaving(&member) {
                 needed_count -= 1;
             } else if member.role == Role::Stale
                 && (are_deltas_obsolete || (member.get_delta_start().is_none() && are_roles_trusted))
             {
                 self.remove_member(&member);
-            } else if is_staying(self, &member) && self.phase == TargetPhase::Serving {
+            } else if !is_leaving(&member) && self.phase == TargetPhase::Serving {
                 self.try_make_stale(member.replica);
             }
         }
         let has_log =
             matches!(self.phase, TargetPhase::Restoring | TargetPhase::Converging | TargetPhase::Serving);
-        let is_needed_now = self.is_stalled() || !self.core.is_move_in_progress(self.volume);
+        let is_needed_now = self.is_stalled() || !self.volume.is_move_in_progress();
         if has_log
             && is_needed_now
             && !self.change.is_fault_undecided
@@ -385,24 +392,24 @@ impl<'a> Decision<'a> {
             // A stalled volume that has no node for a delta takes back a replica on a node that is
             // still retiring. A node that is retired may lose power at any moment.
             let is_last_resort = is_stalled
-                && self.volume.lacks_node_for_delta
+                && self.volume.placement_failure.for_delta
                 && !node.record.is_shutdown_requested
-                && !self.core.is_retirement_final(member.node);
+                && !is_retirement_final(self.cluster, member.node);
             let may_rejoin = member.role == Role::Stale
                 && (member.is_full() || (is_last_resort && member.get_delta_start().is_some()))
                 && self.volume.is_drop_observed(&member)
                 && node.is_reachable()
-                && node.has_reported
+                && node.has_reported()
                 && (is_stalled || node.is_healthy())
                 && (is_last_resort || !self.is_retiring(&member))
                 && !self.volume.has_storage_failed(&member)
                 && surplus.is_none_or(|surplus| surplus.replica != member.replica);
-            let backoff = self.volume.get_backoff(member.node);
-            if !may_rejoin || !self.is_due(backoff.get_retry_time(is_stalled.then_some(MAX_STALLED_BACKOFF)))
+            let failures = self.volume.observed.get_member_failures(member.node);
+            if !may_rejoin || !self.is_due(failures.get_retry_time(is_stalled.then_some(MAX_STALLED_BACKOFF)))
             {
                 continue;
             }
-            if is_stalled || node.active_resyncs.contains_key(&self.volume.get_record().id) {
+            if is_stalled || self.resyncs.has_slot(member.node, self.volume.get_record().id) {
                 self.change.members[index].role = Role::Syncing;
                 self.change.is_urgent |= is_stalled;
             } else {
@@ -415,7 +422,7 @@ impl<'a> Decision<'a> {
     fn set_rebuild_timer(&mut self) {
         for member in &self.volume.get_record().members {
             let node = self.get_node(member);
-            if node.is_offline() && self.volume.stored.unfinished_replicas.contains(&member.replica) {
+            if node.is_offline() && self.volume.is_unfinished(member) {
                 self.is_due(node.liveness_since + REBUILD_OFFLINE_TIMEOUT);
             }
         }
@@ -443,7 +450,7 @@ impl<'a> Decision<'a> {
         self.promote_ready_members();
         self.drop_failed_members();
         // Planned drops wait for a move, which may change the replicas that should leave.
-        let is_settled = self.phase == TargetPhase::Serving && !self.core.is_move_in_progress(self.volume);
+        let is_settled = self.phase == TargetPhase::Serving && !self.volume.is_move_in_progress();
         let surplus = self.find_surplus_member().filter(|_| is_settled);
         if let Some(surplus) = &surplus
             && self.is_due(self.get_path_removal_time(surplus))
@@ -452,19 +459,28 @@ impl<'a> Decision<'a> {
         }
         self.set_rebuild_timer();
         self.change.rebuild_reason = self.find_rebuild_reason();
-        let is_building_destination = self.is_target_draining()
-            && !self.volume.lacks_node_for_replica
-            && (self.change.rebuild_reason.is_some()
-                || self.change.members.iter().any(|member| {
-                    self.volume.stored.unfinished_replicas.contains(&member.replica)
-                        && self.is_possible_destination(member)
-                }));
+        let is_building_destination =
+            self.is_target_draining()
+                && !self.volume.placement_failure.for_replica
+                && (self.change.rebuild_reason.is_some()
+                    || self.change.members.iter().any(|member| {
+                        self.volume.is_unfinished(member) && self.is_possible_destination(member)
+                    }));
         self.retire_members(is_settled && !is_building_destination);
         self.reconcile_deltas();
         if is_building_destination && !self.is_stalled() {
             self.change.missing_delta_count = 0;
         }
         self.rejoin_stale_members(surplus);
+        if self.phase == TargetPhase::Serving {
+            let record = self.volume.get_record();
+            let ready_count =
+                self.count_members(|member| member.role.is_required() && self.volume.is_member_ready(member));
+            let has_min_copies = ready_count >= self.min_copies;
+            self.change.initializes = !record.is_initialized && has_min_copies;
+            self.change.ends_comparison =
+                record.requires_full_comparison && (!record.is_salvaging || has_min_copies);
+        }
         self.change
     }
 }

@@ -1,181 +1,138 @@
-//! Applies the decisions about a volume's members: places new ones, and queues the record by urgency.
+//! Keeps each volume's members and their roles right. `decision` returns a `Change`, and this file applies it.
 
+mod additions;
 mod decision;
-mod in_place;
+mod resyncs;
 
-use voldrain_types::{Member, MemberKind, Role, TargetPhase, VolumeId};
+use std::collections::BTreeSet;
 
-use crate::commit::Priority;
-use crate::{Reconciler, RecordKey};
-use decision::{Change, decide_change};
+use voldrain_types::{Member, TargetPhase, VolumeId};
 
-/// Bounds the chain of replaced deltas.
-const MAX_MEMBER_COUNT: usize = 24;
+use self::additions::add_new_members;
+pub(crate) use self::additions::add_restore_member;
+use self::decision::{Change, decide_change};
+use self::resyncs::ResyncScheduler;
+use crate::RecordKey;
+use crate::redundancy::find_shortfall;
+use crate::state::{ClusterState, Priority, Volume};
 
-impl Reconciler {
-    pub(crate) fn reconcile_members(&mut self, id: VolumeId) {
-        let volume = &self.volumes[&id];
-        let record = volume.stored.record.clone();
+#[derive(Default)]
+pub(crate) struct Membership {
+    pub resyncs: ResyncScheduler,
+    /// Volumes with a planned change that waits for the write queue, or for the wave to be complete.
+    deferred_volumes: BTreeSet<VolumeId>,
+}
+
+impl Membership {
+    pub fn pop_deferred_volume(&mut self, cluster: &ClusterState) -> Option<VolumeId> {
+        cluster.can_write_planned_change().then(|| self.deferred_volumes.pop_first())?
+    }
+
+    pub fn reconcile_volume(&mut self, cluster: &mut ClusterState, id: VolumeId) {
+        let volume = &cluster.volumes[&id];
+        let record = volume.get_record();
+        record.iter_required_members().for_each(|member| self.resyncs.release_slot(member.node, id));
         let Some(phase) = volume.get_current_status().map(|status| status.phase) else {
-            // The target can report the failure only for the version that is still to be written.
-            let mut required = record.iter_required_members();
-            if required
-                .any(|member| volume.is_member_faulty(member) || !self.nodes[&member.node].is_reachable())
-            {
-                self.writes.raise_priority(RecordKey::Volume(id), Priority::Urgent);
+            // A failed member can be dropped only on a report for the queued record, so I/O waits for that record.
+            let has_failed = |member: &Member| {
+                volume.is_member_faulty(member) || !cluster.nodes[&member.node].is_reachable()
+            };
+            if record.iter_required_members().any(has_failed) {
+                cluster.writes.raise_priority(RecordKey::Volume(id), Priority::Urgent);
             }
             return;
         };
-        if phase == TargetPhase::Stopped
-            || !self.is_target_running(volume)
-            || !self.nodes[&record.target_node].is_reachable()
+        if phase != TargetPhase::Stopped
+            && cluster.is_target_running(volume)
+            && cluster.nodes[&record.target_node].is_reachable()
         {
-            return;
+            let change = decide_change(cluster, &self.resyncs, volume, phase);
+            self.apply_change(cluster, id, change);
         }
-        let min_copies = usize::from(record.min_copies);
-        let mut change = decide_change(self, volume, phase);
-        let ready_count = change
-            .members
-            .iter()
-            .filter(|member| member.role.is_required() && volume.is_member_ready(member))
-            .count();
-        let is_serving = phase == TargetPhase::Serving;
-        let initializes = !record.is_initialized && is_serving && ready_count >= min_copies;
-        let ends_comparison = record.requires_full_comparison
-            && is_serving
-            && (!record.is_salvaging || ready_count >= min_copies);
+    }
 
+    fn apply_change(&mut self, cluster: &mut ClusterState, id: VolumeId, mut change: Change) {
         if let Some(time) = change.timer {
-            self.set_timer(id, time);
+            cluster.work.set_timer(id, time);
         }
-        let in_sync_count = self.volumes[&id].count_members(Role::InSync);
-        for &node in &change.waiting_nodes {
-            self.get_node_mut(node).waiting_resyncs.insert((in_sync_count, id));
-            self.work.nodes_with_waiting_resyncs.insert(node);
-        }
+        let volume = &cluster.volumes[&id];
+        let record = volume.stored.record.clone();
+        change.waiting_nodes.iter().for_each(|&node| self.resyncs.request_slot(node, volume));
         let changes_record = change.members != record.members
             || change.releases_provisional_member
-            || initializes
-            || ends_comparison;
+            || change.initializes
+            || change.ends_comparison;
+        if changes_record {
+            assert_safe_roles(cluster, volume, &change.members);
+        }
         let adds_members = change.missing_delta_count > 0 || change.rebuild_reason.is_some();
         let priority = if change.is_urgent {
             Priority::Urgent
-        } else if initializes {
+        } else if change.initializes {
             Priority::Command
         } else {
             Priority::Planned
         };
         if priority == Priority::Planned
             && (changes_record || adds_members)
-            && !self.can_write_planned_change()
+            && !cluster.can_write_planned_change()
         {
-            self.work.deferred_volumes.insert(id);
+            self.deferred_volumes.insert(id);
             return;
         }
-        self.add_new_members(id, &mut change);
+        add_new_members(cluster, id, &mut change);
         if !changes_record && change.members == record.members {
             return;
         }
         for &node in &change.failed_nodes {
-            let now = self.now;
-            self.get_volume_mut(id).record_member_failure(node, now);
+            let now = cluster.now;
+            cluster.observe_volume(id).record_member_failure(node, now);
             // The node's own event covers the replicas of an offline node.
-            if self.nodes[&node].is_healthy() {
-                self.log_event("replica-dropped", None, Some(node), Some(id), "the replica failed".into());
+            if cluster.nodes[&node].is_healthy() {
+                cluster.log_event("replica-dropped", None, Some(node), Some(id), "the replica failed".into());
             }
         }
-        self.update_volume(id, priority, |record| {
+        for node in record.members.iter().map(|member| member.node) {
+            if change.members.iter().all(|member| member.node != node || member.role.is_required()) {
+                self.resyncs.release_slot(node, id);
+            }
+        }
+        cluster.update_volume(id, priority, |record| {
             record.members = change.members;
             record.membership_version = record.membership_version.next();
-            record.is_initialized |= initializes;
-            if ends_comparison {
+            record.is_initialized |= change.initializes;
+            if change.ends_comparison {
                 record.requires_full_comparison = false;
                 record.is_salvaging = false;
                 record.uncompared_replicas.clear();
             }
         });
-        self.delete_former_members(&record);
+        cluster.delete_former_members(&record);
     }
+}
 
-    fn add_new_members(&mut self, id: VolumeId, change: &mut Change) {
-        let before = (self.volumes[&id].lacks_node_for_replica, self.volumes[&id].lacks_node_for_delta);
-        let lacks_node_for_replica = change.rebuild_reason.is_some_and(|reason| {
-            !self.add_member(id, &mut change.members, MemberKind::Full, reason)
-                && !self.rebuild_in_place(id, &mut change.members, Member::is_full)
-                && !self.backfill_delta(id, &mut change.members, reason)
-        });
-        let reason = "fewer than min_copies replicas would remain";
-        let lacks_node_for_delta = !(0..change.missing_delta_count).all(|_| {
-            self.add_member(id, &mut change.members, MemberKind::Delta { start: None }, reason)
-                || self.rebuild_in_place(id, &mut change.members, |member| !member.is_full())
-        });
-        let volume = self.get_volume_mut(id);
-        volume.lacks_node_for_replica = lacks_node_for_replica;
-        volume.lacks_node_for_delta = lacks_node_for_delta;
-        if lacks_node_for_replica || lacks_node_for_delta {
-            self.work.unplaced_volumes.insert(id);
-        }
-        if before != (lacks_node_for_replica, lacks_node_for_delta) {
-            self.mark_dirty(id);
-        }
+/// Checks the two rules on which acknowledged writes depend. In a salvage the operator has waived them.
+fn assert_safe_roles(cluster: &ClusterState, volume: &Volume, members: &[Member]) {
+    let record = volume.get_record();
+    if record.is_salvaging {
+        return;
     }
-
-    /// Turns a required delta into the new full replica, because a node holds only one member of a
-    /// volume. Returns false if no delta is on an eligible node.
-    fn backfill_delta(&mut self, id: VolumeId, members: &mut [Member], reason: &str) -> bool {
-        let size_bytes = self.volumes[&id].get_record().size_bytes;
-        let is_eligible = |member: &&mut Member| {
-            let node = &self.nodes[&member.node];
-            member.role == Role::Delta
-                && node.is_schedulable()
-                && (member.is_backfilling() || node.get_free_bytes() >= size_bytes)
-        };
-        let Some(member) = members.iter_mut().find(is_eligible) else { return false };
-        if let MemberKind::Delta { start: Some(start) } = member.kind {
-            member.kind = MemberKind::BackfillingDelta { start };
-            self.counters.rebuild_count += 1;
-            let message = format!("the delta becomes a full replica: {reason}");
-            self.log_event("rebuild", None, Some(member.node), Some(id), message);
-        }
-        member.is_backfilling()
+    let is_required_in = |members: &[Member], replica| {
+        members.iter().any(|other| other.replica == replica && other.role.is_required())
+    };
+    for member in members.iter().filter(|member| member.role.is_required()) {
+        assert!(
+            is_required_in(&record.members, member.replica) || volume.is_member_ready(member),
+            "volume {} promotes {member:?}, which is not ready",
+            record.id
+        );
     }
-
-    /// Adds an empty replica on which to restore a volume whose other full replicas are lost or retired.
-    pub(crate) fn add_restore_member(&mut self, id: VolumeId) -> Option<Member> {
-        let mut members = self.volumes[&id].get_record().members.clone();
-        let is_added =
-            self.add_member(id, &mut members, MemberKind::Full, "the other replicas are lost or retired");
-        self.get_volume_mut(id).lacks_node_for_replica = !is_added;
-        if !is_added {
-            self.work.unplaced_volumes.insert(id);
-            return None;
-        }
-        let member = members.last().copied();
-        self.update_volume(id, Priority::Urgent, |record| record.members = members);
-        member
-    }
-
-    /// Adds a syncing member on a new node. Returns false if no node is eligible.
-    fn add_member(
-        &mut self,
-        id: VolumeId,
-        members: &mut Vec<Member>,
-        kind: MemberKind,
-        reason: &str,
-    ) -> bool {
-        let node = (members.len() < MAX_MEMBER_COUNT).then(|| self.place_member(id, members, kind)).flatten();
-        let Some(node) = node else { return false };
-        let replica = self.allocate_replica_id();
-        members.push(Member { replica, node, role: Role::Syncing, kind });
-        let event_kind = if kind == MemberKind::Full {
-            self.counters.rebuild_count += 1;
-            self.get_volume_mut(id).stored.unfinished_replicas.push(replica);
-            "rebuild"
-        } else {
-            self.counters.delta_count += 1;
-            "delta"
-        };
-        self.log_event(event_kind, None, Some(node), Some(id), format!("added a replica: {reason}"));
-        true
+    if record.iter_required_members().any(|member| !is_required_in(members, member.replica)) {
+        assert_eq!(
+            find_shortfall(cluster, volume, members, |_| false),
+            None,
+            "volume {} drops a member",
+            record.id
+        );
     }
 }

@@ -1,102 +1,123 @@
-//! Collects the targets of draining nodes into a wave, and has the planner choose their destinations.
+//! Has the planner choose the destinations for all targets of a wave together.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use voldrain_api as api;
 use voldrain_types::{NodeId, VolumeId};
 
-use super::{MoveReason, MoveStage};
-use crate::Reconciler;
+use super::Moves;
+use super::destinations::list_destinations;
+use crate::RolloutRecord;
 use crate::planner::{Demand, NodeLoad, plan_targets};
-use crate::volume::Volume;
+use crate::state::{ClusterState, MoveReason, Volume};
 
-/// Bounds how long a sequence of drain commands postpones planned work.
-const MAX_WAVE_DELAY: Duration = Duration::from_secs(1);
 /// Nodes that a rollout drains after this share of its waves may end with fewer targets than the mean.
 const LATE_ROLLOUT_PERCENT: u32 = 30;
 
 /// A volume to plan, with the nodes that can take it.
-type Candidates = (VolumeId, SmallVec<[NodeId; 4]>);
+pub(crate) type Candidates = (VolumeId, SmallVec<[NodeId; 4]>);
 
-impl Reconciler {
-    /// Postpones planning, so that nodes which start draining moments apart form one wave.
-    pub(crate) fn extend_wave(&mut self) {
-        if self.is_wave_complete() {
-            self.moves.wave_started_at = self.now;
-        }
-        let latest = self.moves.wave_started_at + MAX_WAVE_DELAY.max(self.config.wave_window);
-        self.moves.wave_deadline = latest.min(self.now + self.config.wave_window);
-        self.moves.is_replan_needed = true;
-    }
-
-    pub(crate) fn is_wave_complete(&self) -> bool {
-        self.now >= self.moves.wave_deadline
-    }
-
-    /// Plans all waiting drain moves together. When the wave has grown, that includes the moves
-    /// that have a destination but no epoch yet.
-    pub(crate) fn plan_drain_moves(&mut self) {
-        if !self.is_wave_complete() {
+impl Moves {
+    /// Schedules the moves that await a plan. When the wave has grown, it also plans again the moves that have
+    /// a destination but no epoch yet.
+    pub fn plan_wave(&mut self, cluster: &mut ClusterState) {
+        if !cluster.is_wave_complete() {
             return;
         }
-        let mut ids = std::mem::take(&mut self.moves.unplanned);
-        if std::mem::take(&mut self.moves.is_replan_needed) {
-            ids.extend(self.moves.active.iter().filter(|id| {
-                let planned = self.volumes[id].planned_move.as_ref();
-                planned.is_some_and(|planned| {
-                    planned.reason == MoveReason::Drain && planned.stage != MoveStage::Switching
-                })
+        let mut ids = cluster.index.unplanned_moves.clone();
+        ids.iter().for_each(|&id| cluster.cancel_move(id));
+        if std::mem::replace(&mut self.planned_wave_version, cluster.wave.version) != cluster.wave.version {
+            ids.extend(cluster.index.active_moves.iter().filter(|id| {
+                cluster.volumes[id]
+                    .get_move()
+                    .is_some_and(|planned| planned.reason == MoveReason::Drain && !planned.has_epoch())
             }));
         }
-        let candidates: Vec<Candidates> = ids
-            .into_iter()
-            .map(|id| {
-                (id, self.filter_preferred(&self.volumes[&id], self.list_destinations(&self.volumes[&id])))
-            })
-            .filter(|(_, destinations)| !destinations.is_empty())
-            .collect();
-        let mut moves = self.plan_destinations(&candidates);
+        let candidates = ids.into_iter().map(|id| (id, list_destinations(cluster, &cluster.volumes[&id])));
+        let mut moves =
+            plan_destinations(cluster, candidates.filter(|(_, nodes)| !nodes.is_empty()).collect());
         moves.retain(|(id, destination)| {
-            self.volumes[id].planned_move.as_ref().is_none_or(|planned| planned.destination != *destination)
+            cluster.volumes[id].get_move().is_none_or(|planned| planned.destination != *destination)
         });
         for (index, &(id, destination)) in moves.iter().enumerate() {
-            let start_time = self.now + self.pacer.get_preparation_delay(index, moves.len());
-            self.schedule_move(id, destination, MoveReason::Drain, start_time);
+            let start_time = cluster.now + self.pacer.get_preparation_delay(index, moves.len());
+            cluster.schedule_move(id, destination, MoveReason::Drain, start_time);
         }
     }
+}
 
-    /// Keeps the destinations that have not missed a deadline, and of those the ones that a rollout
-    /// will not drain again, if there are any.
-    pub(crate) fn filter_preferred(
-        &self,
-        volume: &Volume,
-        mut destinations: SmallVec<[NodeId; 4]>,
-    ) -> SmallVec<[NodeId; 4]> {
-        let get_progress = |node: &NodeId| self.nodes[node].pending_rollout_percent;
-        // Moving to the later of two late nodes lets the target end on the earlier, which lacks targets.
-        let are_all_late = destinations.iter().all(|node| get_progress(node) > Some(LATE_ROLLOUT_PERCENT));
-        let rank = |node: &NodeId| {
-            let progress = get_progress(node);
-            (
-                Some(*node) != volume.unprepared_destination,
-                progress.is_none(),
-                progress.filter(|_| are_all_late),
-            )
-        };
-        let best = destinations.iter().map(rank).max();
-        destinations.retain(|node| Some(rank(node)) == best);
-        destinations
+/// Returns the destination of each volume. A drain and its dry run both call it.
+pub fn plan_destinations(cluster: &ClusterState, mut candidates: Vec<Candidates>) -> Vec<(VolumeId, NodeId)> {
+    if candidates.is_empty() {
+        return Vec::new();
     }
+    let pending_percents =
+        cluster.find_active_rollout().map(RolloutRecord::list_pending_percents).unwrap_or_default();
+    let mut input = PlannerInput::default();
+    for (id, destinations) in &mut candidates {
+        retain_preferred(&cluster.volumes[id], destinations, &pending_percents);
+        input.add_volume(cluster, &cluster.volumes[id], destinations, false);
+    }
+    let assignments = plan_targets(&mut input.loads, &input.demands);
+    candidates.iter().zip(assignments).map(|((id, _), index)| (*id, input.node_ids[index])).collect()
+}
 
-    pub(crate) fn plan_destinations(&self, candidates: &[Candidates]) -> Vec<(VolumeId, NodeId)> {
-        let mut input = PlannerInput::default();
-        for (id, destinations) in candidates {
-            input.add_volume(self, &self.volumes[id], destinations, false);
+/// Keeps the destinations that have not missed a deadline, and of those the ones that a rollout
+/// will not drain again, if there are any.
+fn retain_preferred(
+    volume: &Volume,
+    destinations: &mut SmallVec<[NodeId; 4]>,
+    pending_percents: &BTreeMap<NodeId, u32>,
+) {
+    // If the rollout drains every destination late, the target must move again. It goes to the destination that
+    // is drained last, so that its second move can end on the other one, which is patched and empty by then.
+    let are_all_late =
+        destinations.iter().all(|node| pending_percents.get(node) > Some(&LATE_ROLLOUT_PERCENT));
+    let rank = |node: &NodeId| {
+        let percent = pending_percents.get(node);
+        (
+            Some(*node) != volume.observed.unprepared_destination,
+            percent.is_none(),
+            percent.filter(|_| are_all_late),
+        )
+    };
+    let best = destinations.iter().map(rank).max();
+    destinations.retain(|node| Some(rank(node)) == best);
+}
+
+pub fn describe_moves(cluster: &ClusterState, moves: &[(VolumeId, NodeId)]) -> api::DrainPlan {
+    let mut plan = api::DrainPlan::default();
+    let mut loads: BTreeMap<&str, api::DestinationLoad> = BTreeMap::new();
+    for (id, destination) in moves {
+        let (volume, node) = (&cluster.volumes[id], &cluster.nodes[destination]);
+        let record = volume.get_record();
+        plan.moves.push(api::PlannedMove {
+            volume: record.name.clone(),
+            from: cluster.get_node_name(record.target_node).to_owned(),
+            to: node.record.name.clone(),
+            needs_copy: record.find_member(*destination).is_none(),
+        });
+        let load = loads.entry(&node.record.name).or_insert_with(|| api::DestinationLoad {
+            node: node.record.name.clone(),
+            target_count_before: node.index.target_count,
+            target_count_after: node.index.target_count,
+            load_iops_before: node.index.load_iops,
+            load_iops_after: node.index.load_iops,
+        });
+        load.target_count_after += 1;
+        load.load_iops_after += volume.load_iops;
+    }
+    for volume in moves.iter().map(|(id, _)| &cluster.volumes[id]) {
+        if let Some(load) = loads.get_mut(cluster.get_node_name(volume.get_record().target_node)) {
+            load.target_count_after -= 1;
+            load.load_iops_after -= volume.load_iops;
         }
-        let assignments = plan_targets(self.config.planner, &mut input.loads, &input.demands);
-        candidates.iter().zip(assignments).map(|((id, _), index)| (*id, input.node_ids[index])).collect()
     }
+    plan.moves.sort_by(|left, right| left.volume.cmp(&right.volume));
+    plan.destinations = loads.into_values().collect();
+    plan
 }
 
 /// Volumes and their nodes in the planner's terms.
@@ -109,9 +130,9 @@ pub(crate) struct PlannerInput {
 }
 
 impl PlannerInput {
-    fn index_node(&mut self, core: &Reconciler, id: NodeId) -> usize {
+    fn index_node(&mut self, cluster: &ClusterState, id: NodeId) -> usize {
         *self.node_indexes.entry(id).or_insert_with(|| {
-            let node = &core.nodes[&id];
+            let node = &cluster.nodes[&id];
             self.loads.push(NodeLoad {
                 target_count: node.get_projected_target_count(),
                 load_iops: node.get_projected_load(),
@@ -124,19 +145,17 @@ impl PlannerInput {
     /// With `may_stay`, the volume's own node is a candidate beside `destinations`.
     pub fn add_volume(
         &mut self,
-        core: &Reconciler,
+        cluster: &ClusterState,
         volume: &Volume,
         destinations: &[NodeId],
         may_stay: bool,
     ) {
-        let projected_node = volume
-            .planned_move
-            .as_ref()
-            .map_or(volume.get_record().target_node, |planned| planned.destination);
-        let projected_index = self.index_node(core, projected_node);
+        let projected_node =
+            volume.get_move().map_or(volume.get_record().target_node, |planned| planned.destination);
+        let projected_index = self.index_node(cluster, projected_node);
         let current = may_stay.then_some(projected_index);
         let candidates =
-            destinations.iter().map(|&node| self.index_node(core, node)).chain(current).collect();
+            destinations.iter().map(|&node| self.index_node(cluster, node)).chain(current).collect();
         let load = &mut self.loads[projected_index];
         load.target_count = load.target_count.saturating_sub(1);
         load.load_iops = load.load_iops.saturating_sub(volume.load_iops);

@@ -1,97 +1,85 @@
-//! Queues prepared moves, and gives them their epochs as the pacer allows.
+//! Gives queued moves their epochs as the pacer allows.
 
 use std::time::Duration;
 
 use voldrain_types::{NodeId, VolumeId};
 
-use super::{MoveReason, MoveStage};
-use crate::Reconciler;
-use crate::commit::Priority;
+use super::Moves;
+use super::destinations::list_destinations;
+use crate::state::{ClusterState, MoveReason, MoveStage, Priority};
 
 /// A switchover that takes longer has failed, and gives up its pacing slot.
 const SWITCHOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl Reconciler {
-    pub(super) fn enqueue_move(&mut self, id: VolumeId) {
-        let planned = self.get_volume_mut(id).planned_move.as_mut().expect("the caller found the move");
-        let is_operator_move = matches!(planned.reason, MoveReason::Operator { .. });
-        if std::mem::replace(&mut planned.is_queued, true) {
+impl Moves {
+    /// Call it when the next transaction can start, so that no decision waits in the write queue.
+    pub fn start_switchovers(&mut self, cluster: &mut ClusterState) {
+        // Moves join any transaction that starts anyway, or a stream of commands would starve them.
+        let is_due = cluster.now >= cluster.writes.next_batch_at
+            || cluster.writes.has_immediate_work()
+            || self.has_operator_move;
+        if self.queue.is_empty() || !is_due {
             return;
         }
-        self.moves.is_queue_dirty = true;
-        self.moves.has_operator_move |= is_operator_move;
-        if is_operator_move { self.moves.queue.push_front(id) } else { self.moves.queue.push_back(id) }
-    }
-
-    /// Gives epochs to as many prepared moves as the pacer allows. Called as a transaction starts,
-    /// so each destination is checked against the state that the transaction commits.
-    pub(crate) fn commit_prepared_moves(&mut self, is_batch_due: bool) {
-        let is_due = is_batch_due || self.moves.has_operator_move;
-        if !self.moves.is_queue_dirty || !is_due {
+        let has_new_slots = self
+            .pacer
+            .release_slots(|id| cluster.volumes.get(&id).is_some_and(|volume| volume.is_switching()));
+        if !(std::mem::take(&mut self.is_queue_dirty) || has_new_slots) {
             return;
         }
-        self.moves.is_queue_dirty = false;
-        self.moves.has_operator_move = false;
+        self.has_operator_move = false;
+        self.pacer.set_node_count(cluster.nodes.len());
         let mut waiting = Vec::new();
-        self.pacer.set_node_count(self.nodes.len());
         while !self.pacer.is_full()
-            && let Some(id) = self.moves.queue.pop_front()
+            && let Some(id) = self.queue.pop_front()
         {
-            let Some(volume) = self.volumes.get(&id) else { continue };
-            let Some(planned) = volume.planned_move.as_ref().filter(|planned| planned.is_queued) else {
+            let Some(volume) = cluster.volumes.get(&id) else { continue };
+            let Some(planned) = volume.get_move().filter(|planned| planned.stage == MoveStage::Queued) else {
                 continue;
             };
             let (record, destination) = (volume.get_record(), planned.destination);
             let is_switchable = volume.get_current_status().is_some()
-                && self.list_destinations(volume).contains(&destination)
+                && list_destinations(cluster, volume).contains(&destination)
                 && record.find_member(destination).is_some_and(|member| volume.is_member_ready(member));
-            if is_switchable && !self.pacer.try_acquire(record, destination) {
+            if !is_switchable {
+                // The volume's next report queues it again.
+                cluster.set_move_stage(id, MoveStage::Prepared, None);
+            } else if self.pacer.try_acquire(record, destination) {
+                start_switchover(cluster, id);
+            } else {
                 waiting.push(id);
-                continue;
-            }
-            // A move that is not switchable is queued again by the volume's next report.
-            self.get_volume_mut(id).planned_move.as_mut().expect("checked above").is_queued = false;
-            if is_switchable {
-                self.start_switchover(id);
             }
         }
-        for id in waiting.into_iter().rev() {
-            self.moves.queue.push_front(id);
-        }
+        waiting.into_iter().rev().for_each(|id| self.queue.push_front(id));
     }
+}
 
-    fn start_switchover(&mut self, id: VolumeId) {
-        let deadline = self.now + SWITCHOVER_TIMEOUT;
-        let volume = self.get_volume_mut(id);
-        volume.failed_preparation_count = 0;
-        volume.unprepared_destination = None;
-        let planned = volume.planned_move.as_mut().expect("the caller found the move");
-        planned.stage = MoveStage::Switching;
-        planned.deadline = deadline;
-        let (source, destination, load_iops, reason) =
-            (planned.source, planned.destination, planned.load_iops, planned.reason.clone());
-        self.adjust_projections(destination, source, load_iops);
-        let handoff_node = self.config.mechanisms.handoff.then_some(source);
-        self.start_epoch(id, destination, handoff_node, Priority::Command);
-        self.set_timer(id, deadline);
-        self.counters.switchover_count += 1;
-        let (actor, cause) = match &reason {
-            MoveReason::Drain => (None, self.describe_drain_cause(source)),
-            MoveReason::Operator { actor } => (Some(&**actor), "move command".to_owned()),
-            MoveReason::Rebalance => (None, "rebalance".to_owned()),
-            MoveReason::HostPath => (None, "its hosts cannot reach it".to_owned()),
-        };
-        let (from, to) = (self.get_node_name(source), self.get_node_name(destination));
-        let message = format!("the target moves from {from} to {to}: {cause}");
-        self.log_event("switchover", actor, Some(source), Some(id), message);
-    }
+fn start_switchover(cluster: &mut ClusterState, id: VolumeId) {
+    let planned = cluster.volumes[&id].get_move().expect("the caller found the move");
+    let (source, destination, reason) = (planned.source, planned.destination, planned.reason.clone());
+    let observed = cluster.observe_volume(id);
+    (observed.missed_preparation_count, observed.unprepared_destination) = (0, None);
+    let deadline = cluster.now + SWITCHOVER_TIMEOUT;
+    cluster.set_move_stage(id, MoveStage::Switching, Some(deadline));
+    cluster.start_epoch(id, destination, Some(source), Priority::Command);
+    cluster.work.set_timer(id, deadline);
+    cluster.counters.switchover_count += 1;
+    let (actor, cause) = match &reason {
+        MoveReason::Drain => (None, describe_drain_cause(cluster, source)),
+        MoveReason::Operator { actor } => (Some(&**actor), "move command".to_owned()),
+        MoveReason::Rebalance => (None, "rebalance".to_owned()),
+        MoveReason::HostPath => (None, "its hosts cannot reach it".to_owned()),
+    };
+    let (from, to) = (cluster.get_node_name(source), cluster.get_node_name(destination));
+    let message = format!("the target moves from {from} to {to}: {cause}");
+    cluster.log_event("switchover", actor, Some(source), Some(id), message);
+}
 
-    fn describe_drain_cause(&self, node: NodeId) -> String {
-        let record = &self.nodes[&node].record;
-        match Vec::from_iter(record.drain_labels.keys().map(String::as_str)).join(", ") {
-            labels if !labels.is_empty() => format!("drain with label {labels}"),
-            _ if record.is_shutdown_requested => "shutdown".to_owned(),
-            _ => "evacuation".to_owned(),
-        }
+fn describe_drain_cause(cluster: &ClusterState, node: NodeId) -> String {
+    let record = &cluster.nodes[&node].record;
+    match Vec::from_iter(record.drain_labels.keys().map(String::as_str)).join(", ") {
+        labels if !labels.is_empty() => format!("drain with label {labels}"),
+        _ if record.is_shutdown_requested => "shutdown".to_owned(),
+        _ => "evacuation".to_owned(),
     }
 }

@@ -14,29 +14,22 @@
 //! - No snapshot replaces a node's record before the store has committed that record or a newer one.
 //! - A recovery orders no deletion.
 //!
-//! `guard` owns the state and the rule. The other files apply its results to the reconciler's records.
+//! This file detects a rollback and does step 1. `collection` and `adoption` do step 2, and `confirmation` step 3.
 
-mod adoption;
-mod confirmation;
-mod guard;
-mod history;
-
-use std::sync::Arc;
+pub(crate) mod adoption;
+mod collection;
+pub(crate) mod confirmation;
 
 use rand::Rng;
-use voldrain_api::{ApiError, ErrorKind, RecoverStoreRequest};
 use voldrain_nvme::server::MAX_CONTROLLER_ID;
-use voldrain_types::control::{ControllerMessage, Hello};
-use voldrain_types::{Epoch, NodeId, StoreRevision, VolumeId};
+use voldrain_types::control::Hello;
+use voldrain_types::{Epoch, Member, NodeId, Role, StoreRevision, Timestamp, VolumeId};
 
-pub(crate) use self::guard::RollbackGuard;
-use self::guard::{CONNECTION_TIMEOUT, ConnectionWait, Phase, Reports};
-pub use self::history::{SkippedRange, StoreHistory, StoreOrigin, StoreRecovery};
-use crate::commit::Priority;
-use crate::host::MAX_NSID;
-use crate::liveness::FailureDetector;
-use crate::node::Node;
-use crate::{Command, Reconciler, RecordKey, StreamId};
+use self::adoption::{adopt_inventories, adopt_nodes, is_from_lost_history};
+use self::collection::{CONNECTION_TIMEOUT, ConnectionWait, Inventories};
+use self::confirmation::confirm_volumes_by_all_nodes;
+use crate::state::{ClusterState, FirstReport, MAX_NSID, Node, Priority, Volume};
+use crate::{SkippedRange, StoreRecovery};
 
 /// If the clock is behind, counters advance this far at an election, and at a recovery.
 const ELECTION_MARGIN: u64 = 1 << 16;
@@ -44,269 +37,288 @@ const RECOVERY_MARGIN: u64 = 1 << 20;
 const NODE_MARGIN: u32 = 1 << 11;
 const HOST_MARGIN: u32 = 1 << 20;
 
-impl Reconciler {
-    /// Separates this leader's revisions from those of any lost history. Call it once the records are loaded.
-    pub(crate) fn start_tenure(&mut self) {
-        if self.cluster.revision == StoreRevision::default() && !self.cluster.history.is_restored {
-            return;
+/// A detected rollback. The reconciler disconnects all nodes, and passes it to `RollbackRecovery::start`.
+pub(crate) struct Rollback {
+    pub evidence: String,
+    /// The revision or epoch of the lost history that a node has seen.
+    pub highest_seen: Option<u64>,
+}
+
+impl std::fmt::Display for Rollback {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "the control store was rolled back: {}", self.evidence)
+    }
+}
+
+#[derive(PartialEq, Eq)]
+pub(crate) enum RecoveryEvent {
+    InventoriesAdopted,
+}
+
+enum Phase {
+    /// After an election: a volume with a silent member is left alone, because that member may be about
+    /// to prove a rollback. A node that has restarted stays silent meanwhile: if its disk was rolled back
+    /// with the store, any other node may hold the proof.
+    Listening(ConnectionWait),
+    /// The same, until the restarted nodes have reported their replicas, whose fences are evidence too.
+    Admitting {
+        deadline: Timestamp,
+    },
+    /// After a detection: every node is refused, and its inventory is kept. Adopting them
+    /// together keeps a superseded disk or an old host secret from being used even briefly.
+    Collecting(ConnectionWait, Inventories),
+    Running,
+}
+
+pub(crate) struct RollbackRecovery {
+    phase: Phase,
+    /// Set if this leader has started a recovery.
+    evidence: Option<String>,
+}
+
+impl RollbackRecovery {
+    /// Separates this leader's revisions from those of any lost history.
+    pub fn start_tenure(cluster: &mut ClusterState) -> Self {
+        let mut recovery = Self { phase: Phase::Running, evidence: None };
+        if cluster.record.revision == StoreRevision::default() && !cluster.record.history.is_restored {
+            return recovery;
         }
-        self.skip_counters(self.cluster.revision.0 + ELECTION_MARGIN);
-        let is_recovering = !self.rollback.unconfirmed_volumes.is_empty();
-        self.nodes.values_mut().for_each(|node| node.is_awaited_by_recovery = is_recovering);
-        if self.cluster.history.is_restored {
-            self.start_recovery("it is a backup or a copy".to_owned(), 0);
-        } else if !self.volumes.is_empty() {
-            self.rollback.phase = Phase::Listening(ConnectionWait::default());
+        skip_counters(cluster, cluster.record.revision.0 + ELECTION_MARGIN);
+        if !cluster.index.unconfirmed_volumes.is_empty() {
+            await_all_reports(cluster);
         }
+        if cluster.record.history.is_restored {
+            recovery.start(
+                cluster,
+                Rollback { evidence: "it is a backup or a copy".to_owned(), highest_seen: None },
+            );
+        } else if !cluster.volumes.is_empty() {
+            recovery.phase = Phase::Listening(ConnectionWait::default());
+        }
+        recovery
     }
 
-    /// No leader allocates a revision, volume or replica each microsecond, so the time exceeds them all.
-    fn skip_counters(&mut self, min_revision: u64) {
-        let unix_time_us = self.get_unix_time_ms() * 1000;
-        let (cluster, next) = (&mut self.cluster, min_revision.max(unix_time_us));
-        let (first, last) = (cluster.revision.next(), StoreRevision(next - 1));
-        cluster.history.add_skipped_range(SkippedRange { first, last, may_diverge: true });
-        cluster.revision = StoreRevision(next);
-        cluster.last_volume.0 = next.max(cluster.last_volume.0 + ELECTION_MARGIN);
-        cluster.last_replica.0 = next.max(cluster.last_replica.0 + ELECTION_MARGIN);
-    }
-
-    /// Gives a volume's record the current revision. An unconfirmed one keeps that of its own history.
-    pub(crate) fn stamp_revision(&mut self, key: RecordKey) {
-        if let RecordKey::Volume(id) = key
-            && let Some(volume) = self.volumes.get_mut(&id).filter(|_| !self.rollback.is_unconfirmed(id))
-        {
-            Arc::make_mut(&mut volume.stored.record).revision = self.cluster.revision;
-        }
-    }
-
-    /// `highest_seen` is a revision or an epoch of the lost history.
-    fn start_recovery(&mut self, evidence: String, highest_seen: u64) {
-        tracing::warn!("the control store was rolled back: {evidence}");
+    pub fn start(&mut self, cluster: &mut ClusterState, rollback: Rollback) {
+        tracing::warn!("{rollback}");
         // An unconfirmed record keeps its revision when it is committed, so queued changes get theirs now.
-        self.cluster.revision = self.cluster.revision.next();
-        for key in self.writes.list_pending(|key| matches!(key, RecordKey::Volume(_))) {
-            self.stamp_revision(key);
+        cluster.stamp_queued_volumes();
+        record_recovery(cluster, rollback.highest_seen);
+        await_all_reports(cluster);
+        cluster.unconfirm_volumes();
+        cluster.writes.request_confirmation();
+        cluster.log_event("store-rollback", None, None, None, rollback.to_string());
+        if !self.is_collecting() {
+            self.phase = Phase::Collecting(ConnectionWait::default(), Inventories::default());
         }
-        self.skip_counters(self.cluster.revision.0.max(highest_seen) + RECOVERY_MARGIN);
-        let latest_change = self.volumes.values().map(|volume| volume.get_record().revision).max();
-        let cluster = &mut self.cluster;
-        for range in &mut cluster.history.skipped_ranges {
-            range.may_diverge &= latest_change.is_some_and(|revision| revision > range.last);
-        }
-        let previous = cluster.history.recovery;
-        cluster.history.is_restored = false;
-        cluster.history.recovery = Some(StoreRecovery {
-            first_revision: cluster.revision,
-            last_node: previous.map_or(cluster.last_node, |recovery| recovery.last_node),
-            last_host: previous.map_or(cluster.last_host, |recovery| recovery.last_host),
-            is_proven: highest_seen > 0,
-        });
-        // These have only 32 bits, so a random step separates two recoveries from one backup. A node's NVMe
-        // controller identifier is its own modulo `MAX_CONTROLLER_ID`, and must stay unique too.
-        cluster.last_node.0 += NODE_MARGIN + MAX_CONTROLLER_ID * self.rng.random_range(0..256);
-        cluster.last_host.0 += self.rng.random_range(HOST_MARGIN..16 * HOST_MARGIN);
-        for (&id, host) in &mut self.hosts {
-            // A host may still hold a namespace identifier of the lost history. They are allocated in a cycle.
-            host.record.last_nsid =
-                (host.record.last_nsid + self.rng.random_range(MAX_NSID / 4..MAX_NSID / 2)) % MAX_NSID;
-            self.writes.enqueue(RecordKey::Host(id), Priority::Planned);
-        }
-
-        let reason = format!("the control store was rolled back: {evidence}");
-        for stream in Vec::from_iter(self.streams.keys().copied()) {
-            self.refuse_stream(stream, reason.clone());
-        }
-        self.nodes
-            .values_mut()
-            .for_each(|node| (node.has_reported, node.is_awaited_by_recovery) = (false, true));
-        self.rollback.recorded_replicas.clear();
-        for id in Vec::from_iter(self.volumes.keys().copied()) {
-            self.rollback.unconfirmed_volumes.insert(id);
-            self.cancel_move(id);
-            let volume = self.get_volume_mut(id);
-            (volume.status, volume.replicas) = (None, Default::default());
-            self.mark_dirty(id);
-        }
-        if !self.rollback.is_collecting() {
-            self.rollback.phase = Phase::Collecting(ConnectionWait::default(), Reports::default());
-        }
-        self.rollback.evidence = Some(evidence);
-        self.writes.request_confirmation();
-        self.log_event("store-rollback", None, None, None, reason);
+        self.evidence = Some(rollback.evidence);
     }
 
-    /// Detects a rollback from a node of this cluster, and adopts its peers. Returns whether the node has
-    /// seen a lost revision, or why it must connect again.
-    pub(crate) fn check_node_history(&mut self, hello: &Hello) -> Result<bool, String> {
-        if hello.cluster.is_some_and(|cluster| cluster != self.cluster.id) {
-            return Ok(false);
+    pub fn get_evidence(&self) -> Option<&str> {
+        self.evidence.as_deref()
+    }
+
+    /// Whether any record may be outdated, including those of nodes, hosts and unknown volumes.
+    pub fn is_collecting(&self) -> bool {
+        matches!(self.phase, Phase::Collecting(..))
+    }
+
+    pub fn is_listening(&self) -> bool {
+        matches!(self.phase, Phase::Listening(_) | Phase::Admitting { .. })
+    }
+
+    pub fn is_snapshot_delayed(&self, node_name: &str) -> bool {
+        matches!(&self.phase, Phase::Listening(wait) if wait.restarted_names.contains(node_name))
+    }
+
+    /// Returns `None` unless it is collecting.
+    pub fn count_collected_inventories(&self) -> Option<usize> {
+        if let Phase::Collecting(_, inventories) = &self.phase {
+            Some(inventories.by_node.len())
+        } else {
+            None
         }
-        let (name, revision) = (&hello.name, hello.seen_revision);
-        let history = &mut self.cluster.history;
-        let is_lost = revision > self.cluster.revision || history.find_skipped_range(revision).is_some();
-        if is_lost && !history.is_before_recovery(revision) {
-            self.start_recovery(format!("{name} has seen revision {revision}, which it lacks"), revision.0);
-        } else if let Some(recovery) = &mut history.recovery {
-            recovery.is_proven |= is_lost;
+    }
+
+    /// Adopts the peers that a node knows from a lost history. Returns the nodes whose disks that supersedes, or
+    /// why the node must connect again.
+    pub fn handle_hello(
+        &mut self,
+        cluster: &mut ClusterState,
+        hello: &Hello,
+        has_seen_lost_revision: bool,
+    ) -> Result<Vec<NodeId>, String> {
+        if is_foreign(cluster, hello) {
+            return Ok(Vec::new());
+        }
+        if let Some(recovery) = &mut cluster.record.history.recovery {
+            recovery.is_proven |= has_seen_lost_revision;
         }
         let inventory = hello.inventory.as_deref();
-        let lost_inventory = inventory.filter(|inventory| self.is_from_lost_history(inventory));
-        let guard = &mut self.rollback;
-        let needs_inventory = is_lost || guard.is_collecting() || !guard.unconfirmed_volumes.is_empty();
+        let lost_inventory = inventory.filter(|inventory| is_from_lost_history(cluster, inventory));
+        let needs_inventory =
+            has_seen_lost_revision || self.is_collecting() || !cluster.index.unconfirmed_volumes.is_empty();
         if needs_inventory && inventory.is_none() {
             return Err("the control store was restored, and the controller needs the inventory".to_owned());
         }
-        match &mut guard.phase {
-            Phase::Collecting(wait, reports) => {
-                wait.record_node(name, self.now);
-                reports.add_inventory(name, inventory.expect("checked above"), lost_inventory.is_some());
+        match &mut self.phase {
+            Phase::Collecting(wait, inventories) => {
+                wait.record_node(&hello.name, cluster.now);
+                inventories.add_inventory(
+                    &hello.name,
+                    inventory.expect("checked above"),
+                    lost_inventory.is_some(),
+                );
                 return Err("the control store was restored, and other nodes are still reporting".to_owned());
             }
             Phase::Listening(wait) => {
-                wait.record_node(name, self.now);
-                wait.restarted_names.extend((!hello.has_snapshot).then(|| name.clone()));
+                wait.record_node(&hello.name, cluster.now);
+                wait.restarted_names.extend((!hello.has_snapshot).then(|| hello.name.clone()));
             }
             Phase::Admitting { .. } | Phase::Running => {}
         }
-        if let Some(inventory) = lost_inventory {
-            if !self.list_pending_node_deletions().is_empty() {
-                return Err("the removal of a node is not committed yet; the node must connect again".into());
-            }
-            self.adopt_nodes(&inventory.peers);
-        }
-        Ok(is_lost)
+        let Some(inventory) = lost_inventory else { return Ok(Vec::new()) };
+        cluster.check_node_removals_written()?;
+        Ok(adopt_nodes(cluster, &inventory.peers))
     }
 
-    /// Detects a rollback from the `epoch` that a replica or a target reports. Returns whether it did.
-    pub(crate) fn check_reported_epoch(&mut self, node: NodeId, volume: VolumeId, epoch: Epoch) -> bool {
-        let Some(record) = self.volumes.get(&volume).map(|volume| volume.get_record()) else { return false };
-        let is_expected =
-            self.rollback.is_unconfirmed(volume) && epoch.0 <= self.cluster.history.get_counter_floor();
-        if epoch <= record.epoch || is_expected {
-            return false;
+    /// Returns whether the delayed snapshots are due now. The caller sends them before it calls `advance`.
+    pub fn end_listening(&mut self, cluster: &ClusterState) -> bool {
+        let Phase::Listening(wait) = &self.phase else { return false };
+        let has_ended = wait.has_expired(cluster.now)
+            || cluster.nodes.values().all(|node| wait.has_node(&node.record.name));
+        if has_ended {
+            self.phase = Phase::Admitting { deadline: cluster.now + CONNECTION_TIMEOUT };
         }
-        let node = self.get_node_name(node);
-        let evidence = format!(
-            "{node} has seen epoch {epoch} of volume {}, and it has epoch {}",
-            record.name, record.epoch
-        );
-        self.start_recovery(evidence, epoch.0);
-        true
+        has_ended
     }
 
-    /// Ends the waits for nodes, and continues the volumes that needed every node.
-    pub(crate) fn advance_recovery(&mut self) {
-        if let Phase::Listening(wait) = &self.rollback.phase
-            && (wait.has_expired(self.now)
-                || self.nodes.values().all(|node| wait.has_node(&node.record.name)))
-        {
-            self.rollback.phase = Phase::Admitting { deadline: self.now + CONNECTION_TIMEOUT };
-            self.admit_joining_nodes();
-        }
-        let is_report_due = |node: &Node| !node.has_reported && node.connection.get_stream().is_some();
-        match std::mem::replace(&mut self.rollback.phase, Phase::Running) {
+    /// Ends the other waits for nodes, and continues the volumes that needed every node.
+    pub fn advance(&mut self, cluster: &mut ClusterState) -> Option<RecoveryEvent> {
+        let is_report_due =
+            |node: &Node| !node.has_reported() && node.observed.connection.get_stream().is_some();
+        match std::mem::replace(&mut self.phase, Phase::Running) {
             Phase::Admitting { deadline }
-                if self.now >= deadline || !self.nodes.values().any(is_report_due) =>
+                if cluster.now >= deadline || !cluster.nodes.values().any(is_report_due) =>
             {
-                let silent_nodes = self.node_ids.iter().copied().filter(|id| !self.nodes[id].has_reported);
-                Vec::from_iter(silent_nodes).into_iter().for_each(|id| self.mark_node_dirty(id));
+                let silent_nodes =
+                    cluster.index.node_ids.iter().copied().filter(|id| !cluster.nodes[id].has_reported());
+                Vec::from_iter(silent_nodes).into_iter().for_each(|id| cluster.mark_node_dirty(id));
             }
-            // The store must not hold an adopted node beside a deleted one of the same name.
-            Phase::Collecting(wait, reports)
-                if wait.has_expired(self.now) && self.list_pending_node_deletions().is_empty() =>
+            Phase::Collecting(wait, inventories)
+                if wait.has_expired(cluster.now) && cluster.check_node_removals_written().is_ok() =>
             {
-                self.adopt_reports(reports);
-                // The refusals have made every node look silent.
-                self.detector = FailureDetector::new(self.now, self.config.election_grace);
+                adopt_inventories(cluster, inventories);
+                return Some(RecoveryEvent::InventoriesAdopted);
             }
-            Phase::Running => self.confirm_volumes_by_all_nodes(),
-            phase => self.rollback.phase = phase,
+            Phase::Running => confirm_volumes_by_all_nodes(cluster),
+            phase => self.phase = phase,
         }
+        None
     }
 
-    /// Marks the unconfirmed records in a message that is about to be sent on `stream`, and removes those
-    /// that the node must not receive.
-    pub(crate) fn withhold_assignments(&self, stream: StreamId, message: &mut ControllerMessage) {
-        if let ControllerMessage::Snapshot { update, .. } | ControllerMessage::Update(update) = message
-            && let Some(recovery) = self.cluster.history.recovery
-        {
-            update.recovery_revision = Some(recovery.first_revision);
-            // A node whose stream is closed has no confirmation either.
-            let node = self.streams.get(&stream).copied();
-            self.rollback.withhold_assignments(node, update, &self.cluster.history);
-        }
-    }
-
-    /// Returns what the recovery from a rollback still waits for.
-    pub(crate) fn describe_rollback(&self) -> Option<String> {
-        let cause = self.rollback.evidence.as_ref().map(|evidence| format!(" ({evidence})"));
-        let prefix = format!("the control store was rolled back{}", cause.unwrap_or_default());
-        let unconfirmed_volumes = &self.rollback.unconfirmed_volumes;
-        if let Phase::Collecting(_, reports) = &self.rollback.phase {
-            return Some(format!(
-                "{prefix}, and {} nodes have reported their volumes",
-                reports.inventories.len()
-            ));
-        }
-        let volume = &self.volumes[unconfirmed_volumes.first()?];
-        Some(format!(
-            "{prefix}, and {} volumes wait for nodes to confirm their records, such as {}: {}",
-            unconfirmed_volumes.len(),
-            volume.get_record().name,
-            self.describe_missing_confirmation(volume)
-        ))
-    }
-
-    /// Refuses a command while the records that it reads or changes may still be replaced.
-    pub(crate) fn check_records_confirmed(&self, command: &Command) -> Result<(), ApiError> {
-        match command {
-            Command::RecoverStore(_) => Ok(()),
-            _ if self.rollback.is_collecting() => self.check_nodes_collected(),
-            Command::Apply(request) => {
-                request.volumes.iter().try_for_each(|spec| self.check_volume_confirmed(&spec.name))
-            }
-            Command::Grow { volume, .. }
-            | Command::Attach { volume, .. }
-            | Command::Detach { volume, .. }
-            | Command::Move { volume, .. } => self.check_volume_confirmed(volume),
-            _ => Ok(()),
-        }
-    }
-
-    pub(crate) fn check_nodes_collected(&self) -> Result<(), ApiError> {
-        let description = self.rollback.is_collecting().then(|| self.describe_rollback()).flatten();
-        description.map_or(Ok(()), |message| Err(ApiError::new(ErrorKind::Unavailable, message)))
+    /// Whether the leader must leave the volume's record as it is.
+    pub fn is_volume_frozen(&self, cluster: &ClusterState, volume: &Volume) -> bool {
+        let record = volume.get_record();
+        let is_silent =
+            |member: &Member| member.role != Role::Stale && !cluster.nodes[&member.node].has_reported();
+        cluster.is_unconfirmed(record.id) || self.is_listening() && record.members.iter().any(is_silent)
     }
 
     /// Whether the records may not show what the node holds.
-    pub(crate) fn is_node_unconfirmed(&self, node: &Node) -> bool {
-        let is_unconfirmed = |id: &VolumeId| self.rollback.is_unconfirmed(*id);
-        self.rollback.is_collecting()
-            || self.rollback.is_listening() && !node.has_reported
-            || !self.rollback.unconfirmed_volumes.is_empty()
-                && (!node.has_reported || node.volumes.iter().any(is_unconfirmed))
+    pub fn is_node_unconfirmed(&self, cluster: &ClusterState, node: &Node) -> bool {
+        let is_unconfirmed = |id: &VolumeId| cluster.is_unconfirmed(*id);
+        self.is_collecting()
+            || self.is_listening() && !node.has_reported()
+            || !cluster.index.unconfirmed_volumes.is_empty()
+                && (!node.has_reported() || node.index.volumes.iter().any(is_unconfirmed))
     }
+}
 
-    /// The operator's word on a store that the leader cannot judge.
-    pub(crate) fn recover_store(
-        &mut self,
-        actor: &str,
-        request: &RecoverStoreRequest,
-    ) -> Result<(), ApiError> {
-        if request.accept_rollback == request.assume_current {
-            return Err(ApiError::new(
-                ErrorKind::Unsafe,
-                "exactly one of accept_rollback and assume_current must be true: the first makes each volume \
-                 wait for its members, and the second serves old data if the store is a backup",
-            ));
-        }
-        if request.assume_current {
-            return self.assume_store_current(actor);
-        }
-        if self.rollback.evidence.is_none() && self.rollback.unconfirmed_volumes.is_empty() {
-            self.start_recovery(format!("{actor} has declared it a backup"), 0);
-        }
-        Ok(())
+fn is_foreign(cluster: &ClusterState, hello: &Hello) -> bool {
+    hello.cluster.is_some_and(|id| id != cluster.record.id)
+}
+
+pub fn has_seen_lost_revision(cluster: &ClusterState, hello: &Hello) -> bool {
+    let (record, revision) = (&cluster.record, hello.seen_revision);
+    !is_foreign(cluster, hello)
+        && (revision > record.revision || record.history.find_skipped_range(revision).is_some())
+}
+
+/// Detects a rollback that no recovery has handled yet from the revision that a node has seen.
+pub fn detect_by_revision(cluster: &ClusterState, hello: &Hello) -> Option<Rollback> {
+    let Hello { name, seen_revision, .. } = hello;
+    (has_seen_lost_revision(cluster, hello) && !cluster.record.history.is_before_recovery(*seen_revision))
+        .then(|| Rollback {
+            evidence: format!("{name} has seen revision {seen_revision}, which it lacks"),
+            highest_seen: Some(seen_revision.0),
+        })
+}
+
+/// Detects a rollback from the `epoch` that a replica or a target reports.
+pub fn detect_by_epoch(
+    cluster: &ClusterState,
+    node: NodeId,
+    volume: VolumeId,
+    epoch: Epoch,
+) -> Option<Rollback> {
+    let record = cluster.volumes.get(&volume)?.get_record();
+    let is_expected = cluster.is_unconfirmed(volume) && epoch.0 <= cluster.record.history.get_counter_floor();
+    (epoch > record.epoch && !is_expected).then(|| Rollback {
+        evidence: format!(
+            "{} has seen epoch {epoch} of volume {}, and it has epoch {}",
+            cluster.get_node_name(node),
+            record.name,
+            record.epoch
+        ),
+        highest_seen: Some(epoch.0),
+    })
+}
+
+fn await_all_reports(cluster: &mut ClusterState) {
+    for id in cluster.index.node_ids.clone() {
+        let observed = cluster.observe_node(id);
+        observed.first_report = FirstReport::AwaitedByRecovery;
+        observed.recorded_replicas.clear();
+    }
+}
+
+/// Advances the counters to the time in microseconds. No leader allocates that fast, so no lost history has
+/// reached those values.
+fn skip_counters(cluster: &mut ClusterState, min_revision: u64) {
+    let unix_time_us = cluster.get_unix_time_ms() * 1000;
+    let (record, next) = (&mut cluster.record, min_revision.max(unix_time_us));
+    let (first, last) = (record.revision.next(), StoreRevision(next - 1));
+    record.history.add_skipped_range(SkippedRange { first, last, may_diverge: true });
+    record.revision = StoreRevision(next);
+    record.last_volume.0 = next.max(record.last_volume.0 + ELECTION_MARGIN);
+    record.last_replica.0 = next.max(record.last_replica.0 + ELECTION_MARGIN);
+}
+
+/// Moves every counter past the lost history, and notes the recovery in the cluster's record.
+fn record_recovery(cluster: &mut ClusterState, highest_seen: Option<u64>) {
+    skip_counters(cluster, cluster.record.revision.0.max(highest_seen.unwrap_or(0)) + RECOVERY_MARGIN);
+    let latest_change = cluster.volumes.values().map(|volume| volume.get_record().revision).max();
+    let record = &mut cluster.record;
+    for range in &mut record.history.skipped_ranges {
+        range.may_diverge &= latest_change.is_some_and(|revision| revision > range.last);
+    }
+    let previous = record.history.recovery;
+    record.history.is_restored = false;
+    record.history.recovery = Some(StoreRecovery {
+        first_revision: record.revision,
+        last_node: previous.map_or(record.last_node, |recovery| recovery.last_node),
+        last_host: previous.map_or(record.last_host, |recovery| recovery.last_host),
+        is_proven: highest_seen.is_some(),
+    });
+    // These have only 32 bits, so a random step separates two recoveries from one backup. A node's NVMe
+    // controller identifier is its own modulo `MAX_CONTROLLER_ID`, and must stay unique too.
+    record.last_node.0 += NODE_MARGIN + MAX_CONTROLLER_ID * cluster.rng.random_range(0..256);
+    record.last_host.0 += cluster.rng.random_range(HOST_MARGIN..16 * HOST_MARGIN);
+    for id in Vec::from_iter(cluster.hosts.keys().copied()) {
+        // A host may still hold a namespace identifier of the lost history. They are allocated in a cycle.
+        let step = cluster.rng.random_range(MAX_NSID / 4..MAX_NSID / 2);
+        cluster.update_host(id, Priority::Planned, |record| {
+            record.last_nsid = (record.last_nsid + step) % MAX_NSID
+        });
     }
 }

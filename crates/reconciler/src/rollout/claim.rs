@@ -9,8 +9,9 @@ use std::time::Duration;
 use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::Timestamp;
 
-use super::{RolloutRecord, RunnerClaim, reject_action};
-use crate::commands::{reject_argument, validate_label_text};
+use super::reject_action;
+use crate::validation::{reject_argument, validate_label_text};
+use crate::{RolloutRecord, RunnerClaim};
 
 /// The most time that one tick counts. A longer gap means that the controller could take no renewal.
 const MAX_TICK: Duration = Duration::from_millis(250);

@@ -6,12 +6,11 @@ use std::time::Duration;
 use voldrain_api::{self as api, ApiError, ErrorKind, RolloutAction, RolloutState};
 use voldrain_types::NodeId;
 
-use super::{ACTOR, RolloutEntry, RolloutProgress, RolloutRecord, RolloutStep, RunnerClaim, reject_action};
-use crate::commands::{Accepted, PendingReply, reject_argument};
-use crate::commit::Priority;
-use crate::{Reconciler, RecordKey};
+use super::waves::choose_waves;
+use super::{Pass, Rollouts, find_rollout, reject_action};
+use crate::validation::{find_node, find_nodes_to_label, reject_argument};
+use crate::{RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
 
-const MAX_ROLLOUT_COUNT: usize = 16;
 const MAX_MESSAGE_BYTES: usize = 512;
 
 enum CommandOutcome {
@@ -21,23 +20,15 @@ enum CommandOutcome {
     Cancelled,
 }
 
-impl Reconciler {
-    fn accept_rollout(&mut self, rollout: RolloutRecord) -> Result<Accepted, ApiError> {
-        let accepted = Accepted {
-            reply: PendingReply::Rollout(rollout.label.clone()),
-            keys: vec![RecordKey::Rollout(rollout.id)],
-        };
-        self.save_rollout(rollout);
-        Ok(accepted)
-    }
-
-    pub(crate) fn start_rollout(
+impl Pass<'_> {
+    pub fn start_rollout(
         &mut self,
         actor: &str,
         request: api::RolloutRequest,
-    ) -> Result<Accepted, ApiError> {
-        let all_nodes: Vec<String> = self.node_names.keys().cloned().collect();
-        let mut nodes = self.find_nodes_to_label(
+    ) -> Result<RolloutRecord, ApiError> {
+        let all_nodes: Vec<String> = self.cluster.index.node_names.keys().cloned().collect();
+        let mut nodes = find_nodes_to_label(
+            self.cluster,
             if request.nodes.is_empty() { &all_nodes } else { &request.nodes },
             &request.label,
         )?;
@@ -52,15 +43,15 @@ impl Reconciler {
         let late_node_timeout = request.late_node_timeout_ms.map(Duration::from_millis);
         let claim = request.runner.map(|runner| RunnerClaim::from_request(actor, runner)).transpose()?;
         let label = request.label;
-        if let Some(mut rollout) = self.find_active_rollout().cloned() {
+        if let Some(mut rollout) = self.cluster.find_active_rollout().cloned() {
             self.check_resumable(&rollout, &label, if request.nodes.is_empty() { &[] } else { &nodes })?;
             self.take_claim(&mut rollout, claim)?;
             rollout.late_node_timeout = late_node_timeout;
             self.resume_rollout(actor, &mut rollout);
-            return self.accept_rollout(rollout);
+            return Ok(rollout);
         }
         // No command restarts a node a second time under the same label.
-        let completed = (self.rollouts.values())
+        let completed = (self.cluster.rollouts.values())
             .filter(|rollout| rollout.label == label && rollout.state == RolloutState::Completed);
         if let Some(latest) = completed.clone().next_back() {
             let earlier_entries = completed
@@ -69,7 +60,7 @@ impl Reconciler {
                 .flat_map(|rollout| &rollout.entries);
             let skipped = earlier_entries
                 .filter(|entry| entry.step == RolloutStep::Skipped && nodes.contains(&entry.node));
-            let skipped_names = self.abbreviate_node_names(skipped.map(|entry| entry.node));
+            let skipped_names = self.cluster.abbreviate_node_names(skipped.map(|entry| entry.node));
             let covered_nodes =
                 BTreeSet::from_iter(completed.flat_map(|rollout| &rollout.entries).map(|entry| entry.node));
             nodes.retain(|node| !covered_nodes.contains(node));
@@ -79,21 +70,16 @@ impl Reconciler {
                 );
                 return reject_action(ErrorKind::Unsafe, message);
             } else if nodes.is_empty() {
-                return self.accept_rollout(latest.clone());
+                return Ok(latest.clone());
             } else if request.nodes.is_empty() {
-                let names = self.abbreviate_node_names(nodes.into_iter());
+                let names = self.cluster.abbreviate_node_names(nodes.into_iter());
                 let message = format!(
                     "rollout {label} is completed, and did not include {names}; name the nodes to add, or use another label"
                 );
                 return reject_action(ErrorKind::Conflict, message);
             }
         }
-        while self.rollouts.len() >= MAX_ROLLOUT_COUNT
-            && let Some((id, _)) = self.rollouts.pop_first()
-        {
-            self.writes.enqueue(RecordKey::Rollout(id), Priority::Command);
-        }
-        let waves = self.choose_waves(nodes, request.wave_size as usize);
+        let waves = choose_waves(self.cluster, nodes, request.wave_size as usize);
         let entries = waves.iter().zip(1..).flat_map(|(nodes, wave)| {
             nodes.iter().map(move |&node| RolloutEntry {
                 node,
@@ -102,12 +88,11 @@ impl Reconciler {
                 message: None,
             })
         });
-        self.cluster.last_rollout += 1;
-        self.rollout_progress = RolloutProgress::default();
+        *self.progress = Rollouts::default();
         let message = format!("rollout {label} started with {} waves", waves.len());
-        self.log_event("rollout", Some(actor), None, None, message);
+        self.log(Some(actor), None, message);
         let mut rollout = RolloutRecord {
-            id: self.cluster.last_rollout,
+            id: self.cluster.record.last_rollout + 1,
             label,
             state: RolloutState::Running,
             wave_size: request.wave_size,
@@ -115,11 +100,11 @@ impl Reconciler {
             entries: entries.collect(),
             late_node_timeout,
             message: None,
-            started_at_ms: self.get_unix_time_ms(),
+            started_at_ms: self.cluster.get_unix_time_ms(),
             claim: None,
         };
         self.take_claim(&mut rollout, claim)?;
-        self.accept_rollout(rollout)
+        Ok(rollout)
     }
 
     /// Refuses a request that the unfinished `rollout` would complete without having fulfilled it.
@@ -130,12 +115,14 @@ impl Reconciler {
         named_nodes: &[NodeId],
     ) -> Result<(), ApiError> {
         let entries = self
+            .cluster
             .rollouts
             .values()
             .filter(|other| other.label == label && other.state != RolloutState::Aborted);
         let covered_nodes =
             BTreeSet::from_iter(entries.flat_map(|other| &other.entries).map(|entry| entry.node));
         let names = self
+            .cluster
             .abbreviate_node_names(named_nodes.iter().copied().filter(|node| !covered_nodes.contains(node)));
         let message = if rollout.label != label {
             format!("rollout {} is unfinished; resume or abort it first", rollout.label)
@@ -159,7 +146,7 @@ impl Reconciler {
             (Some(_), _) => rollout.check_runner(claim.as_ref().map(|claim| claim.runner_id.as_str()))?,
             (None, Some(claim)) => {
                 let message = format!("{} claimed rollout {}", claim.description, rollout.label);
-                self.log_event("rollout", Some(&claim.actor), None, None, message);
+                self.log(Some(&claim.actor), None, message);
             }
             (None, None) => {}
         }
@@ -169,16 +156,16 @@ impl Reconciler {
     }
 
     fn renew_claim(&mut self) {
-        let unix_time_ms = self.get_unix_time_ms();
-        self.rollout_progress.claim_timer.record_renewal(self.now, unix_time_ms);
+        let unix_time_ms = self.cluster.get_unix_time_ms();
+        self.progress.claim_timer.record_renewal(self.cluster.now, unix_time_ms);
     }
 
     /// Makes `entry` retire again, after which its command is offered.
     fn offer_again(&mut self, label: &str, entry: &mut RolloutEntry) {
         entry.step = RolloutStep::Draining;
         entry.message = None;
-        if self.nodes.contains_key(&entry.node) {
-            self.add_drain_label(ACTOR, entry.node, label, true);
+        if self.cluster.nodes.contains_key(&entry.node) {
+            self.retire(entry.node, label);
         }
     }
 
@@ -193,13 +180,13 @@ impl Reconciler {
         }
     }
 
-    pub(crate) fn update_rollout(
+    pub fn update_rollout(
         &mut self,
         actor: &str,
         label: String,
         action: RolloutAction,
-    ) -> Result<Accepted, ApiError> {
-        let mut rollout = self.find_rollout(&label)?.clone();
+    ) -> Result<RolloutRecord, ApiError> {
+        let mut rollout = find_rollout(self.cluster, &label)?.clone();
         match action {
             RolloutAction::Abort | RolloutAction::RenewClaim { .. } | RolloutAction::ReleaseClaim { .. }
                 if rollout.is_finished() => {}
@@ -213,7 +200,7 @@ impl Reconciler {
             RolloutAction::Resume => self.resume_rollout(actor, &mut rollout),
             RolloutAction::Abort => {
                 for entry in &rollout.entries {
-                    if self.nodes.contains_key(&entry.node) {
+                    if self.cluster.nodes.contains_key(&entry.node) {
                         self.remove_label(actor, entry.node, &label);
                     }
                 }
@@ -226,7 +213,7 @@ impl Reconciler {
             RolloutAction::ReleaseClaim { runner } => {
                 if let Some(claim) = rollout.claim.take_if(|claim| claim.runner_id == runner) {
                     let message = format!("{} released rollout {label}", claim.description);
-                    self.log_event("rollout", Some(actor), None, None, message);
+                    self.log(Some(actor), None, message);
                 }
             }
             RolloutAction::CommandStarted { node, runner } => {
@@ -262,12 +249,12 @@ impl Reconciler {
                 }
             }
         }
-        self.accept_rollout(rollout)
+        Ok(rollout)
     }
 
     /// Returns the index of the entry of the node `name`.
     fn find_entry(&self, rollout: &RolloutRecord, name: &str) -> Result<usize, ApiError> {
-        let id = self.find_node(name)?;
+        let id = find_node(self.cluster, name)?;
         rollout.entries.iter().position(|entry| entry.node == id).ok_or_else(|| {
             ApiError::new(
                 ErrorKind::NotFound,
@@ -278,7 +265,7 @@ impl Reconciler {
 
     fn reject_in_phase(&self, rollout: &RolloutRecord, index: usize) -> Result<(), ApiError> {
         let entry = &rollout.entries[index];
-        let (name, phase) = (self.get_node_name(entry.node), rollout.get_phase(entry));
+        let (name, phase) = (self.cluster.get_node_name(entry.node), rollout.get_phase(entry));
         reject_action(
             ErrorKind::Conflict,
             format!("node {name} is {phase}, and the rollout is {}", rollout.state),
@@ -303,10 +290,10 @@ impl Reconciler {
         self.renew_claim();
         if !is_repeated {
             rollout.entries[index].step =
-                RolloutStep::Started { run: self.nodes[&node].record.run, runner_id };
+                RolloutStep::Started { run: self.cluster.nodes[&node].record.run, runner_id };
             let runner = rollout.claim.as_ref().map_or("a client", |claim| &claim.description);
             let message = format!("{runner} starts the command of rollout {}", rollout.label);
-            self.log_event("rollout", Some(actor), Some(node), None, message);
+            self.log(Some(actor), Some(node), message);
         }
         Ok(())
     }
@@ -365,7 +352,7 @@ impl Reconciler {
         let entry = &mut rollout.entries[index];
         self.offer_again(&rollout.label, entry);
         let message = format!("rollout {} runs the node's command again", rollout.label);
-        self.log_event("rollout", Some(actor), Some(entry.node), None, message);
+        self.log(Some(actor), Some(entry.node), message);
         Ok(())
     }
 }

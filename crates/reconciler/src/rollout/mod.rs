@@ -9,24 +9,24 @@
 
 mod claim;
 mod commands;
-mod holds;
-mod record;
+mod hazards;
 mod timers;
-mod view;
+mod waves;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use voldrain_api::{self as api, ApiError, ErrorKind, NodeState, RolloutNodePhase as Phase, RolloutState};
+use voldrain_types::NodeId;
 
 use self::claim::ClaimTimer;
-pub use self::record::{RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
 use self::timers::{ConditionTimers, NodeCondition};
-use crate::commands::quote_text;
-use crate::commit::Priority;
-use crate::node::Node;
-use crate::rebalance::Requester;
-use crate::{Reconciler, RecordKey};
+use crate::disks::DiskAdmission;
+use crate::moves::Moves;
+use crate::moves::rebalance::Rebalancer;
+use crate::rollback::RollbackRecovery;
+use crate::state::{ClusterState, Node};
+use crate::validation::quote_text;
+use crate::{RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
 
 /// How long a node that has caught up waits for its hosts to reconnect, so that it is a destination
 /// in the next wave.
@@ -36,56 +36,72 @@ const HOST_RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const LONG_ROLLOUT_TOLERANCE_PERCENT: u64 = 10;
 const SHORT_ROLLOUT_TOLERANCE_PERCENT: u64 = 20;
 const MIN_LONG_ROLLOUT_WAVE_COUNT: u32 = 20;
-const ACTOR: &str = "rollout";
+pub(crate) const MAX_ROLLOUT_COUNT: usize = 16;
+pub(crate) const ACTOR: &str = "rollout";
 
 /// The part of a rollout's progress that a new leader starts again.
 #[derive(Default)]
-pub(crate) struct RolloutProgress {
-    pub is_dirty: bool,
+pub(crate) struct Rollouts {
+    is_dirty: bool,
     timers: ConditionTimers,
     claim_timer: ClaimTimer,
     /// Set once the final rebalance is requested, to the number of moves that were abandoned before it.
     abandoned_count_before_rebalance: Option<u64>,
 }
 
+impl Rollouts {
+    pub fn mark_dirty(&mut self) {
+        self.is_dirty = true;
+    }
+
+    pub fn build_runner_view(&self, claim: &RunnerClaim) -> api::RolloutRunner {
+        self.claim_timer.build_view(claim)
+    }
+}
+
+/// What a rollout asks the reconciler to do, in order.
+pub(crate) enum Action {
+    Retire { node: NodeId, label: String },
+    ReleaseRetirement { node: NodeId, label: String },
+    RemoveLabel { actor: String, node: NodeId, label: String },
+    Log { actor: Option<String>, node: Option<NodeId>, message: String },
+    Rebalance { tolerance_percent: u64 },
+    Save(Box<RolloutRecord>),
+}
+
+/// One command, or one pass over the active rollout. It works on a copy of the record and collects actions, so
+/// it does not see their effects, and a refused command has none.
+pub(crate) struct Pass<'a> {
+    pub cluster: &'a ClusterState,
+    pub disks: &'a DiskAdmission,
+    pub recovery: &'a RollbackRecovery,
+    pub moves: &'a Moves,
+    pub rebalancer: &'a Rebalancer,
+    pub progress: &'a mut Rollouts,
+    pub actions: Vec<Action>,
+}
+
+pub fn find_rollout<'a>(cluster: &'a ClusterState, label: &str) -> Result<&'a RolloutRecord, ApiError> {
+    let rollout = cluster.rollouts.values().rev().find(|rollout| rollout.label == label);
+    rollout
+        .ok_or_else(|| ApiError::new(ErrorKind::NotFound, format!("rollout {} not found", quote_text(label))))
+}
+
 fn reject_action<T>(kind: ErrorKind, message: String) -> Result<T, ApiError> {
     Err(ApiError::new(kind, message))
 }
 
-impl Reconciler {
-    fn find_active_rollout(&self) -> Option<&RolloutRecord> {
-        self.rollouts.values().next_back().filter(|rollout| !rollout.is_finished())
+impl Pass<'_> {
+    fn log(&mut self, actor: Option<&str>, node: Option<NodeId>, message: String) {
+        self.actions.push(Action::Log { actor: actor.map(str::to_owned), node, message });
     }
 
-    fn find_rollout(&self, label: &str) -> Result<&RolloutRecord, ApiError> {
-        let rollout = self.rollouts.values().rev().find(|rollout| rollout.label == label);
-        rollout.ok_or_else(|| {
-            ApiError::new(ErrorKind::NotFound, format!("rollout {} not found", quote_text(label)))
-        })
+    fn retire(&mut self, node: NodeId, label: &str) {
+        self.actions.push(Action::Retire { node, label: label.to_owned() });
     }
 
-    /// Tells the planner when the active rollout drains each node.
-    pub(crate) fn index_rollout_waves(&mut self) {
-        let entries = self.find_active_rollout().into_iter().flat_map(|rollout| &rollout.entries);
-        let last_wave = entries.clone().map(|entry| entry.wave).max().unwrap_or(1);
-        let pending: BTreeMap<_, _> = entries
-            .filter(|entry| entry.step == RolloutStep::Pending)
-            .map(|entry| (entry.node, entry.wave))
-            .collect();
-        for (id, node) in &mut self.nodes {
-            node.pending_rollout_percent = pending.get(id).map(|wave| 100 * wave / last_wave);
-        }
-    }
-
-    fn save_rollout(&mut self, rollout: RolloutRecord) {
-        if self.rollouts.get(&rollout.id) != Some(&rollout) {
-            // Queued after the labels that it refers to, so it is never committed before them.
-            self.writes.enqueue_last(RecordKey::Rollout(rollout.id), Priority::Command);
-            self.rollouts.insert(rollout.id, rollout);
-            self.index_rollout_waves();
-            self.rollout_progress.is_dirty = true;
-            self.change_count += 1;
-        }
+    fn remove_label(&mut self, actor: &str, node: NodeId, label: &str) {
+        self.actions.push(Action::RemoveLabel { actor: actor.to_owned(), node, label: label.to_owned() });
     }
 
     fn set_rollout_state(
@@ -96,7 +112,7 @@ impl Reconciler {
         message: Option<String>,
     ) {
         let cause = message.as_ref().map(|message| format!(": {message}")).unwrap_or_default();
-        self.log_event("rollout", actor, None, None, format!("rollout {} is {state}{cause}", rollout.label));
+        self.log(actor, None, format!("rollout {} is {state}{cause}", rollout.label));
         rollout.state = state;
         rollout.message = message;
         if rollout.is_finished() {
@@ -106,10 +122,10 @@ impl Reconciler {
 
     /// Leaves a node behind, unless it is down and a volume needs it.
     fn skip_node(&mut self, actor: &str, label: &str, entry: &mut RolloutEntry) -> Result<(), ApiError> {
-        let node = &self.nodes[&entry.node];
+        let node = &self.cluster.nodes[&entry.node];
         let name = &node.record.name;
         if !node.is_reachable() {
-            let volumes = node.volumes.iter().map(|id| &self.volumes[id]);
+            let volumes = self.cluster.iter_node_volumes(node);
             let mut unavailable = volumes.filter(|volume| volume.health == api::VolumeHealth::Unavailable);
             if let Some(volume) = unavailable.next() {
                 let message = format!(
@@ -121,26 +137,20 @@ impl Reconciler {
         }
         entry.step = RolloutStep::Skipped;
         self.remove_label(actor, entry.node, label);
-        self.log_event(
-            "rollout",
-            Some(actor),
-            Some(entry.node),
-            None,
-            format!("rollout {label} left the node behind"),
-        );
+        self.log(Some(actor), Some(entry.node), format!("rollout {label} left the node behind"));
         Ok(())
     }
 
-    pub(crate) fn advance_rollout(&mut self) {
-        if !std::mem::take(&mut self.rollout_progress.is_dirty) {
-            return;
-        }
-        let Some(mut rollout) = self.find_active_rollout().cloned() else { return };
-        self.rollout_progress.timers.start_pass();
+    pub fn advance(mut self) -> Vec<Action> {
+        let is_dirty = std::mem::take(&mut self.progress.is_dirty);
+        let Some(mut rollout) = self.cluster.find_active_rollout().filter(|_| is_dirty).cloned() else {
+            return Vec::new();
+        };
+        self.progress.timers.start_pass();
         self.expire_claim(&mut rollout);
         for index in 0..rollout.entries.len() {
             let entry = &mut rollout.entries[index];
-            if !self.nodes.contains_key(&entry.node) {
+            if !self.cluster.nodes.contains_key(&entry.node) {
                 if entry.step != RolloutStep::Done {
                     entry.step = RolloutStep::Skipped;
                 }
@@ -155,26 +165,27 @@ impl Reconciler {
         if rollout.state == RolloutState::Rebalancing {
             self.advance_final_rebalance(&mut rollout);
         }
-        self.save_rollout(rollout);
+        self.actions.push(Action::Save(Box::new(rollout)));
+        self.actions
     }
 
     fn expire_claim(&mut self, rollout: &mut RolloutRecord) {
         // Until then renewals are refused or wait.
-        if self.rollback.is_collecting() || self.rollback.is_listening() {
+        if self.recovery.is_collecting() || self.recovery.is_listening() {
             return;
         }
-        let timer = &mut self.rollout_progress.claim_timer;
-        timer.advance_time(self.now);
+        let timer = &mut self.progress.claim_timer;
+        timer.advance_time(self.cluster.now);
         if let Some(claim) = rollout.claim.take_if(|claim| timer.has_expired(claim)) {
             let message = format!("the claim of {} on rollout {} expired", claim.description, rollout.label);
-            self.log_event("rollout", None, None, None, message);
+            self.log(None, None, message);
         }
     }
 
     fn advance_entry(&mut self, rollout: &mut RolloutRecord, index: usize) {
         let is_unresolved = rollout.get_phase(&rollout.entries[index]) == Phase::Unresolved;
         let entry = &mut rollout.entries[index];
-        let node = &self.nodes[&entry.node];
+        let node = &self.cluster.nodes[&entry.node];
         match entry.step {
             RolloutStep::Draining | RolloutStep::Ready => {
                 if !node.record.drain_labels.contains_key(&rollout.label) {
@@ -188,7 +199,7 @@ impl Reconciler {
                     || !node.record.is_retiring_for(&rollout.label)
                 {
                     entry.step = RolloutStep::Draining;
-                    self.add_drain_label(ACTOR, entry.node, &rollout.label, true);
+                    self.retire(entry.node, &rollout.label);
                 }
             }
             RolloutStep::Started { run, .. }
@@ -197,7 +208,8 @@ impl Reconciler {
                 let is_restarting = matches!(entry.step, RolloutStep::Restarting { .. });
                 if node.record.run != run {
                     // The label stays, so the node catches up and gets no target yet.
-                    self.release_retirement(ACTOR, entry.node, &rollout.label);
+                    self.actions
+                        .push(Action::ReleaseRetirement { node: entry.node, label: rollout.label.clone() });
                     if is_restarting || is_unresolved {
                         entry.step = RolloutStep::CatchingUp;
                     }
@@ -207,7 +219,8 @@ impl Reconciler {
             }
             RolloutStep::CatchingUp => {
                 // The migration of a store may have marked every label of the node as retiring.
-                self.release_retirement(ACTOR, entry.node, &rollout.label);
+                self.actions
+                    .push(Action::ReleaseRetirement { node: entry.node, label: rollout.label.clone() });
                 self.advance_catch_up(rollout, index);
             }
             RolloutStep::Pending | RolloutStep::Done | RolloutStep::Skipped => {}
@@ -216,20 +229,22 @@ impl Reconciler {
 
     fn advance_catch_up(&mut self, rollout: &mut RolloutRecord, index: usize) {
         let entry = &mut rollout.entries[index];
-        let node = &self.nodes[&entry.node];
+        let node = &self.cluster.nodes[&entry.node];
         if !node.is_reachable() {
             return self.skip_late_node(rollout, index, NodeCondition::OfflineDuringCatchUp);
         }
-        let other_labels = Vec::from_iter(node.record.iter_retire_labels()).join(", ");
+        let other_labels =
+            Vec::from_iter(node.record.iter_retire_labels().filter(|label| *label != rollout.label))
+                .join(", ");
         entry.message = if !other_labels.is_empty() {
             Some(format!("it restarted, and catches up once these labels are removed: {other_labels}"))
-        } else if !self.is_node_in_sync(node) {
+        } else if !self.cluster.is_node_in_sync(node) {
             return;
         } else if self.has_all_host_paths(node) {
             None
         } else {
             let condition = NodeCondition::HostsNotReconnected;
-            if self.rollout_progress.timers.measure_duration(entry.node, condition, self.now)
+            if self.progress.timers.measure_duration(entry.node, condition, self.cluster.now)
                 < HOST_RECONNECT_TIMEOUT
             {
                 return;
@@ -243,17 +258,17 @@ impl Reconciler {
     }
 
     fn has_all_host_paths(&self, node: &Node) -> bool {
-        node.volumes.iter().map(|id| &self.volumes[id]).all(|volume| {
+        self.cluster.iter_node_volumes(node).all(|volume| {
             let record = volume.get_record();
             record.find_member(node.record.id).is_some_and(|member| !member.is_full())
-                || self.find_host_without_path(volume, record.target_node, node.record.id).is_none()
+                || self.cluster.find_host_without_path(volume, record.target_node, node.record.id).is_none()
         })
     }
 
     /// Leaves the node behind once `condition` has held for the rollout's `late_node_timeout`.
     fn skip_late_node(&mut self, rollout: &mut RolloutRecord, index: usize, condition: NodeCondition) {
         let duration =
-            self.rollout_progress.timers.measure_duration(rollout.entries[index].node, condition, self.now);
+            self.progress.timers.measure_duration(rollout.entries[index].node, condition, self.cluster.now);
         // A skip would hide the hazard, and the next wave would meet it too.
         if rollout.late_node_timeout.is_none_or(|timeout| duration < timeout)
             || self.find_hazard(rollout.entries[index].node).is_some()
@@ -272,7 +287,8 @@ impl Reconciler {
         if rollout.entries.iter().any(|entry| entry.step.is_in_progress()) {
             let mut draining: Vec<_> =
                 rollout.entries.iter_mut().filter(|entry| entry.step == RolloutStep::Draining).collect();
-            if draining.iter().all(|entry| self.nodes[&entry.node].get_state() == NodeState::Retired) {
+            if draining.iter().all(|entry| self.cluster.nodes[&entry.node].get_state() == NodeState::Retired)
+            {
                 draining.iter_mut().for_each(|entry| entry.step = RolloutStep::Ready);
             }
             return;
@@ -287,26 +303,26 @@ impl Reconciler {
             .filter(|entry| entry.wave == wave && entry.step == RolloutStep::Pending)
         {
             entry.step = RolloutStep::Draining;
-            self.add_drain_label(ACTOR, entry.node, &rollout.label, true);
+            self.retire(entry.node, &rollout.label);
         }
     }
 
     fn advance_final_rebalance(&mut self, rollout: &mut RolloutRecord) {
-        let abandoned_count = self.moves.abandoned_count;
-        match self.rollout_progress.abandoned_count_before_rebalance {
+        let abandoned_count = self.moves.get_abandoned_count();
+        match self.progress.abandoned_count_before_rebalance {
             // A new leader first hears from the nodes.
-            None if self.nodes.values().any(Node::is_undecided) => {}
+            None if self.cluster.nodes.values().any(Node::is_undecided)
+                || self.rebalancer.check_capacity().is_err() => {}
             None => {
                 let tolerance_percent = if rollout.wave >= MIN_LONG_ROLLOUT_WAVE_COUNT {
                     LONG_ROLLOUT_TOLERANCE_PERCENT
                 } else {
                     SHORT_ROLLOUT_TOLERANCE_PERCENT
                 };
-                let is_queued = self.rebalances.enqueue(Requester::Rollout { tolerance_percent }).is_ok();
-                self.rollout_progress.abandoned_count_before_rebalance = is_queued.then_some(abandoned_count);
-                self.advance_rebalance();
+                self.progress.abandoned_count_before_rebalance = Some(abandoned_count);
+                self.actions.push(Action::Rebalance { tolerance_percent });
             }
-            Some(_) if self.rebalances.has_rollout_job() || self.count_pending_moves() > 0 => {}
+            Some(_) if self.rebalancer.has_rollout_job() || self.cluster.count_pending_moves() > 0 => {}
             Some(count_before) => {
                 let message = (abandoned_count > count_before).then(|| {
                     let count = abandoned_count - count_before;

@@ -1,167 +1,81 @@
-//! Questions about what would happen: the dry run of a drain, and whether nodes may stop.
+//! The dry run of a drain, and `ok-to-stop`, in the API's types.
 
-use std::collections::{BTreeMap, BTreeSet};
+use voldrain_api::{self as api, ApiError, Blocker, ErrorKind};
+use voldrain_types::VolumeId;
 
-use voldrain_api::{self as api, ApiError, Blocker, VolumeHealth};
-use voldrain_types::{Member, NodeId, Role, VolumeId};
-
-use super::blockers::Obstacle;
+use super::blockers::{build_blocker, describe_volume};
+use super::remedies::describe_rollback;
 use crate::Reconciler;
-use crate::node::Node;
-use crate::retirement::is_member_needed;
-use crate::volume::Volume;
+use crate::certificates::describe_rejoin_risk;
+use crate::drain::dry_run::{StopEffect, collect_volumes, find_stop_effect, forecast_drain};
+use crate::moves::planning::describe_moves;
+use crate::redundancy::Shortfall;
+use crate::rollback::RollbackRecovery;
+use crate::state::ClusterState;
+use crate::validation::{find_nodes, find_nodes_to_label};
 
 impl Reconciler {
-    fn collect_volumes(&self, nodes: &[NodeId]) -> BTreeSet<VolumeId> {
-        nodes.iter().flat_map(|id| self.nodes[id].volumes.iter().copied()).collect()
-    }
-
-    /// Returns the schedulable nodes outside `wave` that hold no member of `volume`.
-    fn iter_spare_nodes<'a>(
-        &'a self,
-        volume: &'a Volume,
-        wave: &'a [NodeId],
-    ) -> impl Iterator<Item = &'a Node> {
-        self.nodes.values().filter(|node| {
-            let id = node.record.id;
-            node.is_schedulable() && !wave.contains(&id) && volume.get_record().find_member(id).is_none()
+    /// Returns what `request` would do.
+    pub fn plan_drain(&self, request: &api::DrainRequest) -> Result<api::DrainPlan, ApiError> {
+        let cluster = &self.cluster;
+        let wave = find_nodes_to_label(cluster, &request.nodes, &request.label)?;
+        let forecast = forecast_drain(cluster, &wave, request.retire);
+        let list_names =
+            |ids: &[VolumeId]| ids.iter().map(|id| cluster.volumes[id].get_record().name.clone()).collect();
+        let blockers =
+            forecast.blockers.iter().map(|(id, cause)| build_blocker(cluster, &cluster.volumes[id], *cause));
+        Ok(api::DrainPlan {
+            copy_volumes: list_names(&forecast.copies),
+            delta_volumes: list_names(&forecast.deltas),
+            blockers: blockers.collect(),
+            ..describe_moves(cluster, &forecast.moves)
         })
     }
 
-    /// Returns what `request` would do. The nodes for copies are estimates, and the rest is exact.
-    pub fn plan_drain(&self, request: &api::DrainRequest) -> Result<api::DrainPlan, ApiError> {
-        let wave = self.find_nodes_to_label(&request.nodes, &request.label)?;
-        let (mut candidates, mut copies, mut deltas, mut blockers) =
-            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        let mut copied_bytes: BTreeMap<NodeId, u64> = BTreeMap::new();
-        for id in self.collect_volumes(&wave) {
-            let volume = &self.volumes[&id];
-            let record = volume.get_record();
-            let mut obstacle = None;
-            let mut copy_count = 0;
-            if volume.health == VolumeHealth::Unavailable {
-                obstacle = Some(Obstacle::VolumeUnavailable);
-            } else if wave.contains(&record.target_node) {
-                let mut destinations = self.list_destinations(volume);
-                destinations.retain(|node| !wave.contains(node));
-                if !destinations.is_empty() {
-                    candidates.push((id, self.filter_preferred(volume, destinations)));
-                } else if let Some(found) = self.find_move_obstacle(volume, |node| wave.contains(&node)) {
-                    obstacle = Some(found);
-                } else {
-                    let get_free_bytes =
-                        |node: &Node| node.get_free_bytes() - copied_bytes.get(&node.record.id).unwrap_or(&0);
-                    let emptiest =
-                        self.iter_spare_nodes(volume, &wave).max_by_key(|node| get_free_bytes(node));
-                    match emptiest.filter(|node| get_free_bytes(node) >= record.size_bytes) {
-                        Some(node) => {
-                            *copied_bytes.entry(node.record.id).or_default() += record.size_bytes;
-                            candidates.push((id, [node.record.id].into_iter().collect()));
-                            copies.push(record.name.clone());
-                            copy_count = 1;
-                        }
-                        None => obstacle = Some(Obstacle::NoDestination),
-                    }
-                }
-            }
-            let stays =
-                |member: &&Member| !wave.contains(&member.node) && !self.nodes[&member.node].is_retiring();
-            let remaining_count = record.iter_required_members().filter(stays).count() + copy_count;
-            let delta_count = usize::from(record.min_copies).saturating_sub(remaining_count);
-            // Every drain is followed by a stop sooner or later, so deltas are listed in any case.
-            if delta_count > 0 && obstacle.is_none() {
-                if self.iter_spare_nodes(volume, &wave).nth(copy_count + delta_count - 1).is_some() {
-                    deltas.push(record.name.clone());
-                } else if request.retire {
-                    obstacle = Some(Obstacle::NoDeltaNode);
-                }
-            }
-            blockers.extend(obstacle.map(|obstacle| self.build_blocker(volume, obstacle)));
-        }
-        let plan = self.describe_moves(&self.plan_destinations(&candidates));
-        Ok(api::DrainPlan { copy_volumes: copies, delta_volumes: deltas, blockers, ..plan })
-    }
-
-    pub(crate) fn describe_moves(&self, moves: &[(VolumeId, NodeId)]) -> api::DrainPlan {
-        let mut plan = api::DrainPlan::default();
-        let mut loads: BTreeMap<&str, api::DestinationLoad> = BTreeMap::new();
-        for (id, destination) in moves {
-            let (volume, node) = (&self.volumes[id], &self.nodes[destination]);
-            let record = volume.get_record();
-            plan.moves.push(api::PlannedMove {
-                volume: record.name.clone(),
-                from: self.get_node_name(record.target_node).to_owned(),
-                to: node.record.name.clone(),
-                needs_copy: record.find_member(*destination).is_none(),
-            });
-            let load = loads.entry(&node.record.name).or_insert_with(|| api::DestinationLoad {
-                node: node.record.name.clone(),
-                target_count_before: node.target_count,
-                target_count_after: node.target_count,
-                load_iops_before: node.load_iops,
-                load_iops_after: node.load_iops,
-            });
-            load.target_count_after += 1;
-            load.load_iops_after += volume.load_iops;
-        }
-        for volume in moves.iter().map(|(id, _)| &self.volumes[id]) {
-            if let Some(load) = loads.get_mut(self.get_node_name(volume.get_record().target_node)) {
-                load.target_count_after -= 1;
-                load.load_iops_after -= volume.load_iops;
-            }
-        }
-        plan.moves.sort_by(|left, right| left.volume.cmp(&right.volume));
-        plan.destinations = loads.into_values().collect();
-        plan
-    }
-
-    /// A volume is at risk unless `min_copies` ready replicas remain. A delta that would be added
-    /// after the stop does not count, because the volume would be unavailable until then.
     pub fn check_ok_to_stop(&self, request: &api::OkToStopRequest) -> Result<api::OkToStop, ApiError> {
-        self.check_nodes_collected()?;
-        let nodes = &self.find_nodes(&request.nodes)?;
-        let mut result = api::OkToStop {
-            nodes: nodes.iter().map(|&id| self.get_node_name(id).to_owned()).collect(),
-            ..Default::default()
-        };
-        for id in self.collect_volumes(nodes) {
-            let volume = &self.volumes[&id];
+        let cluster = &self.cluster;
+        check_nodes_collected(cluster, &self.recovery)?;
+        let nodes = &find_nodes(cluster, &request.nodes)?;
+        let names = nodes.iter().map(|&id| cluster.get_node_name(id).to_owned()).collect();
+        let mut result = api::OkToStop { nodes: names, ..Default::default() };
+        for id in collect_volumes(cluster, nodes) {
+            let volume = &cluster.volumes[&id];
+            let Some(effect) = find_stop_effect(cluster, volume, nodes) else { continue };
             let record = volume.get_record();
-            let stopping = || record.members.iter().filter(|member| nodes.contains(&member.node));
-            if !stopping().any(|member| is_member_needed(volume, member, &self.nodes[&member.node])) {
-                continue;
-            }
-            let remains = |member: &&Member| {
-                !nodes.contains(&member.node)
-                    && self.nodes[&member.node].is_reachable()
-                    && volume.is_member_ready(member)
-            };
-            let remaining_count = record.iter_required_members().filter(remains).count();
-            let has_full =
-                record.iter_required_members().filter(remains).any(|member| member.role == Role::InSync);
-            let lost = self.join_node_names(stopping().map(|member| member.node));
-            let (reason, message) = if volume.health == VolumeHealth::Unavailable || volume.is_restoring() {
-                ("volume-unavailable", self.describe_volume(volume).unwrap_or_default())
-            } else if !has_full {
-                (
+            let lost = cluster.join_node_names(
+                record.members.iter().map(|member| member.node).filter(|node| nodes.contains(node)),
+            );
+            let (reason, message) = match effect {
+                StopEffect::Pause => {
+                    result.pausing_volume_count += 1;
+                    continue;
+                }
+                StopEffect::AlreadyUnavailable => {
+                    ("volume-unavailable", describe_volume(cluster, volume).unwrap_or_default())
+                }
+                StopEffect::Outage(Shortfall::NoFullReplica) => (
                     "no-replica-left",
                     format!("no in-sync replica would remain without {lost}; drain with --retire first"),
-                )
-            } else if remaining_count < usize::from(record.min_copies) {
-                let needed = record.min_copies;
-                let message = format!(
-                    "{remaining_count} of {needed} required copies would remain without {lost}; drain with --retire \
-                     first, or wait for the other replicas to catch up"
-                );
-                ("too-few-copies", message)
-            } else {
-                result.pausing_volume_count += u64::from(stopping().any(|member| member.role.is_required()));
-                continue;
+                ),
+                StopEffect::Outage(Shortfall::TooFewCopies { remaining_count }) => (
+                    "too-few-copies",
+                    format!(
+                        "{remaining_count} of {} required copies would remain without {lost}; drain with --retire \
+                         first, or wait for the other replicas to catch up",
+                        record.min_copies
+                    ),
+                ),
             };
             result.at_risk.push(Blocker { volume: record.name.clone(), reason: reason.to_owned(), message });
         }
-        result.rejoin_risks = nodes.iter().filter_map(|&id| self.describe_rejoin_risk(id)).collect();
+        result.rejoin_risks = nodes.iter().filter_map(|&id| describe_rejoin_risk(cluster, id)).collect();
         result.ok = result.at_risk.is_empty() && result.rejoin_risks.is_empty();
         Ok(result)
     }
+}
+
+/// Refuses a request while any record may still be replaced by the recovery from a rollback.
+pub fn check_nodes_collected(cluster: &ClusterState, recovery: &RollbackRecovery) -> Result<(), ApiError> {
+    let description = recovery.is_collecting().then(|| describe_rollback(cluster, recovery)).flatten();
+    description.map_or(Ok(()), |message| Err(ApiError::new(ErrorKind::Unavailable, message)))
 }

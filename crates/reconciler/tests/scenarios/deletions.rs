@@ -32,8 +32,8 @@ impl Model {
 
 #[test]
 fn every_transaction_leaves_each_replica_with_a_record_or_an_order() {
-    let mut config = Config::default();
-    config.mechanisms.batching = false;
+    // Each transaction ends after its first volume.
+    let config = Config { max_transaction_record_bytes: 0, ..Config::default() };
     let mut model = Model::with_config(6, 6, config);
     model.create_fleet(30);
     model.drain(&[0, 1], "patch", true);

@@ -144,17 +144,6 @@ fn trapped_volume_is_built_on_a_node_that_its_host_is_connected_to() {
 }
 
 #[test]
-fn without_standing_paths_a_host_is_known_only_to_the_target() {
-    let mut config = Config::default();
-    config.mechanisms.standing_paths = false;
-    let mut model = Model::with_config(3, 3, config);
-    model.create_volume(&[0, 1, 2]);
-    model.drain(&[0, 1], "patch", false);
-    model.wait_for_state(&[0, 1], NodeState::Drained);
-    assert_eq!(Vec::from_iter(model.nodes.iter().map(|node| node.hosts.len())), [0, 0, 1]);
-}
-
-#[test]
 fn only_path_that_an_absent_host_knows_is_kept_until_it_returns() {
     let mut model = Model::new(2, 2);
     model.create_volume(&[0]);
@@ -273,13 +262,6 @@ fn pauses_that_are_long_without_any_load_do_not_shrink_the_batches() {
     let batches =
         measure_batches(build_window_config(), Duration::from_millis(20), Duration::from_millis(30));
     assert!(*batches.iter().max().unwrap() > Config::default().pacing.initial_window);
-}
-
-#[test]
-fn without_batching_each_move_takes_a_transaction() {
-    let mut config = Config::default();
-    config.mechanisms.batching = false;
-    assert!(measure_batches(config, Duration::ZERO, Duration::ZERO).iter().all(|&size| size == 1));
 }
 
 #[test]

@@ -224,7 +224,7 @@ fn destination_that_restarts_during_a_move_leaves_one_working_target() {
 #[test]
 fn replicas_of_a_long_absent_node_are_rebuilt_elsewhere() {
     let mut model =
-        Model::with_config(4, 4, Config { rebuild_timeout: Duration::from_secs(20), ..Config::default() });
+        Model::with_config(4, 4, Config { rebuild_after: Duration::from_secs(20), ..Config::default() });
     model.create_volume(&[0, 1, 2]);
     model.is_copying_stalled = true;
     model.kill_node(2);
@@ -310,7 +310,7 @@ fn unobserved_target_fails_over_when_it_dies_with_another_node() {
 #[test]
 fn long_outage_of_the_whole_cluster_starts_no_rebuild() {
     let mut model =
-        Model::with_config(6, 6, Config { rebuild_timeout: Duration::from_secs(20), ..Config::default() });
+        Model::with_config(6, 6, Config { rebuild_after: Duration::from_secs(20), ..Config::default() });
     model.create_fleet(60);
     for index in 0..6 {
         model.kill_node(index);

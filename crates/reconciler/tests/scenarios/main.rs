@@ -16,3 +16,4 @@ mod random_faults;
 mod retirement;
 mod rollout;
 mod store_rollback;
+mod unconfirmed_volumes;

@@ -15,6 +15,8 @@ use voldrain_reconciler::{
 use voldrain_types::control::*;
 use voldrain_types::*;
 
+/// Checking the indexes visits every volume, so larger fleets skip it.
+const MAX_CHECKED_RECORD_COUNT: usize = 64;
 const STEP: Duration = Duration::from_millis(5);
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
@@ -266,6 +268,9 @@ impl Model {
             assert!(self.in_flight.replace((transaction, self.now + self.store_latency)).is_none());
         }
         assert!(self.core.get_next_deadline() > self.now);
+        if self.store.len() <= MAX_CHECKED_RECORD_COUNT {
+            self.core.assert_indexes();
+        }
         while let Some(output) = self.core.poll_output() {
             match output {
                 Output::Send { stream, message } => self.deliver(stream, message),
@@ -373,12 +378,7 @@ impl Model {
         }
         for assignment in update.assignments {
             assert!(
-                !self.config.mechanisms.standing_paths
-                    || assignment
-                        .record
-                        .attachments
-                        .iter()
-                        .all(|attachment| node.hosts.contains(&attachment.host))
+                assignment.record.attachments.iter().all(|attachment| node.hosts.contains(&attachment.host))
                     || !assignment.record.find_member(node.id.unwrap()).unwrap().is_full()
             );
             let member = assignment.record.find_member(node.id.unwrap()).unwrap();

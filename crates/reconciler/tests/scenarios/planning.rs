@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use voldrain_api::NodeState;
-use voldrain_reconciler::planner::{Demand, NodeLoad, PlannerKind, plan_targets};
+use voldrain_reconciler::planner::{Demand, NodeLoad, plan_targets};
 
 use crate::model::Model;
 use crate::operator::get_name;
@@ -64,9 +64,9 @@ pub fn compute_optimum(nodes: &[NodeLoad], demands: &[Demand]) -> u64 {
 }
 
 /// Returns the highest target count and the highest load among the receiving nodes.
-pub fn run_planner(kind: PlannerKind, nodes: &[NodeLoad], demands: &[Demand]) -> (u64, u64) {
+pub fn run_planner(nodes: &[NodeLoad], demands: &[Demand]) -> (u64, u64) {
     let mut nodes = nodes.to_vec();
-    let assignments = plan_targets(kind, &mut nodes, demands);
+    let assignments = plan_targets(&mut nodes, demands);
     assert!(assignments.iter().zip(demands).all(|(node, demand)| demand.candidates.contains(node)));
     let receivers = || assignments.iter().map(|&index| nodes[index]);
     (
@@ -80,11 +80,7 @@ fn flow_planner_reaches_the_optimum() {
     for seed in 0..40 {
         let (node_count, move_count) = [(290, 1500), (27, 450), (5, 12), (100, 60)][seed as usize % 4];
         let (nodes, demands) = generate_wave(seed, node_count, move_count);
-        assert_eq!(
-            run_planner(PlannerKind::Flow, &nodes, &demands).0,
-            compute_optimum(&nodes, &demands),
-            "seed {seed}"
-        );
+        assert_eq!(run_planner(&nodes, &demands).0, compute_optimum(&nodes, &demands), "seed {seed}");
     }
 }
 
@@ -97,7 +93,7 @@ fn hot_volumes_land_on_different_nodes() {
     };
     let demands: Vec<Demand> = (0..100).map(demand).collect();
     let mut nodes: Vec<_> = (0..10).map(|index| NodeLoad { target_count: index, load_iops: 0 }).collect();
-    plan_targets(PlannerKind::Flow, &mut nodes, &demands);
+    plan_targets(&mut nodes, &demands);
     assert!(
         nodes
             .iter()

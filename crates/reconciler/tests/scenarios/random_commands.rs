@@ -128,8 +128,10 @@ fn assert_store_loads(model: &Model) {
 fn run_seed(seed: u64) {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut config = voldrain_reconciler::Config::default();
-    // Without batching a transaction ends after each volume, which exposes the order of the writes.
-    config.mechanisms.batching = rng.random();
+    // A transaction that ends after each record exposes the order of the writes.
+    if !rng.random::<bool>() {
+        config.max_transaction_record_bytes = 0;
+    }
     let mut model = Model::with_config(NODE_COUNT, NODE_COUNT, config);
     model.checks_transitions = false;
     model.create_uneven_fleet(6, seed);

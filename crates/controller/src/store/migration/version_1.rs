@@ -99,7 +99,7 @@ pub struct ClusterRecord {
     pub last_replica: ReplicaId,
     pub last_rollout: u64,
     pub recovery: Option<StoreRecovery>,
-    pub _unheard_nodes: BTreeMap<NodeId, (StoreRevision, ReplicaId)>,
+    pub _unreported_nodes: BTreeMap<NodeId, (StoreRevision, ReplicaId)>,
 }
 
 #[derive(Deserialize)]

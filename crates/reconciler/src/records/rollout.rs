@@ -1,5 +1,6 @@
 //! What the store keeps about a rollout.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use voldrain_api::{RolloutNodePhase, RolloutState};
@@ -63,30 +64,37 @@ pub enum RolloutStep {
 }
 
 impl RolloutStep {
-    pub(super) fn is_in_progress(&self) -> bool {
+    pub(crate) fn is_in_progress(&self) -> bool {
         !matches!(self, Self::Pending | Self::Done | Self::Skipped)
     }
 }
 
 impl RolloutRecord {
-    pub(super) fn is_finished(&self) -> bool {
+    pub(crate) fn is_finished(&self) -> bool {
         matches!(self.state, RolloutState::Completed | RolloutState::Aborted)
     }
 
     /// Returns the wave that starts next, unless one is in progress.
-    pub(super) fn find_next_wave(&self) -> Option<u32> {
+    pub(crate) fn find_next_wave(&self) -> Option<u32> {
         if self.entries.iter().any(|entry| entry.step.is_in_progress()) {
             return None;
         }
         self.entries.iter().filter(|entry| entry.step == RolloutStep::Pending).map(|entry| entry.wave).min()
     }
 
-    pub(super) fn get_runner_id(&self) -> Option<&str> {
+    /// Returns the wave of each node that is still to be drained, as a percentage of the last wave.
+    pub(crate) fn list_pending_percents(&self) -> BTreeMap<NodeId, u32> {
+        let last_wave = self.entries.iter().map(|entry| entry.wave).max().unwrap_or(1);
+        let pending = self.entries.iter().filter(|entry| entry.step == RolloutStep::Pending);
+        pending.map(|entry| (entry.node, 100 * entry.wave / last_wave)).collect()
+    }
+
+    pub(crate) fn get_runner_id(&self) -> Option<&str> {
         self.claim.as_ref().map(|claim| claim.runner_id.as_str())
     }
 
     /// A start is unresolved once its runner no longer holds the claim.
-    pub(super) fn get_phase(&self, entry: &RolloutEntry) -> RolloutNodePhase {
+    pub(crate) fn get_phase(&self, entry: &RolloutEntry) -> RolloutNodePhase {
         match &entry.step {
             RolloutStep::Pending => RolloutNodePhase::Pending,
             RolloutStep::Draining => RolloutNodePhase::Draining,

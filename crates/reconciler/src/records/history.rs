@@ -74,7 +74,7 @@ impl StoreHistory {
         self.recovery.map_or(0, |recovery| recovery.first_revision.0)
     }
 
-    pub(super) fn add_skipped_range(&mut self, range: SkippedRange) {
+    pub(crate) fn add_skipped_range(&mut self, range: SkippedRange) {
         self.skipped_ranges.push(range);
         if self.skipped_ranges.len() > MAX_SKIPPED_RANGES {
             // The ranges of recoveries are rare and known to matter, so those of elections go first.

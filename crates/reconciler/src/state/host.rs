@@ -21,12 +21,8 @@ pub(crate) struct Host {
 
 impl Host {
     /// Returns the next unused identifier. `MAX_VOLUMES_PER_HOST` guarantees that one exists.
-    pub fn allocate_nsid(&mut self) -> u32 {
-        loop {
-            self.record.last_nsid = self.record.last_nsid % MAX_NSID + 1;
-            if !self.namespaces.contains_key(&self.record.last_nsid) {
-                return self.record.last_nsid;
-            }
-        }
+    pub fn find_free_nsid(&self) -> u32 {
+        let mut nsids = (self.record.last_nsid..).map(|previous| previous % MAX_NSID + 1);
+        nsids.find(|nsid| !self.namespaces.contains_key(nsid)).expect("the range has no end")
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use uuid::Uuid;
 use voldrain_types::control::{Assignment, ControllerMessage, DeletionOrder, HostEntry, Peer, Update};
-use voldrain_types::{HostId, Member, NodeId, ReplicaId, StoreRevision, VolumeId, VolumeRecord};
+use voldrain_types::{HostId, NodeId, ReplicaId, StoreRevision, VolumeId, VolumeRecord};
 
 use crate::{HostRecord, NodeRecord, Output, Record, RecordKey, StreamId};
 
@@ -60,7 +60,6 @@ impl PublishedHost {
 #[derive(Default)]
 pub(crate) struct Publisher {
     cluster: Uuid,
-    has_standing_paths: bool,
     revision: StoreRevision,
     peers: BTreeMap<NodeId, Peer>,
     hosts: FxHashMap<HostId, PublishedHost>,
@@ -76,17 +75,15 @@ pub(crate) struct Publisher {
     changes: BTreeMap<NodeId, Selection>,
 }
 
-fn list_paths(record: &VolumeRecord, has_standing_paths: bool) -> impl Iterator<Item = (HostId, NodeId)> {
-    let has_path =
-        move |member: &&Member| member.is_full() && (has_standing_paths || member.node == record.target_node);
-    record.attachments.iter().flat_map(move |attachment| {
-        record.members.iter().filter(has_path).map(|member| (attachment.host, member.node))
+fn list_paths(record: &VolumeRecord) -> impl Iterator<Item = (HostId, NodeId)> {
+    record.attachments.iter().flat_map(|attachment| {
+        record.members.iter().filter(|member| member.is_full()).map(|member| (attachment.host, member.node))
     })
 }
 
 impl Publisher {
-    pub fn new(cluster: Uuid, has_standing_paths: bool) -> Self {
-        Self { cluster, has_standing_paths, ..Self::default() }
+    pub fn new(cluster: Uuid) -> Self {
+        Self { cluster, ..Self::default() }
     }
 
     pub fn get_revision(&self) -> StoreRevision {
@@ -218,16 +215,14 @@ impl Publisher {
                 self.preparations.remove(&id);
             }
             record.members.iter().for_each(|member| self.mark_volume_changed(member.node, id));
-            if self.has_standing_paths
-                && previous.as_ref().is_some_and(|previous| previous.has_same_placement(record))
-            {
+            if previous.as_ref().is_some_and(|previous| previous.has_same_placement(record)) {
                 return;
             }
             for member in &record.members {
                 self.contents.entry(member.node).or_default().volumes.insert(id);
             }
             // Adding before removing keeps the count of an unchanged path above zero.
-            for (host, node) in list_paths(record, self.has_standing_paths) {
+            for (host, node) in list_paths(record) {
                 if self.hosts.entry(host).or_default().add_volume(node) {
                     self.contents.entry(node).or_default().hosts.insert(host);
                     self.changed_hosts.insert(host);
@@ -241,7 +236,7 @@ impl Publisher {
                 self.mark_volume_changed(member.node, id);
             }
         }
-        for (host, node) in list_paths(&previous, self.has_standing_paths) {
+        for (host, node) in list_paths(&previous) {
             if self.hosts.entry(host).or_default().remove_volume(node) {
                 self.contents.entry(node).or_default().hosts.remove(&host);
                 self.changed_hosts.insert(host);

@@ -31,7 +31,6 @@ enum Resource {
 
 pub(crate) struct Pacer {
     config: PacingConfig,
-    is_enabled: bool,
     window: usize,
     min_window: usize,
     next_change_at: Timestamp,
@@ -44,7 +43,6 @@ pub(crate) struct Pacer {
 impl Pacer {
     pub fn new(config: &Config) -> Self {
         Self {
-            is_enabled: config.mechanisms.pacing,
             window: config.pacing.initial_window,
             min_window: config.pacing.min_window,
             config: config.pacing.clone(),
@@ -69,15 +67,11 @@ impl Pacer {
     pub fn get_preparation_delay(&self, index: usize, move_count: usize) -> Duration {
         let spread = (PREPARATION_INTERVAL * move_count as u32).min(self.config.max_preparation_spread);
         let first_of_group = index - index % PREPARATION_GROUP_SIZE;
-        if self.is_enabled { spread * first_of_group as u32 / move_count as u32 } else { Duration::ZERO }
+        spread * first_of_group as u32 / move_count as u32
     }
 
     pub fn is_full(&self) -> bool {
-        self.is_enabled && self.slots.len() >= self.window
-    }
-
-    pub fn is_in_flight(&self, volume: VolumeId) -> bool {
-        self.slots.contains_key(&volume)
+        self.slots.len() >= self.window
     }
 
     /// Takes a slot for moving `record` to `destination`, if every limit allows it.
@@ -95,7 +89,7 @@ impl Pacer {
             };
             self.usage.get(resource).is_some_and(|&count| count >= limit)
         };
-        if self.is_full() || (self.is_enabled && resources.iter().any(is_exhausted)) {
+        if self.is_full() || resources.iter().any(is_exhausted) {
             return false;
         }
         for &resource in &resources {
@@ -105,17 +99,18 @@ impl Pacer {
         true
     }
 
-    /// Returns whether the volume held a slot.
-    pub fn release(&mut self, volume: VolumeId) -> bool {
-        let Some(resources) = self.slots.remove(&volume) else { return false };
-        for resource in resources {
+    /// Frees the slot of each volume that is no longer `is_switching`. Returns whether there was one.
+    pub fn release_slots(&mut self, is_switching: impl Fn(VolumeId) -> bool) -> bool {
+        let slot_count = self.slots.len();
+        for resource in self.slots.extract_if(|&id, _| !is_switching(id)).flat_map(|(_, resources)| resources)
+        {
             let count = self.usage.get_mut(&resource).expect("the slot is counted");
             *count -= 1;
             if *count == 0 {
                 self.usage.remove(&resource);
             }
         }
-        true
+        self.slots.len() < slot_count
     }
 
     pub fn record_pause(&mut self, now: Timestamp, pause: Duration) {

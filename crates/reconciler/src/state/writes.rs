@@ -3,25 +3,27 @@
 //! A transaction writes each record as it is when the transaction starts. Records that others refer
 //! to are written first: nodes by their priority, and hosts together with their volumes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use voldrain_api::{self as api, limits};
 use voldrain_types::{HostId, NodeId, StoreRevision, Timestamp, VolumeId};
 
-use crate::{Reconciler, Record, RecordKey};
+use super::ClusterState;
+use crate::{DeletionRecord, Record, RecordKey};
 
 /// Only writes that I/O waits for fill a transaction to this size.
 pub const MAX_TRANSACTION_OPERATIONS: usize = 4096;
 /// The size of a transaction of other writes, in a small fleet.
 const MIN_BATCH_SIZE: usize = 120;
 const MAX_BATCH_SIZE: usize = 1024;
-/// A transaction ends with the record or event that exceeds these. etcd's limit is 1.5 MiB by default.
-const MAX_RECORD_BYTES: usize = 512 << 10;
+/// A transaction ends with the event that exceeds one of these.
 const MAX_EVENT_MESSAGE_BYTES: usize = 128 << 10;
 const MAX_TRANSACTION_EVENTS: usize = 256;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Transaction {
     /// Equal to the previous revision if the transaction only confirms leadership.
     pub revision: StoreRevision,
@@ -54,18 +56,21 @@ pub(crate) struct WriteQueue {
     started_count: u64,
     pub committed_count: u64,
     is_confirmation_requested: bool,
+    /// Records that a recovery has adopted or confirmed, and that are not committed. A snapshot without them
+    /// would erase the node's own copy.
+    snapshot_holds: BTreeSet<RecordKey>,
     pub next_batch_at: Timestamp,
 }
 
 impl WriteQueue {
-    pub fn enqueue(&mut self, key: RecordKey, priority: Priority) {
+    pub(super) fn enqueue(&mut self, key: RecordKey, priority: Priority) {
         if self.pending.get(&key).is_none_or(|&queued| queued > priority) {
             self.enqueue_last(key, priority);
         }
     }
 
     /// Like `enqueue`, but also moves a key that is queued with a higher priority.
-    pub fn enqueue_last(&mut self, key: RecordKey, priority: Priority) {
+    pub(super) fn enqueue_last(&mut self, key: RecordKey, priority: Priority) {
         self.remove(key);
         self.pending.insert(key, priority);
         self.counts[priority as usize] += 1;
@@ -91,11 +96,28 @@ impl WriteQueue {
         self.in_flight.iter().flat_map(|(transaction, _)| &transaction.puts)
     }
 
-    pub fn list_pending(&self, predicate: impl Fn(RecordKey) -> bool) -> Vec<RecordKey> {
+    pub fn hold_snapshots_for(&mut self, key: RecordKey) {
+        self.snapshot_holds.insert(key);
+    }
+
+    pub fn are_snapshots_held(&self) -> bool {
+        !self.snapshot_holds.is_empty()
+    }
+
+    pub fn is_in_flight(&self) -> bool {
+        self.in_flight.is_some()
+    }
+
+    /// Whether a transaction starts as soon as none is in flight, whatever the planned writes.
+    pub fn has_immediate_work(&self) -> bool {
+        self.is_confirmation_requested || self.pending.len() > self.count_pending(Priority::Planned)
+    }
+
+    fn list_pending(&self, predicate: impl Fn(RecordKey) -> bool) -> Vec<RecordKey> {
         self.pending.keys().copied().filter(|&key| predicate(key)).collect()
     }
 
-    pub fn count_pending(&self, priority: Priority) -> usize {
+    fn count_pending(&self, priority: Priority) -> usize {
         self.counts[priority as usize]
     }
 
@@ -124,7 +146,7 @@ impl WriteQueue {
     }
 }
 
-impl Reconciler {
+impl ClusterState {
     /// Returns the size of a transaction that no I/O waits for. It grows with the fleet, so that one
     /// transaction gives each node about the same work, and a wave takes about the same number of them.
     fn get_batch_size(&self) -> usize {
@@ -132,77 +154,95 @@ impl Reconciler {
     }
 
     /// Whether a committed volume record, or one in the transaction in flight, is attached to `host`.
-    pub(crate) fn is_host_referenced_in_store(&self, host: HostId) -> bool {
+    pub fn is_host_referenced_in_store(&self, host: HostId) -> bool {
         let is_attached =
             |record: &Record| matches!(record, Record::Volume(stored) if stored.record.is_attached(host));
         !self.publisher.list_path_nodes(host).is_empty() || self.writes.iter_puts_in_flight().any(is_attached)
     }
 
-    /// The limit bounds the age of a planned decision when it is committed.
-    pub(crate) fn has_planned_capacity(&self) -> bool {
-        self.writes.count_pending(Priority::Planned) < 2 * self.get_batch_size()
+    /// Limits the queued planned writes, which bounds the age of a planned decision when it is committed.
+    pub fn can_write_planned_change(&self) -> bool {
+        self.writes.count_pending(Priority::Planned) < 2 * self.get_batch_size() && self.is_wave_complete()
+    }
+
+    /// Returns the keys of the removed nodes, hosts and volumes whose deletion is in no transaction yet.
+    pub fn list_queued_removals(&self) -> Vec<RecordKey> {
+        self.writes.list_pending(|key| match key {
+            RecordKey::Node(id) => !self.nodes.contains_key(&id),
+            RecordKey::Host(id) => !self.hosts.contains_key(&id),
+            RecordKey::Volume(id) => !self.volumes.contains_key(&id),
+            RecordKey::Cluster | RecordKey::Rollout(_) | RecordKey::Deletion(_) => false,
+        })
+    }
+
+    /// Refuses a new node record while it would overtake a removal, because the store could then hold one
+    /// name twice.
+    pub fn check_node_removals_written(&self) -> Result<(), String> {
+        match self.list_queued_removals().iter().any(|key| matches!(key, RecordKey::Node(_))) {
+            true => Err("the removal of a node is not committed yet; the node must connect again".into()),
+            false => Ok(()),
+        }
     }
 
     /// Returns the next transaction, unless one is in flight or nothing is due.
-    pub fn poll_transaction(&mut self, now: Timestamp) -> Option<Transaction> {
-        if self.writes.in_flight.is_some() {
-            return None;
-        }
-        self.process(now);
-        let is_batch_due = self.now >= self.writes.next_batch_at || !self.config.mechanisms.batching;
-        // Moves join any transaction that starts anyway, or a stream of commands would starve them.
-        let has_other_work = self.writes.is_confirmation_requested
-            || self.writes.pending.len() > self.writes.count_pending(Priority::Planned);
-        self.commit_prepared_moves(is_batch_due || has_other_work);
+    pub fn start_transaction(&mut self) -> Option<Transaction> {
         let planned_count = self.writes.count_pending(Priority::Planned);
-        let has_due_writes = self.writes.pending.len() > planned_count
+        let is_due = self.writes.has_immediate_work()
             || planned_count >= self.get_batch_size() - 1
-            || (is_batch_due && planned_count + self.writes.events.len() > 0);
-        if !(std::mem::take(&mut self.writes.is_confirmation_requested) || has_due_writes) {
+            || (self.now >= self.writes.next_batch_at && planned_count + self.writes.events.len() > 0);
+        if self.writes.is_in_flight() || !is_due {
             return None;
         }
-        let mut transaction = Transaction {
-            revision: self.cluster.revision,
-            puts: Vec::new(),
-            deletes: Vec::new(),
-            events: Vec::new(),
-        };
+        let mut transaction = Transaction::default();
         if !(self.writes.pending.is_empty() && self.writes.events.is_empty()) {
-            self.cluster.revision = self.cluster.revision.next();
-            transaction.revision = self.cluster.revision;
+            self.record.revision = self.record.revision.next();
             self.fill_transaction(&mut transaction);
             self.writes.next_batch_at = self.now + self.config.batch_interval;
         }
-        transaction.puts.push(Record::Cluster(self.cluster.clone()));
+        transaction.revision = self.record.revision;
+        transaction.puts.push(Record::Cluster(self.record.clone()));
+        self.writes.is_confirmation_requested = false;
         self.writes.started_count += 1;
         self.writes.in_flight = Some((transaction.clone(), self.now));
         Some(transaction)
     }
 
-    /// Reports that the transaction in flight is durable.
-    pub fn handle_transaction_committed(&mut self, now: Timestamp) {
-        self.advance_time(now);
+    /// Publishes the transaction in flight, which is durable. Returns how long it took.
+    pub fn finish_transaction(&mut self) -> Duration {
         let (transaction, started_at) = self.writes.in_flight.take().expect("a transaction is in flight");
         self.writes.committed_count += 1;
+        self.writes.snapshot_holds.retain(|key| self.writes.pending.contains_key(key));
         self.change_count += 1;
-        self.pacer.record_store_latency(self.now, self.now - started_at);
         for record in &transaction.puts {
-            self.publisher.apply_put(record);
+            self.publisher.0.apply_put(record);
             if let RecordKey::Volume(id) = record.get_key()
-                && let Some(volume) = self.volumes.get_mut(&id)
+                && let Some(volume) = self.volumes.0.get_mut(&id)
                 && !std::mem::replace(&mut volume.is_in_store, true)
             {
-                self.mark_dirty(id);
+                self.work.mark_dirty(id);
             }
         }
-        for &key in &transaction.deletes {
-            self.publisher.apply_delete(key);
+        transaction.deletes.iter().for_each(|&key| self.publisher.0.apply_delete(key));
+        self.now - started_at
+    }
+
+    /// Gives a volume's record the current revision. An unconfirmed one keeps that of its own history.
+    fn stamp_revision(&mut self, id: VolumeId) {
+        if !self.is_unconfirmed(id)
+            && let Some(volume) = self.volumes.0.get_mut(&id)
+        {
+            Arc::make_mut(&mut volume.stored.record).revision = self.record.revision;
         }
-        self.record_committed_keys();
-        self.rollback.forget_committed_keys(|key| self.writes.is_pending(key));
-        self.admit_joining_nodes();
-        self.process(now);
-        self.finish_committed_commands();
+    }
+
+    /// Gives the queued volume records a new revision now, instead of when they are written.
+    pub fn stamp_queued_volumes(&mut self) {
+        self.record.revision = self.record.revision.next();
+        for key in self.writes.list_pending(|_| true) {
+            if let RecordKey::Volume(id) = key {
+                self.stamp_revision(id);
+            }
+        }
     }
 
     fn fill_transaction(&mut self, transaction: &mut Transaction) {
@@ -212,7 +252,7 @@ impl Reconciler {
             let limit = if is_urgent { MAX_TRANSACTION_OPERATIONS } else { self.get_batch_size() };
             let keys = self.list_atomic_keys(key);
             if transaction.puts.len() + transaction.deletes.len() + keys.len() >= limit
-                || record_bytes > MAX_RECORD_BYTES
+                || record_bytes > self.config.max_transaction_record_bytes
             {
                 break;
             }
@@ -227,9 +267,6 @@ impl Reconciler {
                     }
                     None => transaction.deletes.push(key),
                 }
-            }
-            if !self.config.mechanisms.batching && matches!(key, RecordKey::Volume(_)) {
-                break;
             }
         }
         let mut message_bytes = 0;
@@ -260,24 +297,27 @@ impl Reconciler {
 
     /// Returns the record to put under `key`, or `None` if it was deleted.
     fn take_record(&mut self, key: RecordKey) -> Option<Record> {
-        self.stamp_revision(key);
         Some(match key {
-            RecordKey::Cluster => Record::Cluster(self.cluster.clone()),
+            RecordKey::Cluster => Record::Cluster(self.record.clone()),
             RecordKey::Node(id) => Record::Node(Box::new(self.nodes.get(&id)?.record.clone())),
             RecordKey::Host(id) => Record::Host(self.hosts.get(&id)?.record.clone()),
-            RecordKey::Deletion(id) => Record::Deletion(self.deletions.build_record(id)?),
+            RecordKey::Deletion(id) => Record::Deletion(DeletionRecord {
+                volume: id,
+                replicas: self.deletion_orders.get(&id)?.clone(),
+            }),
             RecordKey::Rollout(id) => Record::Rollout(self.rollouts.get(&id)?.clone()),
             RecordKey::Volume(id) => {
-                let volume = self.volumes.get_mut(&id)?;
+                self.stamp_revision(id);
+                let volume = self.volumes.0.get_mut(&id)?;
                 volume.is_epoch_unwritten = false;
-                volume.definition_revision.get_or_insert(self.cluster.revision);
+                volume.definition_revision.get_or_insert(self.record.revision);
                 Record::Volume(volume.stored.clone())
             }
         })
     }
 
     /// Adds an event to a coming transaction. `actor` is `None` for the controller's own decisions.
-    pub(crate) fn log_event(
+    pub fn log_event(
         &mut self,
         kind: &str,
         actor: Option<&str>,
@@ -300,7 +340,7 @@ impl Reconciler {
         self.writes.events.push_back(event);
     }
 
-    pub(crate) fn log_node_event(&mut self, kind: &str, node: NodeId, message: String) {
+    pub fn log_node_event(&mut self, kind: &str, node: NodeId, message: String) {
         tracing::info!(kind, node = self.get_node_name(node), "{message}");
         self.log_event(kind, None, Some(node), None, message);
     }

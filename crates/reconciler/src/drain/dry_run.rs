@@ -1,0 +1,102 @@
+//! What would happen if nodes were drained or stopped. It applies the rules of the real drain.
+
+use std::collections::BTreeSet;
+
+use voldrain_api::VolumeHealth;
+use voldrain_types::{Member, MemberKind, NodeId, Role, VolumeId};
+
+use super::blockers::{BlockerCause, find_move_blocker};
+use crate::moves::destinations::list_destinations;
+use crate::moves::planning::plan_destinations;
+use crate::placement::{Reservations, build_placement, find_best_node};
+use crate::redundancy::{Shortfall, count_missing_deltas, find_shortfall, is_member_leaving};
+use crate::state::{ClusterState, Volume};
+
+#[derive(Default)]
+pub(crate) struct DrainForecast {
+    pub moves: Vec<(VolumeId, NodeId)>,
+    /// Volumes that need a new replica before their target can move.
+    pub copies: Vec<VolumeId>,
+    pub deltas: Vec<VolumeId>,
+    pub blockers: Vec<(VolumeId, BlockerCause)>,
+}
+
+/// What stopping some nodes would do to a volume.
+pub(crate) enum StopEffect {
+    /// It would pause while a required member is dropped.
+    Pause,
+    AlreadyUnavailable,
+    Outage(Shortfall),
+}
+
+pub fn collect_volumes(cluster: &ClusterState, nodes: &[NodeId]) -> BTreeSet<VolumeId> {
+    nodes.iter().flat_map(|id| cluster.nodes[id].index.volumes.iter().copied()).collect()
+}
+
+/// The nodes for copies are estimates, because the real placement takes a random sample. The rest is exact.
+pub fn forecast_drain(cluster: &ClusterState, wave: &[NodeId], should_retire: bool) -> DrainForecast {
+    let (mut forecast, mut candidates, mut reservations) =
+        (DrainForecast::default(), Vec::new(), Reservations::default());
+    let other_nodes = Vec::from_iter(cluster.index.node_ids.iter().copied().filter(|id| !wave.contains(id)));
+    for id in collect_volumes(cluster, wave) {
+        let volume = &*cluster.volumes[&id];
+        let record = volume.get_record();
+        let mut members = record.members.clone();
+        let mut add_member = |members: &mut Vec<Member>, role, kind| {
+            let placement = build_placement(cluster, volume, members, kind);
+            let (node, _) = find_best_node(cluster, &placement, &reservations, other_nodes.iter().copied())?;
+            reservations.reserve_bytes(node, placement.size_bytes);
+            members.push(Member { replica: cluster.record.last_replica.next(), node, role, kind });
+            Some(node)
+        };
+        let mut cause = None;
+        if volume.health == VolumeHealth::Unavailable {
+            cause = Some(BlockerCause::VolumeUnavailable);
+        } else if wave.contains(&record.target_node) {
+            let mut destinations = list_destinations(cluster, volume);
+            destinations.retain(|node| !wave.contains(node));
+            if !destinations.is_empty() {
+                candidates.push((id, destinations));
+            } else if let Some(found) = find_move_blocker(cluster, volume, |node| wave.contains(&node)) {
+                cause = Some(found);
+            } else if let Some(node) = add_member(&mut members, Role::InSync, MemberKind::Full) {
+                candidates.push((id, [node].into_iter().collect()));
+                forecast.copies.push(id);
+            } else {
+                cause = Some(BlockerCause::NoDestination);
+            }
+        }
+        let is_leaving =
+            |member: &Member| wave.contains(&member.node) || is_member_leaving(cluster, volume, member);
+        let delta_count = count_missing_deltas(volume, &members, is_leaving);
+        // Every drain is followed by a stop sooner or later, so deltas are listed in any case.
+        if delta_count > 0 && cause.is_none() {
+            if (0..delta_count)
+                .all(|_| add_member(&mut members, Role::Syncing, MemberKind::Delta { start: None }).is_some())
+            {
+                forecast.deltas.push(id);
+            } else if should_retire {
+                cause = Some(BlockerCause::NoDeltaNode);
+            }
+        }
+        forecast.blockers.extend(cause.map(|cause| (id, cause)));
+    }
+    DrainForecast { moves: plan_destinations(cluster, candidates), ..forecast }
+}
+
+/// A delta that would be added after the stop does not count, because the volume would be unavailable until then.
+pub fn find_stop_effect(cluster: &ClusterState, volume: &Volume, nodes: &[NodeId]) -> Option<StopEffect> {
+    let members = &volume.get_record().members;
+    let stopping = || members.iter().filter(|member| nodes.contains(&member.node));
+    let is_leaving =
+        |member: &Member| nodes.contains(&member.node) || !cluster.nodes[&member.node].is_reachable();
+    if !stopping().any(|member| cluster.nodes[&member.node].is_needed_by(volume, member)) {
+        None
+    } else if volume.health == VolumeHealth::Unavailable || volume.is_restoring() {
+        Some(StopEffect::AlreadyUnavailable)
+    } else if let Some(shortfall) = find_shortfall(cluster, volume, members, is_leaving) {
+        Some(StopEffect::Outage(shortfall))
+    } else {
+        stopping().any(|member| member.role.is_required()).then_some(StopEffect::Pause)
+    }
+}

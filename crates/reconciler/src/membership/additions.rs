@@ -1,0 +1,141 @@
+//! Finds nodes for the new members that a decision asks for.
+
+use voldrain_types::{Member, MemberKind, Role, VolumeId};
+
+use super::decision::Change;
+use crate::placement::{Reservations, place_member};
+use crate::state::{ClusterState, PlacementFailure, Priority};
+
+/// Bounds the chain of replaced deltas.
+const MAX_MEMBER_COUNT: usize = 24;
+
+pub fn add_new_members(cluster: &mut ClusterState, id: VolumeId, change: &mut Change) {
+    let members = &mut change.members;
+    let for_replica = change.rebuild_reason.is_some_and(|reason| {
+        !add_member(cluster, id, members, MemberKind::Full, reason)
+            && !rebuild_in_place(cluster, id, members, Member::is_full)
+            && !backfill_delta(cluster, id, members, reason)
+    });
+    let reason = "fewer than min_copies replicas would remain";
+    let for_delta = !(0..change.missing_delta_count).all(|_| {
+        add_member(cluster, id, members, MemberKind::Delta { start: None }, reason)
+            || rebuild_in_place(cluster, id, members, |member| !member.is_full())
+    });
+    if cluster.set_placement_failure(id, PlacementFailure { for_replica, for_delta }) {
+        cluster.work.mark_dirty(id);
+    }
+}
+
+/// Turns a required delta into the new full replica, because a node holds only one member of a
+/// volume. Returns false if no delta is on an eligible node.
+fn backfill_delta(cluster: &mut ClusterState, id: VolumeId, members: &mut [Member], reason: &str) -> bool {
+    let size_bytes = cluster.volumes[&id].get_record().size_bytes;
+    let is_eligible = |member: &&mut Member| {
+        let needed_bytes = if member.is_backfilling() { 0 } else { size_bytes };
+        member.role == Role::Delta
+            && Reservations::default().is_eligible(&cluster.nodes[&member.node], needed_bytes)
+    };
+    let Some(member) = members.iter_mut().find(is_eligible) else { return false };
+    if let MemberKind::Delta { start: Some(start) } = member.kind {
+        member.kind = MemberKind::BackfillingDelta { start };
+        cluster.counters.rebuild_count += 1;
+        let message = format!("the delta becomes a full replica: {reason}");
+        cluster.log_event("rebuild", None, Some(member.node), Some(id), message);
+    }
+    member.is_backfilling()
+}
+
+/// Adds an empty replica on which to restore a volume whose other full replicas are lost or retired.
+pub fn add_restore_member(cluster: &mut ClusterState, id: VolumeId) -> Option<Member> {
+    let mut members = cluster.volumes[&id].get_record().members.clone();
+    let is_added =
+        add_member(cluster, id, &mut members, MemberKind::Full, "the other replicas are lost or retired");
+    cluster.set_placement_failure(
+        id,
+        PlacementFailure { for_replica: !is_added, ..cluster.volumes[&id].placement_failure },
+    );
+    if !is_added {
+        return None;
+    }
+    let member = members.last().copied();
+    cluster.update_volume(id, Priority::Urgent, |record| record.members = members);
+    member
+}
+
+/// Adds a syncing member on a new node. Returns false if no node is eligible.
+fn add_member(
+    cluster: &mut ClusterState,
+    id: VolumeId,
+    members: &mut Vec<Member>,
+    kind: MemberKind,
+    reason: &str,
+) -> bool {
+    let node = (members.len() < MAX_MEMBER_COUNT).then(|| place_member(cluster, id, members, kind)).flatten();
+    let Some(node) = node else { return false };
+    let replica = cluster.allocate_replica_id();
+    members.push(Member { replica, node, role: Role::Syncing, kind });
+    let event_kind = if kind == MemberKind::Full {
+        cluster.counters.rebuild_count += 1;
+        cluster.mark_unfinished(id, replica);
+        "rebuild"
+    } else {
+        cluster.counters.delta_count += 1;
+        "delta"
+    };
+    cluster.log_event(event_kind, None, Some(node), Some(id), format!("added a replica: {reason}"));
+    true
+}
+
+/// Replaces one damaged member that `is_eligible` by an empty one on the same node. Returns whether it did.
+///
+/// The damaged replica is deleted only while a full replica elsewhere is ready, and so holds every
+/// acknowledged write. A replica that is intact but unwritable, as on a full disk, is never replaced here.
+fn rebuild_in_place(
+    cluster: &mut ClusterState,
+    id: VolumeId,
+    members: &mut [Member],
+    is_eligible: impl Fn(&Member) -> bool,
+) -> bool {
+    let volume = &cluster.volumes[&id];
+    let record = volume.get_record();
+    let is_source = |member: &Member| {
+        member.role == Role::InSync
+            && volume.is_member_ready(member)
+            && !volume.has_storage_failed(member)
+            && cluster.nodes[&member.node].is_reachable()
+    };
+    if !members.iter().any(is_source) {
+        return false;
+    }
+    let can_replace = |member: &&mut Member| {
+        let node = &cluster.nodes[&member.node];
+        is_eligible(member)
+            && volume.is_damaged(member)
+            && member.node != record.target_node
+            && (member.role.is_required() || volume.is_drop_observed(member))
+            && node.is_healthy()
+            && !node.is_retiring()
+            && !node.record.is_evacuating
+    };
+    let Some(member) = members.iter_mut().find(can_replace) else { return false };
+    let (now, retry_time) =
+        (cluster.now, volume.observed.get_member_failures(member.node).get_retry_time(None));
+    if now < retry_time {
+        cluster.work.set_timer(id, retry_time);
+        return false;
+    }
+    member.replica = cluster.allocate_replica_id();
+    if member.role.is_required() {
+        // Too few members are ready to drop it. It stays required, like a disk that has returned empty.
+        cluster.observe_volume(id).record_member_failure(member.node, now);
+    } else if member.is_full() {
+        member.role = Role::Syncing;
+        cluster.mark_unfinished(id, member.replica);
+    } else {
+        (member.role, member.kind) = (Role::Syncing, MemberKind::Delta { start: None });
+    }
+    cluster.counters.rebuild_count += 1;
+    let message = "replaced a damaged replica on the same node".to_owned();
+    cluster.log_event("rebuild", None, Some(member.node), Some(id), message);
+    true
+}

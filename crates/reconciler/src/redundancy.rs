@@ -1,0 +1,78 @@
+//! When a volume can do without some of its members. A drain, a dropped replica, a dry run and `ok-to-stop`
+//! all ask these functions.
+
+use voldrain_types::{Member, NodeId, Role};
+
+use crate::state::{ClusterState, Volume};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Shortfall {
+    NoFullReplica,
+    TooFewCopies { remaining_count: usize },
+}
+
+pub fn is_member_down(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
+    cluster.nodes[&member.node].is_offline() || volume.has_storage_failed(member)
+}
+
+/// Whether `member` is known to hold every acknowledged write.
+pub fn is_member_usable(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
+    volume.is_member_ready(member) && !is_member_down(cluster, volume, member)
+}
+
+/// Returns why the volume must keep waiting for the members that `is_leaving`. It can do without them if
+/// `min_copies` of its other required `members` are usable, one of them a full replica.
+pub fn find_shortfall(
+    cluster: &ClusterState,
+    volume: &Volume,
+    members: &[Member],
+    is_leaving: impl Fn(&Member) -> bool,
+) -> Option<Shortfall> {
+    let remains = |member: &&Member| {
+        member.role.is_required() && !is_leaving(member) && is_member_usable(cluster, volume, member)
+    };
+    let remaining_count = members.iter().filter(remains).count();
+    if !members.iter().filter(remains).any(Member::is_full) {
+        Some(Shortfall::NoFullReplica)
+    } else {
+        (remaining_count < usize::from(volume.get_record().min_copies))
+            .then_some(Shortfall::TooFewCopies { remaining_count })
+    }
+}
+
+/// Whether `member` has failed or is retiring. The target's member stays until the target has moved.
+pub fn is_member_leaving(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
+    member.node != volume.get_record().target_node
+        && (is_member_down(cluster, volume, member)
+            || (member.role.is_required() && volume.is_member_faulty(member))
+            || cluster.nodes[&member.node].is_retiring())
+}
+
+/// Returns how many deltas the volume needs for `min_copies` without the members that `is_leaving`, beside the
+/// deltas among `members`.
+pub fn count_missing_deltas(
+    volume: &Volume,
+    members: &[Member],
+    is_leaving: impl Fn(&Member) -> bool,
+) -> usize {
+    let record = volume.get_record();
+    let is_copy = |member: &&Member| match member.is_full() {
+        true => member.role == Role::InSync || member.node == record.target_node,
+        false => member.role != Role::Stale,
+    };
+    usize::from(record.min_copies)
+        .saturating_sub(members.iter().filter(is_copy).filter(|member| !is_leaving(member)).count())
+}
+
+/// Whether the replicas on node `id` must stay stale.
+///
+/// Once all replicas of a retiring node are stale, the node may have been reported `retired`, and its power
+/// may be cut at any moment. From then until its retirement is released, none of its replicas becomes
+/// syncing, required or a target, even if a volume waits because of that. Other replicas may copy from them.
+/// It depends on the records alone, so a new leader knows it before any target has reported.
+pub fn is_retirement_final(cluster: &ClusterState, id: NodeId) -> bool {
+    let node = &cluster.nodes[&id];
+    let mut members =
+        node.index.volumes.iter().filter_map(|volume| cluster.volumes[volume].get_record().find_member(id));
+    node.is_retiring() && members.all(|member| member.role == Role::Stale)
+}

@@ -1,0 +1,248 @@
+//! The state that all components share: the records (intent), what nodes have reported (observation), and
+//! the indexes over both. It makes no decision.
+//!
+//! Any code can read it. Only this module can change a record, so each change also updates the indexes and
+//! queues the record for a transaction.
+
+mod deletions;
+mod host;
+mod indexes;
+mod node;
+mod observations;
+mod planned_moves;
+mod publisher;
+mod updates;
+mod volume;
+mod work;
+mod writes;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rustc_hash::FxHashMap;
+use uuid::Uuid;
+use voldrain_api::{self as api, VolumeHealth};
+use voldrain_types::{HostId, NodeId, ReplicaId, Timestamp, VolumeId, VolumeRecord};
+
+pub(crate) use self::host::{Host, MAX_NSID, MAX_VOLUMES_PER_HOST};
+pub(crate) use self::node::{Connection, FirstReport, Liveness, Node};
+pub use self::observations::{LeaderCredentials, Pause};
+pub(crate) use self::planned_moves::{Move, MoveReason, MoveStage, MoveState};
+pub(crate) use self::volume::{PlacementFailure, Volume};
+pub(crate) use self::writes::Priority;
+pub use self::writes::{MAX_TRANSACTION_OPERATIONS, Transaction};
+use crate::{ClusterRecord, Config, LoadError, Record, RolloutRecord};
+
+const MAX_LISTED_NODES: usize = 10;
+
+/// A field that only `state` can change.
+#[derive(Default)]
+pub(crate) struct ReadOnly<T>(T);
+
+impl<T> std::ops::Deref for ReadOnly<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// Follows from the records and from the volumes' moves and health.
+#[derive(Default)]
+pub(crate) struct Indexes {
+    /// The keys of `nodes`, for random sampling.
+    pub node_ids: Vec<NodeId>,
+    pub node_names: BTreeMap<String, NodeId>,
+    pub host_names: BTreeMap<String, HostId>,
+    pub volume_names: BTreeMap<String, VolumeId>,
+    pub volume_counts: api::VolumeCounts,
+    /// The hosts that have a previous secret.
+    pub rotating_hosts: BTreeSet<HostId>,
+    /// The volumes in `MoveState::AwaitingPlan`.
+    pub unplanned_moves: BTreeSet<VolumeId>,
+    /// The volumes in `MoveState::Active`.
+    pub active_moves: BTreeSet<VolumeId>,
+    /// After a store rollback: the volumes whose members may have acted on a newer record.
+    pub unconfirmed_volumes: BTreeSet<VolumeId>,
+}
+
+pub(crate) struct ClusterState {
+    pub config: Config,
+    pub now: Timestamp,
+    /// Has no index, and is part of every transaction, so any code may change it.
+    pub record: ClusterRecord,
+    pub nodes: ReadOnly<FxHashMap<NodeId, Node>>,
+    pub hosts: ReadOnly<FxHashMap<HostId, Host>>,
+    pub volumes: ReadOnly<FxHashMap<VolumeId, Box<Volume>>>,
+    pub rollouts: ReadOnly<BTreeMap<u64, RolloutRecord>>,
+    /// The node of each replica that must be deleted. No inner map is empty.
+    deletion_orders: BTreeMap<VolumeId, BTreeMap<ReplicaId, NodeId>>,
+    pub index: ReadOnly<Indexes>,
+    /// The committed records, which are all that nodes see.
+    pub publisher: ReadOnly<publisher::Publisher>,
+    pub writes: writes::WriteQueue,
+    pub work: work::WorkQueue,
+    pub wave: ReadOnly<work::WaveTimer>,
+    /// `None` in a cluster without TLS.
+    pub leader_credentials: Option<LeaderCredentials>,
+    pub counters: api::Counters,
+    /// Increases whenever a view may have changed.
+    pub change_count: u64,
+    /// The only source of UUIDs and random choices.
+    pub rng: StdRng,
+}
+
+impl ClusterState {
+    pub fn load(
+        config: Config,
+        seed: u128,
+        mut records: Vec<Record>,
+        now: Timestamp,
+    ) -> Result<Self, LoadError> {
+        let mut seed_bytes = [0; 32];
+        seed_bytes[..16].copy_from_slice(&seed.to_le_bytes());
+        let mut rng = StdRng::from_seed(seed_bytes);
+        // The order of keys puts each record after those that it refers to.
+        records.sort_unstable_by_key(Record::get_key);
+        let record = match records.first() {
+            Some(Record::Cluster(record)) => record.clone(),
+            Some(_) => return Err(LoadError::Inconsistent(
+                "the cluster record is missing; if `voldrain controller restore` was interrupted, repeat it"
+                    .into(),
+            )),
+            None => ClusterRecord::new(generate_uuid(&mut rng)),
+        };
+        let mut cluster = Self {
+            publisher: ReadOnly(publisher::Publisher::new(record.id)),
+            config,
+            now,
+            record,
+            rng,
+            nodes: Default::default(),
+            hosts: Default::default(),
+            volumes: Default::default(),
+            rollouts: Default::default(),
+            deletion_orders: Default::default(),
+            index: Default::default(),
+            writes: Default::default(),
+            work: Default::default(),
+            wave: Default::default(),
+            leader_credentials: None,
+            counters: Default::default(),
+            change_count: 0,
+        };
+        for record in records {
+            cluster.publisher.0.apply_put(&record);
+            match record {
+                Record::Cluster(_) => {}
+                Record::Node(node) => cluster.index_node(*node),
+                Record::Host(host) => cluster.index_host(host),
+                Record::Volume(stored) => {
+                    cluster.check_references(&stored.record)?;
+                    cluster.index_volume(Volume::from_store(stored, cluster.record.revision));
+                }
+                Record::Deletion(record) => cluster.load_deletion_orders(record),
+                Record::Rollout(rollout) => _ = cluster.rollouts.0.insert(rollout.id, rollout),
+            }
+        }
+        Ok(cluster)
+    }
+
+    fn check_references(&self, record: &VolumeRecord) -> Result<(), LoadError> {
+        let is_consistent = record.find_member(record.target_node).is_some()
+            && record.members.iter().all(|member| self.nodes.contains_key(&member.node))
+            && record.attachments.iter().all(|attachment| self.hosts.contains_key(&attachment.host));
+        if is_consistent {
+            return Ok(());
+        }
+        Err(LoadError::Inconsistent(format!("volume {} refers to a missing node or host", record.name)))
+    }
+
+    fn get_node_mut(&mut self, id: NodeId) -> &mut Node {
+        self.nodes.0.get_mut(&id).expect("node identifiers in records and indexes are valid")
+    }
+
+    fn get_volume_mut(&mut self, id: VolumeId) -> &mut Volume {
+        self.volumes.0.get_mut(&id).expect("volume identifiers in indexes are valid")
+    }
+
+    pub fn get_unix_time_ms(&self) -> u64 {
+        self.config.unix_time_at_origin_ms + self.now.as_millis() as u64
+    }
+
+    /// Returns the nodes in the order of their names.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.index.node_names.values().map(|id| &self.nodes[id])
+    }
+
+    /// Returns the volumes that have a member on `node`.
+    pub fn iter_node_volumes<'a>(&'a self, node: &'a Node) -> impl Iterator<Item = &'a Volume> {
+        node.index.volumes.iter().map(|id| &*self.volumes[id])
+    }
+
+    pub fn get_node_name(&self, id: NodeId) -> &str {
+        self.nodes.get(&id).map_or("(removed node)", |node| &node.record.name)
+    }
+
+    pub fn join_node_names(&self, nodes: impl Iterator<Item = NodeId>) -> String {
+        nodes.map(|id| self.get_node_name(id)).collect::<Vec<_>>().join(", ")
+    }
+
+    /// Like `join_node_names`, for a list that can be as long as the fleet.
+    pub fn abbreviate_node_names(&self, mut nodes: impl Iterator<Item = NodeId>) -> String {
+        let names = self.join_node_names(nodes.by_ref().take(MAX_LISTED_NODES));
+        if nodes.next().is_some() { names + " and other nodes" } else { names }
+    }
+
+    pub fn find_active_rollout(&self) -> Option<&RolloutRecord> {
+        self.rollouts.values().next_back().filter(|rollout| !rollout.is_finished())
+    }
+
+    pub fn is_unconfirmed(&self, volume: VolumeId) -> bool {
+        self.index.unconfirmed_volumes.contains(&volume)
+    }
+
+    pub fn is_disk_lost(&self, node: NodeId) -> bool {
+        self.nodes[&node].record.disks.is_lost()
+    }
+
+    /// Whether the process that owns the current epoch is not known to be gone.
+    pub fn is_target_running(&self, volume: &Volume) -> bool {
+        let node = &self.nodes[&volume.get_record().target_node];
+        !node.is_offline() && node.record.run == volume.get_record().target_run
+    }
+
+    /// Whether `node` is online, and every target has seen its replica there in sync. A node that
+    /// restarted before it was dropped has in-sync replicas that no target has verified yet.
+    pub fn is_node_in_sync(&self, node: &Node) -> bool {
+        node.is_reachable()
+            && node.has_reported()
+            && node.index.out_of_sync_count == 0
+            && self.iter_node_volumes(node).all(|volume| {
+                volume.get_current_status().is_some() && volume.health != VolumeHealth::Unavailable
+            })
+    }
+
+    /// Returns a host of `volume` that is connected to `source` and not to `destination`.
+    pub fn find_host_without_path(
+        &self,
+        volume: &Volume,
+        source: NodeId,
+        destination: NodeId,
+    ) -> Option<HostId> {
+        let [source, destination] = [source, destination].map(|id| &self.nodes[&id].observed.connected_hosts);
+        let mut hosts = volume.get_record().attachments.iter().map(|attachment| attachment.host);
+        hosts.find(|host| source.contains(host) && !destination.contains(host))
+    }
+
+    pub fn count_connected_hosts(&self, volume: &Volume, node: NodeId) -> usize {
+        let connected_hosts = &self.nodes[&node].observed.connected_hosts;
+        let attachments = volume.get_record().attachments.iter();
+        attachments.filter(|attachment| connected_hosts.contains(&attachment.host)).count()
+    }
+}
+
+pub(crate) fn generate_uuid(rng: &mut StdRng) -> Uuid {
+    uuid::Builder::from_random_bytes(rng.random()).into_uuid()
+}

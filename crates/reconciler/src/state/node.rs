@@ -1,0 +1,191 @@
+//! A node: its record, what it has reported, the failure detector's verdict, and its indexes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashSet;
+use voldrain_api::NodeState;
+use voldrain_types::control::{CredentialStatus, NodeStatistics, UnassignedReplica};
+use voldrain_types::{HostId, Member, ReplicaId, StoreRevision, Timestamp, VolumeId};
+
+use super::volume::Volume;
+use crate::{NodeRecord, StreamId};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Liveness {
+    Online,
+    /// Has missed a few heartbeats. Keeps its work and gets no new work.
+    Late,
+    /// Out of contact, and not yet declared failed.
+    #[default]
+    Suspect,
+    /// Its targets fail over and its replicas are dropped.
+    Offline,
+    /// Offline for `rebuild_after`. Its replicas are rebuilt elsewhere.
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Connection {
+    #[default]
+    Closed,
+    /// Sent `Hello`, and waits for its snapshot.
+    Joining(StreamId),
+    Established(StreamId),
+}
+
+impl Connection {
+    pub fn get_stream(self) -> Option<StreamId> {
+        match self {
+            Self::Closed => None,
+            Self::Joining(stream) | Self::Established(stream) => Some(stream),
+        }
+    }
+}
+
+/// The first report after a snapshot describes all of the node's replicas and targets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum FirstReport {
+    #[default]
+    Missing,
+    /// Missing, and the recovery from a store rollback may adopt the node's replicas. So it is not retired.
+    AwaitedByRecovery,
+    Received,
+}
+
+/// What has passed between this leader and the node. None of it is stored or indexed.
+#[derive(Default)]
+pub(crate) struct NodeObservation {
+    pub connection: Connection,
+    /// This leader has sent it a snapshot, on any stream.
+    pub has_joined: bool,
+    pub first_report: FirstReport,
+    /// Its current run was sent `ShutdownPermitted`.
+    pub is_shutdown_permitted: bool,
+    pub applied_revision: StoreRevision,
+    pub statistics: NodeStatistics,
+    pub connected_hosts: FxHashSet<HostId>,
+    /// `None` without a stream, and without TLS.
+    pub credentials: Option<CredentialStatus>,
+    /// As last reported. Some may have been given a record or a deletion order since.
+    pub unassigned_replicas: BTreeMap<ReplicaId, UnassignedReplica>,
+    /// The replicas whose volume records are in the inventory that it sent with its `Hello`.
+    pub recorded_replicas: FxHashSet<ReplicaId>,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct NodeIndex {
+    /// The volumes of which it is a member.
+    pub volumes: BTreeSet<VolumeId>,
+    pub target_count: u64,
+    pub delta_count: u64,
+    /// Full replicas that are stale or syncing.
+    pub out_of_sync_count: u64,
+    pub allocated_bytes: u64,
+    pub load_iops: u64,
+    /// The effect on `target_count` and `load_iops` of the planned moves that have no epoch yet.
+    pub planned_target_change: i64,
+    pub planned_load_change: i64,
+    /// While draining: its targets, and former targets that are not yet active elsewhere.
+    pub pending_moves: BTreeSet<VolumeId>,
+    /// While retiring: the volumes that may still wait for it.
+    pub pending_retirements: BTreeSet<VolumeId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Node {
+    pub record: NodeRecord,
+    pub observed: NodeObservation,
+    pub index: NodeIndex,
+    pub liveness: Liveness,
+    /// `Lost` keeps the time of `Offline`.
+    pub liveness_since: Timestamp,
+    /// Set while heartbeats arrive but its replication links fail.
+    pub impaired_until: Option<Timestamp>,
+    /// Its state at the end of the latest reconciliation, which clients may have seen.
+    pub announced_state: Option<NodeState>,
+}
+
+impl Node {
+    pub fn is_reachable(&self) -> bool {
+        matches!(self.liveness, Liveness::Online | Liveness::Late)
+    }
+
+    pub fn is_offline(&self) -> bool {
+        matches!(self.liveness, Liveness::Offline | Liveness::Lost)
+    }
+
+    pub fn is_rebuild_due(&self) -> bool {
+        self.liveness == Liveness::Lost
+    }
+
+    pub fn has_reported(&self) -> bool {
+        self.observed.first_report == FirstReport::Received
+    }
+
+    /// Whether it is about to report or to be declared offline, as every node is after an election.
+    pub fn is_undecided(&self) -> bool {
+        !(self.is_offline() || self.liveness == Liveness::Online && self.has_reported())
+    }
+
+    pub fn is_impaired(&self) -> bool {
+        self.impaired_until.is_some()
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.liveness == Liveness::Online
+            && !self.is_impaired()
+            && !self.observed.statistics.is_inventory_stalled
+    }
+
+    pub fn is_retiring(&self) -> bool {
+        self.record.iter_retire_labels().next().is_some() || self.record.is_shutdown_requested
+    }
+
+    pub fn is_draining(&self) -> bool {
+        !self.record.drain_labels.is_empty() || self.record.is_shutdown_requested || self.record.is_evacuating
+    }
+
+    pub fn is_cordoned(&self) -> bool {
+        self.is_draining() || !self.record.cordon_labels.is_empty()
+    }
+
+    /// Whether it may receive a new target or replica now.
+    pub fn is_schedulable(&self) -> bool {
+        self.is_healthy() && !self.is_cordoned()
+    }
+
+    /// Whether it is worth waiting for instead of copying a volume elsewhere.
+    pub fn may_become_schedulable(&self) -> bool {
+        !self.is_offline() && !self.is_cordoned()
+    }
+
+    pub fn get_projected_target_count(&self) -> u64 {
+        self.index.target_count.saturating_add_signed(self.index.planned_target_change)
+    }
+
+    pub fn get_projected_load(&self) -> u64 {
+        self.index.load_iops.saturating_add_signed(self.index.planned_load_change)
+    }
+
+    /// Whether `volume` may wait for its `member` on this node. A restore may copy from stale members, so it
+    /// delays a retirement. It does not take back one that was announced.
+    pub fn is_needed_by(&self, volume: &Volume, member: &Member) -> bool {
+        !volume.is_drop_observed(member)
+            || (volume.is_restoring() && self.announced_state != Some(NodeState::Retired))
+    }
+
+    pub fn get_state(&self) -> NodeState {
+        if !self.is_draining() {
+            if self.is_cordoned() { NodeState::Cordoned } else { NodeState::Schedulable }
+        } else if !self.index.pending_moves.is_empty() {
+            NodeState::Draining
+        } else if self.is_retiring()
+            && self.index.pending_retirements.is_empty()
+            && self.observed.first_report != FirstReport::AwaitedByRecovery
+        {
+            NodeState::Retired
+        } else {
+            NodeState::Drained
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Records what nodes report and what the components conclude, and marks the affected volumes dirty.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use voldrain_api::NodeState;
+use voldrain_types::control::{CredentialStatus, DeletionOrder, NodeStatistics, Report};
+use voldrain_types::{HostId, NodeId, ReplicaStatus, TargetPhase, TargetStatus, Timestamp, VolumeId};
+
+use super::ClusterState;
+use super::node::{Connection, FirstReport, Liveness, NodeObservation};
+use super::volume::{PlacementFailure, VolumeObservation};
+use crate::{Output, StreamId};
+
+/// The time for which a new target held I/O before it served.
+#[derive(Clone, Copy, Debug)]
+pub struct Pause {
+    pub is_switchover: bool,
+    pub duration: Duration,
+}
+
+/// What the leader's process knows from its own TLS files and handshakes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LeaderCredentials {
+    pub controller_name: String,
+    pub status: CredentialStatus,
+    /// The nodes that it refuses because their certificates have expired, by name, with the expiry times.
+    pub expired_nodes: BTreeMap<String, u64>,
+}
+
+impl ClusterState {
+    pub fn observe_node(&mut self, id: NodeId) -> &mut NodeObservation {
+        &mut self.get_node_mut(id).observed
+    }
+
+    pub fn observe_volume(&mut self, id: VolumeId) -> &mut VolumeObservation {
+        &mut self.get_volume_mut(id).observed
+    }
+
+    /// Discards what was observed about a node's previous process.
+    pub fn forget_run(&mut self, id: NodeId) {
+        self.forget_host_connections(id);
+        let node = self.nodes.0.get_mut(&id).expect("the caller found the node");
+        node.observed.statistics = NodeStatistics::default();
+        node.observed.is_shutdown_permitted = false;
+        node.impaired_until = None;
+        for volume_id in &node.index.volumes {
+            let volume = self.volumes.0.get_mut(volume_id).expect("indexed volumes exist");
+            let replica = volume.get_record().find_member(id).map(|member| member.replica);
+            volume.observed.replicas.retain(|status| Some(status.replica) != replica);
+        }
+    }
+
+    /// Discards the node's first report, so that decisions which depend on it wait for the next one.
+    pub fn forget_first_report(&mut self, id: NodeId) {
+        if self.nodes[&id].has_reported() {
+            self.observe_node(id).first_report = FirstReport::Missing;
+        }
+    }
+
+    pub fn record_statistics(&mut self, id: NodeId, mut statistics: NodeStatistics) {
+        for (volume_id, load_iops) in std::mem::take(&mut statistics.volume_loads) {
+            if let Some(volume) = self.volumes.0.get_mut(&volume_id)
+                && volume.get_record().target_node == id
+            {
+                let previous = std::mem::replace(&mut volume.load_iops, load_iops.into());
+                let index = &mut self.get_node_mut(id).index;
+                index.load_iops = index.load_iops - previous + u64::from(load_iops);
+            }
+        }
+        let is_stalled = statistics.is_inventory_stalled;
+        let previous = std::mem::replace(&mut self.observe_node(id).statistics, statistics);
+        if previous.is_inventory_stalled != is_stalled {
+            self.mark_node_dirty(id);
+            if is_stalled {
+                let message = "it cannot save its records, so it starts no epoch; check its disk";
+                self.log_node_event("node-impaired", id, message.into());
+            }
+        }
+    }
+
+    /// Records the parts of `report` that concern the node as a whole.
+    pub fn record_node_report(&mut self, id: NodeId, report: &Report) {
+        self.change_count += 1;
+        let observed = self.observe_node(id);
+        observed.applied_revision = observed.applied_revision.max(report.applied_revision);
+        let is_first =
+            std::mem::replace(&mut observed.first_report, FirstReport::Received) != FirstReport::Received;
+        if is_first {
+            observed.unassigned_replicas.clear();
+            self.forget_host_connections(id);
+            self.mark_node_dirty(id);
+        }
+        let unassigned = report.unassigned_replicas.iter().map(|replica| (replica.replica, *replica));
+        self.observe_node(id).unassigned_replicas.extend(unassigned);
+        for &DeletionOrder { volume, replica } in &report.deleted_replicas {
+            self.observe_node(id).unassigned_replicas.remove(&replica);
+            self.remove_deletion_orders(volume, |other, node| (other, node) == (replica, id));
+        }
+        for &(host, is_connected) in &report.host_connections {
+            self.set_host_connection(id, host, is_connected);
+            if !is_first {
+                self.mark_path_dirty(host, id);
+            }
+        }
+    }
+
+    fn set_host_connection(&mut self, node: NodeId, host: HostId, is_connected: bool) {
+        let connected_hosts = &mut self.observe_node(node).connected_hosts;
+        let has_changed =
+            if is_connected { connected_hosts.insert(host) } else { connected_hosts.remove(&host) };
+        if let Some(host) = self.hosts.0.get_mut(&host).filter(|_| has_changed) {
+            host.connection_change_times.insert(node, self.now);
+        }
+    }
+
+    fn forget_host_connections(&mut self, node: NodeId) {
+        for host in self.nodes[&node].observed.connected_hosts.clone() {
+            self.set_host_connection(node, host, false);
+        }
+    }
+
+    pub fn record_replica_status(&mut self, node: NodeId, status: ReplicaStatus) {
+        let Some(volume) = self.volumes.0.get_mut(&status.volume) else { return };
+        if volume.get_record().find_member(node).is_some_and(|member| member.replica == status.replica) {
+            volume.observed.replicas.retain(|other| other.replica != status.replica);
+            volume.observed.replicas.push(status);
+            self.work.mark_dirty(status.volume);
+        }
+    }
+
+    /// Ignores a report that is not from the current target. Returns the pause of a switchover or failover
+    /// that the report ends.
+    pub fn record_target_status(&mut self, node: NodeId, status: TargetStatus) -> Option<Pause> {
+        // No decision may follow from a report on an unconfirmed record.
+        let is_unconfirmed = self.is_unconfirmed(status.volume);
+        let volume = self.volumes.0.get_mut(&status.volume).filter(|_| !is_unconfirmed)?;
+        let record = volume.get_record();
+        if (status.epoch, node, self.nodes[&node].record.run)
+            != (record.epoch, record.target_node, record.target_run)
+        {
+            return None;
+        }
+        let mut pause = None;
+        if status.phase == TargetPhase::Serving && !volume.has_served() {
+            volume.observed.served_epoch = Some(status.epoch);
+            // Without a move or a failover, an earlier leader started this epoch.
+            let is_switchover = volume.get_move().is_some();
+            if is_switchover || volume.observed.target_failures.count_failures(self.now) > 0 {
+                pause = status.activation_time.map(|duration| Pause { is_switchover, duration });
+            }
+        }
+        self.work.mark_dirty(status.volume);
+        volume.observed.status = Some(status);
+        pause
+    }
+
+    pub fn set_liveness(&mut self, id: NodeId, liveness: Liveness) {
+        let now = self.now;
+        let node = self.get_node_mut(id);
+        if node.liveness == liveness || (node.liveness, liveness) == (Liveness::Lost, Liveness::Offline) {
+            return;
+        }
+        let was_offline = node.is_offline();
+        node.liveness = liveness;
+        let is_offline = node.is_offline();
+        if liveness != Liveness::Lost {
+            node.liveness_since = now;
+        }
+        self.publisher.0.set_online(id, !is_offline);
+        self.mark_node_dirty(id);
+        self.work.has_new_failure |= matches!(liveness, Liveness::Suspect | Liveness::Offline);
+        if was_offline && !is_offline {
+            self.log_node_event("node-online", id, "heartbeats resumed".into());
+        }
+    }
+
+    pub fn set_impairment(&mut self, id: NodeId, impaired_until: Option<Timestamp>) {
+        self.get_node_mut(id).impaired_until = impaired_until;
+        self.mark_node_dirty(id);
+    }
+
+    /// Returns whether it differs from the volume's previous one.
+    pub fn set_placement_failure(&mut self, id: VolumeId, failure: PlacementFailure) -> bool {
+        if failure != PlacementFailure::default() {
+            self.work.unplaced_volumes.insert(id);
+        }
+        std::mem::replace(&mut self.get_volume_mut(id).placement_failure, failure) != failure
+    }
+
+    /// Logs the event of a node that has become drained or retired.
+    pub fn announce_node_state(&mut self, id: NodeId) {
+        self.change_count += 1;
+        let node = self.get_node_mut(id);
+        let state = node.get_state();
+        let previous = node.announced_state.replace(state);
+        if node.observed.has_joined && previous != Some(state) && state >= NodeState::Drained {
+            self.log_node_event(state.as_str(), id, format!("the node is {state}"));
+        }
+    }
+
+    /// Returns the snapshot of the node. Call `flush_updates` first, or an update repeats parts of it.
+    pub fn subscribe_node(&mut self, id: NodeId, stream: StreamId) -> Output {
+        self.publisher.0.subscribe(id, stream)
+    }
+
+    pub fn unsubscribe_node(&mut self, id: NodeId) {
+        let observed = self.observe_node(id);
+        (observed.connection, observed.credentials) = (Connection::Closed, None);
+        self.publisher.0.unsubscribe(id);
+    }
+
+    pub fn flush_updates(&mut self, outputs: &mut VecDeque<Output>) {
+        self.publisher.0.flush(outputs);
+    }
+}
