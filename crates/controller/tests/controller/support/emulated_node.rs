@@ -125,6 +125,7 @@ impl NodeState {
             let update = match message {
                 ControllerMessage::Snapshot { cluster, node, update } => {
                     (self.hello.cluster, self.id) = (Some(cluster), node);
+                    self.hello.has_snapshot = true;
                     self.reported_hosts.clear();
                     update
                 }
