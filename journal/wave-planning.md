@@ -20,7 +20,7 @@ Each row is 20 random waves with heavy-tailed load. The optimum comes from a sep
 
 We expected greedy to herd. It does not: with two choices it stays within two targets of the optimum, about 1%
 of a node with 150. Flow is the default because it is optimal by construction for 0.4 ms more, and because
-`rebalance` needs its augmenting paths anyway. `planner = "greedy"` remains as a switch.
+`rebalance` needs its augmenting paths anyway. The `planner = "greedy"` switch was [removed](reconciler-structure.md#removed-switches).
 
 The flow planner is a semi-matching and not a general minimum-cost flow, since load is not a flow: a volume
 cannot be split. Hot volumes are placed first, by load. The first round of augmenting paths leaves them alone,
