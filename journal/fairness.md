@@ -1,5 +1,7 @@
 # A commit log beside a 1 MiB writer
 
+The windows for each volume that are described here were replaced by [windows for each link and disk](flow-control.md).
+
 **Problem.** Beside eight 1 MiB writes in flight, a depth-1 writer on the same host and nodes went from 0.55 ms to between 6 and 13 ms. Links and the log are FIFO, and the large writer's window let 8 MiB into each.
 
 One run each on a loaded machine, on the disk:

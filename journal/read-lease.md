@@ -20,3 +20,5 @@ Three runs each on an idle machine, three replicas, tmpfs:
 **A trap.** The event loop read the clock once, before the sockets. A process paused between the two would have judged a new read by an old time. It now reads the clock after each receive.
 
 **Evidence.** 400 simulator seeds pass with leases on, and a fifth of all seeds now use them. The same 400 seeds also pass with the replica's wait removed, so random faults do not test it. `failover_waits_for_the_lease_of_an_isolated_target` does, and sees the stale read without the wait.
+
+**Removed.** Covering leases would have needed clocks with different rates in the simulator, and suspended machines in the independent check, only to confirm a limit that is known: a suspended target serves stale reads. "No stale read, ever" does not survive an option like that, and its wait was a branch in every reply of every replica. Commit d6244a7 deletes them, so its parent has the last version. What is given up is the table above, for those who had turned them on.
