@@ -51,7 +51,7 @@ pub(super) struct Shard {
     pub engine: Engine<Store>,
     pub store_driver: StoreDriver,
     /// Replaced at the first snapshot, which gives the node's id. It has no connections until then.
-    pub target: NvmeServer,
+    pub nvme: NvmeServer,
     /// The memory for host commands. The engine has as much again.
     buffer_bytes: usize,
     pub connections: Connections,
@@ -70,7 +70,7 @@ pub(super) struct Shard {
     message_buffer: Vec<ShardMessage>,
 }
 
-fn create_target(node: NodeId, buffer_bytes: usize) -> NvmeServer {
+fn create_nvme_server(node: NodeId, buffer_bytes: usize) -> NvmeServer {
     NvmeServer::new(ServerConfig { node, random_seed: rand::random(), buffer_bytes })
 }
 
@@ -90,7 +90,7 @@ impl Shard {
             now: shards.get_time(),
             shard_batches: (0..config.shard_count).map(|_| Vec::new()).collect(),
             reporter: Reporter::new(config.shard_index, config.shard_count),
-            target: create_target(NodeId::default(), config.buffer_bytes),
+            nvme: create_nvme_server(NodeId::default(), config.buffer_bytes),
             buffer_bytes: config.buffer_bytes,
             engine: Engine::new(config, store),
             connections: Connections::default(),
@@ -143,7 +143,7 @@ impl Shard {
     fn schedule_next_iteration(&mut self) -> io::Result<()> {
         let deadlines = [
             self.engine.get_next_deadline(),
-            self.target.get_next_deadline(),
+            self.nvme.get_next_deadline(),
             self.store_driver.get_next_deadline(self.engine.get_store_mut(), self.now),
             self.load_meter.get_next_deadline(),
         ];
@@ -176,7 +176,7 @@ impl Shard {
                 self.apply_snapshot(node, snapshot_number, &update);
             }
             ShardMessage::Command(ShardCommand::Update(update)) => {
-                self.target.handle_update(self.now, &update);
+                self.nvme.handle_update(self.now, &update);
                 self.engine.handle_update(self.now, &update);
                 self.drain_engine_outputs();
                 self.reporter.handle_update(&update);
@@ -195,10 +195,8 @@ impl Shard {
             ShardMessage::HostConnection(connection) => self.accept_host(*connection),
             ShardMessage::Stop => self.is_stopping = true,
             ShardMessage::HostRequest { origin_index, request } => self.submit_request(origin_index, request),
-            ShardMessage::HostResponse(response) => self.target.handle_host_response(self.now, response),
-            ShardMessage::PathState { volume, state } => {
-                self.target.handle_path_state(self.now, volume, state)
-            }
+            ShardMessage::HostResponse(response) => self.nvme.handle_host_response(self.now, response),
+            ShardMessage::PathState { volume, state } => self.nvme.handle_path_state(self.now, volume, state),
             ShardMessage::VolumePrepared { origin_index, volume } => {
                 self.reporter.handle_volume_prepared(origin_index, volume);
             }
@@ -207,12 +205,12 @@ impl Shard {
 
     fn apply_snapshot(&mut self, node: NodeId, snapshot_number: u64, update: &Update) {
         if !std::mem::replace(&mut self.has_snapshot, true) {
-            self.target = create_target(node, self.buffer_bytes);
+            self.nvme = create_nvme_server(node, self.buffer_bytes);
         }
         self.drain_engine_outputs();
         self.reporter.start_snapshot(snapshot_number);
         self.load_meter.forget_reported_rates();
-        self.target.handle_snapshot(self.now, update);
+        self.nvme.handle_snapshot(self.now, update);
         self.engine.handle_snapshot(self.now, node, update);
         self.drain_engine_outputs();
         self.reporter.handle_update(update);
@@ -220,13 +218,13 @@ impl Shard {
 
     /// Runs until neither state machine has anything for the other. Returns whether reads have yet to start.
     fn run_state_machines(&mut self) -> bool {
-        self.target.process(self.now);
-        self.drain_target_outputs();
+        self.nvme.process(self.now);
+        self.drain_nvme_outputs();
         loop {
             let has_deferred_reads = self.engine.process_without_reads(self.now);
             self.drain_engine_outputs();
-            self.target.process(self.now);
-            if !self.drain_target_outputs() {
+            self.nvme.process(self.now);
+            if !self.drain_nvme_outputs() {
                 return has_deferred_reads;
             }
         }
@@ -259,7 +257,7 @@ impl Shard {
 
     pub fn report_closed(&mut self, role: ConnectionRole) {
         match role {
-            ConnectionRole::Host(key) => self.target.handle_connection_closed(self.now, key),
+            ConnectionRole::Host(key) => self.nvme.handle_connection_closed(self.now, key),
             ConnectionRole::InboundLink(id) => self.engine.handle_connection_closed(id),
             ConnectionRole::OutboundLink(key) => self.engine.handle_link_down(self.now, key),
         }
@@ -283,8 +281,8 @@ impl Shard {
         self.now = self.shards.get_time();
         let frame_bytes = match connection.role {
             ConnectionRole::Host(key) => {
-                self.target.handle_received(self.now, key, &mut socket.input);
-                Some(socket.input.len() + self.target.get_missing_bytes(key))
+                self.nvme.handle_received(self.now, key, &mut socket.input);
+                Some(socket.input.len() + self.nvme.get_missing_bytes(key))
             }
             ConnectionRole::InboundLink(id) => {
                 while let Some(request) = Request::decode(&mut socket.input).map_err(io::Error::other)? {
@@ -312,7 +310,7 @@ impl Shard {
     fn send_output(&mut self, slot: usize) -> io::Result<()> {
         let Some(connection) = self.connections.get_mut(slot) else { return Ok(()) };
         let output: &mut dyn Buf = match connection.role {
-            ConnectionRole::Host(key) => match self.target.get_transmit_queue(key) {
+            ConnectionRole::Host(key) => match self.nvme.get_transmit_queue(key) {
                 Some(queue) => queue,
                 None => return Ok(()),
             },

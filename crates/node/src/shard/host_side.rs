@@ -1,4 +1,4 @@
-//! Carries out the outputs of the shard's NVMe target.
+//! Carries out the outputs of the shard's NVMe server.
 
 use voldrain_nvme::server::Output;
 
@@ -9,15 +9,15 @@ use super::{HostConnection, ShardMessage};
 impl Shard {
     pub fn accept_host(&mut self, connection: HostConnection) {
         let HostConnection { socket, handshake, options } = connection;
-        let key = self.target.accept_connection(self.now, handshake, options);
+        let key = self.nvme.accept_connection(self.now, handshake, options);
         self.add_connection(socket, ConnectionRole::Host(key));
     }
 
     /// Returns whether the engine received a request.
-    pub fn drain_target_outputs(&mut self) -> bool {
+    pub fn drain_nvme_outputs(&mut self) -> bool {
         let shard_count = self.shards.get_shard_count();
         let mut has_local_request = false;
-        while let Some(output) = self.target.poll_output() {
+        while let Some(output) = self.nvme.poll_output() {
             match output {
                 Output::Request(request) => match request.volume.get_shard_index(shard_count) {
                     index if index == self.index => {
@@ -38,12 +38,12 @@ impl Shard {
                     let slot = self.connections.find_slot(ConnectionRole::Host(key));
                     let connection = slot.and_then(|slot| self.connections.remove(slot));
                     if let (Some(mut connection), Some(queue)) =
-                        (connection, self.target.get_transmit_queue(key))
+                        (connection, self.nvme.get_transmit_queue(key))
                     {
                         // The last PDU may explain the closure. It is sent only if that needs no waiting.
                         let _ = connection.socket.send(queue);
                     }
-                    self.target.handle_connection_closed(self.now, key);
+                    self.nvme.handle_connection_closed(self.now, key);
                 }
                 Output::HostConnection { host, is_connected } => {
                     self.shards.get_metrics().accepted_associations.inc_by(is_connected.into());

@@ -96,7 +96,7 @@ impl Shard {
             Err(_) => _ = self.shards.get_metrics().host_errors.inc(),
         }
         if origin.shard_index == self.index {
-            self.target.handle_host_response(self.now, response);
+            self.nvme.handle_host_response(self.now, response);
         } else {
             self.send_to_shard(origin.shard_index, ShardMessage::HostResponse(response));
         }
@@ -107,7 +107,7 @@ impl Shard {
         self.reporter.handle_path_state(volume, state);
         for index in 0..self.shards.get_shard_count() {
             if index == self.index {
-                self.target.handle_path_state(self.now, volume, state);
+                self.nvme.handle_path_state(self.now, volume, state);
             } else {
                 self.send_to_shard(index, ShardMessage::PathState { volume, state });
             }
@@ -133,7 +133,7 @@ impl Shard {
         self.counters.publish_connection_count(metrics, self.connections.get_count());
         // The load meter's timer publishes the last requests before the shard goes idle.
         if is_sample_due || self.counters.are_requests_due(self.now) {
-            self.counters.publish_requests(metrics, self.now, self.target.get_buffered_bytes());
+            self.counters.publish_requests(metrics, self.now, self.nvme.get_buffered_bytes());
         }
         if self.counters.are_io_counts_due(self.now) || self.store_driver.is_idle() {
             self.counters.publish_io_counts(metrics, self.store_driver.get_counts(), self.now);

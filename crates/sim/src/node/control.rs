@@ -102,15 +102,15 @@ impl NodeProcess {
                     random_seed: [0; 32],
                     buffer_bytes: if super::has_tight_limits(environment) { 128 << 10 } else { 512 << 20 },
                 };
-                let target = self.target.get_or_insert_with(|| nvme::NvmeServer::new(config));
-                target.skips_round_trip =
+                let nvme = self.nvme.get_or_insert_with(|| nvme::NvmeServer::new(config));
+                nvme.skips_round_trip =
                     environment.settings.removed_safeguard == Some(Safeguard::WriteRoundTrip);
-                target.handle_snapshot(now, &update);
+                nvme.handle_snapshot(now, &update);
                 self.engine.handle_snapshot(now, node, &update);
                 self.finish_update(environment, &update);
             }
             ShardCommand::Update(update) => {
-                self.target.iter_mut().for_each(|target| target.handle_update(now, &update));
+                self.nvme.iter_mut().for_each(|nvme| nvme.handle_update(now, &update));
                 self.engine.handle_update(now, &update);
                 self.finish_update(environment, &update);
             }

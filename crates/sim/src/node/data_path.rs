@@ -1,4 +1,4 @@
-//! Routes the outputs of a simulated node's engine and NVMe target, and reports them to the monitor.
+//! Routes the outputs of a simulated node's engine and NVMe server, and reports them to the monitor.
 
 use bytes::Buf;
 use voldrain_engine::Store;
@@ -72,8 +72,8 @@ impl NodeProcess {
                     {
                         self.observe_acknowledgement(environment, volume);
                     }
-                    if let Some(target) = &mut self.target {
-                        target.handle_host_response(now, response);
+                    if let Some(nvme) = &mut self.nvme {
+                        nvme.handle_host_response(now, response);
                     }
                 }
                 Output::PathState { volume, state } => {
@@ -82,8 +82,8 @@ impl NodeProcess {
                     }
                     tracing::debug!(%volume, ?state);
                     self.reporter.handle_path_state(volume, state);
-                    if let Some(target) = &mut self.target {
-                        target.handle_path_state(now, volume, state);
+                    if let Some(nvme) = &mut self.nvme {
+                        nvme.handle_path_state(now, volume, state);
                     }
                 }
                 Output::TargetStatus(status) => {
@@ -142,11 +142,11 @@ impl NodeProcess {
     }
 
     /// Returns whether there was any output.
-    pub(super) fn drain_target(&mut self, environment: &mut Environment) -> bool {
-        let Some(target) = &mut self.target else { return false };
-        target.process(environment.now);
+    pub(super) fn drain_nvme(&mut self, environment: &mut Environment) -> bool {
+        let Some(nvme) = &mut self.nvme else { return false };
+        nvme.process(environment.now);
         let mut has_output = false;
-        while let Some(output) = target.poll_output() {
+        while let Some(output) = nvme.poll_output() {
             has_output = true;
             match output {
                 nvme::Output::Request(request) => {
@@ -157,7 +157,7 @@ impl NodeProcess {
                 }
                 nvme::Output::Transmit(key) | nvme::Output::Close(key) => {
                     let Some(socket) = self.nvme_sockets.get(&key).copied() else { continue };
-                    if let Some(queue) = target.get_transmit_queue(key).filter(|queue| !queue.is_empty()) {
+                    if let Some(queue) = nvme.get_transmit_queue(key).filter(|queue| !queue.is_empty()) {
                         environment
                             .network
                             .send(socket, Message::Nvme(queue.copy_to_bytes(queue.remaining())));
@@ -166,7 +166,7 @@ impl NodeProcess {
                         environment.network.close(socket);
                         self.sockets.remove(&socket);
                         self.nvme_sockets.remove(&key);
-                        target.handle_connection_closed(environment.now, key);
+                        nvme.handle_connection_closed(environment.now, key);
                     }
                 }
                 nvme::Output::HostConnection { host, is_connected } => {

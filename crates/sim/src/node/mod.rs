@@ -1,4 +1,4 @@
-//! A simulated node: the production engine, store and NVMe target on a simulated disk and network.
+//! A simulated node: the production engine, store and NVMe server on a simulated disk and network.
 
 mod control;
 mod data_path;
@@ -41,7 +41,7 @@ pub struct NodeProcess {
     pub disk: NodeDisk,
     pub engine: Engine<Store>,
     /// Exists from the first snapshot, which gives the node its identifier.
-    target: Option<nvme::NvmeServer>,
+    nvme: Option<nvme::NvmeServer>,
     pub disk_delay: Range<Duration>,
     /// Added to `disk_delay` for the saves of `core`.
     pub save_delay: Duration,
@@ -83,7 +83,7 @@ impl NodeProcess {
             core: control::create_core(environment, index, run, &disk),
             disk,
             engine: Engine::new(config, store),
-            target: None,
+            nvme: None,
             disk_delay: Duration::ZERO..environment.settings.max_disk_delay,
             save_delay: Duration::ZERO,
             disk_work: BTreeMap::new(),
@@ -127,10 +127,10 @@ impl NodeProcess {
 impl Process for NodeProcess {
     fn handle_packet(&mut self, environment: &mut Environment, socket: Socket, packet: Packet) {
         let now = environment.now;
-        match (packet, self.sockets.get_mut(&socket), &mut self.target) {
-            (Packet::Accept(Port::Nvme), _, Some(target)) => {
+        match (packet, self.sockets.get_mut(&socket), &mut self.nvme) {
+            (Packet::Accept(Port::Nvme), _, Some(nvme)) => {
                 let options = nvme::ConnectionOptions::TRUSTED_LOOPBACK;
-                let key = target.accept_connection(now, nvme::Handshake::new(), options);
+                let key = nvme.accept_connection(now, nvme::Handshake::new(), options);
                 self.sockets.insert(socket, SocketRole::Nvme(key, BytesMut::new()));
                 self.nvme_sockets.insert(key, socket);
             }
@@ -160,18 +160,18 @@ impl Process for NodeProcess {
             (Packet::Data(Message::Reply(reply)), Some(SocketRole::Link(key)), _) => {
                 self.engine.handle_reply(now, *key, reply)
             }
-            (Packet::Data(Message::Nvme(bytes)), Some(SocketRole::Nvme(key, buffer)), Some(target)) => {
+            (Packet::Data(Message::Nvme(bytes)), Some(SocketRole::Nvme(key, buffer)), Some(nvme)) => {
                 buffer.extend_from_slice(&bytes);
-                target.handle_received(now, *key, buffer);
+                nvme.handle_received(now, *key, buffer);
             }
-            (Packet::Closed, Some(_), target) => match (self.sockets.remove(&socket), target) {
+            (Packet::Closed, Some(_), nvme) => match (self.sockets.remove(&socket), nvme) {
                 (Some(SocketRole::Link(key)), _) => {
                     self.link_sockets.remove(&key);
                     self.engine.handle_link_down(now, key);
                 }
-                (Some(SocketRole::Nvme(key, _)), Some(target)) => {
+                (Some(SocketRole::Nvme(key, _)), Some(nvme)) => {
                     self.nvme_sockets.remove(&key);
-                    target.handle_connection_closed(now, key);
+                    nvme.handle_connection_closed(now, key);
                 }
                 (Some(SocketRole::Control(stream)), _) => {
                     self.core.handle_closed(now, stream, "it is closed")
@@ -189,7 +189,7 @@ impl Process for NodeProcess {
         loop {
             let has_deferred_reads = self.engine.process_without_reads(environment.now);
             self.drain_engine(environment);
-            if self.drain_target(environment) || has_deferred_reads {
+            if self.drain_nvme(environment) || has_deferred_reads {
                 continue;
             }
             self.reporter.take_report().into_iter().for_each(|report| self.core.handle_shard_report(report));
@@ -205,7 +205,7 @@ impl Process for NodeProcess {
         let deadlines = [
             self.engine.get_store_mut().get_timeout().map(|timeout| environment.now + timeout),
             self.engine.get_next_deadline(),
-            self.target.as_ref().and_then(nvme::NvmeServer::get_next_deadline),
+            self.nvme.as_ref().and_then(nvme::NvmeServer::get_next_deadline),
             self.disk_work.keys().next().map(|(due_at, _)| *due_at),
             self.core.get_next_deadline(),
         ];
