@@ -71,3 +71,32 @@ impl Grants {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUDGET_BYTES: usize = 32 << 20;
+
+    fn take_grants(grants: &mut Grants, now: Timestamp) -> Vec<usize> {
+        let mut outputs = VecDeque::new();
+        grants.send_changes(now, BUDGET_BYTES, &mut outputs);
+        let get_grant = |output| match output {
+            Output::SendReply(_, Reply::Grant(byte_count)) => byte_count as usize,
+            other => panic!("unexpected {other:?}"),
+        };
+        outputs.into_iter().map(get_grant).collect()
+    }
+
+    #[test]
+    fn busy_links_share_the_budget_until_they_are_quiet() {
+        let mut grants = Grants::default();
+        grants.record_entry(ConnectionId(0), 1 << 20);
+        grants.record_entry(ConnectionId(1000), 4096);
+        assert_eq!(take_grants(&mut grants, Timestamp::ZERO), [BUDGET_BYTES]);
+        (0..200).for_each(|index| grants.record_entry(ConnectionId(index), 1 << 20));
+        assert_eq!(take_grants(&mut grants, PERIOD / 2), [BUDGET_BYTES / 256; 200]);
+        assert_eq!(take_grants(&mut grants, PERIOD), []);
+        assert_eq!(take_grants(&mut grants, PERIOD * 2), [DEFAULT_GRANT_BYTES; 200]);
+    }
+}
