@@ -173,9 +173,6 @@ pub struct SetVolumeRequest {
 #[serde(deny_unknown_fields)]
 pub struct AttachRequest {
     pub host_nqn: String,
-    /// If set, a volume of that name with another UUID is `not-found`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub volume_uuid: Option<Uuid>,
 }
 
 /// `POST /v1/volumes/{name}/detach`.
@@ -187,9 +184,6 @@ pub struct DetachRequest {
     /// the host cannot write.
     #[serde(default)]
     pub force: bool,
-    /// If set, a volume of that name with another UUID is `not-found`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub volume_uuid: Option<Uuid>,
 }
 
 /// `POST /v1/volumes/{name}/move`.

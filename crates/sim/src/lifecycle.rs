@@ -68,7 +68,7 @@ impl World {
             return None;
         }
         self.forced_detaches.retain(|detach| (detach.host_index, detach.volume) != (host_index, volume));
-        let request = api::AttachRequest { host_nqn: get_host_nqn(host_index), volume_uuid: None };
+        let request = api::AttachRequest { host_nqn: get_host_nqn(host_index) };
         self.submit_command(Command::Attach { volume: get_volume_name(volume_index), request })
     }
 
@@ -80,7 +80,7 @@ impl World {
     ) -> Option<CommandId> {
         let api::Volume { uuid: volume, shared, .. } = self.get_volume(volume_index)?;
         self.environment.monitor.revoked_attachments.insert((host_index, volume));
-        let request = api::DetachRequest { host_nqn: get_host_nqn(host_index), force, volume_uuid: None };
+        let request = api::DetachRequest { host_nqn: get_host_nqn(host_index), force };
         let command =
             self.submit_command(Command::Detach { volume: get_volume_name(volume_index), request })?;
         // Every detach from a volume that is not shared fences the host.

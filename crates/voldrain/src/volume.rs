@@ -224,13 +224,13 @@ impl VolumeCommand {
                 print_ready_volume(context, client, &wait, &name).await
             }
             Self::Attach { volume, host, wait } => {
-                client.attach(&volume, &AttachRequest { host_nqn: host, volume_uuid: None }).await?;
+                client.attach(&volume, &AttachRequest { host_nqn: host }).await?;
                 wait_until_ready(client, &wait, vec![volume.clone()]).await?;
                 let volume = client.get_volume(&volume).await?;
                 context.output.print(&volume, || format_rows(&volume.attachments))
             }
             Self::Detach { volume, host, force, wait } => {
-                let request = DetachRequest { host_nqn: host, force, volume_uuid: None };
+                let request = DetachRequest { host_nqn: host, force };
                 let remaining = client.detach(&volume, &request).await?.attachments;
                 // Detaching a host that is not attached succeeds, so this is what shows a mistyped NQN.
                 if !remaining.is_empty() {

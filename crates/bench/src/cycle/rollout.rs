@@ -25,12 +25,12 @@ async fn churn_volume(testbed: &Testbed, round: u64, busy_volume: &Volume) -> Re
     let mut load = VerifiedLoad::start(std::slice::from_ref(&volume), options).await?;
     let host_nqn = busy_volume.attachments[0].host_nqn.clone();
     client.set_volume(&volume.name, &SetVolumeRequest { shared: Some(true), ..Default::default() }).await?;
-    client.attach(&volume.name, &AttachRequest { host_nqn: host_nqn.clone(), volume_uuid: None }).await?;
+    client.attach(&volume.name, &AttachRequest { host_nqn: host_nqn.clone() }).await?;
     testbed.wait_until(Condition::VolumesReady { volumes: names.clone() }).await?;
     load.wait_for_requests(50, STEP_TIMEOUT).await?;
     load.finish().await?;
     for host_nqn in [host_nqn, volume.attachments[0].host_nqn.clone()] {
-        client.detach(&volume.name, &DetachRequest { host_nqn, force: false, volume_uuid: None }).await?;
+        client.detach(&volume.name, &DetachRequest { host_nqn, force: false }).await?;
     }
     client.delete_volume(&volume.name, &Default::default()).await?;
     Ok(())

@@ -269,10 +269,7 @@ impl Testbed {
         (volumes.try_for_each_concurrent(CLEANUP_CONCURRENCY, async |volume| {
             for attachment in volume.attachments {
                 client
-                    .detach(
-                        &volume.name,
-                        &DetachRequest { host_nqn: attachment.host_nqn, force: false, volume_uuid: None },
-                    )
+                    .detach(&volume.name, &DetachRequest { host_nqn: attachment.host_nqn, force: false })
                     .await?;
             }
             client.delete_volume(&volume.name, &Default::default()).await?;

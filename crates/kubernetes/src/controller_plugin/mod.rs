@@ -115,7 +115,7 @@ impl ControllerService {
         let hosts = volume.attachments.iter().map(|attachment| attachment.host_nqn.clone());
         // An empty node_id means every node.
         for host_nqn in hosts.filter(|host_nqn| request.node_id.is_empty() || *host_nqn == request.node_id) {
-            let detach_request = api::DetachRequest { host_nqn, force: true, ..Default::default() };
+            let detach_request = api::DetachRequest { host_nqn, force: true };
             self.client.detach(&request.volume_id, &detach_request).await.map_err(convert_error)?;
         }
         self.wait_until_ready(&volume).await
@@ -197,7 +197,7 @@ impl controller_server::Controller for ControllerService {
             let message = format!("volume {} is shared, so it cannot guarantee a single writer", volume.name);
             return Err(Status::failed_precondition(message));
         }
-        let attach_request = api::AttachRequest { host_nqn, ..Default::default() };
+        let attach_request = api::AttachRequest { host_nqn };
         let volume = self.client.attach(&request.volume_id, &attach_request).await.map_err(convert_error)?;
         self.wait_until_ready(&volume).await?;
         let attachments =

@@ -1,6 +1,5 @@
 //! Commands on one existing volume.
 
-use uuid::Uuid;
 use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::{Role, VolumeId};
 
@@ -38,23 +37,6 @@ pub fn delete_volume(
         cluster.remove_volume(id);
     }
     Ok(accept_deletion(cluster, id.is_some()))
-}
-
-/// Finds a volume by name. `uuid` tells it from an earlier or later volume of that name.
-fn find_volume_with_uuid(
-    cluster: &ClusterState,
-    name: &str,
-    uuid: Option<Uuid>,
-) -> Result<VolumeId, ApiError> {
-    let id = find_volume(cluster, name)?;
-    let actual = cluster.volumes[&id].get_record().uuid;
-    match uuid.filter(|expected| *expected != actual) {
-        Some(expected) => Err(ApiError::new(
-            ErrorKind::NotFound,
-            format!("volume {name} with UUID {expected} not found; that name has UUID {actual}"),
-        )),
-        None => Ok(id),
-    }
 }
 
 /// Applies `change` to a specification that the volume satisfies.
@@ -100,7 +82,7 @@ pub fn attach_volume(
     name: String,
     request: api::AttachRequest,
 ) -> Result<Accepted, ApiError> {
-    let id = find_volume_with_uuid(cluster, &name, request.volume_uuid)?;
+    let id = find_volume(cluster, &name)?;
     apply_to_existing(cluster, actor, id, |spec| spec.hosts.push(request.host_nqn))
 }
 
@@ -110,7 +92,7 @@ pub fn detach_volume(
     name: String,
     request: &api::DetachRequest,
 ) -> Result<Accepted, ApiError> {
-    let id = find_volume_with_uuid(cluster, &name, request.volume_uuid)?;
+    let id = find_volume(cluster, &name)?;
     validate_host_nqn(&request.host_nqn)?;
     let Some(&host) = cluster.index.host_names.get(&request.host_nqn) else { return accept_volume(id, name) };
     let record = cluster.volumes[&id].get_record();

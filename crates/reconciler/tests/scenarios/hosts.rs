@@ -166,7 +166,7 @@ fn store_recovery_gives_a_reused_namespace_identifier_to_the_reported_volume() {
     model.restart_controller();
     model.wait_until_healthy();
     let backup = model.store.clone();
-    let request = api::DetachRequest { host_nqn: get_host_nqn(0), force: false, volume_uuid: None };
+    let request = api::DetachRequest { host_nqn: get_host_nqn(0), force: false };
     model.execute(Command::Detach { volume: "former".into(), request }).unwrap();
     model.execute(build_attach()).unwrap();
     recover_from_backup(&mut model, backup);

@@ -36,17 +36,14 @@ pub fn build_spec(name: &str, nodes: &[usize]) -> VolumeSpec {
 
 /// Attaches host 0 to `volume`.
 pub fn build_attach() -> Command {
-    Command::Attach {
-        volume: "volume".into(),
-        request: api::AttachRequest { host_nqn: get_host_nqn(0), volume_uuid: None },
-    }
+    Command::Attach { volume: "volume".into(), request: api::AttachRequest { host_nqn: get_host_nqn(0) } }
 }
 
 /// Detaches host 0 from `volume`.
 pub fn build_detach(force: bool) -> Command {
     Command::Detach {
         volume: "volume".into(),
-        request: api::DetachRequest { host_nqn: get_host_nqn(0), force, volume_uuid: None },
+        request: api::DetachRequest { host_nqn: get_host_nqn(0), force },
     }
 }
 

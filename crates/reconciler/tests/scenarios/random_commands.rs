@@ -32,9 +32,7 @@ fn generate_command(rng: &mut StdRng) -> Command {
             };
             Command::Apply(api::ApplyRequest { volumes: vec![spec], dry_run: false })
         }
-        6 | 7 => {
-            Command::Detach { volume, request: api::DetachRequest { host_nqn, force, volume_uuid: None } }
-        }
+        6 | 7 => Command::Detach { volume, request: api::DetachRequest { host_nqn, force } },
         8 | 9 => Command::DeleteHost { host_nqn, force },
         10 => {
             let secret = force.then(|| api::HostSecret(Secret::from_key([1; 32]).to_text()));

@@ -48,7 +48,7 @@ fn run_seed(seed: u64) -> Model {
             }
             8 => Command::Detach {
                 volume,
-                request: api::DetachRequest { host_nqn: get_host_nqn(0), force: true, volume_uuid: None },
+                request: api::DetachRequest { host_nqn: get_host_nqn(0), force: true },
             },
             9 => Command::Evacuate(api::EvacuateRequest { nodes, cancel: !is_set }),
             choice => {

@@ -57,7 +57,7 @@ fn unconfirmed_volume_is_not_changed() {
     model.kill_node(0);
     model.restore_store(&backup);
     model.run_for(Duration::from_secs(3600));
-    let request = api::DetachRequest { host_nqn: get_host_nqn(0), force: true, volume_uuid: None };
+    let request = api::DetachRequest { host_nqn: get_host_nqn(0), force: true };
     let error = model.execute(Command::Detach { volume: "volume".into(), request }).unwrap_err();
     assert!(error.kind == ErrorKind::Unavailable && error.message.contains("may be on node-0;"), "{error}");
     model.drain(&[1], "patch", true);

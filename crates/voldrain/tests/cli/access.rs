@@ -170,13 +170,13 @@ async fn former_host_is_fenced_before_the_next_one_reads() {
 async fn attach_and_detach_with_the_uuid_of_a_deleted_volume_leave_its_successor_alone() {
     let workspace = start_cluster("").await;
     let client = workspace.open_cluster().create_client().unwrap();
-    let volume_uuid = Some(client.get_volume("v").await.unwrap().uuid);
-    let attach = AttachRequest { host_nqn: HOST_NQN.into(), volume_uuid };
-    client.attach("v", &attach).await.unwrap();
+    let handle = format!("v={}", client.get_volume("v").await.unwrap().uuid);
+    let attach = AttachRequest { host_nqn: HOST_NQN.into() };
+    client.attach(&handle, &attach).await.unwrap();
     workspace.run_ok("delete volume v --force").await;
     workspace.run_ok(&format!("create volume v --size 1MiB --host {HOST_NQN}")).await;
-    let detach = DetachRequest { host_nqn: HOST_NQN.into(), force: true, volume_uuid };
-    for result in [client.attach("v", &attach).await, client.detach("v", &detach).await] {
+    let detach = DetachRequest { host_nqn: HOST_NQN.into(), force: true };
+    for result in [client.attach(&handle, &attach).await, client.detach(&handle, &detach).await] {
         assert_eq!(result.unwrap_err().get_kind(), Some(ErrorKind::NotFound));
     }
     assert_eq!(list_attached_hosts(&workspace).await, json!([HOST_NQN]));
