@@ -14,11 +14,13 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 use voldrain_client::{DiscoveredNodes, DiscoveryWatcher, Endpoint};
 use voldrain_nvme::codec::{ConnectionParameters, Decoder, Pdu, Sender, TransmitQueue};
 
+use crate::path_monitor::PathMonitor;
 use crate::plan::{find_dependent_device, has_stalled_namespace};
 use crate::sysfs::NvmeController;
 use crate::{Kernel, Settings, Sysfs};
@@ -36,6 +38,8 @@ pub struct Agent<K> {
     sysfs: Sysfs,
     kernel: Arc<K>,
     watcher: DiscoveryWatcher,
+    /// The controllers of the last pass, for the `PathMonitor`.
+    monitored_controllers: watch::Sender<Arc<[NvmeController]>>,
     resolved: BTreeMap<(String, u16), (SocketAddr, Instant)>,
     connect_tasks: JoinSet<(SocketAddr, anyhow::Result<()>)>,
     connecting: BTreeSet<SocketAddr>,
@@ -103,6 +107,7 @@ impl<K: Kernel> Agent<K> {
             settings,
             sysfs,
             kernel: Arc::new(kernel),
+            monitored_controllers: watch::Sender::default(),
             resolved: BTreeMap::new(),
             connect_tasks: JoinSet::new(),
             connecting: BTreeSet::new(),
@@ -115,6 +120,9 @@ impl<K: Kernel> Agent<K> {
     /// Runs until the future is dropped. Failures are logged and retried.
     pub async fn run(mut self) -> anyhow::Result<()> {
         tracing::info!(host_nqn = self.settings.host_nqn, "following the discovery log");
+        let monitor = PathMonitor::new(self.sysfs.clone(), self.kernel.clone(), self.monitored_controllers.subscribe());
+        // A task of its own, because a pass can take seconds. It ends when the set is dropped.
+        let _monitor_task = JoinSet::from_iter([monitor.run()]);
         loop {
             tokio::select! {
                 result = self.watcher.wait_for_change() => result?,
@@ -151,6 +159,7 @@ impl<K: Kernel> Agent<K> {
         // Before sysfs is read, so that a finished connection is not made twice.
         self.collect_connect_results()?;
         let controllers = self.read_own_controllers(&nodes.subsystem_nqn)?;
+        self.monitored_controllers.send_replace(controllers.as_slice().into());
         for &address in &listed {
             if !controllers.iter().any(|controller| controller.address == address)
                 && !self.connecting.contains(&address)

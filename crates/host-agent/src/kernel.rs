@@ -1,7 +1,8 @@
-//! The two kernel interfaces that are not in sysfs. This is the crate's I/O layer.
+//! The kernel interfaces that are not in sysfs. This is the crate's I/O layer.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 
 use anyhow::Context;
@@ -11,14 +12,21 @@ const FABRICS_DEVICE: &str = "/dev/nvme-fabrics";
 /// `_IOWR('N', 0x41, struct nvme_admin_cmd)`
 const NVME_IOCTL_ADMIN_CMD: u32 = 0xC048_4E41;
 const IDENTIFY_OPCODE: u8 = 0x06;
+const KEEP_ALIVE_OPCODE: u8 = 0x18;
 
-/// The kernel's NVMe host. Both calls block.
+/// The kernel's NVMe host. Every call blocks.
 pub trait Kernel: Send + Sync + 'static {
     /// Creates a controller from a line of connect `options`.
     fn connect_controller(&self, options: &str) -> io::Result<()>;
 
     /// Returns the volume name that `controller`, such as `nvme3`, reports for namespace `nsid`.
     fn read_volume_name(&self, controller: &str, nsid: u32) -> io::Result<String>;
+
+    /// Sends a Keep Alive on `controller`, and waits until it is answered or the kernel resets the controller.
+    fn send_keep_alive(&self, controller: &str) -> io::Result<()>;
+
+    /// Aborts the kernel's TCP connections to `address`, and returns their number.
+    fn abort_connections(&self, address: SocketAddr) -> io::Result<usize>;
 }
 
 /// The running kernel.
@@ -49,6 +57,26 @@ fn open_fabrics_device() -> io::Result<File> {
     OpenOptions::new().read(true).write(true).open(FABRICS_DEVICE)
 }
 
+#[allow(unsafe_code, reason = "the kernel offers admin commands only as an ioctl")]
+fn execute_admin_command(controller: &str, opcode: u8, nsid: u32, data: &mut [u8]) -> io::Result<()> {
+    let device = File::open(format!("/dev/{controller}"))?;
+    // The timeout keeps its default, because its expiry resets the whole controller.
+    let mut command = AdminCommand {
+        opcode,
+        nsid,
+        data_address: if data.is_empty() { 0 } else { data.as_mut_ptr() as u64 },
+        data_length: data.len() as u32,
+        ..AdminCommand::default()
+    };
+    // SAFETY: `command` has the layout and size that the request number states, and `data` is
+    // writable for `data_length` bytes. Both outlive the call, which is synchronous.
+    match unsafe { libc::ioctl(device.as_raw_fd(), NVME_IOCTL_ADMIN_CMD as _, &raw mut command) } {
+        0 => Ok(()),
+        ..0 => Err(io::Error::last_os_error()),
+        status => Err(io::Error::other(format!("admin command {opcode:#x} failed with NVMe status {status:#x}"))),
+    }
+}
+
 impl LinuxKernel {
     pub(crate) fn check_fabrics_device() -> anyhow::Result<()> {
         open_fabrics_device()
@@ -62,24 +90,17 @@ impl Kernel for LinuxKernel {
         open_fabrics_device()?.write_all(options.as_bytes())
     }
 
-    #[allow(unsafe_code, reason = "the kernel offers admin commands only as an ioctl")]
     fn read_volume_name(&self, controller: &str, nsid: u32) -> io::Result<String> {
-        let device = File::open(format!("/dev/{controller}"))?;
         let mut data = vec![0_u8; IDENTIFY_BYTES];
-        // The timeout keeps its default, because its expiry resets the whole controller.
-        let mut command = AdminCommand {
-            opcode: IDENTIFY_OPCODE,
-            nsid,
-            data_address: data.as_mut_ptr() as u64,
-            data_length: data.len() as u32,
-            ..AdminCommand::default()
-        };
-        // SAFETY: `command` has the layout and size that the request number states, and `data` is
-        // writable for `data_length` bytes. Both outlive the call, which is synchronous.
-        match unsafe { libc::ioctl(device.as_raw_fd(), NVME_IOCTL_ADMIN_CMD as _, &raw mut command) } {
-            0 => Ok(IdentifyNamespace::decode(&data).map_err(io::Error::other)?.volume_name),
-            ..0 => Err(io::Error::last_os_error()),
-            status => Err(io::Error::other(format!("Identify failed with NVMe status {status:#x}"))),
-        }
+        execute_admin_command(controller, IDENTIFY_OPCODE, nsid, &mut data)?;
+        Ok(IdentifyNamespace::decode(&data).map_err(io::Error::other)?.volume_name)
+    }
+
+    fn send_keep_alive(&self, controller: &str) -> io::Result<()> {
+        execute_admin_command(controller, KEEP_ALIVE_OPCODE, 0, &mut [])
+    }
+
+    fn abort_connections(&self, address: SocketAddr) -> io::Result<usize> {
+        crate::socket_diag::abort_connections(address)
     }
 }

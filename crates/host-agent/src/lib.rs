@@ -1,13 +1,15 @@
 //! The agent for Linux hosts: `voldrain host run` and `voldrain host list`.
 //!
-//! The kernel carries all I/O. The agent only tells it which nodes to connect to, so stopping the
-//! agent leaves every connection and device in place.
+//! The kernel carries all I/O. The agent only tells it which nodes to connect to and when to give up
+//! on a silent one, so stopping the agent leaves every connection and device in place.
 
 mod agent;
 mod kernel;
 mod list;
+mod path_monitor;
 mod plan;
 mod settings;
+mod socket_diag;
 mod sysfs;
 
 pub use agent::Agent;

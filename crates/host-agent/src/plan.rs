@@ -5,10 +5,6 @@ use std::net::SocketAddr;
 
 use crate::sysfs::{NamespacePath, NvmeController};
 
-fn is_optimized(controller: &NvmeController, path: &NamespacePath) -> bool {
-    controller.is_live() && path.ana_state == "optimized"
-}
-
 /// Returns a device that still needs `controller`, which is a candidate for removal.
 ///
 /// Removing a namespace's last path deletes its device and fails its I/O. So each of its namespaces
@@ -28,19 +24,14 @@ pub(crate) fn find_dependent_device<'a>(
     };
     let is_replaced = listed.contains(&controller.address);
     let is_needed =
-        |path: &&NamespacePath| (is_optimized(controller, path) && !is_replaced) || !has_other_path(path);
+        |path: &&NamespacePath| (controller.is_path_served(path) && !is_replaced) || !has_other_path(path);
     let path = controller.paths.iter().find(is_needed)?;
     Some(&path.device)
 }
 
 /// Returns whether some namespace has no live optimized path.
 pub(crate) fn has_stalled_namespace(controllers: &[NvmeController]) -> bool {
-    let iter_paths = || {
-        controllers.iter().flat_map(|controller| controller.paths.iter().map(move |path| (controller, path)))
-    };
-    let served: BTreeSet<&str> = iter_paths()
-        .filter(|(controller, path)| is_optimized(controller, path))
-        .map(|(_, path)| path.device.as_str())
-        .collect();
-    iter_paths().any(|(_, path)| !served.contains(path.device.as_str()))
+    let served: BTreeSet<&str> =
+        controllers.iter().flat_map(NvmeController::iter_served_paths).map(|path| path.device.as_str()).collect();
+    controllers.iter().flat_map(|controller| &controller.paths).any(|path| !served.contains(path.device.as_str()))
 }

@@ -32,8 +32,8 @@ pub struct RunArgs {
     #[arg(long, env = "VOLDRAIN_IO_QUEUES", value_name = "COUNT", default_value_t = 2,
           value_parser = clap::value_parser!(u16).range(1..=128))]
     pub io_queues: u16,
-    /// The kernel's Keep Alive timeout in seconds, which bounds the detection of a silent node
-    #[arg(long, env = "VOLDRAIN_KEEP_ALIVE_SECONDS", value_name = "SECONDS", default_value_t = 5,
+    /// The kernel's Keep Alive timeout in seconds; below 10, Linux 6.1 may wait that long for a silent target
+    #[arg(long, env = "VOLDRAIN_KEEP_ALIVE_SECONDS", value_name = "SECONDS", default_value_t = 10,
           value_parser = clap::value_parser!(u16).range(1..=3600))]
     pub keep_alive_seconds: u16,
     /// Protect PDU headers and data with CRC-32C, for networks where the TCP checksum is not trusted

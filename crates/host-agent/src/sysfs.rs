@@ -9,10 +9,14 @@ use anyhow::{Context, bail};
 /// The unit of a block device's `size` attribute, whatever its block size.
 const SECTOR_BYTES: u64 = 512;
 const SECRET_ATTRIBUTE: &str = "dhchap_secret";
+const LIVE_STATE: &str = "live";
+const OPTIMIZED_STATE: &str = "optimized";
 
 /// One namespace as seen through one controller.
 #[derive(Clone, Debug)]
 pub(crate) struct NamespacePath {
+    /// Such as `nvme0c3n1`.
+    pub name: String,
     /// The multipath block device, such as `nvme0n1`.
     pub device: String,
     pub nsid: u32,
@@ -37,7 +41,16 @@ pub(crate) struct NvmeController {
 
 impl NvmeController {
     pub fn is_live(&self) -> bool {
-        self.state == "live"
+        self.state == LIVE_STATE
+    }
+
+    /// Returns the paths that the kernel sends I/O to: the optimized ones of a live controller.
+    pub fn iter_served_paths(&self) -> impl Iterator<Item = &NamespacePath> {
+        self.paths.iter().filter(|path| self.is_path_served(path))
+    }
+
+    pub fn is_path_served(&self, path: &NamespacePath) -> bool {
+        self.is_live() && path.ana_state == OPTIMIZED_STATE
     }
 
     pub fn is_resetting(&self) -> bool {
@@ -91,8 +104,9 @@ fn parse_device_name(path_name: &str) -> Option<String> {
     Some(format!("nvme{}n{}", subsystem.parse::<u32>().ok()?, namespace.parse::<u32>().ok()?))
 }
 
-fn read_path(directory: &Path, device: String) -> io::Result<NamespacePath> {
+fn read_path(directory: &Path, name: String, device: String) -> io::Result<NamespacePath> {
     Ok(NamespacePath {
+        name,
         device,
         nsid: parse_attribute(directory, "nsid")?,
         // These two attributes are absent for a target without UUIDs or without ANA.
@@ -111,8 +125,9 @@ fn read_controller(directory: &Path, name: String) -> io::Result<Option<NvmeCont
     let mut paths = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
-        if let Some(device) = parse_device_name(&entry.file_name().to_string_lossy()) {
-            paths.extend(ignore_removed(read_path(&entry.path(), device))?);
+        let path_name = entry.file_name().to_string_lossy().into_owned();
+        if let Some(device) = parse_device_name(&path_name) {
+            paths.extend(ignore_removed(read_path(&entry.path(), path_name, device))?);
         }
     }
     Ok(Some(NvmeController {
@@ -161,6 +176,20 @@ impl Sysfs {
         }
         controllers.sort_by_key(|controller| controller.address);
         Ok(controllers)
+    }
+
+    /// Reads `controller` again. Returns `None` if it is unreadable, or its name now belongs to another.
+    pub(crate) fn refresh_controller(&self, controller: &NvmeController) -> Option<NvmeController> {
+        let current = read_controller(&self.get_directory(&controller.name), controller.name.clone()).ok()??;
+        (current.address == controller.address && current.subsystem_nqn == controller.subsystem_nqn)
+            .then_some(current)
+    }
+
+    /// Reads whether `path` is optimized and its `controller` is live.
+    pub(crate) fn is_path_served(&self, controller: &str, path: &NamespacePath) -> bool {
+        let directory = self.get_directory(controller);
+        read_attribute(&directory.join(&path.name), "ana_state").is_ok_and(|state| state == OPTIMIZED_STATE)
+            && read_attribute(&directory, "state").is_ok_and(|state| state == LIVE_STATE)
     }
 
     pub(crate) fn has_secret(&self, controller: &str, secret: &str) -> bool {

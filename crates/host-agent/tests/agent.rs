@@ -1,8 +1,9 @@
 //! The agent against a fake sysfs tree and the production discovery controller.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -25,6 +26,15 @@ struct CommandLine {
 struct FakeKernel {
     root: Arc<TempDir>,
     connect_lines: Arc<Mutex<Vec<String>>>,
+    network: Arc<(Mutex<FakeNetwork>, Condvar)>,
+}
+
+/// Nodes are identified by their ports.
+#[derive(Default)]
+struct FakeNetwork {
+    silent_ports: HashSet<u16>,
+    keep_alive_counts: HashMap<u16, usize>,
+    aborted_ports: Vec<u16>,
 }
 
 fn write_attributes(directory: &Path, attributes: &[(&str, &str)]) {
@@ -36,7 +46,7 @@ fn write_attributes(directory: &Path, attributes: &[(&str, &str)]) {
 
 impl FakeKernel {
     fn new() -> Self {
-        let kernel = Self { root: Arc::new(TempDir::new().unwrap()), connect_lines: Arc::default() };
+        let kernel = Self { root: Arc::new(TempDir::new().unwrap()), connect_lines: Arc::default(), network: Arc::default() };
         fs::create_dir_all(kernel.root.path().join("class/nvme")).unwrap();
         kernel
     }
@@ -90,6 +100,28 @@ impl FakeKernel {
         (secret, format!("--secret-file={}", path.display()))
     }
 
+    fn update_network<T>(&self, update: impl FnOnce(&mut FakeNetwork) -> T) -> T {
+        let result = update(&mut self.network.0.lock().unwrap());
+        self.network.1.notify_all();
+        result
+    }
+
+    fn set_ana_state(&self, port: u16, nsid: u32, state: &str) {
+        let directory = self.get_directory(port).join(format!("nvme0c{port}n{}", nsid + 10));
+        write_attributes(&directory, &[("ana_state", state)]);
+    }
+
+    /// Waits for four more Keep Alives on `port`, in which time a silent node is checked many times.
+    async fn wait_for_keep_alives(&self, port: u16) {
+        let get_count = || self.update_network(|network| network.keep_alive_counts.get(&port).copied().unwrap_or(0));
+        let expected_count = get_count() + 4;
+        wait_until(|| get_count() >= expected_count).await;
+    }
+
+    fn get_aborted_ports(&self) -> Vec<u16> {
+        self.update_network(|network| network.aborted_ports.clone())
+    }
+
     fn get_sysfs(&self) -> Sysfs {
         Sysfs::new(self.root.path())
     }
@@ -119,6 +151,24 @@ impl Kernel for FakeKernel {
     fn read_volume_name(&self, controller: &str, nsid: u32) -> io::Result<String> {
         assert_eq!(self.read_attribute(controller["nvme".len()..].parse().unwrap(), "state"), "live");
         Ok(format!("volume-{nsid}"))
+    }
+
+    fn send_keep_alive(&self, controller: &str) -> io::Result<()> {
+        let port = controller["nvme".len()..].parse().unwrap();
+        let mut network = self.network.0.lock().unwrap();
+        *network.keep_alive_counts.entry(port).or_default() += 1;
+        // The timeout lets the runtime of a failed test shut down.
+        drop(self.network.1.wait_timeout_while(network, Duration::from_secs(60), |network| network.silent_ports.contains(&port)));
+        Ok(())
+    }
+
+    fn abort_connections(&self, address: SocketAddr) -> io::Result<usize> {
+        write_attributes(&self.get_directory(address.port()), &[("state", "connecting")]);
+        self.update_network(|network| {
+            network.silent_ports.remove(&address.port());
+            network.aborted_ports.push(address.port());
+        });
+        Ok(3)
     }
 }
 
@@ -151,7 +201,7 @@ async fn each_discovered_node_is_connected_once_with_the_recommended_options() {
 
     let expected_line = format!(
         "nqn={SUBSYSTEM_NQN},transport=tcp,traddr=127.0.0.1,trsvcid={},hostnqn={HOST_NQN},hostid={host_id},\
-         ctrl_loss_tmo=-1,reconnect_delay=1,keep_alive_tmo=5,nr_io_queues=2",
+         ctrl_loss_tmo=-1,reconnect_delay=1,keep_alive_tmo=10,nr_io_queues=2",
         ports[2]
     );
     assert_eq!(kernel.connect_lines.lock().unwrap()[2..], [expected_line]);
@@ -353,4 +403,51 @@ fn listing_maps_names_to_multipath_devices_and_skips_other_storage() {
         summaries,
         [(None, "/dev/nvme0n12", 1 << 20, 1), (Some("volume-1"), "/dev/nvme0n11", 1 << 20, 2)]
     );
+}
+
+/// Namespace 1 is served by the first of the two nodes, and namespace 2 by the second.
+async fn start_serving_cluster() -> (SocketCluster, [u16; 2], FakeKernel) {
+    let (cluster, ports, kernel) = start_cluster().await;
+    kernel.add_controller(ports[0], SUBSYSTEM_NQN, "live", &[(1, "optimized"), (2, "inaccessible")]);
+    kernel.add_controller(ports[1], SUBSYSTEM_NQN, "live", &[(1, "inaccessible"), (2, "optimized")]);
+    (cluster, [ports[0], ports[1]], kernel)
+}
+
+#[tokio::test]
+async fn silent_node_is_aborted_only_once_another_node_serves_its_volume() {
+    let (_cluster, [silent_port, other_port], kernel) = start_serving_cluster().await;
+    kernel.update_network(|network| network.silent_ports.insert(silent_port));
+    let _agent = kernel.start_agent(other_port, &[]);
+    kernel.set_ana_state(other_port, 1, "non-optimized");
+    kernel.wait_for_keep_alives(other_port).await;
+    assert_eq!(kernel.get_aborted_ports(), [0_u16; 0]);
+    assert_eq!(kernel.update_network(|network| network.keep_alive_counts[&silent_port]), 1);
+
+    kernel.set_ana_state(other_port, 1, "optimized");
+    wait_until(|| !kernel.get_aborted_ports().is_empty()).await;
+    kernel.wait_for_keep_alives(other_port).await;
+    assert_eq!(kernel.get_aborted_ports(), [silent_port]);
+}
+
+#[tokio::test]
+async fn node_that_answers_is_not_aborted_while_two_paths_are_optimized() {
+    let (_cluster, [old_port, new_port], kernel) = start_serving_cluster().await;
+    kernel.set_ana_state(new_port, 1, "optimized");
+    let _agent = kernel.start_agent(old_port, &[]);
+    kernel.wait_for_keep_alives(old_port).await;
+    assert_eq!(kernel.get_aborted_ports(), [0_u16; 0]);
+}
+
+#[tokio::test]
+async fn optimized_path_of_a_silent_or_reconnecting_node_supersedes_no_other() {
+    let (_cluster, ports, kernel) = start_cluster().await;
+    kernel.add_controller(ports[0], SUBSYSTEM_NQN, "live", &[(1, "optimized")]);
+    kernel.add_controller(ports[1], SUBSYSTEM_NQN, "live", &[(1, "optimized")]);
+    kernel.add_controller(ports[2], SUBSYSTEM_NQN, "connecting", &[(1, "optimized")]);
+    kernel.add_controller(ports[3], SUBSYSTEM_NQN, "live", &[(2, "optimized")]);
+    kernel.update_network(|network| network.silent_ports.extend(&ports[..2]));
+    let _agent = kernel.start_agent(ports[0], &[]);
+    kernel.wait_for_keep_alives(ports[3]).await;
+    kernel.update_network(|network| network.silent_ports.clear());
+    assert_eq!(kernel.get_aborted_ports(), [0_u16; 0]);
 }

@@ -26,7 +26,7 @@ build_kernel() {
     local initramfs=build/initramfs-$version
     mkdir -p "$initramfs"/{dev,root,lib/modules/"$release"}
     cp build/busybox/bin/busybox "$initramfs"
-    local patterns=(crypto lib block 'net/(9p|core|tls|handshake)' 'fs/(9p|ext4|xfs|overlayfs|jbd2|netfs|fscache|configfs|mbcache)'
+    local patterns=(crypto lib block 'net/(9p|core|tls|handshake|ipv4/(inet|tcp)_diag)' 'fs/(9p|ext4|xfs|overlayfs|jbd2|netfs|fscache|configfs|mbcache)'
         'drivers/(nvme|virtio|block/brd|block/loop|block/virtio_blk|net/virtio_net|net/net_failover)')
     find "$modules" -type f -regextype posix-extended -regex ".*/kernel/($(IFS='|' && echo "${patterns[*]}"))[/.].*" \
         -exec cp -t "$initramfs/lib/modules/$release" '{}' +
@@ -36,7 +36,7 @@ build_kernel() {
     {
         echo '#!/busybox sh'
         for module in crc32c_generic sha256_generic sha512_generic virtio_pci virtio_blk virtio_net \
-            9pnet_virtio 9p ext4 xfs overlay loop brd nvme-tcp nvmet-tcp; do
+            9pnet_virtio 9p ext4 xfs overlay loop brd tcp_diag nvme-tcp nvmet-tcp; do
             echo "/busybox modprobe $module"
         done
         echo '/busybox mount -t devtmpfs devtmpfs /dev'

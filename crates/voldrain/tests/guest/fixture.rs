@@ -128,6 +128,18 @@ impl Fixture {
         wait_until("every volume is healthy", || self.list_volumes().iter().all(is_healthy));
     }
 
+    /// Returns the lines of the agent's log about aborted connections.
+    pub fn list_aborts(&mut self) -> Vec<String> {
+        self.guest.run("grep abort /tmp/agent.log || [ $? = 1 ]").lines().map(Into::into).collect()
+    }
+
+    /// Asserts that neither the agent nor the kernel has ended a connection.
+    #[track_caller]
+    pub fn assert_no_reconnection(&mut self) {
+        assert_eq!(self.list_aborts(), [""; 0]);
+        assert_eq!(self.guest.run("dmesg | grep -E 'error recovery|Reconnecting' || true"), "");
+    }
+
     /// Waits until all replicas are in sync, compares them, and checks the guest's kernel log.
     pub fn assert_consistent(&mut self) {
         self.wait_until_healthy();

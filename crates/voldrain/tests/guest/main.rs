@@ -9,6 +9,7 @@ mod kernel_target;
 mod maintenance;
 mod overload;
 mod pauses;
+mod silent_target;
 
 /// Defines the tests `linux_6_1::SCENARIO` and `linux_6_12::SCENARIO` for functions of a `Kernel`.
 macro_rules! test_on_both_kernels {

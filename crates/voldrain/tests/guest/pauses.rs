@@ -2,7 +2,7 @@
 //! only the absence of errors is asserted.
 
 use std::ops::Range;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use crate::fixture::{Fixture, describe_volume, get_standby_node};
 use crate::guest::Kernel;
@@ -10,7 +10,8 @@ use crate::guest::Kernel;
 crate::test_on_both_kernels!(
     switchover_gap_is_measured,
     drain_of_a_host_with_150_volumes_is_measured,
-    target_failure_is_measured,
+    target_failure_with_nvme_cli_is_measured,
+    target_failure_with_the_agent_is_measured,
 );
 
 /// Surrounds each action, so that a window holds its whole effect despite the error of the clock offset.
@@ -113,6 +114,7 @@ fn drain_of_a_host_with_150_volumes_is_measured(kernel: Kernel) {
         fixture.run(&format!("voldrain uncordon node-{node_index} --label patch"));
     }
     probe.finish(&mut fixture, &format!("{kernel:?}, 150 volumes"));
+    fixture.assert_no_reconnection();
     fixture.guest.run(&format!(
         "fio --name=verify {files} --direct=1 --ioengine=libaio --iodepth=16 --rw=write --bs=256k \
              --disk_util=0 --verify=crc32c --verify_fatal=1 --verify_state_save=0"
@@ -120,12 +122,35 @@ fn drain_of_a_host_with_150_volumes_is_measured(kernel: Kernel) {
     fixture.assert_consistent();
 }
 
-fn target_failure_is_measured(kernel: Kernel) {
+fn target_failure_with_nvme_cli_is_measured(kernel: Kernel) {
     let mut fixture = Fixture::start(kernel, 3, &[describe_volume("volume", "16MiB")]);
     fixture.connect_all("");
+    measure_target_failures(&mut fixture, &format!("{kernel:?}, nvme-cli"));
+}
+
+fn target_failure_with_the_agent_is_measured(kernel: Kernel) {
+    let mut fixture = Fixture::start(kernel, 3, &[describe_volume("volume", "16MiB")]);
+    fixture.start_agent("");
+    measure_target_failures(&mut fixture, &format!("{kernel:?}, agent"));
+    println!("{}", fixture.list_aborts().join("\n"));
+}
+
+fn restart_node(fixture: &mut Fixture, node: &str) {
+    fixture.run(&format!("voldrain cluster kill --dir $DIR {node}; voldrain cluster start --dir $DIR {node}"));
+    fixture.wait_until_healthy();
+    fixture.guest.run("wait_until are_controllers_live");
+}
+
+/// Returns a different delay for each `trial`, so that failures meet every phase of the Keep Alive period.
+fn get_settling_time(trial: u32) -> Duration {
+    Duration::from_secs(3) + Duration::from_millis(830) * trial
+}
+
+fn measure_target_failures(fixture: &mut Fixture, title: &str) {
     let device = fixture.find_device("volume");
-    let mut probe = Probe::start(&mut fixture, &format!("--filename={device} --iodepth=1"));
-    for label in ["killed target", "silent target"].repeat(3) {
+    let mut probe = Probe::start(fixture, &format!("--filename={device} --iodepth=1"));
+    for (trial, label) in (0..3).flat_map(|trial| [(trial, "killed target"), (trial, "silent target")]) {
+        std::thread::sleep(get_settling_time(trial));
         let node = fixture.get_volume("volume").target_node;
         probe.record_window(label, || {
             match label {
@@ -134,12 +159,21 @@ fn target_failure_is_measured(kernel: Kernel) {
             }
             fixture.guest.run("wait_for_writes");
         });
-        fixture.run(&format!(
-            "voldrain cluster kill --dir $DIR {node}; voldrain cluster start --dir $DIR {node}"
-        ));
-        fixture.wait_until_healthy();
-        fixture.guest.run("wait_until are_controllers_live");
+        restart_node(fixture, &node);
     }
-    probe.finish(&mut fixture, &format!("{kernel:?}"));
+    probe.finish(fixture, title);
+
+    let measure_idle_write = |trial| {
+        std::thread::sleep(get_settling_time(trial));
+        let node = fixture.get_volume("volume").target_node;
+        let frozen_at = Instant::now();
+        fixture.cluster.freeze(&[&node]).unwrap();
+        fixture.guest.run(&format!("write_block {device} A"));
+        let elapsed_ms = frozen_at.elapsed().as_millis();
+        restart_node(fixture, &node);
+        elapsed_ms
+    };
+    let elapsed_ms: Vec<_> = (0..3).map(measure_idle_write).collect();
+    println!("{title}, silent target of an idle volume: a write ended {elapsed_ms:?} ms after the freeze");
     fixture.assert_consistent();
 }

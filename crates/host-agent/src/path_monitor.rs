@@ -1,0 +1,139 @@
+//! Ends the kernel's wait for a silent node once another node serves its volumes.
+//!
+//! Linux retries a command on another path only after a socket error or a Keep Alive timeout, however
+//! early the failover was. The monitor causes the socket error. It aborts a node's connections only if
+//!
+//! 1. the node has left a Keep Alive unanswered for `SILENCE_THRESHOLD`, and
+//! 2. a namespace that is optimized there is also optimized on a node that is not silent,
+//!
+//! and both hold in two consecutive checks. A switchover meets neither for that long: the old target
+//! answers, and announces its own state. A slow node that keeps its targets never meets the second.
+//! A wrong abort would cost a reconnection and no data, because targets fence retried writes.
+//!
+//! The Keep Alives also count as traffic, so the kernel sends none of its own to a node that answers.
+//! Linux 6.1 does not begin its error recovery while one of its own is in flight (journal/silent-target.md).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{Instant, sleep_until};
+
+use crate::sysfs::NvmeController;
+use crate::{Kernel, Sysfs};
+
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+const SILENCE_THRESHOLD: Duration = Duration::from_millis(400);
+/// The interval between checks of the ANA states, which are read only while a node is silent.
+const CHECK_INTERVAL: Duration = Duration::from_millis(25);
+
+struct KeepAlive {
+    sent_at: Instant,
+    /// Finishes when the node answers or the kernel cancels the command.
+    task: JoinHandle<()>,
+    is_abort_attempted: bool,
+}
+
+pub(crate) struct PathMonitor<K> {
+    sysfs: Sysfs,
+    kernel: Arc<K>,
+    /// This host's controllers as of the agent's last pass.
+    controllers: watch::Receiver<Arc<[NvmeController]>>,
+    /// At most one for each controller name.
+    keep_alives: BTreeMap<String, KeepAlive>,
+    /// The controllers that met both conditions in the last check.
+    superseded_names: BTreeSet<String>,
+}
+
+impl<K: Kernel> PathMonitor<K> {
+    pub fn new(sysfs: Sysfs, kernel: Arc<K>, controllers: watch::Receiver<Arc<[NvmeController]>>) -> Self {
+        Self { sysfs, kernel, controllers, keep_alives: BTreeMap::new(), superseded_names: BTreeSet::new() }
+    }
+
+    /// Runs until the future is dropped.
+    pub async fn run(mut self) {
+        let mut next_send_at = Instant::now();
+        loop {
+            let controllers = self.controllers.borrow().clone();
+            self.keep_alives.retain(|_, keep_alive| !keep_alive.task.is_finished());
+            self.abort_superseded_controllers(&controllers);
+            let now = Instant::now();
+            if now >= next_send_at {
+                next_send_at = now + KEEP_ALIVE_INTERVAL;
+                self.send_keep_alives(&controllers);
+            }
+            let check_times = (self.keep_alives.values())
+                .filter(|keep_alive| !keep_alive.is_abort_attempted)
+                .map(|keep_alive| (keep_alive.sent_at + SILENCE_THRESHOLD).max(now + CHECK_INTERVAL));
+            sleep_until(check_times.fold(next_send_at, Instant::min)).await;
+        }
+    }
+
+    /// Only controllers with an optimized path carry I/O, so the others are left to the kernel.
+    fn send_keep_alives(&mut self, controllers: &[NvmeController]) {
+        for controller in controllers.iter().filter(|controller| controller.iter_served_paths().next().is_some()) {
+            self.keep_alives.entry(controller.name.clone()).or_insert_with_key(|name| {
+                let (kernel, name) = (self.kernel.clone(), name.clone());
+                let task = spawn_blocking(move || {
+                    // A failure means that the kernel is already resetting or deleting the controller.
+                    if let Err(error) = kernel.send_keep_alive(&name) {
+                        tracing::debug!("Keep Alive on {name} failed: {error}");
+                    }
+                });
+                KeepAlive { sent_at: Instant::now(), task, is_abort_attempted: false }
+            });
+        }
+    }
+
+    fn is_silent(&self, controller: &NvmeController) -> bool {
+        self.keep_alives.get(&controller.name).is_some_and(|keep_alive| {
+            keep_alive.sent_at.elapsed() >= SILENCE_THRESHOLD && !keep_alive.task.is_finished()
+        })
+    }
+
+    /// Returns a device of `silent` that another of `controllers` serves too, and that controller.
+    fn find_successor<'a>(
+        &self,
+        silent: &NvmeController,
+        controllers: &'a [NvmeController],
+    ) -> Option<(String, &'a NvmeController)> {
+        let silent = self.sysfs.refresh_controller(silent)?;
+        let devices: BTreeSet<&str> = silent.iter_served_paths().map(|path| path.device.as_str()).collect();
+        controllers.iter().filter(|other| other.name != silent.name && !self.is_silent(other)).find_map(|other| {
+            let mut shared_paths = other.paths.iter().filter(|path| devices.contains(path.device.as_str()));
+            let path = shared_paths.find(|path| self.sysfs.is_path_served(&other.name, path))?;
+            Some((path.device.clone(), other))
+        })
+    }
+
+    fn abort_superseded_controllers(&mut self, controllers: &[NvmeController]) {
+        let previous_names = std::mem::take(&mut self.superseded_names);
+        for controller in controllers {
+            let NvmeController { name, address, .. } = controller;
+            if !self.is_silent(controller) || self.keep_alives[name].is_abort_attempted {
+                continue;
+            }
+            let Some((device, successor)) = self.find_successor(controller, controllers) else { continue };
+            if !previous_names.contains(name) {
+                self.superseded_names.insert(name.clone());
+                continue;
+            }
+            let keep_alive = self.keep_alives.get_mut(name).expect("a silent controller has a Keep Alive");
+            keep_alive.is_abort_attempted = true;
+            let reason = format!(
+                "it has not answered for {} ms, and {} now serves /dev/{device}",
+                keep_alive.sent_at.elapsed().as_millis(),
+                successor.address
+            );
+            match self.kernel.abort_connections(*address) {
+                Ok(count) => tracing::warn!("aborted {count} connections of {name} to node {address}: {reason}"),
+                Err(error) => tracing::warn!(
+                    "cannot abort the connections of {name} to node {address}, although {reason}: {error}; \
+                     this needs CAP_NET_ADMIN, the tcp_diag module and CONFIG_INET_DIAG_DESTROY"
+                ),
+            }
+        }
+    }
+}
