@@ -163,6 +163,8 @@ impl NvmeServer {
             // Several ports and several controllers.
             multipath_capabilities: 0b11 | MULTIPATH_ANA,
             supported_notices: Notice::AnaChanged.get_mask() | Notice::NamespacesChanged.get_mask(),
+            // Traffic-based Keep Alive. Linux 6.1 delays its error recovery while a Keep Alive is in flight.
+            attributes: discovery_controller.attributes | 1 << 6,
             controller_type: 1,
             ana_transition_seconds: 10,
             // Optimized, non-optimized and inaccessible, and a namespace keeps its group.

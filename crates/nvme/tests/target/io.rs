@@ -186,3 +186,15 @@ fn silent_host_is_disconnected_after_its_keep_alive_timeout() {
         [true, false].map(|is_connected| Output::HostConnection { host: HOST, is_connected })
     );
 }
+
+#[test]
+fn io_restarts_the_keep_alive_timer_as_identify_announces() {
+    let (mut fixture, Queues { admin, io }) = Fixture::new_serving();
+    let page = fixture.fetch_page(admin, Operation::Identify { kind: identify_kind::CONTROLLER, nsid: 0 });
+    assert_ne!(IdentifyController::decode(&page).unwrap().attributes & 1 << 6, 0);
+    for _ in 0..3 {
+        fixture.advance_time(Duration::from_secs(59));
+        fixture.execute_command(io, Operation::Flush { nsid: NSID });
+    }
+    assert!(!fixture.is_closed(admin) && !fixture.is_closed(io));
+}
