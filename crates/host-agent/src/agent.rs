@@ -120,7 +120,8 @@ impl<K: Kernel> Agent<K> {
     /// Runs until the future is dropped. Failures are logged and retried.
     pub async fn run(mut self) -> anyhow::Result<()> {
         tracing::info!(host_nqn = self.settings.host_nqn, "following the discovery log");
-        let monitor = PathMonitor::new(self.sysfs.clone(), self.kernel.clone(), self.monitored_controllers.subscribe());
+        let monitor =
+            PathMonitor::new(self.sysfs.clone(), self.kernel.clone(), self.monitored_controllers.subscribe());
         // A task of its own, because a pass can take seconds. It ends when the set is dropped.
         let _monitor_task = JoinSet::from_iter([monitor.run()]);
         loop {

@@ -73,7 +73,9 @@ fn execute_admin_command(controller: &str, opcode: u8, nsid: u32, data: &mut [u8
     match unsafe { libc::ioctl(device.as_raw_fd(), NVME_IOCTL_ADMIN_CMD as _, &raw mut command) } {
         0 => Ok(()),
         ..0 => Err(io::Error::last_os_error()),
-        status => Err(io::Error::other(format!("admin command {opcode:#x} failed with NVMe status {status:#x}"))),
+        status => {
+            Err(io::Error::other(format!("admin command {opcode:#x} failed with NVMe status {status:#x}")))
+        }
     }
 }
 

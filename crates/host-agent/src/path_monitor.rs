@@ -73,7 +73,9 @@ impl<K: Kernel> PathMonitor<K> {
 
     /// Only controllers with an optimized path carry I/O, so the others are left to the kernel.
     fn send_keep_alives(&mut self, controllers: &[NvmeController]) {
-        for controller in controllers.iter().filter(|controller| controller.iter_served_paths().next().is_some()) {
+        for controller in
+            controllers.iter().filter(|controller| controller.iter_served_paths().next().is_some())
+        {
             self.keep_alives.entry(controller.name.clone()).or_insert_with_key(|name| {
                 let (kernel, name) = (self.kernel.clone(), name.clone());
                 let task = spawn_blocking(move || {
@@ -101,11 +103,14 @@ impl<K: Kernel> PathMonitor<K> {
     ) -> Option<(String, &'a NvmeController)> {
         let silent = self.sysfs.refresh_controller(silent)?;
         let devices: BTreeSet<&str> = silent.iter_served_paths().map(|path| path.device.as_str()).collect();
-        controllers.iter().filter(|other| other.name != silent.name && !self.is_silent(other)).find_map(|other| {
-            let mut shared_paths = other.paths.iter().filter(|path| devices.contains(path.device.as_str()));
-            let path = shared_paths.find(|path| self.sysfs.is_path_served(&other.name, path))?;
-            Some((path.device.clone(), other))
-        })
+        controllers.iter().filter(|other| other.name != silent.name && !self.is_silent(other)).find_map(
+            |other| {
+                let mut shared_paths =
+                    other.paths.iter().filter(|path| devices.contains(path.device.as_str()));
+                let path = shared_paths.find(|path| self.sysfs.is_path_served(&other.name, path))?;
+                Some((path.device.clone(), other))
+            },
+        )
     }
 
     fn abort_superseded_controllers(&mut self, controllers: &[NvmeController]) {
@@ -128,7 +133,9 @@ impl<K: Kernel> PathMonitor<K> {
                 successor.address
             );
             match self.kernel.abort_connections(*address) {
-                Ok(count) => tracing::warn!("aborted {count} connections of {name} to node {address}: {reason}"),
+                Ok(count) => {
+                    tracing::warn!("aborted {count} connections of {name} to node {address}: {reason}")
+                }
                 Err(error) => tracing::warn!(
                     "cannot abort the connections of {name} to node {address}, although {reason}: {error}; \
                      this needs CAP_NET_ADMIN, the tcp_diag module and CONFIG_INET_DIAG_DESTROY"

@@ -31,7 +31,13 @@ pub(crate) fn find_dependent_device<'a>(
 
 /// Returns whether some namespace has no live optimized path.
 pub(crate) fn has_stalled_namespace(controllers: &[NvmeController]) -> bool {
-    let served: BTreeSet<&str> =
-        controllers.iter().flat_map(NvmeController::iter_served_paths).map(|path| path.device.as_str()).collect();
-    controllers.iter().flat_map(|controller| &controller.paths).any(|path| !served.contains(path.device.as_str()))
+    let served: BTreeSet<&str> = controllers
+        .iter()
+        .flat_map(NvmeController::iter_served_paths)
+        .map(|path| path.device.as_str())
+        .collect();
+    controllers
+        .iter()
+        .flat_map(|controller| &controller.paths)
+        .any(|path| !served.contains(path.device.as_str()))
 }

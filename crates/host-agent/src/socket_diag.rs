@@ -90,7 +90,8 @@ fn exchange_request(
                     negated_errno => Err(io::Error::from_raw_os_error(-negated_errno)),
                 };
             }
-            descriptions.push(SocketDescription::read_from_prefix(body).map_err(|_| describe_truncation())?.0);
+            descriptions
+                .push(SocketDescription::read_from_prefix(body).map_err(|_| describe_truncation())?.0);
             let message_bytes = (header.length_bytes as usize).max(size_of::<Header>()).next_multiple_of(4);
             remaining = remaining.get(message_bytes..).unwrap_or_default();
         }
@@ -107,8 +108,12 @@ fn is_connected_to(id: &SocketId, peer: SocketAddr) -> bool {
 
 /// Aborts root's established connections to `peer`, which include the kernel's own, and returns their number.
 pub(crate) fn abort_connections(peer: SocketAddr) -> io::Result<usize> {
-    let socket =
-        net::socket_with(AddressFamily::NETLINK, SocketType::DGRAM, SocketFlags::CLOEXEC, Some(netlink::SOCK_DIAG))?;
+    let socket = net::socket_with(
+        AddressFamily::NETLINK,
+        SocketType::DGRAM,
+        SocketFlags::CLOEXEC,
+        Some(netlink::SOCK_DIAG),
+    )?;
     // The kernel filters a dump by the ports that are not 0.
     let filter = SocketId { destination_port: peer.port().into(), ..SocketId::new_zeroed() };
     let mut aborted_count = 0;

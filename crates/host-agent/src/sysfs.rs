@@ -180,7 +180,8 @@ impl Sysfs {
 
     /// Reads `controller` again. Returns `None` if it is unreadable, or its name now belongs to another.
     pub(crate) fn refresh_controller(&self, controller: &NvmeController) -> Option<NvmeController> {
-        let current = read_controller(&self.get_directory(&controller.name), controller.name.clone()).ok()??;
+        let current =
+            read_controller(&self.get_directory(&controller.name), controller.name.clone()).ok()??;
         (current.address == controller.address && current.subsystem_nqn == controller.subsystem_nqn)
             .then_some(current)
     }

@@ -46,7 +46,11 @@ fn write_attributes(directory: &Path, attributes: &[(&str, &str)]) {
 
 impl FakeKernel {
     fn new() -> Self {
-        let kernel = Self { root: Arc::new(TempDir::new().unwrap()), connect_lines: Arc::default(), network: Arc::default() };
+        let kernel = Self {
+            root: Arc::new(TempDir::new().unwrap()),
+            connect_lines: Arc::default(),
+            network: Arc::default(),
+        };
         fs::create_dir_all(kernel.root.path().join("class/nvme")).unwrap();
         kernel
     }
@@ -113,7 +117,8 @@ impl FakeKernel {
 
     /// Waits for four more Keep Alives on `port`, in which time a silent node is checked many times.
     async fn wait_for_keep_alives(&self, port: u16) {
-        let get_count = || self.update_network(|network| network.keep_alive_counts.get(&port).copied().unwrap_or(0));
+        let get_count =
+            || self.update_network(|network| network.keep_alive_counts.get(&port).copied().unwrap_or(0));
         let expected_count = get_count() + 4;
         wait_until(|| get_count() >= expected_count).await;
     }
@@ -158,7 +163,9 @@ impl Kernel for FakeKernel {
         let mut network = self.network.0.lock().unwrap();
         *network.keep_alive_counts.entry(port).or_default() += 1;
         // The timeout lets the runtime of a failed test shut down.
-        drop(self.network.1.wait_timeout_while(network, Duration::from_secs(60), |network| network.silent_ports.contains(&port)));
+        drop(self.network.1.wait_timeout_while(network, Duration::from_secs(60), |network| {
+            network.silent_ports.contains(&port)
+        }));
         Ok(())
     }
 

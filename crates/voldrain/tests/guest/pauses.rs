@@ -136,7 +136,8 @@ fn target_failure_with_the_agent_is_measured(kernel: Kernel) {
 }
 
 fn restart_node(fixture: &mut Fixture, node: &str) {
-    fixture.run(&format!("voldrain cluster kill --dir $DIR {node}; voldrain cluster start --dir $DIR {node}"));
+    fixture
+        .run(&format!("voldrain cluster kill --dir $DIR {node}; voldrain cluster start --dir $DIR {node}"));
     fixture.wait_until_healthy();
     fixture.guest.run("wait_until are_controllers_live");
 }

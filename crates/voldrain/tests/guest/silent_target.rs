@@ -9,7 +9,8 @@ const VOLUME_COUNT: usize = 8;
 const SWITCHOVER_ROUND_COUNT: usize = 8;
 
 fn agent_aborts_a_silent_target_and_nothing_in_switchovers(kernel: Kernel) {
-    let volumes: Vec<_> = (0..VOLUME_COUNT).map(|index| describe_volume(&format!("volume-{index}"), "4MiB")).collect();
+    let volumes: Vec<_> =
+        (0..VOLUME_COUNT).map(|index| describe_volume(&format!("volume-{index}"), "4MiB")).collect();
     let mut fixture = Fixture::start(kernel, 3, &volumes);
     fixture.start_agent("");
     let device = fixture.find_device("volume-0");
@@ -29,7 +30,8 @@ fn agent_aborts_a_silent_target_and_nothing_in_switchovers(kernel: Kernel) {
     fixture.cluster.freeze(&[&volume.target_node]).unwrap();
     fixture.guest.run("wait_for_new_iteration");
     let aborts = fixture.list_aborts();
-    let expected_text = format!("to node 127.0.0.1:{}:", crate::fixture::get_port(&volume, &volume.target_node));
+    let expected_text =
+        format!("to node 127.0.0.1:{}:", crate::fixture::get_port(&volume, &volume.target_node));
     assert!(aborts.len() == 1 && aborts[0].contains(&expected_text), "{aborts:?}");
     assert!(aborts[0].contains("aborted ") && !aborts[0].contains("aborted 0 "), "{aborts:?}");
 
