@@ -72,7 +72,8 @@ pub struct EngineConfig {
     pub buffer_bytes: usize,
     /// The block data in one copy, when the shard has no other traffic. Otherwise a quarter of it.
     pub copy_bytes: usize,
-    /// The copies in flight, when the shard has no other traffic. Otherwise half as many.
+    /// The copies that are being written, when the shard has no other traffic. Otherwise half as many. Twice as
+    /// many are requested ahead, and four times as many of the smaller ones.
     pub copy_count: usize,
     /// With any value the engine loses data or returns stale reads.
     #[cfg(removable_safeguards)]

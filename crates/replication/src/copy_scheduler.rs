@@ -1,91 +1,186 @@
-//! Decides which replicas copy next, and how much.
+//! Decides which replicas copy next, and when their copies reach the disk.
 //!
-//! The receiver limits its own copies, so a returning node is not flooded by hundreds of sources. A
-//! copy holds its slot until it is durable, which bounds what a host write can queue behind in the log.
+//! The receiver limits its own copies, so a returning node is not flooded by hundreds of sources. Enough are
+//! requested ahead to hide the sources' latency. Their replies wait here, and are installed one by one as the
+//! disk's budget allows, which follows the latency of host I/O.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use voldrain_storage::LogIndex;
-use voldrain_types::{BLOCK_SIZE, ReplicaId, Role, VolumeId};
+use voldrain_types::{BLOCK_SIZE, ReplicaId, Role, Timestamp, VolumeId};
 
 use crate::context::Context;
+use crate::message::ScanReply;
 use crate::volume::Volume;
 
-/// Foreground traffic this recent makes copies smaller and fewer.
+/// Foreground traffic this recent makes copies smaller.
 const FOREGROUND_WINDOW: Duration = Duration::from_millis(100);
+/// One copy is installed in this time however congested the store is, so that hosts cannot starve a catch-up.
+const MAX_INSTALL_INTERVAL: Duration = Duration::from_millis(250);
+
+struct Limits {
+    /// The copies that are requested and not installed.
+    request_count: usize,
+    /// The copies that are installed and not durable, which a host write can queue behind.
+    install_count: usize,
+    copy_bytes: usize,
+}
+
+impl Limits {
+    fn new(context: &Context) -> Self {
+        let (copy_count, copy_bytes) = (context.config.copy_count, context.config.copy_bytes);
+        if context.now < context.last_foreground_at + FOREGROUND_WINDOW {
+            Self {
+                request_count: copy_count * 4,
+                install_count: copy_count.div_ceil(2),
+                copy_bytes: (copy_bytes / 4).max(BLOCK_SIZE),
+            }
+        } else {
+            Self { request_count: copy_count * 2, install_count: copy_count, copy_bytes }
+        }
+    }
+}
+
+struct ReceivedCopy {
+    volume: VolumeId,
+    tag: u64,
+    reply: Option<ScanReply>,
+    /// It writes no data, or a host read waits for it.
+    is_urgent: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct CopyScheduler {
-    /// Volumes that may have something to copy. Repairs come first, then the fewest in-sync members.
-    queue: BTreeSet<(usize, VolumeId)>,
+    /// Volumes that may have something to copy. Repairs come first, then the fewest in-sync members, then the
+    /// fewest copies in flight.
+    queue: BTreeSet<(usize, usize, VolumeId)>,
     requested_tags: Vec<u64>,
+    /// The urgent ones come first.
+    received_copies: VecDeque<ReceivedCopy>,
+    last_install_at: Timestamp,
+    /// A reply has arrived or a slot has become free since `advance_copies` last ran.
+    has_pending_event: bool,
     undurable_indexes: VecDeque<(ReplicaId, LogIndex)>,
 }
 
 impl CopyScheduler {
     pub fn enqueue(&mut self, context: &Context, volume: &Volume) {
-        if volume.catch_up.has_work(context, &volume.replica) && !volume.catch_up.is_copying() {
+        if volume.catch_up.has_work(context, &volume.replica) && !volume.catch_up.is_blocked() {
             let in_sync_count =
                 volume.record.members.iter().filter(|member| member.role == Role::InSync).count();
-            self.queue.insert((
-                if volume.catch_up.has_repairs() { 0 } else { 1 + in_sync_count },
-                volume.record.id,
-            ));
+            let priority = if volume.catch_up.has_repairs() { 0 } else { 1 + in_sync_count };
+            self.queue.insert((priority, volume.catch_up.get_copy_count(), volume.record.id));
         }
     }
 
-    pub fn has_queued_volumes(&self) -> bool {
-        !self.queue.is_empty()
+    pub fn has_waiting_work(&self) -> bool {
+        !self.queue.is_empty() || !self.received_copies.is_empty()
     }
 
-    /// Ends the request `tag`. Its slot stays taken until `installed_index` is durable.
-    pub fn finish_request(&mut self, tag: u64, installed_index: Option<(ReplicaId, LogIndex)>) {
-        self.requested_tags.retain(|requested| *requested != tag);
-        self.undurable_indexes.extend(installed_index);
+    pub fn has_pending_event(&self) -> bool {
+        self.has_pending_event
+    }
+
+    pub fn is_requested(&self, tag: u64) -> bool {
+        self.requested_tags.contains(&tag)
+    }
+
+    /// Takes the reply to the request `tag`. `volume` is `None` if it has been removed since.
+    pub fn handle_reply(&mut self, volume: Option<&Volume>, tag: u64, reply: Option<ScanReply>) {
+        self.has_pending_event = true;
+        let Some(volume) = volume else { return self.requested_tags.retain(|requested| *requested != tag) };
+        let is_urgent = volume.catch_up.has_repairs()
+            || reply.as_ref().is_none_or(|reply| reply.result.extents.is_empty());
+        let copy = ReceivedCopy { volume: volume.record.id, tag, reply, is_urgent };
+        match is_urgent {
+            true => self.received_copies.push_front(copy),
+            false => self.received_copies.push_back(copy),
+        }
     }
 
     pub fn handle_durable(&mut self, replica: ReplicaId, durable: LogIndex) {
+        let previous_count = self.undurable_indexes.len();
         self.undurable_indexes.retain(|(id, index)| *id != replica || *index > durable);
+        self.has_pending_event |= self.undurable_indexes.len() < previous_count;
     }
 
-    /// Starts copies while slots are free. Returns the volumes whose catch-up state changed.
-    pub fn start_copies(
+    /// Installs and requests copies as far as the limits allow. Returns the volumes whose catch-up state changed.
+    pub fn advance_copies(
         &mut self,
         context: &mut Context,
         volumes: &mut FxHashMap<VolumeId, Volume>,
     ) -> Vec<VolumeId> {
         let mut changed_volumes = Vec::new();
-        if self.queue.is_empty() || context.store.is_congested() {
-            return changed_volumes;
+        self.has_pending_event = false;
+        if self.has_waiting_work() {
+            let limits = Limits::new(context);
+            self.install_copies(context, volumes, &limits, &mut changed_volumes);
+            self.request_copies(context, volumes, &limits, &mut changed_volumes);
         }
-        let config = &context.config;
-        let (slot_count, max_bytes) = if context.now < context.last_foreground_at + FOREGROUND_WINDOW {
-            (config.copy_count.div_ceil(2), (config.copy_bytes / 4).max(BLOCK_SIZE))
-        } else {
-            (config.copy_count, config.copy_bytes)
-        };
+        changed_volumes
+    }
+
+    fn install_copies(
+        &mut self,
+        context: &mut Context,
+        volumes: &mut FxHashMap<VolumeId, Volume>,
+        limits: &Limits,
+        changed_volumes: &mut Vec<VolumeId>,
+    ) {
+        while let Some(copy) = self.received_copies.pop_front_if(|copy| {
+            copy.is_urgent
+                || (self.undurable_indexes.len() < limits.install_count
+                    && (!context.store.is_congested()
+                        || context.now >= self.last_install_at + MAX_INSTALL_INTERVAL))
+        }) {
+            self.requested_tags.retain(|requested| *requested != copy.tag);
+            let Some(volume) = volumes.get_mut(&copy.volume) else { continue };
+            let index =
+                volume.catch_up.handle_reply(context, &volume.record, &mut volume.replica, copy.tag, copy.reply);
+            // A failed replica ignores the copy, so no event would free its slot.
+            if let Some(index) = index.filter(|_| !copy.is_urgent && !volume.replica.is_failed()) {
+                self.undurable_indexes.push_back((volume.replica.id, index));
+                self.last_install_at = context.now;
+            }
+            volume.replica.has_status_change = true;
+            changed_volumes.push(copy.volume);
+            self.enqueue(context, volume);
+        }
+    }
+
+    fn request_copies(
+        &mut self,
+        context: &mut Context,
+        volumes: &mut FxHashMap<VolumeId, Volume>,
+        limits: &Limits,
+        changed_volumes: &mut Vec<VolumeId>,
+    ) {
         let mut deferred_keys = Vec::new();
-        while self.requested_tags.len() + self.undurable_indexes.len() < slot_count
-            && let Some(key) = self.queue.pop_first()
+        while self.requested_tags.len() < limits.request_count
+            && let Some(key @ (.., id)) = self.queue.pop_first()
         {
-            let Some(volume) = volumes.get_mut(&key.1).filter(|volume| !volume.catch_up.is_copying()) else {
+            let Some(volume) = volumes.get_mut(&id).filter(|volume| !volume.catch_up.is_blocked()) else {
                 continue;
             };
             if context.now < volume.catch_up.retry_at {
                 deferred_keys.push(key);
                 continue;
             }
-            match volume.catch_up.start_copy(context, &volume.record, &mut volume.replica, max_bytes) {
-                Some(tag) => self.requested_tags.push(tag),
+            match volume.catch_up.start_copy(context, &volume.record, &mut volume.replica, limits.copy_bytes) {
+                Some(tag) => {
+                    self.requested_tags.push(tag);
+                    self.enqueue(context, volume);
+                }
+                // Each reply queues the volume again.
+                None if volume.catch_up.get_copy_count() > 0 => {}
                 None => {
                     volume.replica.has_status_change = true;
-                    changed_volumes.push(key.1);
+                    changed_volumes.push(id);
                 }
             }
         }
         self.queue.extend(deferred_keys);
-        changed_volumes
     }
 }

@@ -3,19 +3,24 @@
 //!
 //! Only committed blocks are copied, and the store keeps whichever version has the higher stamp. So
 //! copies need no ordering with live writes, and any member that covers a gap can be the source.
+//!
+//! Copies that fill gaps run concurrently, on disjoint ranges. After a failure they run one at a time until one
+//! succeeds, so that every source is asked for the same block.
 
 mod salvage;
 mod sources;
+mod stride;
 mod task;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use voldrain_storage::{ALL_BLOCKS, Extent, LogIndex, Record, ReplicaState};
-use voldrain_types::{Backoff, Member, Role, Timestamp, VolumeRecord};
+use voldrain_types::{BLOCK_SIZE, Backoff, Member, Role, Timestamp, VolumeRecord};
 
 use self::salvage::Salvage;
 use self::sources::SourceHistory;
+use self::stride::{Stride, find_unrequested_range};
 use self::task::{PendingCopy, Task};
 use crate::context::Context;
 use crate::message::ScanReply;
@@ -26,7 +31,10 @@ const MAX_REPAIR_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
-    copy: Option<PendingCopy>,
+    /// Sorted by their first block.
+    copies: Vec<PendingCopy>,
+    /// Set while copies may run concurrently.
+    stride: Option<Stride>,
     salvage: Option<Box<Salvage>>,
     /// Gaps are filled from this block on, so that a corrupt block does not delay the later ones.
     first_gap_block: u64,
@@ -64,16 +72,18 @@ impl CatchUp {
         !self.repairs.is_empty()
     }
 
-    pub fn is_copying(&self) -> bool {
-        self.get_pending_tag().is_some()
+    pub fn get_copy_count(&self) -> usize {
+        self.copies.len()
     }
 
-    pub fn is_awaiting(&self, tag: u64) -> bool {
-        self.get_pending_tag() == Some(tag)
+    /// Whether the next copy must wait for a reply.
+    pub fn is_blocked(&self) -> bool {
+        let is_exclusive = |copy: &PendingCopy| self.stride.is_none() || !matches!(copy.task, Task::FillGap { .. });
+        self.get_salvage_tag().is_some() || self.copies.first().is_some_and(is_exclusive)
     }
 
-    fn get_pending_tag(&self) -> Option<u64> {
-        self.copy.as_ref().map(|copy| copy.tag).or_else(|| self.salvage.as_ref()?.pending_tag)
+    fn get_salvage_tag(&self) -> Option<u64> {
+        self.salvage.as_ref()?.pending_tag
     }
 
     /// Whether several rounds over all members have made no progress.
@@ -101,11 +111,13 @@ impl CatchUp {
         let is_salvaging =
             record.is_salvaging && record.target_node == context.node && !state.gaps.is_empty();
         self.salvage.take_if(|salvage| !is_salvaging || salvage.gap_end != state.gap_end);
-        if is_salvaging {
+        if is_salvaging && !self.copies.is_empty() {
+            return None;
+        } else if is_salvaging {
             let salvage = self.salvage.get_or_insert_with(|| Box::new(Salvage::new(state.gap_end)));
             return salvage.advance(context, record, replica, max_bytes);
         }
-        let (task, blocks) = self.select_task(state)?;
+        let (task, blocks) = self.select_task(state, record.size_bytes.div_ceil(BLOCK_SIZE as u64))?;
         let (first_block, epoch) = (blocks.start, record.epoch.max(state.fenced_epoch));
         if matches!(task, Task::Repair { .. })
             && self.sources.is_corrupt_on_full_members(record, replica.id, first_block)
@@ -120,6 +132,7 @@ impl CatchUp {
             (
                 !context.links.is_peer_online(member.node),
                 member.role != Role::InSync,
+                self.copies.iter().filter(|copy| copy.source == member.replica).count(),
                 member.node == record.target_node,
             )
         };
@@ -131,20 +144,30 @@ impl CatchUp {
             self.schedule_retry(context.now, task, is_corrupt.then_some(first_block));
             return None;
         };
-        let tag = context.request_scan(record.id, epoch, source, task.build_scan(blocks, max_bytes));
-        self.copy =
-            Some(PendingCopy { tag, task, source: source.replica, destination: replica.id, first_block });
+        let tag = context.request_scan(record.id, epoch, source, task.build_scan(blocks.clone(), max_bytes));
+        let index = self.copies.partition_point(|copy| copy.blocks.start < first_block);
+        let copy = PendingCopy { tag, task, source: source.replica, destination: replica.id, blocks, max_bytes };
+        self.copies.insert(index, copy);
         Some(tag)
     }
 
     /// Gaps come first: a repair needs a complete source, which may not exist until they are filled.
-    fn select_task(&mut self, state: &ReplicaState) -> Option<(Task, Range<u64>)> {
+    fn select_task(&mut self, state: &ReplicaState, volume_block_count: u64) -> Option<(Task, Range<u64>)> {
         if state.gaps.last().is_none_or(|gap| gap.blocks.end <= self.first_gap_block) {
             self.first_gap_block = 0;
         }
-        if let Some(gap) = state.gaps.iter().find(|gap| gap.blocks.end > self.first_gap_block) {
+        let unrequested = state.gaps.iter().find_map(|gap| {
             let blocks = gap.blocks.start.max(self.first_gap_block)..gap.blocks.end;
+            Some((gap, find_unrequested_range(blocks, self.copies.iter().map(|copy| copy.blocks.clone()))?))
+        });
+        if let Some((gap, blocks)) = unrequested {
+            let blocks = match self.stride {
+                Some(stride) => stride.limit_blocks(blocks, volume_block_count),
+                None => blocks,
+            };
             Some((Task::FillGap { after: gap.after, end: state.gap_end }, blocks))
+        } else if !self.copies.is_empty() {
+            None
         } else if let Some(blocks) = self.repairs.front() {
             Some((Task::Repair { committed: state.committed }, blocks.clone()))
         } else {
@@ -173,16 +196,17 @@ impl CatchUp {
         self.retry_at = now + self.backoff.record_failure();
     }
 
-    /// Installs the reply to the pending copy. Returns the index of the record, if one was submitted.
+    /// Installs the reply to the copy `tag`. Returns the index of the record, if one was submitted.
     pub fn handle_reply(
         &mut self,
         context: &mut Context,
         record: &VolumeRecord,
         replica: &mut Replica,
+        tag: u64,
         reply: Option<ScanReply>,
     ) -> Option<LogIndex> {
         if let Some(salvage) = &mut self.salvage
-            && salvage.pending_tag.take().is_some()
+            && salvage.pending_tag.take_if(|pending| *pending == tag).is_some()
         {
             let Some(reply) = reply else {
                 self.delay_retry(context.now);
@@ -191,22 +215,27 @@ impl CatchUp {
             self.backoff.reset();
             return Some(salvage.install_result(context, replica, reply.result));
         }
-        let copy = self.copy.take()?;
+        let copy = self.copies.remove(self.copies.iter().position(|copy| copy.tag == tag)?);
         self.sources.has_session = replica.has_session();
         let Some((result, progress)) =
             reply.and_then(|reply| copy.accept_reply(&mut self.sources, record, reply))
         else {
             self.sources.note_failure(copy.source);
+            self.stride = None;
             return None;
         };
         self.sources = SourceHistory::default();
         self.backoff.reset();
+        self.stride = match copy.task {
+            Task::FillGap { .. } => Stride::adapt(self.stride, &copy.blocks, copy.max_bytes, &result),
+            Task::Repair { .. } | Task::Backfill { .. } => None,
+        };
         let data_bytes = result.extents.iter().map(Extent::get_data_length).sum::<usize>() as u64;
         let index = replica.submit(context, Record::Install { extents: result.extents, progress });
         match copy.task {
             Task::FillGap { .. } => context.statistics.catch_up_bytes += data_bytes,
             Task::Repair { .. } => {
-                context.statistics.repaired_block_count += result.next_block - copy.first_block;
+                context.statistics.repaired_block_count += result.next_block - copy.blocks.start;
                 advance_first_range(&mut self.repairs, result.next_block);
             }
             Task::Backfill { .. } => {

@@ -51,7 +51,8 @@ pub(super) struct PendingCopy {
     pub task: Task,
     pub source: ReplicaId,
     pub destination: ReplicaId,
-    pub first_block: u64,
+    pub blocks: Range<u64>,
+    pub max_bytes: usize,
 }
 
 impl PendingCopy {
@@ -63,7 +64,7 @@ impl PendingCopy {
         reply: ScanReply,
     ) -> Option<(ScanResult, Option<Gap>)> {
         let ScanReply { mut result, mut covered_through } = reply;
-        let block = self.first_block;
+        let block = self.blocks.start;
         let is_lacking = result.next_block == block && result.extents.is_empty();
         let corrupt_stamp = self.truncate_at_corrupt_block(sources, &mut result);
         // A corrupt block without its stamp may be older than an intact copy that the destination has.
@@ -96,7 +97,7 @@ impl PendingCopy {
         (result.next_block > block).then_some((result, progress))
     }
 
-    /// Ends `result` before its first corrupt block. Returns that block's stamp if it is `first_block`.
+    /// Ends `result` before its first corrupt block. Returns that block's stamp if it is the first requested.
     fn truncate_at_corrupt_block(
         &self,
         sources: &mut SourceHistory,
@@ -106,14 +107,14 @@ impl PendingCopy {
         let Extent { blocks: Range { start: block, .. }, stamp, .. } = result.extents[index];
         result.next_block = block;
         result.extents.truncate(index);
-        if block != self.first_block {
+        if block != self.blocks.start {
             return None;
         }
         sources.note_corrupt_block(self.source, block);
         Some(stamp)
     }
 
-    /// Adds `first_block` to `result` as corrupt if no member has its write `stamp`, so that the copy can end.
+    /// Adds the first block to `result` as corrupt if no member has its write `stamp`, so that the copy can end.
     fn copy_block_if_lost(
         &self,
         sources: &SourceHistory,
@@ -121,7 +122,7 @@ impl PendingCopy {
         stamp: SequenceNumber,
         result: &mut ScanResult,
     ) {
-        let block = self.first_block;
+        let block = self.blocks.start;
         if sources.is_write_lost(record, self.destination, block, stamp) {
             tracing::error!(volume = %record.name, block, "copying a block as corrupt: no member has an intact copy");
             result.next_block = block + 1;

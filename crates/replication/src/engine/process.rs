@@ -48,12 +48,12 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             self.advance_woken_volumes();
             self.schedule_waiting_volumes(Direction::Read);
             self.schedule_waiting_volumes(Direction::Write);
-            for id in self.copy_scheduler.start_copies(&mut self.context, &mut self.volumes) {
+            for id in self.copy_scheduler.advance_copies(&mut self.context, &mut self.volumes) {
                 self.wake_volume(id);
             }
             self.process_store_events();
             self.process_local_messages();
-            if self.woken_volumes.is_empty() && !self.context.credits.is_schedule_due() {
+            if self.woken_volumes.is_empty() && !self.context.credits.is_schedule_due() && !self.copy_scheduler.has_pending_event() {
                 break;
             }
         }
@@ -66,7 +66,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         let has_timeouts = !self.ticking_volumes.is_empty()
             || self.are_links_outdated
             || self.context.links.has_deadlines()
-            || self.copy_scheduler.has_queued_volumes();
+            || self.copy_scheduler.has_waiting_work();
         if has_timeouts {
             self.schedule_tick(now + TICK_INTERVAL);
         } else if !self.volumes.is_empty() {

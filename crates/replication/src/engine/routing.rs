@@ -161,16 +161,10 @@ impl<S: ReplicaStore + 'static> Engine<S> {
 
     fn handle_scan_reply(&mut self, tag: u64, reply: Option<ScanReply>) {
         let Some(scan) = self.context.requested_scans.remove(&tag) else { return };
-        let installed_index = self.with_volume(scan.volume, |volume, context| {
-            if !volume.catch_up.is_awaiting(tag) {
-                volume.handle_verification_reply(context, tag, reply);
-                return None;
-            }
-            volume.replica.has_status_change = true;
-            let index = volume.catch_up.handle_reply(context, &volume.record, &mut volume.replica, reply)?;
-            // A failed replica ignores the copy, so no event would free its slot.
-            volume.replica.get_state(context).map(|_| (volume.replica.id, index))
-        });
-        self.copy_scheduler.finish_request(tag, installed_index.flatten());
+        if self.copy_scheduler.is_requested(tag) {
+            self.copy_scheduler.handle_reply(self.volumes.get(&scan.volume), tag, reply);
+        } else {
+            self.with_volume(scan.volume, |volume, context| volume.handle_verification_reply(context, tag, reply));
+        }
     }
 }
