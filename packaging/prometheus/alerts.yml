@@ -83,6 +83,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of node {{ $labels.instance }} is full or has failed."
+      - alert: VoldrainNodeDiskHung
+        expr: voldrain_node_hung_stores > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of node {{ $labels.instance }} has not finished a request for over 5 s."
       - alert: VoldrainBlocksRepaired
         expr: increase(voldrain_node_repaired_blocks_total[1h]) > 0
         labels: {severity: warning}

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -194,6 +195,7 @@ pub struct Disk {
     is_paced: bool,
     budget: Mutex<Budget>,
     reports: Mutex<BTreeMap<u64, StoreReport>>,
+    transferred_bytes: AtomicU64,
 }
 
 impl Disk {
@@ -218,7 +220,12 @@ impl Disk {
             is_latency_high: false,
             meters: Default::default(),
         };
-        Arc::new(Self { is_paced, budget: Mutex::new(budget), reports: Mutex::default() })
+        Arc::new(Self {
+            is_paced,
+            budget: Mutex::new(budget),
+            reports: Mutex::default(),
+            transferred_bytes: AtomicU64::new(0),
+        })
     }
 
     /// Any thread may call this, also while a store's event loop is stuck.
@@ -243,6 +250,14 @@ impl Disk {
             status.oldest_request_age = status.oldest_request_age.max(age);
         }
         status
+    }
+
+    pub(crate) fn record_transfer(&self, size_bytes: u64) {
+        self.transferred_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_transferred_bytes(&self) -> u64 {
+        self.transferred_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns the key under which a new store publishes its reports.

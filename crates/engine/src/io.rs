@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use voldrain_disk_io::{BufferPool, Completion, IoCounts, Operation, Output, Priority, Request};
+use voldrain_storage::{DiskActivity, FAST_WRITE_LATENCY};
 use voldrain_types::Timestamp;
 
 use crate::disk::{Disk, HostRequestKind};
@@ -101,6 +102,8 @@ pub struct Io {
     lane_depths: [usize; 5],
     max_host_read_count: usize,
     next_tag: u64,
+    /// Only its counts are kept up to date.
+    activity: DiskActivity,
 }
 
 fn get_size_bytes(operation: &Operation) -> u64 {
@@ -144,6 +147,7 @@ impl Io {
             lane_depths: [0; 5],
             max_host_read_count: max_host_read_count.max(1),
             next_tag: 0,
+            activity: DiskActivity::default(),
         }
     }
 
@@ -213,6 +217,9 @@ impl Io {
                 .push_back((self.now + FULL_DISK_RETRY_DELAY, Pending { purpose, lane, operation }));
             return None;
         }
+        if completion.result.is_ok() {
+            self.record_activity(&purpose, self.now.saturating_sub(start_time), size_bytes);
+        }
         let kind = match lane {
             Lane::HostRead => Some(HostRequestKind::Read),
             Lane::HostWrite => Some(HostRequestKind::LogWrite),
@@ -223,6 +230,26 @@ impl Io {
             self.disk.record_host_request(self.now, kind, latency);
         }
         Some((purpose, completion.result))
+    }
+
+    fn record_activity(&mut self, purpose: &Purpose, latency: Duration, size_bytes: u64) {
+        self.disk.record_transfer(size_bytes);
+        if matches!(purpose, Purpose::Page { .. } | Purpose::Data { .. }) {
+            self.activity.read_count += 1;
+        } else {
+            self.activity.write_count += 1;
+            // Requests without data, and writes that a volatile cache takes, say little about the medium.
+            let is_durable_write = matches!(purpose, Purpose::LogFrame | Purpose::Bypass { .. });
+            self.activity.fast_write_count += u64::from(is_durable_write && latency <= FAST_WRITE_LATENCY);
+        }
+    }
+
+    pub fn get_activity(&self) -> DiskActivity {
+        DiskActivity {
+            transferred_bytes: self.disk.get_transferred_bytes(),
+            oldest_request_age: self.get_oldest_start_time().map(|time| self.now.saturating_sub(time)),
+            ..self.activity
+        }
     }
 
     /// Drops the requests that have not started, apart from reads.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use voldrain_disk_io::{Completion, DirectoryLock, IoQueue, Output, Request};
-use voldrain_storage::{LogIndex, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent};
+use voldrain_storage::{DiskActivity, LogIndex, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent};
 use voldrain_types::{ReplicaId, SequenceNumber, Timestamp, VolumeId};
 
 use crate::admission::{Admission, log_action};
@@ -535,6 +535,14 @@ impl ReplicaStore for Store {
             && (io.disk.get_start_time(io.now) > io.now
                 || self.context.log.has_full_frame()
                 || self.admission.is_writeback_behind(&self.context))
+    }
+
+    fn get_activity(&self) -> DiskActivity {
+        self.context.media.io.get_activity()
+    }
+
+    fn is_waiting_for_space(&self, replica: ReplicaId) -> bool {
+        self.context.media.containers.is_full() && self.admission.get_queued_state(replica).is_some()
     }
 
     fn poll_event(&mut self) -> Option<StoreEvent> {

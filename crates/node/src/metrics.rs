@@ -5,7 +5,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use voldrain_engine::DiskStatus;
-use voldrain_types::control::NodeStatistics;
+use voldrain_types::control::{DiskHealth, NodeStatistics};
 
 macro_rules! define_metrics {
     ($($name:ident: $kind:ty = $initial:expr, $help:literal;)*) => {
@@ -53,6 +53,7 @@ define_metrics! {
     disk_used_bytes: Gauge = Gauge::default(), "The part of that space which holds blocks and their metadata";
     disk_full: Gauge = Gauge::default(), "1 while the file system refuses more space, so that writes wait";
     failed_stores: Gauge = Gauge::default(), "Shards whose store has failed and takes no writes";
+    hung_stores: Gauge = Gauge::default(), "Shards with a request that has been on the disk for over 5 s";
     controller_connected: Gauge = Gauge::default(), "1 while the node has a stream to a controller";
     switchover_hold_seconds: Histogram = create_histogram(), "From the handoff request until the target served";
 }
@@ -76,9 +77,13 @@ impl Metrics {
         self.disk_full.set(status.is_full.into());
     }
 
+    pub fn get_disk_health(&self) -> DiskHealth {
+        DiskHealth::new(self.failed_stores.get() > 0, self.hung_stores.get() > 0)
+    }
+
     pub fn get_statistics(&self) -> NodeStatistics {
         NodeStatistics {
-            is_inventory_stalled: false,
+            disk_health: self.get_disk_health(),
             catch_up_bytes: self.catch_up_bytes.get(),
             single_copy_write_count: self.single_copy_writes.get(),
             accepted_association_count: self.accepted_associations.get(),

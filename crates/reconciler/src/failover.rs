@@ -3,12 +3,12 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use voldrain_types::{Member, MemberHealth, Role, TargetPhase, VolumeId};
+use voldrain_types::{FailureReason, Member, MemberHealth, Role, TargetPhase, VolumeId};
 
 use crate::RecordKey;
 use crate::membership::add_restore_member;
 use crate::redundancy::{find_shortfall, is_retirement_final};
-use crate::state::{ClusterState, Priority, Volume};
+use crate::state::{ClusterState, HangStage, Priority, Volume};
 
 /// Bounds the delay between epochs of a volume whose targets keep stopping.
 const MAX_EPOCH_BACKOFF: Duration = Duration::from_secs(2);
@@ -23,6 +23,7 @@ enum TargetFault {
     InventoryStalled,
     /// The target runs, but its node's links fail.
     Impaired,
+    DiskHung,
     /// The target runs, but its own replica is not ready.
     ReplicaNotReady,
 }
@@ -42,6 +43,7 @@ impl TargetFault {
             Self::StorageFailed => "its storage failed",
             Self::InventoryStalled => "its node cannot save its records",
             Self::Impaired => "its replication links fail",
+            Self::DiskHung => "its disk hangs",
             Self::ReplicaNotReady => "its own replica is behind or failed",
         }
     }
@@ -67,12 +69,17 @@ pub fn reconcile_target(cluster: &mut ClusterState, id: VolumeId) {
 
 fn start_failover(cluster: &mut ClusterState, id: VolumeId, target: Member, fault: TargetFault) {
     let (now, source) = (cluster.now, cluster.volumes[&id].get_record().target_node);
-    let should_drop = fault == TargetFault::Offline && can_drop_target(cluster, &cluster.volumes[&id]);
+    let health = cluster.volumes[&id].get_member_health(cluster.volumes[&id].get_target_member());
+    // The new target would need as long as the old one did to find the same fault.
+    let is_replica_faulty = matches!(fault, TargetFault::Offline | TargetFault::DiskHung)
+        || (fault == TargetFault::ReplicaNotReady
+            && matches!(health, MemberHealth::Failed(FailureReason::Stalled | FailureReason::Slow)));
+    let should_drop = is_replica_faulty && can_drop_target(cluster, &cluster.volumes[&id]);
     cluster.cancel_move(id);
     cluster.observe_volume(id).target_failures.record_failure(now);
     cluster.start_epoch(id, target.node, None, Priority::Urgent);
     if should_drop {
-        cluster.observe_volume(id).record_member_failure(source, now);
+        cluster.observe_volume(id).record_member_failure(source, now, health);
         cluster.update_volume(id, Priority::Urgent, |record| {
             let dropped = record.members.iter_mut().filter(|member| member.node == source);
             dropped.for_each(|member| member.role = Role::Stale);
@@ -120,6 +127,8 @@ fn find_target_fault(cluster: &ClusterState, volume: &Volume) -> Option<TargetFa
         Some(TargetFault::Stopped)
     } else if node.observed.statistics.is_inventory_stalled && volume.get_current_status().is_none() {
         Some(TargetFault::InventoryStalled)
+    } else if node.has_hang_stage(HangStage::Confirmed) {
+        Some(TargetFault::DiskHung)
     } else if node.is_impaired() {
         Some(TargetFault::Impaired)
     } else if phase == Some(TargetPhase::Restoring) || (phase.is_some() && volume.is_member_faulty(member)) {
@@ -140,7 +149,7 @@ fn choose_target(cluster: &ClusterState, volume: &Volume, fault: TargetFault) ->
     };
     let usable = || record.members.iter().filter(is_usable);
     let is_improvement = |member: &&Member| match fault {
-        TargetFault::Impaired => {
+        TargetFault::Impaired | TargetFault::DiskHung => {
             cluster.nodes[&member.node].is_healthy()
                 && is_replica_trusted(volume, member)
                 && volume.get_member_health(member) != MemberHealth::Behind
@@ -169,9 +178,10 @@ fn choose_target(cluster: &ClusterState, volume: &Volume, fault: TargetFault) ->
         .iter()
         .filter(|member| member.role == Role::InSync)
         .all(|member| cluster.nodes[&member.node].is_offline() || volume.has_storage_failed(member));
-    let can_restore = !matches!(fault, TargetFault::Impaired | TargetFault::ReplicaNotReady)
-        && is_in_sync_lost
-        && usable().any(|member| member.role == Role::Delta);
+    let can_restore =
+        !matches!(fault, TargetFault::Impaired | TargetFault::DiskHung | TargetFault::ReplicaNotReady)
+            && is_in_sync_lost
+            && usable().any(|member| member.role == Role::Delta);
     let (retired_bases, bases): (Vec<&Member>, Vec<&Member>) = usable()
         .filter(|member| can_restore && member.is_full())
         .partition(|member| is_retirement_final(cluster, member.node));

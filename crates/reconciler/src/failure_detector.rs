@@ -73,7 +73,7 @@ pub(crate) struct FailureDetector {
     /// Until then only a target's report makes a node offline.
     grace_until: Timestamp,
     last_heartbeats: FxHashMap<NodeId, Timestamp>,
-    /// When a target last reported a replica on each node as unreachable.
+    /// From when the last report counts that a target could not reach a replica on each node.
     unreachable_reports: FxHashMap<NodeId, Timestamp>,
     /// When each (target node, member node) link was first reported failed.
     failed_links: BTreeMap<(NodeId, NodeId), Timestamp>,
@@ -167,7 +167,11 @@ impl FailureDetector {
 
     /// A node that the controller cannot reach is offline at once if a target cannot reach it either.
     fn judge_lost_contact(&self, id: NodeId, now: Timestamp) -> Verdict {
-        match self.unreachable_reports.get(&id).is_some_and(|&time| now < time + SETTLING_TIME) {
+        match self
+            .unreachable_reports
+            .get(&id)
+            .is_some_and(|&time| (time..time + SETTLING_TIME).contains(&now))
+        {
             true => Verdict::Offline { reason: "neither the controller nor a target can reach it" },
             false => Verdict::Suspect,
         }
@@ -192,6 +196,9 @@ impl FailureDetector {
                     self.judge_lost_contact(id, now)
                 }
                 Liveness::Online if silence >= config.heartbeat_timeout / 2 => Verdict::Late,
+                Liveness::Suspect if !node.observed.has_joined => {
+                    Some(self.judge_lost_contact(id, now)).filter(|verdict| *verdict != Verdict::Suspect)?
+                }
                 Liveness::Offline if now >= rebuild_time => Verdict::Lost,
                 _ if node.impaired_until.is_some_and(|until| now >= until) => Verdict::ImpairmentExpired,
                 _ => return None,
@@ -260,7 +267,13 @@ impl FailureDetector {
             if member.role.is_required() && is_settled(target, now) && is_settled(node, now) {
                 self.failed_links.entry((record.target_node, member.node)).or_insert(now);
             }
-            self.unreachable_reports.insert(member.node, now);
+            // A new leader has not lost contact with a node that has yet to find it. A closed link still counts at
+            // once, but a silent one waits until that node has had the time for a heartbeat.
+            let valid_from = match reason == FailureReason::Timeout && !node.observed.has_joined {
+                true => now.max(self.get_last_heartbeat(node) + cluster.config.heartbeat_timeout),
+                false => now,
+            };
+            self.unreachable_reports.insert(member.node, valid_from);
             if node.liveness == Liveness::Suspect {
                 verdicts.push((member.node, self.judge_lost_contact(member.node, now)));
             }

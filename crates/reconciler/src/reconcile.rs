@@ -123,6 +123,7 @@ impl Reconciler {
             let verdicts = check(&mut self.detector, &self.cluster);
             apply_verdicts(&mut self.cluster, verdicts);
         }
+        crate::hung_disks::check_hung_disks(&mut self.cluster);
         self.cluster.work.retry_unplaced_volumes();
         self.membership.resyncs.expire_slots(self.cluster.now);
         let stopping = self.cluster.nodes.values().filter(|node| is_awaiting_shutdown(node));

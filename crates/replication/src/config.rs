@@ -42,7 +42,7 @@ pub struct EngineConfig {
     pub run: RunId,
     pub shard_index: u16,
     pub shard_count: u16,
-    /// A member that leaves a request unanswered for this long is reported failed.
+    /// A member that has a request and shows no progress for this long is reported failed.
     pub member_timeout: Duration,
     /// A link that has an unanswered barrier and delivers no reply for this long is reconnected.
     pub link_timeout: Duration,
@@ -61,6 +61,10 @@ pub struct EngineConfig {
     pub slow_latency: Duration,
     /// A member whose writes are slow for this long is reported failed.
     pub slow_duration: Duration,
+    /// A disk that reads and writes this much is busy, so its members are not slow whatever their latency.
+    pub busy_bytes_per_second: u64,
+    /// A disk that has not finished a request after this long hangs.
+    pub hung_disk_timeout: Duration,
     /// The limits of a volume's uncommitted entries.
     pub window_entry_count: usize,
     pub window_bytes: usize,
@@ -95,6 +99,8 @@ impl EngineConfig {
             commit_delay: Duration::from_secs(1),
             slow_latency: Duration::from_millis(50),
             slow_duration: Duration::from_secs(10),
+            busy_bytes_per_second: 48 << 20,
+            hung_disk_timeout: Duration::from_secs(5),
             window_entry_count: 512,
             window_bytes: 8 << 20,
             min_window_bytes: 256 << 10,

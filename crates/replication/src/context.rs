@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use voldrain_storage::ReplicaStore;
 use voldrain_types::{Epoch, HostError, HostResponse, Member, NodeId, SequenceNumber, Timestamp, VolumeId};
 
+use crate::disk_monitor::DiskMonitor;
 use crate::flow::{Charge, Credits, Grants};
 use crate::links::Links;
 use crate::message::{Address, ScanRequest};
@@ -42,6 +43,7 @@ pub(crate) struct Context<S: ?Sized = dyn ReplicaStore> {
     pub credits: Credits,
     pub grants: Grants,
     pub links: Links,
+    pub disk_monitor: DiskMonitor,
     pub outputs: VecDeque<Output>,
     /// Requests and replies between this shard's own targets and replicas.
     pub local_requests: VecDeque<Request>,
@@ -65,6 +67,7 @@ impl<S> Context<S> {
             links: Links::new(config.run),
             credits: Credits::new(&config),
             grants: Grants::default(),
+            disk_monitor: DiskMonitor::default(),
             config,
             node: NodeId::default(),
             now: Timestamp::ZERO,

@@ -137,8 +137,13 @@ impl CopyScheduler {
         }) {
             self.requested_tags.retain(|requested| *requested != copy.tag);
             let Some(volume) = volumes.get_mut(&copy.volume) else { continue };
-            let index =
-                volume.catch_up.handle_reply(context, &volume.record, &mut volume.replica, copy.tag, copy.reply);
+            let index = volume.catch_up.handle_reply(
+                context,
+                &volume.record,
+                &mut volume.replica,
+                copy.tag,
+                copy.reply,
+            );
             // A failed replica ignores the copy, so no event would free its slot.
             if let Some(index) = index.filter(|_| !copy.is_urgent && !volume.replica.is_failed()) {
                 self.undurable_indexes.push_back((volume.replica.id, index));
@@ -168,7 +173,8 @@ impl CopyScheduler {
                 deferred_keys.push(key);
                 continue;
             }
-            match volume.catch_up.start_copy(context, &volume.record, &mut volume.replica, limits.copy_bytes) {
+            match volume.catch_up.start_copy(context, &volume.record, &mut volume.replica, limits.copy_bytes)
+            {
                 Some(tag) => {
                     self.requested_tags.push(tag);
                     self.enqueue(context, volume);

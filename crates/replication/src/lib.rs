@@ -8,6 +8,7 @@ mod catch_up;
 mod config;
 mod context;
 mod copy_scheduler;
+mod disk_monitor;
 mod engine;
 mod flow;
 mod links;

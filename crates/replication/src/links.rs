@@ -10,9 +10,10 @@ use voldrain_types::{Backoff, NodeId, RunId, Timestamp, VolumeId};
 
 use crate::{LinkClass, LinkKey, Output, Request};
 
-/// The period over which links that no request waits for are opened. All peers of a node lose it
-/// and regain it at the same time.
-const STANDBY_SPREAD: Duration = Duration::from_secs(1);
+/// Links that no request waits for open over a period of this much for each peer, within `STANDBY_SPREADS`. All
+/// peers of a node lose it and regain it at the same time, and each handshake takes a core from hosts' I/O.
+const STANDBY_SPREAD_PER_PEER: Duration = Duration::from_millis(20);
+const STANDBY_SPREADS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
 const BULK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,6 +37,8 @@ struct Link {
     last_used: Timestamp,
     last_reply_at: Timestamp,
     confirmed_barrier: u64,
+    /// When the confirmed barrier was sent. Every earlier request has reached the peer.
+    delivered_through: Timestamp,
     /// The barriers sent and not yet answered, with their times.
     sent_barriers: VecDeque<(u64, Timestamp)>,
     /// Volumes to wake when a barrier is answered.
@@ -137,14 +140,17 @@ impl Links {
     fn add_link(&mut self, key: LinkKey, now: Timestamp) {
         if self.peers.contains_key(&key.node) && !self.links.contains_key(&key) {
             let fraction = FxBuildHasher.hash_one((key, self.run)) as f64 / u64::MAX as f64;
+            let [min_spread, max_spread] = STANDBY_SPREADS;
+            let spread = (STANDBY_SPREAD_PER_PEER * self.peers.len() as u32).clamp(min_spread, max_spread);
             let link = Link {
                 state: LinkState::Waiting { until: now, is_standby: true },
                 backoff: Backoff::default(),
-                standby_delay: STANDBY_SPREAD.mul_f64(fraction),
+                standby_delay: spread.mul_f64(fraction),
                 queued_requests: Vec::new(),
                 last_used: Timestamp::ZERO,
                 last_reply_at: Timestamp::ZERO,
                 confirmed_barrier: 0,
+                delivered_through: Timestamp::ZERO,
                 sent_barriers: VecDeque::new(),
                 barrier_waiters: VecDeque::new(),
             };
@@ -227,6 +233,11 @@ impl Links {
         self.links.get(&key).map_or(Timestamp::ZERO, |link| link.last_reply_at)
     }
 
+    /// Whether the requests that were sent up to `time` are known to have reached the peer.
+    pub fn is_delivered(&self, key: LinkKey, time: Timestamp) -> bool {
+        self.links.get(&key).is_some_and(|link| link.delivered_through > time)
+    }
+
     pub fn get_confirmed_barrier(&self, key: LinkKey) -> u64 {
         self.links.get(&key).map_or(0, |link| link.confirmed_barrier)
     }
@@ -285,9 +296,10 @@ impl Links {
 
     pub fn handle_barrier_reply(&mut self, key: LinkKey, barrier: u64, mut wake: impl FnMut(VolumeId)) {
         let Some(link) = self.links.get_mut(&key) else { return };
-        if link.sent_barriers.pop_front_if(|(sent, _)| *sent == barrier).is_none() {
+        let Some((_, sent_at)) = link.sent_barriers.pop_front_if(|(sent, _)| *sent == barrier) else {
             return;
-        }
+        };
+        link.delivered_through = sent_at;
         link.confirmed_barrier = barrier;
         link.backoff.reset();
         while let Some((_, volume)) =
@@ -329,5 +341,31 @@ impl Links {
             }
         });
         expired_keys
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn returning_node_opens_few_standby_links_at_once() {
+        let (mut links, mut outputs) = (Links::new(RunId(1)), VecDeque::new());
+        let keys = FxHashSet::from_iter((1..=300).map(|id| LinkKey {
+            node: NodeId(id),
+            shard: 0,
+            class: LinkClass::Live,
+        }));
+        for key in &keys {
+            let peer = PeerState { run: RunId(2), is_online: true, is_disk_lost: false, shard_count: 1 };
+            links.peers.insert(key.node, peer);
+        }
+        links.set_standing_links(Timestamp::ZERO, &keys);
+        let counts = Vec::from_iter((1..=10).map(|second| {
+            links.handle_tick(Duration::from_secs(second), |_| false, &mut outputs);
+            outputs.drain(..).count()
+        }));
+        assert_eq!(counts.iter().sum::<usize>(), keys.len());
+        assert!(counts.iter().all(|count| *count <= 80), "{counts:?} links a second");
     }
 }

@@ -124,6 +124,8 @@ pub enum Reply {
     },
     /// The bytes of entries that the link may have in flight from now on.
     Grant(u64),
+    /// The scans of this connection wait for a disk that works.
+    ScansPending,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -142,6 +144,13 @@ pub enum SessionReply {
     /// Answers `OpenMode::ReturnTail` for a replica whose storage has failed. No session starts, but the log
     /// still shows whether another member's is old.
     Failed(Box<LogSummary>),
+    /// A reply is late, and the disk has finished other writes since the last notice. `is_busy` is as in
+    /// `Busy`.
+    Working {
+        is_busy: bool,
+    },
+    /// Load explains the latency of this replica, so it is not slow.
+    Busy,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

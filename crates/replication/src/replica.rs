@@ -44,7 +44,18 @@ struct Session {
     intensity: Intensity,
     next_contention_notice: Timestamp,
 
-    pending_replies: VecDeque<(LogIndex, SessionReply)>,
+    next_busy_notice: Timestamp,
+    /// The `DiskActivity::write_count` above which the disk has made progress that the target does not know of.
+    write_count: u64,
+    last_working_notice: Timestamp,
+    pending_replies: VecDeque<PendingReply>,
+}
+
+/// A reply that waits until the store is durable up to `index`.
+struct PendingReply {
+    index: LogIndex,
+    queued_at: Timestamp,
+    body: SessionReply,
 }
 
 pub(crate) struct Replica {
@@ -212,14 +223,14 @@ impl Replica {
                     context.send_reply(connection, Reply::Session { volume: self.volume, session: id, body });
                 }
                 self.submit(context, Record::Append { entry, committed });
-                self.queue_reply(SessionReply::Durable(last.next()));
+                self.queue_reply(context.now, SessionReply::Durable(last.next()));
                 self.check_completion(context);
             }
             SessionRequest::Append { entry, .. }
                 if entry.position.sequence <= last
                     && !context.config.has_safeguard(Safeguard::TailTruncation) =>
             {
-                self.queue_reply(SessionReply::Durable(entry.position.sequence));
+                self.queue_reply(context.now, SessionReply::Durable(entry.position.sequence));
             }
             SessionRequest::Commit(sequence) => {
                 context.store.submit_record(self.id, Record::Commit(sequence));
@@ -295,10 +306,13 @@ impl Replica {
             intensity: Intensity::default(),
             next_contention_notice: Timestamp::ZERO,
 
+            next_busy_notice: Timestamp::ZERO,
+            write_count: 0,
+            last_working_notice: Timestamp::ZERO,
             pending_replies: VecDeque::new(),
         });
         self.submit(context, Record::Fence(epoch));
-        self.queue_reply(SessionReply::Opened(Box::new(summary)));
+        self.queue_reply(context.now, SessionReply::Opened(Box::new(summary)));
     }
 
     fn build_summary(&self, state: &ReplicaState, mode: OpenMode) -> LogSummary {
@@ -316,7 +330,7 @@ impl Replica {
         if let Some(session) = &mut self.session {
             session.phase = SessionPhase::Converging { complete_at };
         }
-        self.queue_reply(SessionReply::Durable(last));
+        self.queue_reply(context.now, SessionReply::Durable(last));
         self.check_completion(context);
     }
 
@@ -334,7 +348,7 @@ impl Replica {
             if !self.is_trusted() {
                 self.set_trusted(true);
             }
-            self.queue_reply(SessionReply::Complete { delta_start });
+            self.queue_reply(context.now, SessionReply::Complete { delta_start });
             if let Some(session) = &mut self.session {
                 session.phase = SessionPhase::Complete;
             }
@@ -342,25 +356,62 @@ impl Replica {
     }
 
     /// Queues `reply` behind the last record submitted, which must be from the same call.
-    fn queue_reply(&mut self, reply: SessionReply) {
+    fn queue_reply(&mut self, now: Timestamp, body: SessionReply) {
         if let Some(session) = &mut self.session {
-            session.pending_replies.push_back((self.last_index, reply));
+            session.pending_replies.push_back(PendingReply { index: self.last_index, queued_at: now, body });
         }
     }
 
     pub fn handle_durable(&mut self, context: &mut Context, durable: LogIndex) {
         let Some(session) = &mut self.session else { return };
-        while let Some((_, body)) = session.pending_replies.pop_front_if(|(index, _)| *index <= durable) {
-            let is_superseded = matches!(
-                (&body, session.pending_replies.front()),
-                (SessionReply::Durable(_), Some((index, SessionReply::Durable(_)))) if *index <= durable
+        let send_reply = |context: &mut Context, body| {
+            context.send_reply(
+                session.connection,
+                Reply::Session { volume: self.volume, session: session.id, body },
             );
-            if !is_superseded {
-                context.send_reply(
-                    session.connection,
-                    Reply::Session { volume: self.volume, session: session.id, body },
-                );
+        };
+        while let Some(reply) = session.pending_replies.pop_front_if(|reply| reply.index <= durable) {
+            let was_delayed = context.now > reply.queued_at + context.config.slow_latency / 2;
+            if context.now >= session.next_busy_notice && context.disk_monitor.is_busy(was_delayed) {
+                session.next_busy_notice = context.now + context.config.slow_duration / 4;
+                send_reply(context, SessionReply::Busy);
             }
+            let is_durable_notice = |reply: &PendingReply| matches!(reply.body, SessionReply::Durable(_));
+            let is_superseded = is_durable_notice(&reply)
+                && session
+                    .pending_replies
+                    .front()
+                    .is_some_and(|next| next.index <= durable && is_durable_notice(next));
+            if !is_superseded {
+                send_reply(context, reply.body);
+            }
+        }
+    }
+
+    pub fn has_pending_replies(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| !session.pending_replies.is_empty())
+    }
+
+    /// Tells the target that a late reply waits behind other work. A disk that finishes nothing says nothing,
+    /// and so runs into the member timeout.
+    pub fn report_progress(&mut self, context: &mut Context) {
+        let Some(session) = &mut self.session else { return };
+        let Some(oldest) = session.pending_replies.front() else { return };
+        let interval = context.config.member_timeout / 4;
+        let write_count = context.store.get_activity().write_count;
+        if context.now < oldest.queued_at + interval / 2 {
+            session.write_count = write_count;
+        } else if context.now >= session.last_working_notice + interval
+            && write_count > session.write_count
+            && !context.disk_monitor.is_hung()
+            && !context.store.is_waiting_for_space(self.id)
+        {
+            (session.write_count, session.last_working_notice) = (write_count, context.now);
+            let body = SessionReply::Working { is_busy: context.disk_monitor.is_busy(true) };
+            context.send_reply(
+                session.connection,
+                Reply::Session { volume: self.volume, session: session.id, body },
+            );
         }
     }
 

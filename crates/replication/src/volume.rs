@@ -107,6 +107,10 @@ impl Volume {
         nodes
     }
 
+    pub fn has_timeouts(&self) -> bool {
+        self.target.is_some() || self.replica.has_pending_replies()
+    }
+
     pub fn needs_advance(&self) -> bool {
         self.target.as_ref().is_none_or(|target| target.has_status_change)
     }
@@ -299,6 +303,9 @@ impl Volume {
         if self.handoff_deadline.is_some_and(|deadline| is_replaced || context.now >= deadline) {
             self.remove_target(context);
         }
-        self.with_target(context, Target::handle_tick).unwrap_or(false) || self.handoff_deadline.is_some()
+        self.replica.report_progress(context);
+        self.with_target(context, Target::handle_tick).unwrap_or(false)
+            || self.replica.has_pending_replies()
+            || self.handoff_deadline.is_some()
     }
 }

@@ -277,6 +277,7 @@ impl World {
             }
             self.set_inventory_unwritable(index, false);
             self.start_node(index);
+            self.set_disk_hung(index, false);
             self.set_disk_delay(index, Duration::ZERO..settings.max_disk_delay);
         }
     }

@@ -33,6 +33,15 @@ struct PendingRequest {
     imposed_outcome: Option<WriteOutcome>,
 }
 
+/// A closed-loop load that is limited only by the cluster.
+#[derive(Clone, Default)]
+pub struct DeepWrites {
+    pub volumes: Vec<Uuid>,
+    /// The requests in flight to each volume.
+    pub depth: usize,
+    pub block_count: u32,
+}
+
 pub struct HostProcess {
     index: usize,
     machine: HostMachine,
@@ -43,6 +52,7 @@ pub struct HostProcess {
     /// The volumes whose forced detach from this host has returned. The host is not told.
     displaced_volumes: BTreeSet<Uuid>,
     pub is_loading: bool,
+    pub deep_writes: DeepWrites,
     next_request_at: Timestamp,
 }
 
@@ -60,6 +70,7 @@ impl HostProcess {
             requests: BTreeMap::new(),
             displaced_volumes: BTreeSet::new(),
             is_loading: false,
+            deep_writes: DeepWrites::default(),
             next_request_at: environment.now,
         }
     }
@@ -127,6 +138,20 @@ impl HostProcess {
             _ => Operation::Read,
         };
         self.submit_request(environment, *key, operation, first_block, block_count);
+    }
+
+    fn refill_deep_writes(&mut self, environment: &mut Environment) {
+        let DeepWrites { volumes, depth, block_count } = self.deep_writes.clone();
+        for volume in volumes {
+            let Some((&key, info)) = self.volumes.iter().find(|(_, info)| info.uuid == volume) else {
+                continue;
+            };
+            let last_start = info.size_bytes / u64::from(info.block_size) - u64::from(block_count);
+            for _ in self.requests.values().filter(|pending| pending.volume == volume).count()..depth {
+                let first_block = environment.random.random_range(0..=last_start);
+                self.submit_request(environment, key, Operation::Write, first_block, block_count);
+            }
+        }
     }
 
     pub fn submit_request(
@@ -238,7 +263,10 @@ impl Process for HostProcess {
         if self.machine.get_next_deadline().is_some_and(|deadline| deadline <= now) {
             self.machine.handle_timeout(now);
         }
-        while let Some(event) = self.machine.poll_event() {
+        while let Some(event) = self.machine.poll_event().or_else(|| {
+            self.refill_deep_writes(environment);
+            self.machine.poll_event()
+        }) {
             match event {
                 Event::Connect { connection, endpoint } => {
                     let socket = environment.network.connect(

@@ -3,6 +3,7 @@
 //! It runs the production replication engine, disk store with its recovery, NVMe target, client and
 //! reconciler on simulated clocks, disks and TCP. A seed fixes everything, so it replays a failure.
 
+mod bandwidth;
 mod controller;
 mod disks;
 mod faults;

@@ -8,7 +8,8 @@ use uuid::Uuid;
 use voldrain_history::Checker;
 use voldrain_storage::ReplicaState;
 use voldrain_types::{
-    Epoch, MembershipVersion, NodeId, Position, ReplicaId, RunId, SequenceNumber, VolumeId, VolumeRecord,
+    Epoch, MembershipVersion, NodeId, Position, ReplicaId, Role, RunId, SequenceNumber, VolumeId,
+    VolumeRecord,
 };
 
 /// What a run exercised, so that a test can require its faults to have had an effect.
@@ -18,6 +19,7 @@ pub struct Coverage {
     pub request_count: u64,
     pub switchover_count: u64,
     pub failover_count: u64,
+    pub dropped_replica_count: u64,
     pub delta_count: u64,
     pub restore_count: u64,
     pub catch_up_bytes: u64,
@@ -41,6 +43,7 @@ impl std::ops::AddAssign for Coverage {
         self.request_count += other.request_count;
         self.switchover_count += other.switchover_count;
         self.failover_count += other.failover_count;
+        self.dropped_replica_count += other.dropped_replica_count;
         self.delta_count += other.delta_count;
         self.restore_count += other.restore_count;
         self.catch_up_bytes += other.catch_up_bytes;
@@ -143,6 +146,12 @@ impl Monitor {
         let is_new_epoch = record.epoch > previous.epoch;
         self.coverage.switchover_count += u64::from(is_new_epoch && record.handoff_node.is_some());
         self.coverage.failover_count += u64::from(is_new_epoch && record.handoff_node.is_none());
+        let is_stale = |replica| {
+            record.members.iter().any(|member| member.replica == replica && member.role == Role::Stale)
+        };
+        let dropped =
+            previous.members.iter().filter(|member| member.role != Role::Stale && is_stale(member.replica));
+        self.coverage.dropped_replica_count += dropped.count() as u64;
         self.coverage.salvage_count += u64::from(record.is_salvaging && !previous.is_salvaging);
         let deltas = previous.members.iter().filter(|member| member.is_backfilling());
         let converted = deltas.filter(|delta| {

@@ -10,10 +10,15 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use voldrain_replication::message::SessionRequest;
 use voldrain_replication::{Reply, Request};
+use voldrain_storage::Extent;
 use voldrain_types::Timestamp;
 use voldrain_types::control::{ControllerMessage, NodeMessage};
 
+use crate::bandwidth::InterfaceBandwidth;
+
+const HEADER_BYTES: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +63,23 @@ pub enum Packet {
     Closed,
 }
 
+impl Packet {
+    fn get_size_bytes(&self) -> usize {
+        let data_bytes = match self {
+            Self::Data(Message::Nvme(bytes)) => bytes.len(),
+            Self::Data(Message::Request(Request::Session {
+                body: SessionRequest::Append { entry, .. },
+                ..
+            })) => entry.operation.get_data_length(),
+            Self::Data(Message::Reply(Reply::Scan { result: Some(reply), .. })) => {
+                reply.result.extents.iter().map(Extent::get_data_length).sum()
+            }
+            _ => 0,
+        };
+        HEADER_BYTES + data_bytes
+    }
+}
+
 struct End {
     machine: Machine,
     port: Port,
@@ -78,6 +100,8 @@ pub struct Network {
     /// Machines without power. They do not even refuse connections.
     pub silent_machines: BTreeSet<Machine>,
     pub listening_machines: BTreeSet<Machine>,
+    /// The outbound and the inbound direction of each machine whose bandwidth is finite.
+    pub(crate) interfaces: BTreeMap<Machine, [InterfaceBandwidth; 2]>,
     ends: BTreeMap<Socket, End>,
     arrivals: BTreeSet<(Timestamp, Socket)>,
     next_socket: u64,
@@ -93,6 +117,7 @@ impl Network {
             blocked_data_ports: BTreeSet::new(),
             silent_machines: BTreeSet::new(),
             listening_machines: BTreeSet::new(),
+            interfaces: BTreeMap::new(),
             ends: BTreeMap::new(),
             arrivals: BTreeSet::new(),
             next_socket: 0,
@@ -209,11 +234,26 @@ impl Network {
         self.ends.values().filter(|end| end.is_open).count()
     }
 
+    /// Returns when the interfaces of both machines have transferred a packet of `size_bytes` to `socket`.
+    fn reserve_bandwidth(&mut self, socket: Socket, size_bytes: usize) -> Timestamp {
+        let mut transferred_at = self.now;
+        for (direction, end) in [socket.get_peer(), socket].iter().enumerate() {
+            if let Some(interface) = self.ends.get(end).and_then(|end| self.interfaces.get_mut(&end.machine))
+            {
+                transferred_at =
+                    transferred_at.max(interface[direction].reserve(self.now, socket, size_bytes));
+            }
+        }
+        transferred_at
+    }
+
     fn push_packet(&mut self, socket: Socket, packet: Packet) {
+        let transferred_at = self.reserve_bandwidth(socket, packet.get_size_bytes());
         let Some(end) = self.ends.get_mut(&socket) else { return };
         let fraction: f64 = self.random.random();
         let delay = Duration::from_micros(20) + self.max_delay.mul_f64(fraction.powi(4));
-        let arrival = end.packets.back().map_or(Timestamp::ZERO, |(time, _)| *time).max(self.now + delay);
+        let arrival =
+            end.packets.back().map_or(Timestamp::ZERO, |(time, _)| *time).max(transferred_at + delay);
         end.packets.push_back((arrival, packet));
         if end.packets.len() == 1 {
             self.arrivals.insert((arrival, socket));

@@ -23,6 +23,8 @@ pub struct Settings {
     /// The mean interval between a host's requests is a seventh of this.
     pub max_request_interval: Duration,
     pub window_entry_count: usize,
+    /// Replaces the smallest flow control window that follows from `window_entry_count`.
+    pub min_window_bytes: Option<usize>,
     pub rebuild_after: Duration,
     pub removed_safeguard: Option<Safeguard>,
     pub removed_rollback_safeguard: Option<RollbackSafeguard>,
@@ -46,6 +48,7 @@ impl Settings {
             controller_count: random.random_range(1..=2),
             host_count: 2,
             volume_count: random.random_range(1..=4),
+            min_window_bytes: None,
             window_entry_count: if random.random_bool(0.3) { 4 } else { 512 },
             removed_safeguard: None,
             removed_rollback_safeguard: None,

@@ -18,7 +18,7 @@ pub const ALL_BLOCKS: Range<u64> = 0..u64::MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
-    /// The first entry of an epoch. Changes no block.
+    /// Changes no block. It is the first entry of an epoch, and later it measures idle members.
     StartEpoch,
     /// `data` is a whole number of blocks.
     Write {

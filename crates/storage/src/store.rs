@@ -1,6 +1,7 @@
 //! The interface through which replication uses storage. No method blocks.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,23 @@ pub enum StoreEvent {
     },
 }
 
+/// The latency within which a disk that is not faulty finishes some of its writes, whatever its load.
+pub const FAST_WRITE_LATENCY: Duration = Duration::from_millis(50);
+
+/// What a store's disk has done since the store was opened. It tells a backlog from a faulty disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskActivity {
+    /// The requests of this store that have succeeded.
+    pub read_count: u64,
+    pub write_count: u64,
+    /// The durable writes that took at most `FAST_WRITE_LATENCY`.
+    pub fast_write_count: u64,
+    /// The bytes that all stores of the disk have read and written.
+    pub transferred_bytes: u64,
+    /// How long the oldest request of this store has been on the disk.
+    pub oldest_request_age: Option<Duration>,
+}
+
 /// The replicas of one shard.
 ///
 /// A change is visible to `get_state`, and to reads and scans started later, at once. After a crash
@@ -104,6 +122,11 @@ pub trait ReplicaStore {
 
     /// Whether unwritten data is so far behind that background copying should wait.
     fn is_congested(&self) -> bool;
+
+    fn get_activity(&self) -> DiskActivity;
+
+    /// Whether records of the replica wait while the disk is full, so that no work of the disk may admit them.
+    fn is_waiting_for_space(&self, replica: ReplicaId) -> bool;
 
     fn poll_event(&mut self) -> Option<StoreEvent>;
 }

@@ -114,6 +114,27 @@ pub struct NodeStatistics {
     pub volume_loads: Vec<(VolumeId, u32)>,
     /// The node cannot save its inventory, so its shards receive no updates.
     pub is_inventory_stalled: bool,
+    pub disk_health: DiskHealth,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DiskHealth {
+    #[default]
+    Working,
+    /// A request has been on the disk for seconds. It may still finish.
+    Hung,
+    /// A write or flush has failed, so a store takes no writes until the node restarts.
+    Failed,
+}
+
+impl DiskHealth {
+    pub fn new(has_failed_store: bool, has_hung_store: bool) -> Self {
+        match (has_failed_store, has_hung_store) {
+            (true, _) => Self::Failed,
+            (false, true) => Self::Hung,
+            (false, false) => Self::Working,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -28,12 +28,21 @@ pub enum TargetPhase {
 pub enum FailureReason {
     /// The link is down, or the controller reports the node offline.
     Unreachable,
-    /// A request exceeded the member timeout.
+    /// The link has delivered nothing for the member timeout.
     Timeout,
+    /// The link works, and the disk has finished nothing for the member timeout.
+    Stalled,
     /// Acknowledges persistently later than the other members.
     Slow,
     /// The node reports a storage failure, or does not have the replica.
     Refused,
+}
+
+impl FailureReason {
+    /// Whether the failure ends as soon as the member shows progress.
+    pub fn is_stall(self) -> bool {
+        matches!(self, Self::Timeout | Self::Stalled)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

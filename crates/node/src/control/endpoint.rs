@@ -42,6 +42,9 @@ fn build_response(node: &Node, path: &str) -> Response<String> {
         "/healthz" | "/readyz" if node.shards.get_metrics().failed_stores.get() > 0 => {
             (StatusCode::SERVICE_UNAVAILABLE, "a store has failed")
         }
+        "/healthz" | "/readyz" if node.shards.get_metrics().hung_stores.get() > 0 => {
+            (StatusCode::SERVICE_UNAVAILABLE, "the disk hangs")
+        }
         "/readyz" if node.view.borrow().node.is_none() => {
             (StatusCode::SERVICE_UNAVAILABLE, "waiting for the first snapshot from a controller")
         }

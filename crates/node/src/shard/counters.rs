@@ -18,6 +18,7 @@ pub(super) struct Counters {
     published_io_counts: IoCounts,
     io_counts_published_at: Timestamp,
     published_connection_count: usize,
+    is_published_as_hung: bool,
     published_buffer_bytes: usize,
     requests_published_at: Timestamp,
     /// This and the following are the amounts since `requests_published_at`.
@@ -85,6 +86,20 @@ impl Counters {
             metrics.disk_writes.inc_by(current.write_count - previous.write_count);
             metrics.disk_written_bytes.inc_by(current.written_bytes - previous.written_bytes);
             metrics.disk_flushes.inc_by(current.flush_count - previous.flush_count);
+        }
+    }
+
+    pub fn publish_hung_disk(&mut self, metrics: &Metrics, is_hung: bool) {
+        match (replace(&mut self.is_published_as_hung, is_hung), is_hung) {
+            (false, true) => {
+                tracing::error!("the disk hangs: a request has not finished");
+                metrics.hung_stores.inc();
+            }
+            (true, false) => {
+                tracing::info!("the disk works again");
+                metrics.hung_stores.dec();
+            }
+            _ => {}
         }
     }
 

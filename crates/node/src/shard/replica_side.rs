@@ -130,6 +130,7 @@ impl Shard {
         }
         let metrics = self.shards.get_metrics();
         self.counters.publish_engine_statistics(metrics, self.engine.get_statistics());
+        self.counters.publish_hung_disk(metrics, self.engine.is_disk_hung());
         self.counters.publish_connection_count(metrics, self.connections.get_count());
         // The load meter's timer publishes the last requests before the shard goes idle.
         if is_sample_due || self.counters.are_requests_due(self.now) {

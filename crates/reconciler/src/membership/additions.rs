@@ -1,6 +1,6 @@
 //! Finds nodes for the new members that a decision asks for.
 
-use voldrain_types::{Member, MemberKind, Role, VolumeId};
+use voldrain_types::{FailureReason, Member, MemberHealth, MemberKind, Role, VolumeId};
 
 use super::decision::Change;
 use crate::placement::{Reservations, place_member};
@@ -127,7 +127,11 @@ fn rebuild_in_place(
     member.replica = cluster.allocate_replica_id();
     if member.role.is_required() {
         // Too few members are ready to drop it. It stays required, like a disk that has returned empty.
-        cluster.observe_volume(id).record_member_failure(member.node, now);
+        cluster.observe_volume(id).record_member_failure(
+            member.node,
+            now,
+            MemberHealth::Failed(FailureReason::Refused),
+        );
     } else if member.is_full() {
         member.role = Role::Syncing;
         cluster.mark_unfinished(id, member.replica);

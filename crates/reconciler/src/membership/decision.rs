@@ -46,7 +46,8 @@ pub(super) struct Change {
     pub releases_provisional_member: bool,
     /// A required member is within `ONLINE_MEMBER_GRACE`.
     pub is_fault_undecided: bool,
-    pub failed_nodes: SmallVec<[NodeId; 2]>,
+    /// The node and the health of each member that is dropped as failed.
+    pub failed_nodes: SmallVec<[(NodeId, MemberHealth); 2]>,
     /// Nodes on which the volume waits for a resync slot.
     pub waiting_nodes: SmallVec<[NodeId; 2]>,
     pub missing_delta_count: usize,
@@ -210,7 +211,7 @@ impl<'a> Decision<'a> {
             self.change.is_fault_undecided |= member.role.is_required() && is_reported_failed && !has_failed;
             if has_failed && can_leave {
                 self.change.members[index].role = Role::Stale;
-                self.change.failed_nodes.push(member.node);
+                self.change.failed_nodes.push((member.node, self.volume.get_member_health(&member)));
                 self.change.is_urgent |= member.role.is_required() || is_provisional;
             } else if member.role.is_required()
                 && self.volume.get_member_health(&member) == MemberHealth::Behind

@@ -6,7 +6,7 @@ mod resyncs;
 
 use std::collections::BTreeSet;
 
-use voldrain_types::{Member, TargetPhase, VolumeId};
+use voldrain_types::{FailureReason, Member, MemberHealth, TargetPhase, VolumeId};
 
 use self::additions::add_new_members;
 pub(crate) use self::additions::add_restore_member;
@@ -84,12 +84,18 @@ impl Membership {
         if !changes_record && change.members == record.members {
             return;
         }
-        for &node in &change.failed_nodes {
+        for &(node, health) in &change.failed_nodes {
             let now = cluster.now;
-            cluster.observe_volume(id).record_member_failure(node, now);
+            cluster.observe_volume(id).record_member_failure(node, now, health);
             // The node's own event covers the replicas of an offline node.
             if cluster.nodes[&node].is_healthy() {
-                cluster.log_event("replica-dropped", None, Some(node), Some(id), "the replica failed".into());
+                cluster.log_event(
+                    "replica-dropped",
+                    None,
+                    Some(node),
+                    Some(id),
+                    describe_failure(health).into(),
+                );
             }
         }
         for node in record.members.iter().map(|member| member.node) {
@@ -134,5 +140,16 @@ fn assert_safe_roles(cluster: &ClusterState, volume: &Volume, members: &[Member]
             "volume {} drops a member",
             record.id
         );
+    }
+}
+
+fn describe_failure(health: MemberHealth) -> &'static str {
+    match health {
+        MemberHealth::Failed(FailureReason::Unreachable) => "the replica failed: its link closed",
+        MemberHealth::Failed(FailureReason::Timeout) => "the replica failed: its link delivered nothing",
+        MemberHealth::Failed(FailureReason::Stalled) => "the replica failed: its disk finished no write",
+        MemberHealth::Failed(FailureReason::Slow) => "the replica failed: it is far slower than the others",
+        MemberHealth::Failed(FailureReason::Refused) => "the replica failed: its storage failed or lacks it",
+        MemberHealth::Pending | MemberHealth::Behind | MemberHealth::Ready => "the replica failed",
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashSet;
 use voldrain_api::NodeState;
-use voldrain_types::control::{CredentialStatus, NodeStatistics, UnassignedReplica};
+use voldrain_types::control::{CredentialStatus, DiskHealth, NodeStatistics, UnassignedReplica};
 use voldrain_types::{HostId, Member, ReplicaId, StoreRevision, Timestamp, VolumeId};
 
 use super::volume::Volume;
@@ -40,6 +40,23 @@ impl Connection {
             Self::Joining(stream) | Self::Established(stream) => Some(stream),
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum HangStage {
+    /// The node gets no new work.
+    Reported,
+    /// Few other disks hang, so its targets fail over.
+    Confirmed,
+    /// Its replicas are rebuilt elsewhere.
+    Abandoned,
+}
+
+/// Lasts as long as the node's heartbeats report its disk as hung.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DiskHang {
+    pub since: Timestamp,
+    pub stage: HangStage,
 }
 
 /// The first report after a snapshot describes all of the node's replicas and targets.
@@ -101,6 +118,7 @@ pub(crate) struct Node {
     pub liveness_since: Timestamp,
     /// Set while heartbeats arrive but its replication links fail.
     pub impaired_until: Option<Timestamp>,
+    pub disk_hang: Option<DiskHang>,
     /// Its state at the end of the latest reconciliation, which clients may have seen.
     pub announced_state: Option<NodeState>,
 }
@@ -115,7 +133,16 @@ impl Node {
     }
 
     pub fn is_rebuild_due(&self) -> bool {
-        self.liveness == Liveness::Lost
+        self.liveness == Liveness::Lost || self.has_hang_stage(HangStage::Abandoned)
+    }
+
+    /// Whether its disk hangs, and has reached `stage`.
+    pub fn has_hang_stage(&self, stage: HangStage) -> bool {
+        self.disk_hang.is_some_and(|hang| hang.stage >= stage)
+    }
+
+    pub fn has_working_disk(&self) -> bool {
+        self.observed.statistics.disk_health == DiskHealth::Working
     }
 
     pub fn has_reported(&self) -> bool {
@@ -134,6 +161,7 @@ impl Node {
     pub fn is_healthy(&self) -> bool {
         self.liveness == Liveness::Online
             && !self.is_impaired()
+            && self.has_working_disk()
             && !self.observed.statistics.is_inventory_stalled
     }
 
@@ -156,7 +184,7 @@ impl Node {
 
     /// Whether it is worth waiting for instead of copying a volume elsewhere.
     pub fn may_become_schedulable(&self) -> bool {
-        !self.is_offline() && !self.is_cordoned()
+        !self.is_offline() && !self.is_cordoned() && !self.has_hang_stage(HangStage::Confirmed)
     }
 
     pub fn get_projected_target_count(&self) -> u64 {

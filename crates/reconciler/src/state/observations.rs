@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use voldrain_api::NodeState;
-use voldrain_types::control::{CredentialStatus, DeletionOrder, NodeStatistics, Report};
+use voldrain_types::control::{CredentialStatus, DeletionOrder, DiskHealth, NodeStatistics, Report};
 use voldrain_types::{HostId, NodeId, ReplicaStatus, TargetPhase, TargetStatus, Timestamp, VolumeId};
 
 use super::ClusterState;
 use super::node::{Connection, FirstReport, Liveness, NodeObservation};
+use super::node::{DiskHang, HangStage};
 use super::volume::{PlacementFailure, VolumeObservation};
 use crate::{Output, StreamId};
 
@@ -68,8 +69,18 @@ impl ClusterState {
                 index.load_iops = index.load_iops - previous + u64::from(load_iops);
             }
         }
-        let is_stalled = statistics.is_inventory_stalled;
+        let (is_stalled, disk_health) = (statistics.is_inventory_stalled, statistics.disk_health);
         let previous = std::mem::replace(&mut self.observe_node(id).statistics, statistics);
+        if previous.disk_health != disk_health {
+            let hang = DiskHang { since: self.now, stage: HangStage::Reported };
+            self.set_disk_hang(id, (disk_health == DiskHealth::Hung).then_some(hang));
+            let (kind, message) = match disk_health {
+                DiskHealth::Working => ("node-online", "its disk works again"),
+                DiskHealth::Hung => ("node-impaired", "its disk hangs"),
+                DiskHealth::Failed => ("node-impaired", "its disk has failed"),
+            };
+            self.log_node_event(kind, id, message.into());
+        }
         if previous.is_inventory_stalled != is_stalled {
             self.mark_node_dirty(id);
             if is_stalled {
@@ -173,6 +184,11 @@ impl ClusterState {
         if was_offline && !is_offline {
             self.log_node_event("node-online", id, "heartbeats resumed".into());
         }
+    }
+
+    pub fn set_disk_hang(&mut self, id: NodeId, hang: Option<DiskHang>) {
+        self.get_node_mut(id).disk_hang = hang;
+        self.mark_node_dirty(id);
     }
 
     pub fn set_impairment(&mut self, id: NodeId, impaired_until: Option<Timestamp>) {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use voldrain_api::VolumeHealth;
 use voldrain_types::{
-    Backoff, Epoch, Member, MemberHealth, MemberStatus, MembershipVersion, NodeId, ReplicaId, ReplicaStatus,
-    Role, StoreRevision, TargetStatus, Timestamp, VolumeRecord,
+    Backoff, Epoch, FailureReason, Member, MemberHealth, MemberStatus, MembershipVersion, NodeId, ReplicaId,
+    ReplicaStatus, Role, StoreRevision, TargetStatus, Timestamp, VolumeRecord,
 };
 
 use super::planned_moves::{Move, MoveStage, MoveState};
@@ -31,6 +31,13 @@ impl FailureHistory {
     pub fn record_failure(&mut self, now: Timestamp) {
         (self.count, self.last_failure_at) = (self.count_failures(now) + 1, now);
         if self.count == 1 { self.backoff.reset() } else { _ = self.backoff.record_failure() }
+    }
+
+    /// Delays the next attempt as long as possible, after a failure that only ends when its cause is repaired.
+    fn saturate_backoff(&mut self) {
+        while !self.backoff.is_at_maximum() {
+            self.backoff.record_failure();
+        }
     }
 
     /// Returns the time of the next attempt, at most `max_delay` after the last failure.
@@ -64,9 +71,13 @@ impl VolumeObservation {
         entries.find(|(other, _)| *other == node).map(|&(_, failures)| failures).unwrap_or_default()
     }
 
-    pub fn record_member_failure(&mut self, node: NodeId, now: Timestamp) {
+    pub fn record_member_failure(&mut self, node: NodeId, now: Timestamp, health: MemberHealth) {
         let mut failures = self.get_member_failures(node);
         failures.record_failure(now);
+        // A resync would only add load to a disk that has been slow for seconds.
+        if health == MemberHealth::Failed(FailureReason::Slow) {
+            failures.saturate_backoff();
+        }
         self.member_failures.retain(|(other, entry)| *other != node && entry.count_failures(now) > 0);
         self.member_failures.push((node, failures));
     }

@@ -132,6 +132,7 @@ impl Reconciler {
             summary.counters.accepted_association_count +=
                 node.observed.statistics.accepted_association_count;
             summary.counters.catch_up_bytes += node.observed.statistics.catch_up_bytes;
+            summary.warnings.extend(crate::hung_disks::describe_disk_fault(node));
             if node.is_impaired() {
                 summary.warnings.push(format!(
                     "node {} sends heartbeats, but its replication links fail",

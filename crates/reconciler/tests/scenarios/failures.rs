@@ -91,6 +91,21 @@ fn new_leader_waits_for_nodes_to_find_it() {
 }
 
 #[test]
+fn new_leader_gives_a_slow_node_time_for_a_heartbeat() {
+    for is_returning in [true, false] {
+        let mut model = create_cluster();
+        model.nodes[0].is_cut_off = true;
+        model.restart_controller();
+        model.change_node(0, |node| node.has_silent_links = true);
+        model.run_for(Duration::from_secs(1));
+        model.nodes[0].is_cut_off = !is_returning;
+        model.change_node(0, |node| node.has_silent_links = !is_returning);
+        model.run_for(Duration::from_secs(1));
+        assert_eq!(model.events.iter().any(|event| event.kind == "node-offline"), !is_returning);
+    }
+}
+
+#[test]
 fn losing_sight_of_much_of_the_fleet_causes_no_failover() {
     for count in [4, 9] {
         let mut model = create_cluster();

@@ -8,6 +8,7 @@ mod drain;
 mod failover_cost;
 mod failures;
 mod hosts;
+mod hung_disks;
 mod model;
 mod operator;
 mod planning;

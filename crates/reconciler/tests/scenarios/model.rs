@@ -35,6 +35,10 @@ pub struct ModelNode {
     pub blocks_outbound_links: bool,
     pub blocks_hosts: bool,
     pub has_failed_storage: bool,
+    /// Sent with its heartbeats.
+    pub disk_health: DiskHealth,
+    /// Targets elsewhere report its replicas as timed out.
+    pub has_silent_links: bool,
     /// By how many epochs its replicas are fenced beyond their records.
     pub fence_lead: u64,
     pub is_shutdown_permitted: bool,
@@ -458,7 +462,9 @@ impl Model {
         let Some(id) = node.id else { return };
         if self.now >= node.next_message_at {
             self.nodes[index].next_message_at = self.now + HEARTBEAT_INTERVAL;
-            self.send_message(index, NodeMessage::Heartbeat(NodeStatistics::default()));
+            let statistics =
+                NodeStatistics { disk_health: self.nodes[index].disk_health, ..Default::default() };
+            self.send_message(index, NodeMessage::Heartbeat(statistics));
         }
         if self.nodes[index].report.is_some() || !self.nodes[index].dirty_volumes.is_empty() {
             let report = self.build_report(index, id);
@@ -502,7 +508,9 @@ impl Model {
                 && (node.blocks_inbound_links || target.blocks_outbound_links);
             if !node.is_running || is_blocked {
                 MemberHealth::Failed(FailureReason::Unreachable)
-            } else if node.frozen_since.is_some_and(|since| self.now >= since + MEMBER_TIMEOUT) {
+            } else if node.frozen_since.is_some_and(|since| self.now >= since + MEMBER_TIMEOUT)
+                || (node.has_silent_links && member.node != record.target_node)
+            {
                 MemberHealth::Failed(FailureReason::Timeout)
             } else if node.has_failed_storage {
                 MemberHealth::Failed(FailureReason::Refused)

@@ -78,7 +78,8 @@ impl CatchUp {
 
     /// Whether the next copy must wait for a reply.
     pub fn is_blocked(&self) -> bool {
-        let is_exclusive = |copy: &PendingCopy| self.stride.is_none() || !matches!(copy.task, Task::FillGap { .. });
+        let is_exclusive =
+            |copy: &PendingCopy| self.stride.is_none() || !matches!(copy.task, Task::FillGap { .. });
         self.get_salvage_tag().is_some() || self.copies.first().is_some_and(is_exclusive)
     }
 
@@ -146,7 +147,8 @@ impl CatchUp {
         };
         let tag = context.request_scan(record.id, epoch, source, task.build_scan(blocks.clone(), max_bytes));
         let index = self.copies.partition_point(|copy| copy.blocks.start < first_block);
-        let copy = PendingCopy { tag, task, source: source.replica, destination: replica.id, blocks, max_bytes };
+        let copy =
+            PendingCopy { tag, task, source: source.replica, destination: replica.id, blocks, max_bytes };
         self.copies.insert(index, copy);
         Some(tag)
     }

@@ -37,7 +37,8 @@ impl Stride {
             return previous;
         }
         let data_bytes = result.extents.iter().map(Extent::get_data_length).sum::<usize>().max(1);
-        let filling_count = covered_count.saturating_mul(max_bytes.max(BLOCK_SIZE) as u64) / data_bytes as u64;
+        let filling_count =
+            covered_count.saturating_mul(max_bytes.max(BLOCK_SIZE) as u64) / data_bytes as u64;
         Some(Self { block_count: filling_count.clamp(1, block_count.saturating_mul(MAX_GROWTH_FACTOR)) })
     }
 

@@ -32,6 +32,8 @@ pub struct Engine<S> {
     ticking_volumes: Vec<VolumeId>,
     next_tick: Option<Timestamp>,
     next_probe: Timestamp,
+    /// The requests that the store had finished at the last probe.
+    probed_request_count: u64,
     copy_scheduler: CopyScheduler,
     connection_sources: FxHashMap<ConnectionId, NodeId>,
     /// Replicas that failed before they were assigned.
@@ -52,6 +54,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             ticking_volumes: Vec::new(),
             next_tick: None,
             next_probe: Timestamp::ZERO,
+            probed_request_count: 0,
             copy_scheduler: CopyScheduler::default(),
             connection_sources: FxHashMap::default(),
             failed_replicas: FxHashSet::default(),
@@ -84,6 +87,11 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         let mut members =
             self.volumes.values().filter_map(|volume| volume.record.find_member(self.context.node));
         members.all(|member| member.role == Role::Stale)
+    }
+
+    /// Whether a request has been on the disk for longer than `EngineConfig::hung_disk_timeout`.
+    pub fn is_disk_hung(&self) -> bool {
+        self.context.disk_monitor.is_hung()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

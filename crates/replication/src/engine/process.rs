@@ -1,5 +1,6 @@
 //! Acts on a batch of events, on the store's events and on timeouts.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_storage::{LogIndex, ReplicaStore, StoreEvent};
@@ -40,6 +41,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         self.process_local_messages();
         if let Some(due_at) = self.next_tick.take_if(|due_at| *due_at <= now) {
             if now - due_at > PAUSE_THRESHOLD {
+                tracing::warn!(delay_ms = (now - due_at).as_millis(), "the shard did not run");
                 self.context.resumed_at = now;
             }
             self.handle_tick();
@@ -53,7 +55,10 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             }
             self.process_store_events();
             self.process_local_messages();
-            if self.woken_volumes.is_empty() && !self.context.credits.is_schedule_due() && !self.copy_scheduler.has_pending_event() {
+            if self.woken_volumes.is_empty()
+                && !self.context.credits.is_schedule_due()
+                && !self.copy_scheduler.has_pending_event()
+            {
                 break;
             }
         }
@@ -69,7 +74,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             || self.copy_scheduler.has_waiting_work();
         if has_timeouts {
             self.schedule_tick(now + TICK_INTERVAL);
-        } else if !self.volumes.is_empty() {
+        } else if !self.volumes.is_empty() || self.is_disk_hung() {
             self.schedule_tick(self.next_probe.max(now + TICK_INTERVAL));
         }
     }
@@ -88,7 +93,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
                 volume.report_replica_status(&mut self.context);
                 self.copy_scheduler.enqueue(&self.context, volume);
             }
-            if volume.get_target_epoch().is_some() && !std::mem::replace(&mut volume.is_ticking, true) {
+            if volume.has_timeouts() && !std::mem::replace(&mut volume.is_ticking, true) {
                 self.ticking_volumes.push(id);
             }
             if let Some(deadline) = deadline {
@@ -152,6 +157,8 @@ impl<S: ReplicaStore + 'static> Engine<S> {
     }
 
     fn handle_tick(&mut self) {
+        let (running_time, context) = (self.context.get_age(Timestamp::ZERO), &mut self.context);
+        context.disk_monitor.update(&context.config, context.now, running_time, context.store.get_activity());
         for id in std::mem::take(&mut self.ticking_volumes) {
             let Some(volume) = self.volumes.get_mut(&id) else { continue };
             volume.is_ticking = false;
@@ -171,6 +178,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         if now >= self.next_probe {
             self.next_probe = now + PROBE_INTERVAL;
             self.context.links.probe_links();
+            self.confirm_pending_scans();
         }
         let timeout = self.context.config.link_timeout;
         let is_overdue = |sent_at: Timestamp, timeout| now > sent_at.max(resumed_at) + timeout;
@@ -187,6 +195,21 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         for key in expired_links {
             self.context.outputs.push_back(Output::Disconnect(key));
             self.handle_link_down(now, key);
+        }
+    }
+
+    /// Keeps the requesters of paced scans from timing out and repeating them, as long as the disk works.
+    fn confirm_pending_scans(&mut self) {
+        let activity = self.context.store.get_activity();
+        let request_count = activity.read_count + activity.write_count;
+        if std::mem::replace(&mut self.probed_request_count, request_count) < request_count
+            && !self.is_disk_hung()
+        {
+            for connection in
+                BTreeSet::from_iter(self.context.served_scans.values().map(|scan| scan.connection))
+            {
+                self.context.send_reply(connection, Reply::ScansPending);
+            }
         }
     }
 

@@ -149,6 +149,8 @@ impl<S: ReplicaStore + 'static> Engine<S> {
                 self.with_target(volume, |target, env| target.handle_handoff_finished(env, epoch));
             }
             Reply::Scan { tag, result } => self.handle_scan_reply(tag, result),
+            // Its arrival restarts the timeouts of the link.
+            Reply::ScansPending => {}
             Reply::Grant(byte_count) => {
                 link.into_iter().for_each(|key| self.context.credits.set_grant(key, byte_count as usize))
             }
@@ -164,7 +166,9 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         if self.copy_scheduler.is_requested(tag) {
             self.copy_scheduler.handle_reply(self.volumes.get(&scan.volume), tag, reply);
         } else {
-            self.with_volume(scan.volume, |volume, context| volume.handle_verification_reply(context, tag, reply));
+            self.with_volume(scan.volume, |volume, context| {
+                volume.handle_verification_reply(context, tag, reply)
+            });
         }
     }
 }

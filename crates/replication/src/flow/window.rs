@@ -128,6 +128,11 @@ impl Window {
         has_room.then_some(Class::Heavy)
     }
 
+    /// Records that the receiver works on what is in flight.
+    pub fn record_progress(&mut self, now: Timestamp) {
+        self.last_progress_at = now;
+    }
+
     pub(super) fn get_stall_start(&self) -> Option<Timestamp> {
         (self.in_flight_bytes != [0; 3]).then_some(self.last_progress_at)
     }

@@ -98,7 +98,9 @@ impl Target {
                 .min()
                 .flatten(),
         };
-        Some(start.max(shared_progress_at.unwrap_or_default()))
+        let member_progress_at =
+            (direction == Direction::Write).then(|| self.get_member_progress_time(env)).flatten();
+        Some(start.max(shared_progress_at.max(member_progress_at).unwrap_or_default()))
     }
 
     /// Applies the hold limit and the request timeout. Returns whether any request remains.

@@ -1,7 +1,6 @@
 //! The target's view of one member: its session, its progress and its health.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use voldrain_types::{
     Backoff, DeltaCoverage, Epoch, FailureReason, Member, MemberHealth, MemberKind, MemberStatus,
@@ -9,6 +8,7 @@ use voldrain_types::{
 };
 
 use super::TargetEnv;
+use super::latency::LatencyMeter;
 use super::log::Log;
 use crate::context::Context;
 use crate::flow::{Charge, Class, Resource, Turn};
@@ -51,13 +51,6 @@ pub(super) struct SlowPeriod {
     pub sample_count: u8,
 }
 
-/// One entry whose latency is being measured.
-#[derive(Clone, Copy)]
-struct LatencySample {
-    sequence: SequenceNumber,
-    sent_at: Timestamp,
-}
-
 pub(super) struct MemberState {
     pub record: Member,
     epoch: Epoch,
@@ -76,10 +69,17 @@ pub(super) struct MemberState {
     pub requested_barrier: u64,
     pub sent_committed: SequenceNumber,
     sent: SequenceNumber,
-    sample: Option<LatencySample>,
     /// The credit of each entry that was sent and is not durable yet.
     charges: VecDeque<(SequenceNumber, Charge)>,
-    pub latency: Duration,
+    pub latency: LatencyMeter,
+    /// When the replica last answered, or said that it is working.
+    pub progress_at: Timestamp,
+    /// When a barrier last proved that the replica has the requests that it has not answered.
+    pub delivered_at: Timestamp,
+    /// It has said that its disk works and is not busy, and has not finished the sampled entry since.
+    pub is_late_without_load: bool,
+    /// Since when it has been complete and has not been awaited, because it does not keep up.
+    pub lagging_since: Option<Timestamp>,
     pub slow_period: Option<SlowPeriod>,
     /// When the session opened, or when it closed.
     changed_at: Timestamp,
@@ -101,9 +101,12 @@ impl MemberState {
             requested_barrier: 0,
             sent_committed: SequenceNumber::default(),
             sent: SequenceNumber::default(),
-            sample: None,
             charges: VecDeque::new(),
-            latency: Duration::ZERO,
+            latency: LatencyMeter::default(),
+            progress_at: Timestamp::ZERO,
+            delivered_at: Timestamp::ZERO,
+            is_late_without_load: false,
+            lagging_since: None,
             slow_period: None,
             changed_at: now,
             backoff: Backoff::default(),
@@ -235,7 +238,7 @@ impl MemberState {
             self.sent,
             env.context.credits.charge(now, self.get_resource(), class, length_bytes),
         ));
-        self.sample.get_or_insert(LatencySample { sequence: self.sent, sent_at: now });
+        self.latency.start_sample(now, self.sent);
         self.send(env, SessionRequest::Append { entry, committed });
         length_bytes
     }
@@ -299,7 +302,8 @@ impl MemberState {
         self.sent = start;
         self.sent_committed = SequenceNumber::default();
         self.abandon_charges(env.context);
-        self.sample = Some(LatencySample { sequence: start, sent_at: env.context.now });
+        self.latency = LatencyMeter::default();
+        self.latency.start_sample(env.context.now, start);
         // The log may have committed the local replica's tail while this session was closed, and reads
         // see only what that replica has committed.
         if self.link.is_none() {
@@ -314,11 +318,12 @@ impl MemberState {
         while let Some((_, charge)) = self.charges.pop_front_if(|(sent, _)| *sent <= sequence) {
             context.credits.release(self.get_resource(), charge, Some(now));
         }
-        let Some(sample) = self.sample.take_if(|sample| sample.sequence <= sequence) else { return false };
-        self.latency = now.saturating_sub(sample.sent_at);
-        self.sample =
-            (self.durable < self.sent).then_some(LatencySample { sequence: self.sent, sent_at: now });
-        true
+        let is_measured = self.latency.finish_sample(now, sequence);
+        self.is_late_without_load &= !is_measured;
+        if self.durable < self.sent {
+            self.latency.start_sample(now, self.sent);
+        }
+        is_measured
     }
 
     pub fn handle_complete(&mut self, delta_start: Option<Position>) {
@@ -328,32 +333,18 @@ impl MemberState {
         }
     }
 
-    /// Returns how long the oldest unanswered request has waited, counting barriers if `has_reads`. While
-    /// the volume waits for credit, from `blocked_since`, the entries of other volumes count as its own.
-    pub fn get_wait_time(
-        &self,
-        context: &Context,
-        has_reads: bool,
-        blocked_since: Option<Timestamp>,
-    ) -> Option<Duration> {
+    /// Returns since when the member has owed a reply and shown no progress. While the volume waits for
+    /// credit, from `blocked_since`, the entries of other volumes count as its own.
+    pub fn get_wait_start(&self, context: &Context, blocked_since: Option<Timestamp>) -> Option<Timestamp> {
         let start = match self.state {
             SessionState::Closed | SessionState::Described { .. } => None,
             SessionState::Opening { .. } => Some(self.changed_at),
-            SessionState::Streaming { .. } => {
-                let barrier_link = self.link.filter(|_| has_reads && self.is_awaited());
-                let barrier_time = barrier_link.and_then(|key| context.links.get_oldest_barrier_time(key));
-                let credit_time = blocked_since
-                    .filter(|_| self.is_awaited())
-                    .and_then(|since| Some(since.max(context.credits.get_stall_start(self.get_resource())?)));
-                self.sample
-                    .map(|sample| sample.sent_at)
-                    .into_iter()
-                    .chain(barrier_time)
-                    .chain(credit_time)
-                    .min()
-            }
+            SessionState::Streaming { .. } => self.latency.get_sample_start().or_else(|| {
+                let since = blocked_since.filter(|_| self.is_awaited())?;
+                Some(since.max(context.credits.get_stall_start(self.get_resource())?))
+            }),
         };
-        start.map(|start| context.get_age(start))
+        Some(start?.max(self.progress_at))
     }
 
     /// Ends a session that the replica no longer has. It reopens after a backoff.

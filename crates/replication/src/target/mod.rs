@@ -6,7 +6,9 @@
 mod activation;
 mod admission;
 mod env;
+mod health;
 mod host_io;
+mod latency;
 mod log;
 mod member;
 mod membership;
@@ -67,6 +69,8 @@ pub(crate) struct Target {
     queues: HostQueues,
     /// A member that was reported slow, and until when it is not awaited again.
     excluded_member: Option<(ReplicaId, Timestamp)>,
+    /// When all members last stalled together, if that is recent.
+    shared_stall_at: Option<Timestamp>,
     committed_at: Timestamp,
     rate_limiter: RateLimiter,
     /// By `Direction`.
@@ -94,6 +98,7 @@ impl Target {
             queues: HostQueues::default(),
 
             excluded_member: None,
+            shared_stall_at: None,
             committed_at: context.now,
             rate_limiter: RateLimiter::default(),
             flows: Default::default(),
@@ -200,7 +205,7 @@ impl Target {
             // Nothing slows the volume down for a member that is not awaited, so it has to keep up.
             if !member.is_awaited() && env.context.credits.get_window(member.get_resource()).is_overflowing {
                 member.close(env, self.log.committed.sequence);
-                member.reset(env.context, Some(FailureReason::Timeout));
+                member.reset(env.context, None);
                 self.has_status_change = true;
             }
             member.send_entries_through(env, &self.log, position.sequence, class);
@@ -269,7 +274,7 @@ impl Target {
     fn has_failed_member(&self) -> bool {
         self.members
             .iter()
-            .any(|member| member.is_awaited() && member.failure == Some(FailureReason::Timeout))
+            .any(|member| member.is_awaited() && member.failure.is_some_and(FailureReason::is_stall))
     }
 
     fn commit(&mut self, env: &mut TargetEnv, sequence: SequenceNumber) {
@@ -369,6 +374,7 @@ impl Target {
             Stage::Running(_) => self.open_sessions(env),
         }
         let mut is_waiting = self.check_member_timeouts(env);
+        is_waiting |= self.probe_lagging_members(env);
         is_waiting |= self.check_request_timeouts(env);
         let committed = self.log.committed.sequence;
         for member in self.members.iter_mut().filter(|member| member.is_streaming()) {

@@ -7,7 +7,7 @@ use voldrain_node_core::{Config, Exit, NodeCore, Output, ShardCommand};
 use voldrain_nvme::server as nvme;
 use voldrain_replication::Safeguard;
 use voldrain_types::RunId;
-use voldrain_types::control::{Endpoint, NodeStatistics, Update};
+use voldrain_types::control::{DiskHealth, Endpoint, NodeStatistics, Update};
 
 use super::{NodeDisk, NodeProcess, SocketRole};
 use crate::network::{Machine, Message, Port};
@@ -60,7 +60,10 @@ impl NodeProcess {
                     self.control_sockets.insert(stream, socket);
                 }
                 Output::Transmit(stream) => {
-                    for message in self.core.take_messages(stream, || Some(NodeStatistics::default())) {
+                    let has_failed_store = self.engine.get_store().get_failure().is_some();
+                    let disk_health = DiskHealth::new(has_failed_store, self.engine.is_disk_hung());
+                    let statistics = NodeStatistics { disk_health, ..NodeStatistics::default() };
+                    for message in self.core.take_messages(stream, || Some(statistics)) {
                         let message = Message::FromNode(Box::new(message));
                         environment.network.send(self.control_sockets[&stream], message);
                     }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use voldrain_disk_io::{MemoryDisk, StagedRequest, Step};
+use voldrain_disk_io::{MemoryDisk, Operation, StagedRequest, Step};
 use voldrain_engine::Store;
 use voldrain_node_core::Save;
 use voldrain_types::control::Inventory;
-use voldrain_types::{DiskClaim, DiskId, DiskOrigin};
+use voldrain_types::{BLOCK_SIZE, DiskClaim, DiskId, DiskOrigin, Timestamp};
 
 use super::NodeProcess;
 use crate::RollbackSafeguard;
@@ -61,7 +61,35 @@ pub(super) enum DiskWork {
     FinishedSave(Save, Result<(), String>),
 }
 
+impl DiskWork {
+    /// Returns the bytes that the next step moves to or from the disk, if it moves any.
+    fn get_transfer_bytes(&self) -> Option<usize> {
+        match self {
+            Self::Request(request) => match request.get_unstarted_operation()? {
+                Operation::Read { buffer, .. } => Some(buffer.len()),
+                Operation::Write { data, .. } | Operation::WriteDurably { data, .. } => {
+                    Some(data.iter().map(|part| part.len()).sum())
+                }
+                _ => None,
+            },
+            Self::QueuedSave(_) => Some(BLOCK_SIZE),
+            Self::FinishedSave(..) => None,
+        }
+    }
+}
+
 impl NodeProcess {
+    pub(crate) fn set_disk_hung(&mut self, now: Timestamp, is_hung: bool) {
+        if is_hung {
+            self.hung_requests.get_or_insert_default();
+            return;
+        }
+        for request in self.hung_requests.take().unwrap_or_default() {
+            self.disk_work_count += 1;
+            self.disk_work.insert((now, self.disk_work_count), DiskWork::Request(request));
+        }
+    }
+
     pub(super) fn start_save(&mut self, environment: &mut Environment, save: Save) {
         let removed_safeguard = environment.settings.removed_rollback_safeguard;
         // The first record of a volume is saved even so, or the node would confirm none.
@@ -107,8 +135,16 @@ impl NodeProcess {
     }
 
     pub(super) fn queue_disk_work(&mut self, environment: &mut Environment, work: DiskWork) {
+        let work = match (work, &mut self.hung_requests) {
+            (DiskWork::Request(request), Some(hung_requests)) => return hung_requests.push(request),
+            (work, _) => work,
+        };
+        let transferred_at = match work.get_transfer_bytes() {
+            Some(size_bytes) => self.disk_bandwidth.reserve(environment.now, size_bytes),
+            None => environment.now,
+        };
         self.disk_work_count += 1;
-        let due_at = environment.now
+        let due_at = transferred_at
             + self.disk_delay.start
             + if matches!(work, DiskWork::QueuedSave(_)) { self.save_delay } else { Duration::ZERO }
             + environment.choose_delay(self.disk_delay.end - self.disk_delay.start);

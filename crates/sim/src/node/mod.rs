@@ -20,6 +20,7 @@ use voldrain_types::{NodeId, ReplicaId, ReplicaStatus, RunId, Timestamp, VolumeI
 
 use self::disk::DiskWork;
 pub use self::disk::NodeDisk;
+use crate::bandwidth::DiskBandwidth;
 use crate::network::{Machine, Message, Packet, Port, Socket};
 use crate::process::{Environment, Process};
 
@@ -45,6 +46,9 @@ pub struct NodeProcess {
     pub disk_delay: Range<Duration>,
     /// Added to `disk_delay` for the saves of `core`.
     pub save_delay: Duration,
+    pub(crate) disk_bandwidth: DiskBandwidth,
+    /// The requests that wait for a hung disk. `None` while it works.
+    hung_requests: Option<Vec<StagedRequest>>,
     disk_work: BTreeMap<(Timestamp, u64), DiskWork>,
     disk_work_count: u64,
     sockets: BTreeMap<Socket, SocketRole>,
@@ -68,11 +72,13 @@ impl NodeProcess {
     pub fn start(environment: &mut Environment, index: usize, disk: NodeDisk) -> Result<Self, StoreError> {
         let store = Store::open_or_create(disk.device.open_root(), Disk::new(), StoreConfig::new_small())?;
         let run = RunId(environment.random.random());
+        let default_window_bytes = if has_tight_limits(environment) { 16 << 10 } else { 256 << 10 };
         let config = EngineConfig {
             window_entry_count: environment.settings.window_entry_count,
-            min_window_bytes: if has_tight_limits(environment) { 16 << 10 } else { 256 << 10 },
+            min_window_bytes: environment.settings.min_window_bytes.unwrap_or(default_window_bytes),
             copy_bytes: 16 << 10,
             slow_duration: Duration::from_secs(2),
+            busy_bytes_per_second: 4 << 20,
             removed_safeguard: environment.settings.removed_safeguard,
             ..EngineConfig::new(run, 0, 1)
         };
@@ -86,6 +92,8 @@ impl NodeProcess {
             nvme: None,
             disk_delay: Duration::ZERO..environment.settings.max_disk_delay,
             save_delay: Duration::ZERO,
+            disk_bandwidth: DiskBandwidth::default(),
+            hung_requests: None,
             disk_work: BTreeMap::new(),
             disk_work_count: 0,
             sockets: BTreeMap::new(),

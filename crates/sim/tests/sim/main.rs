@@ -3,6 +3,7 @@
 mod backfill;
 mod disk_loss;
 mod low_redundancy;
+mod overload;
 mod random;
 mod safeguards;
 mod scenarios;

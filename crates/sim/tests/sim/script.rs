@@ -31,6 +31,7 @@ pub fn create_settings(seed: u64) -> Settings {
         max_store_delay: Duration::from_millis(10),
         max_request_interval: Duration::from_millis(20),
         window_entry_count: 512,
+        min_window_bytes: None,
         rebuild_after: seconds(1800),
         removed_safeguard: None,
         removed_rollback_safeguard: None,

@@ -46,6 +46,7 @@ define_schema! {
         },
         // 5 is reserved.
         6 => Grant(u64),
+        7 => ScansPending,
     }
 
     message Address for message::Address {

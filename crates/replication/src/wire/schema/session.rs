@@ -40,6 +40,8 @@ define_schema! {
         4 => Revoked(enum Revocation),
         5 => Contended,
         6 => Failed(LogSummary),
+        7 => Working { 1 => is_busy: bool, },
+        8 => Busy,
     }
 
     enum Revocation for message::Revocation {

@@ -36,7 +36,14 @@ define_schema! {
         3 => accepted_association_count: u64,
         4 => volume_loads: Vec<VolumeLoad>,
         5 => is_inventory_stalled: bool,
+        6 => disk_health: enum DiskHealth,
     }
+
+    enum DiskHealth for control::DiskHealth {
+        1 => Working,
+        2 => Hung,
+        3 => Failed,
+    } => Working
 
     entry VolumeLoad for (VolumeId, u32) {
         1 => volume: u64,

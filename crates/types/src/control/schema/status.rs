@@ -62,6 +62,7 @@ define_schema! {
         2 => Timeout,
         3 => Slow,
         4 => Refused,
+        5 => Stalled,
     } => Refused
 
     message ReplicaStatus for crate::ReplicaStatus {

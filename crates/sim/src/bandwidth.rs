@@ -1,0 +1,109 @@
+//! Finite bandwidth for simulated disks and network interfaces.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use voldrain_types::Timestamp;
+
+use crate::network::{Machine, Socket};
+use crate::{Failure, World};
+
+fn get_transfer_time(size_bytes: usize, bytes_per_second: u64) -> Duration {
+    Duration::from_secs_f64(size_bytes as f64 / bytes_per_second as f64)
+}
+
+/// A disk that transfers one request at a time, in the order of their arrival.
+#[derive(Default)]
+pub(crate) struct DiskBandwidth {
+    /// `None` is unlimited.
+    bytes_per_second: Option<u64>,
+    busy_until: Timestamp,
+}
+
+impl DiskBandwidth {
+    /// Returns when a request of `size_bytes` that arrives at `now` has been transferred.
+    pub fn reserve(&mut self, now: Timestamp, size_bytes: usize) -> Timestamp {
+        let Some(bytes_per_second) = self.bytes_per_second else { return now };
+        self.busy_until = self.busy_until.max(now) + get_transfer_time(size_bytes, bytes_per_second);
+        self.busy_until
+    }
+}
+
+/// One direction of a network interface, which its busy connections share equally.
+pub(crate) struct InterfaceBandwidth {
+    bytes_per_second: u64,
+    /// When everything that is queued has been transferred.
+    idle_at: Timestamp,
+    busy_until: BTreeMap<Socket, Timestamp>,
+}
+
+impl InterfaceBandwidth {
+    /// Returns when a message of `size_bytes` that is queued on `socket` at `now` has been transferred.
+    pub fn reserve(&mut self, now: Timestamp, socket: Socket, size_bytes: usize) -> Timestamp {
+        self.busy_until.retain(|_, end| *end > now);
+        let start = self.busy_until.remove(&socket).unwrap_or(now);
+        let connection_count = self.busy_until.len() + 1;
+        let transfer_time = get_transfer_time(size_bytes, self.bytes_per_second);
+        self.idle_at = self.idle_at.max(now) + transfer_time;
+        let end = self.idle_at.min(start + transfer_time * connection_count as u32);
+        self.busy_until.insert(socket, end);
+        end
+    }
+}
+
+impl World {
+    /// Limits the disk of a running node until it restarts.
+    pub fn set_disk_bandwidth(&mut self, index: usize, bytes_per_second: u64) {
+        if let Some(node) = self.nodes.get_mut(&index) {
+            node.disk_bandwidth.bytes_per_second = Some(bytes_per_second);
+        }
+    }
+
+    /// Limits what a node sends, and likewise what it receives.
+    pub fn set_link_bandwidth(&mut self, index: usize, bytes_per_second: u64) {
+        let create_direction = |_| InterfaceBandwidth {
+            bytes_per_second,
+            idle_at: Timestamp::ZERO,
+            busy_until: BTreeMap::new(),
+        };
+        self.environment
+            .network
+            .interfaces
+            .insert(Machine::Node(index), std::array::from_fn(create_direction));
+    }
+
+    /// While `is_hung`, the store of a running node finishes no request.
+    pub fn set_disk_hung(&mut self, index: usize, is_hung: bool) {
+        if let Some(node) = self.nodes.get_mut(&index) {
+            node.set_disk_hung(self.environment.now, is_hung);
+            self.wake_machine(Machine::Node(index));
+        }
+    }
+
+    /// Keeps `depth` writes of `block_count` blocks in flight from a host to each of `volume_indexes`, and none
+    /// if that is empty.
+    pub fn set_deep_writes(&mut self, host: usize, volume_indexes: &[usize], depth: usize, block_count: u32) {
+        let records = Vec::from_iter(self.environment.monitor.records.values());
+        let volumes = volume_indexes.iter().map(|index| records[*index].uuid).collect();
+        let process = self.hosts.get_mut(&host).expect("the host exists");
+        process.deep_writes = crate::host::DeepWrites { volumes, depth, block_count };
+        self.wake_machine(Machine::Host(host));
+    }
+
+    /// Returns the longest time that a request has taken since the last call.
+    pub fn take_max_latency(&mut self) -> Duration {
+        std::mem::take(&mut self.environment.monitor.max_latency)
+    }
+
+    /// Fails if any volume has failed over or dropped a replica.
+    pub fn check_no_failure_handling(&self) -> Result<(), Failure> {
+        let coverage = self.get_coverage();
+        match (coverage.failover_count, coverage.dropped_replica_count) {
+            (0, 0) => Ok(()),
+            (failover_count, dropped_count) => Err(self.build_failure(
+                false,
+                format!("{failover_count} failovers and {dropped_count} dropped replicas without a fault"),
+            )),
+        }
+    }
+}

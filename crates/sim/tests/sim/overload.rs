@@ -1,0 +1,217 @@
+//! Load is not failure, a faulty disk is, and a catch-up uses what the hosts leave.
+
+use std::time::Duration;
+
+use voldrain_api::Role;
+use voldrain_history::Operation;
+use voldrain_sim::{Failure, Machine, Settings, VolumeShape, World};
+
+use crate::script::*;
+
+const OVERLOAD_SEED_COUNT: u64 = 3;
+const KIB: u64 = 1 << 10;
+
+fn milliseconds(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Starts a volume on each of `placements`. Host 0 has all but the last, which host 1 has.
+fn start_volumes(seed: u64, placements: &[[usize; 3]]) -> Result<World, Failure> {
+    voldrain_sim::init_logging();
+    // The smallest window is scaled down like the bandwidths.
+    let mut world = World::new(Settings { min_window_bytes: Some(8 << 10), ..create_settings(seed) });
+    let shapes = placements.iter().enumerate().map(|(index, nodes)| VolumeShape {
+        hosts: vec![usize::from(index + 1 == placements.len())],
+        ..create_shape(nodes)
+    });
+    world.create_volumes(&Vec::from_iter(shapes))?;
+    world.run_for(seconds(3))?;
+    Ok(world)
+}
+
+/// Overloads the cluster that `limit_bandwidth` has prepared, beside a light volume. Requires requests to wait
+/// for longer than the member timeout, nothing to be taken for a failure, and normal latency afterwards.
+fn check_overload(
+    placements: &[[usize; 3]],
+    depth: usize,
+    block_count: u32,
+    limit_bandwidth: fn(&mut World),
+) {
+    let run_seed = |seed| -> Outcome {
+        let mut world = start_volumes(seed, placements)?;
+        let light_volume = placements.len() - 1;
+        limit_bandwidth(&mut world);
+        world.set_deep_writes(0, &Vec::from_iter(0..light_volume), depth, block_count);
+        for _ in 0..60 {
+            world.submit_request(1, light_volume, Operation::Write, 0);
+            world.submit_request(1, light_volume, Operation::Read, 1);
+            world.run_for(milliseconds(200))?;
+        }
+        world.set_deep_writes(0, &[], 0, 0);
+        world.wait_for_idle_hosts()?;
+        world.check_no_failure_handling()?;
+        world.check_no_error_within(seconds(30))?;
+        assert!(world.take_max_latency() > seconds(1), "seed {seed} did not overload the cluster");
+        world.run_for(seconds(2))?;
+        world.submit_request(1, light_volume, Operation::Write, 0);
+        world.wait_for_idle_hosts()?;
+        world.check_no_error_within(milliseconds(500))?;
+        world.check_recovery()?;
+        world.check_no_failure_handling()
+    };
+    (0..OVERLOAD_SEED_COUNT).for_each(|seed| run_seed(seed).unwrap_or_else(|failure| panic!("{failure}")));
+}
+
+fn rotate_over_three_nodes(volume_count: usize) -> Vec<[usize; 3]> {
+    (0..volume_count).map(|index| [index % 3, (index + 1) % 3, (index + 2) % 3]).collect()
+}
+
+/// Node 0 has a replica of every volume, and the others share the rest.
+const HOT_NODE_PLACEMENTS: [[usize; 3]; 7] =
+    [[1, 2, 0], [3, 4, 0], [5, 1, 0], [0, 2, 3], [4, 5, 0], [2, 3, 0], [4, 1, 0]];
+
+#[test]
+fn deep_large_writes_on_saturated_disks_change_no_membership() {
+    check_overload(&rotate_over_three_nodes(10), 8, 16, |world| {
+        (0..3).for_each(|node| world.set_disk_bandwidth(node, 2048 * KIB));
+    });
+}
+
+#[test]
+fn deep_small_writes_on_saturated_disks_change_no_membership() {
+    check_overload(&rotate_over_three_nodes(7), 64, 1, |world| {
+        (0..3).for_each(|node| world.set_disk_bandwidth(node, 1024 * KIB));
+    });
+}
+
+#[test]
+fn saturated_links_change_no_membership() {
+    check_overload(&rotate_over_three_nodes(10), 8, 8, |world| {
+        (0..3).for_each(|node| world.set_link_bandwidth(node, 1024 * KIB));
+    });
+}
+
+#[test]
+fn one_saturated_disk_among_idle_ones_keeps_its_replicas() {
+    check_overload(&HOT_NODE_PLACEMENTS, 12, 16, |world| world.set_disk_bandwidth(0, 2048 * KIB));
+}
+
+#[test]
+fn one_saturated_link_among_idle_ones_keeps_its_replicas() {
+    check_overload(&HOT_NODE_PLACEMENTS, 12, 16, |world| world.set_link_bandwidth(0, 2048 * KIB));
+}
+
+#[test]
+fn a_stall_of_all_disks_drops_no_replica() {
+    check_script(|world| {
+        // Only node 2 has a write in flight when the stall begins, and it is the last to recover.
+        world.set_disk_hung(2, true);
+        world.submit_request(0, 0, Operation::Write, 0);
+        world.run_for(milliseconds(50))?;
+        (0..2).for_each(|node| world.set_disk_hung(node, true));
+        world.run_for(seconds(3))?;
+        (0..2).for_each(|node| world.set_disk_hung(node, false));
+        world.run_for(milliseconds(700))?;
+        world.set_disk_hung(2, false);
+        world.wait_for_idle_hosts()?;
+        world.run_for(seconds(2))?;
+        world.check_no_failure_handling()
+    });
+}
+
+#[test]
+fn a_hung_disk_or_a_frozen_member_pauses_a_volume_for_under_two_seconds() {
+    let faults: [fn(&mut World); 3] = [
+        |world| world.set_disk_hung(0, true),
+        |world| world.set_disk_hung(2, true),
+        |world| world.set_paused(Machine::Node(2), true),
+    ];
+    for inject_fault in faults {
+        check_script(|world| {
+            inject_fault(world);
+            write_block(world, 0)?;
+            world.check_no_error_within(milliseconds(1800))
+        });
+    }
+}
+
+#[test]
+fn a_target_that_only_reads_leaves_its_hung_disk_and_the_replica_is_rebuilt() {
+    let script = |world: &mut World| {
+        world.locate_block(0, 0);
+        world.set_disk_hung(0, true);
+        read_block(world, 0)?;
+        world.wait_for_volume(|volume| volume.replicas.iter().all(|replica| replica.node != "node-0"))
+    };
+    for seed in 0..OVERLOAD_SEED_COUNT {
+        let settings = Settings { rebuild_after: seconds(10), ..create_settings(seed) };
+        run_script(settings, script).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
+
+#[test]
+fn a_disk_with_200_ms_of_latency_pauses_no_volume_for_seconds() {
+    for node in [0, 2] {
+        check_script(|world| {
+            world.set_loading(true);
+            // A durable write takes three steps.
+            world.set_disk_delay(node, milliseconds(65)..milliseconds(70));
+            wait_for_role(world, node, Role::Stale)?;
+            world.run_for(seconds(5))?;
+            world.check_no_error_within(milliseconds(1500))
+        });
+    }
+}
+
+#[test]
+fn a_returning_replica_is_required_only_when_its_node_keeps_up() {
+    check_script(|world| {
+        retire_node(world, 2)?;
+        write_blocks(world, 0..4)?;
+        world.set_disk_delay(2, milliseconds(65)..milliseconds(70));
+        world.uncordon(&[2])?;
+        wait_for_role(world, 2, Role::Syncing)?;
+        world.run_for(seconds(5))?;
+        world.take_max_latency();
+        write_blocks(world, 0..4)?;
+        world.check_no_error_within(milliseconds(50))?;
+        world.set_disk_delay(2, Duration::ZERO..milliseconds(2));
+        let start = world.get_time();
+        wait_for_role(world, 2, Role::InSync)?;
+        assert!(world.get_time() < start + seconds(3), "the promotion took {:?}", world.get_time() - start);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_slow_replica_is_required_when_min_copies_needs_it() {
+    check_script(|world| {
+        retire_node(world, 2)?;
+        world.set_disk_delay(2, milliseconds(65)..milliseconds(70));
+        world.uncordon(&[2])?;
+        world.run_for(seconds(3))?;
+        world.kill_node(1);
+        write_block(world, 0)?;
+        wait_for_role(world, 2, Role::InSync)
+    });
+}
+
+#[test]
+fn a_copy_reads_from_all_its_sources_at_once() {
+    const SOURCE_BYTES_PER_SECOND: u64 = 16 * KIB;
+    let script = |world: &mut World| {
+        retire_node(world, 2)?;
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        world.run_for(seconds(2))?;
+        (0..2).for_each(|node| world.set_link_bandwidth(node, SOURCE_BYTES_PER_SECOND));
+        world.uncordon(&[2])?;
+        let start = world.get_time();
+        wait_for_role(world, 2, Role::InSync)?;
+        let (copy_time, one_source_time) =
+            (world.get_time() - start, seconds(BLOCK_COUNT * 4 * KIB / SOURCE_BYTES_PER_SECOND));
+        assert!(copy_time < one_source_time * 3 / 4, "the copy took {copy_time:?}");
+        (0..2).for_each(|node| world.set_link_bandwidth(node, u64::MAX));
+        Ok(())
+    };
+    check_script(script);
+}
