@@ -22,6 +22,8 @@ fn get_allocated_bytes(node: &Daemon) -> Result<u64> {
 /// The files of a fully written volume must shrink by most of its size, and it must read as zeros.
 pub async fn check_freed_space(fixture: &Fixture) -> Result<()> {
     let Fixture { api, cluster, load, .. } = fixture;
+    // Otherwise the first writes to other volumes' blocks would take the space that this one frees.
+    load.overwrite_volumes(&Vec::from_iter(load.volumes.iter().map(|volume| &*volume.name))).await;
     let nodes = &cluster.nodes[..3];
     let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();
     let devices = load.create_volume(api, json!({"replica_nodes": names, "size": VOLUME_BYTES})).await?;
