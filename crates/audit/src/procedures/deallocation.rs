@@ -12,8 +12,8 @@ use crate::payload::find_blocks;
 use crate::scenario::Fixture;
 use crate::volume::WriteKind;
 
-/// Far above what the other volumes, which share the files, write meanwhile.
-const VOLUME_BYTES: u64 = 128 << 20;
+/// A tenth of this exceeds the headroom that the shared files keep, as docs/storage.md describes it.
+const VOLUME_BYTES: u64 = 256 << 20;
 
 fn get_allocated_bytes(node: &Daemon) -> Result<u64> {
     node.disk.list_shard_files("container-").iter().map(|path| Ok(fs::metadata(path)?.blocks() * 512)).sum()
