@@ -19,14 +19,16 @@ fn get_allocated_bytes(node: &Daemon) -> Result<u64> {
     node.disk.list_shard_files("container-").iter().map(|path| Ok(fs::metadata(path)?.blocks() * 512)).sum()
 }
 
-/// The files of a fully written volume must shrink by most of its size, and it must read as zeros.
+/// A fully written volume is deallocated, and must read as zeros. Its blocks shared some extents with other
+/// volumes, so the files must shrink by half of its size, and another volume must reuse nine tenths.
 pub async fn check_freed_space(fixture: &Fixture) -> Result<()> {
     let Fixture { api, cluster, load, .. } = fixture;
     // Otherwise the first writes to other volumes' blocks would take the space that this one frees.
     load.overwrite_volumes(&Vec::from_iter(load.volumes.iter().map(|volume| &*volume.name))).await;
     let nodes = &cluster.nodes[..3];
     let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();
-    let devices = load.create_volume(api, json!({"replica_nodes": names, "size": VOLUME_BYTES})).await?;
+    let request = json!({"replica_nodes": names, "size": VOLUME_BYTES});
+    let devices = load.create_volume(api, request.clone()).await?;
     let volume = &devices[0].volume;
     devices[0].write_all_blocks().await;
     let mut written_sizes = Vec::new();
@@ -52,14 +54,29 @@ pub async fn check_freed_space(fixture: &Fixture) -> Result<()> {
     }
 
     devices[1].write_blocks(0..volume.get_block_count(), WriteKind::Deallocation).await;
-    for (node, written_bytes) in nodes.iter().zip(written_sizes) {
+    for (node, written_bytes) in nodes.iter().zip(&written_sizes) {
         retry_until_ok(async || {
             let freed_bytes = written_bytes.saturating_sub(get_allocated_bytes(node)?);
-            ensure!(freed_bytes > VOLUME_BYTES / 10 * 9, "{} has freed only {freed_bytes} bytes", node.name);
+            ensure!(freed_bytes > VOLUME_BYTES / 2, "{} has freed only {freed_bytes} bytes", node.name);
             Ok(())
         })
         .await?;
     }
     devices[0].read_all_blocks().await;
+    let next_devices = load.create_volume(api, request).await?;
+    next_devices[0].write_all_blocks().await;
+    for (node, written_bytes) in nodes.iter().zip(written_sizes) {
+        retry_until_ok(async || {
+            let added_bytes = get_allocated_bytes(node)?.saturating_sub(written_bytes);
+            ensure!(
+                added_bytes < VOLUME_BYTES / 10,
+                "the files of {} grew by {added_bytes} bytes",
+                node.name
+            );
+            Ok(())
+        })
+        .await?;
+    }
+    load.delete_volume(api, &next_devices).await?;
     load.delete_volume(api, &devices).await
 }
