@@ -36,7 +36,7 @@ fn find_file_fault(cluster: &ClusterState, node: &Node) -> Option<String> {
         (node.observed.credentials.as_ref()?, &cluster.leader_credentials.as_ref()?.status);
     let fault = match &status.load_error {
         Some(error) => error,
-        None if status.valid_from_ms > cluster.get_unix_time_ms() => "its certificate is not valid yet",
+        None if status.valid_from_ms > cluster.wall_clock_ms => "its certificate is not valid yet",
         None if status.issuer.is_none() => "its certificate is not from a CA in its ca.crt",
         None if !leader.trusts_issuer_of(status) => "the controller does not trust the CA of its certificate",
         None if !status.trusts_issuer_of(leader) => "its ca.crt lacks the CA of the controller's certificate",
@@ -62,7 +62,7 @@ pub fn list_node_certificates(cluster: &ClusterState) -> Vec<Certificate> {
 }
 
 pub fn list_certificate_warnings(cluster: &ClusterState) -> Vec<String> {
-    let now_ms = cluster.get_unix_time_ms();
+    let now_ms = cluster.wall_clock_ms;
     let faults = cluster.iter_nodes().filter_map(|node| find_file_fault(cluster, node));
     let certificates = list_node_certificates(cluster);
     let mut warnings = Vec::from_iter(
@@ -80,7 +80,7 @@ pub fn list_certificate_warnings(cluster: &ClusterState) -> Vec<String> {
 /// Returns why node `id` is kept out, if its expired certificate is the cause.
 pub fn describe_expired_node(cluster: &ClusterState, id: NodeId) -> Option<String> {
     find_refused_certificate(cluster, cluster.get_node_name(id))?
-        .describe_expiry(cluster.get_unix_time_ms(), RESTART_MARGIN)
+        .describe_expiry(cluster.wall_clock_ms, RESTART_MARGIN)
 }
 
 /// Returns the remedy if the leader keeps any node out for its expired certificate. Advice that assumes
@@ -104,7 +104,7 @@ pub fn describe_expired_nodes(cluster: &ClusterState) -> Option<String> {
 pub fn describe_rejoin_risk(cluster: &ClusterState, id: NodeId) -> Option<String> {
     let (leader, node) = (cluster.leader_credentials.as_ref()?, &cluster.nodes[&id]);
     let describe_expiry =
-        |certificate: Certificate| certificate.describe_expiry(cluster.get_unix_time_ms(), RESTART_MARGIN);
+        |certificate: Certificate| certificate.describe_expiry(cluster.wall_clock_ms, RESTART_MARGIN);
     let own = get_node_certificate(cluster, node)?;
     let controller =
         Certificate::new(CertificateKind::Controller, &leader.controller_name, leader.status.expires_at_ms);

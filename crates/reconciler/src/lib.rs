@@ -161,7 +161,8 @@ impl Reconciler {
         std::mem::take(&mut self.pauses)
     }
 
-    pub fn set_leader_credentials(&mut self, credentials: LeaderCredentials) {
+    pub fn set_leader_credentials(&mut self, credentials: LeaderCredentials, wall_clock_ms: u64) {
+        self.cluster.wall_clock_ms = wall_clock_ms;
         self.cluster.change_count +=
             u64::from(self.cluster.leader_credentials.as_ref() != Some(&credentials));
         self.cluster.leader_credentials = Some(credentials);

@@ -281,7 +281,7 @@ impl Leader {
             && let Some(credentials) = self.state.certificates.build_leader_credentials()
         {
             self.credentials_due_at = now + CREDENTIALS_INTERVAL;
-            self.state.reconciler.set_leader_credentials(credentials);
+            self.state.reconciler.set_leader_credentials(credentials, get_unix_time_ms());
         }
         self.state.keyring.queue_clear_text_hosts(&mut self.state.reconciler);
         self.state.reconciler.process(now);

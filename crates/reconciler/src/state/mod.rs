@@ -86,6 +86,8 @@ pub(crate) struct ClusterState {
     pub wave: ReadOnly<work::WaveTimer>,
     /// `None` in a cluster without TLS.
     pub leader_credentials: Option<LeaderCredentials>,
+    /// The Unix time by which TLS judges certificates. Unlike `get_unix_time_ms`, it follows a step of the clock.
+    pub wall_clock_ms: u64,
     pub counters: api::Counters,
     /// Increases whenever a view may have changed.
     pub change_count: u64,
@@ -129,6 +131,7 @@ impl ClusterState {
             work: Default::default(),
             wave: Default::default(),
             leader_credentials: None,
+            wall_clock_ms: 0,
             counters: Default::default(),
             change_count: 0,
         };

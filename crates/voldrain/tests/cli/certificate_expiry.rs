@@ -212,3 +212,24 @@ async fn status_names_the_certificate_of_a_standby() {
     workspace.run_ok(&format!("cluster start --dir cluster {standby}")).await;
     wait_for_warning(&workspace, &format!("the certificate of controller {standby} expires at")).await;
 }
+
+#[tokio::test]
+#[ignore = "needs libfaketime"]
+async fn leader_judges_certificates_by_a_clock_that_was_set_after_its_election() {
+    let workspace = Workspace::with_cluster("--nodes 3 --tls").await;
+    renew_certificates(&workspace, "node/node-0", "100d").await;
+    workspace.run_ok("cluster kill --dir cluster controller-0").await;
+    workspace.write_file("clock", "+0");
+    let status = tokio::process::Command::new(BINARY)
+        .args(["cluster", "start", "controller-0", "--dir"])
+        .arg(workspace.get_path("cluster"))
+        .env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1")
+        .env("FAKETIME_TIMESTAMP_FILE", workspace.get_path("clock"))
+        .envs([("FAKETIME_CACHE_DURATION", "1"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")])
+        .status();
+    assert!(status.await.unwrap().success());
+    wait_for_no_warning(&workspace).await;
+    workspace.write_file("clock.new", "+80d");
+    std::fs::rename(workspace.get_path("clock.new"), workspace.get_path("clock")).unwrap();
+    wait_for_warning(&workspace, "the certificate of node node-0 expires").await;
+}
