@@ -27,7 +27,7 @@ const MAX_BATCH_BYTES: u64 = 256 << 20;
 pub enum MigrationError {
     #[error(
         "converting the replicas of release 0.1.0 needs {} of free space, but the file system has {}; nothing \
-         was changed: free some space, or start release 0.1.0 again and move volumes off this node",
+         was changed: free some space or enlarge the file system, and start the node again",
         ByteSize(*required_bytes),
         ByteSize(*available_bytes)
     )]

@@ -1,4 +1,4 @@
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 use super::*;
 
@@ -95,7 +95,7 @@ async fn block_that_is_corrupt_everywhere_fails_its_read_until_it_is_rewritten()
 
 #[tokio::test]
 #[ignore = "mounts a file system, which needs root"]
-async fn full_disk_takes_its_replica_out_and_loses_nothing() {
+async fn full_disk_takes_its_replica_out_until_it_has_space_and_loses_nothing() {
     struct Mount(PathBuf);
     impl Drop for Mount {
         fn drop(&mut self) {
@@ -118,12 +118,23 @@ async fn full_disk_takes_its_replica_out_and_loses_nothing() {
     fixture.workspace.run_ok("move v --to node-0").await;
     fixture.host.volume.deallocate(0, BLOCK_COUNT * BLOCK_BYTES).await.unwrap();
     fixture.host.expected_bytes.fill(0);
+    wait_until("node-0 holds too little space for the volume", async || {
+        let metadata = std::fs::metadata(fixture.get_container_path("node-0")).unwrap();
+        metadata.blocks() * 512 < BLOCK_COUNT * BLOCK_BYTES * 3 / 4
+    })
+    .await;
     while get_volume(&fixture.workspace).await["target_node"] == "node-0" {
         let mut filler =
             std::fs::File::options().create(true).append(true).open(mount.0.join("filler")).unwrap();
         std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
         fixture.host.write(0..BLOCK_COUNT).await;
     }
-    fixture.wait_for_role("node-3", "in-sync").await;
+    fixture.wait_for_role("node-0", "stale").await;
+    fixture.host.write(0..BLOCK_COUNT).await;
+    fixture.host.check_contents().await;
+    std::fs::remove_file(mount.0.join("filler")).unwrap();
+    fixture.wait_for_role("node-0", "in-sync").await;
     fixture.check_recovery().await;
+    fixture.workspace.run_ok("move v --to node-0").await;
+    fixture.host.check_contents().await;
 }
