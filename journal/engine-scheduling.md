@@ -1,0 +1,53 @@
+# The engine's scheduling: writeback, backpressure and the background budget
+
+**Problem.** The first engine's checkpoints reached the disk in bursts, one slow replica withheld the acknowledgements of a whole shard, and copies competed with hosts without a limit. [engine-format.md](engine-format.md) describes what is written.
+
+**Method.** `engine_bench` on an idle VM with 32 AMD EPYC cores, a virtio disk without FUA and ext4 without a journal. Ranges cover three runs of 8 s. The revisions did not alternate, and the disk's own speed varied by 45% between runs, so read only large differences. docs/storage.md has the last figures.
+
+## Roofline
+
+fio gave 115,000 to 166,000 random reads a second, 80,000 to 121,000 random writes, 1.4 to 2.2 GiB/s of large writes, and 64 to 85 µs for one read. A durable write takes 155 µs ([disk-io.md](disk-io.md)).
+
+| Goal | Bound | Measured |
+|---|---|---|
+| Depth-1 write | 155 µs | 154 to 184 µs with polling |
+| Mixed saturation | 1.31 reads, 0.57 writes and 11 KB written for each request take about 9 + 6 + 6 µs, so 47,000 a second | 44,500 to 49,100. At 1.6 requests for each host request, that is 28,000 to 31,000 IOPS |
+| 1 MiB writes | The disk's bandwidth | 1,360 to 1,640 MiB/s |
+| Uncached read | Two parallel reads, about 0.1 ms, plus any wait behind the 3,400 flushes a second | p50 0.5 ms, p99 1.5 ms. **The goal of 1 ms is missed** |
+| Start | 50 to 150 MB of catalog, by calculation | 0.53 to 0.62 s for one store |
+
+The read p99 was 1.5 to 1.6 ms with one store and with three, and beside a copy or a discard too. That points to the device's flush and not to the engine's background work, but no probe outside the engine has confirmed it.
+
+One store saturates at 26,000 to 36,000 because of its one thread. Its profile is flat: the largest entries are page pinning (6%), B-tree searches (6%) and checksums (6%).
+
+## Writeback follows the log
+
+A fixed rate is either too low for a busy disk or a burst for an idle one, and a rate that follows latency collapses when the hosts themselves raise the latency. So a checkpoint's target is the fill of the next generation: it writes as fast as the hosts do, plus a quarter, and deepens its queue only when it falls behind.
+
+**Wrong guess.** Each store first had up to 64 page reads and 64 writes in flight. Sharing 32 of each among the stores of a disk gave this, together with the smaller catalog frames and steps of the same commit, which were not measured apart:
+
+| Three stores | Before | After |
+|---|---|---|
+| Light store beside two saturated ones: read p99, write p99 | 5.0–10 ms, 19–35 ms | 2.1–2.6 ms, 3.0–4.0 ms |
+| Mixed saturation | 29,000–32,100 | 44,500–49,100 |
+| Its write p99 | 26–27 ms | 62–73 ms |
+| A node's load: worst request | 10–17 ms | 4.4–5.1 ms |
+
+The saturated write p99 rose because the queue moved from the device, where everybody waits, to the busiest replicas. With one store, saturated writes fell from 21,600–29,500 to 22,000–23,900.
+
+## The budget
+
+The budget rises while it is the limit and falls when hosts are slow. The hard part is what slow means.
+
+| Reference latency | Outcome |
+|---|---|
+| The lowest recent mean, times 2 | Any host load looks like interference. A copy got 4 to 28 MiB/s |
+| The mean in windows with little optional work, at most 4 times the lowest | 8 to 47 MiB/s. On a machine with overloaded CPUs, noise kept the budget at its floor of 400 blocks a second, and a cluster's recovery took 30 to 77 s instead of 1 to 4 s |
+| **The geometric mean in a probe of 120 ms in each second** | Chosen. 47 to 50 MiB/s, with the read p99 unchanged and the write p99 up from 1.8–2.2 to 2.9–3.5 ms. The same cluster test recovered in 0.3 to 5 s |
+
+With the probe, noise has the same distribution on both sides of the comparison, so it cannot hold the rate down. It costs 12% of the background time. The same commit doubled the floor and let scans read across small gaps. Without the cap, a disk that hosts overload still gives background work what raises their latency by half; only the depth of 8 bounds that.
+
+## Two traps in measuring
+
+- **Polling starves the durable write.** With `RWF_DSYNC` and a loop that spins on `epoll_wait`, a write took 4 ms, which is one scheduler tick. The likely cause is that the sync runs in a kernel thread bound to the same CPU. A `sched_yield` in each turn brought it to 154–184 µs.
+- **A stall of 21 to 30 ms in the discard scenario** appeared in a different function from run to run. It went away once the benchmark made the memory allocator return the preparation's memory before the measurement.
