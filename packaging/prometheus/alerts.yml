@@ -72,6 +72,33 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Switchovers hold I/O for more than 50 ms.
+      - alert: VoldrainNodeSlowsVolumes
+        expr: max by (node) (voldrain_slow_volumes_by_node) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} slows {{ $value }} volumes down. Run `voldrain top volumes --sort wait --node {{ $labels.node }}`."
+      - alert: VoldrainRequestsStalled
+        # The requests of the last 5 minutes that took more than the bucket bound of 1.024 s.
+        expr: >-
+          sum by (instance) (
+            increase(voldrain_node_host_read_latency_seconds_count[5m])
+            - ignoring (le) increase(voldrain_node_host_read_latency_seconds_bucket{le="1.024"}[5m])
+            + increase(voldrain_node_host_write_latency_seconds_count[5m])
+            - ignoring (le) increase(voldrain_node_host_write_latency_seconds_bucket{le="1.024"}[5m])
+          ) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Host requests on node {{ $labels.instance }} keep taking more than 1 s. Run `voldrain top volumes --sort wait`."
+      - alert: VoldrainDiskSlow
+        expr: >-
+          quantile_over_time(0.5, voldrain_node_disk_write_latency_seconds[10m]) > 0.02
+          and increase(voldrain_node_disk_flushes_total[10m]) > 100
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Durable writes on node {{ $labels.instance }} take {{ $value | humanizeDuration }}. Check its disk."
       - alert: VoldrainNodeDown
         expr: up{job="voldrain-node"} == 0 or voldrain_node_controller_connected == 0
         for: 15m

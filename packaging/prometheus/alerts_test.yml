@@ -74,3 +74,50 @@ tests:
             exp_annotations:
               summary: A certificate of kind node expires within 3 days, or has expired. `voldrain status` names it.
       - {eval_time: 4h, alertname: VoldrainCertificateExpiring}
+  - name: a node that slows volumes down alerts only once that persists
+    interval: 1m
+    input_series:
+      - {series: 'voldrain_slow_volumes_by_node{node="store-3"}', values: 40x10}
+      - {series: 'voldrain_slow_volumes_by_node{node="store-4"}', values: 9x2 stale}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: VoldrainNodeSlowsVolumes}
+      - eval_time: 6m
+        alertname: VoldrainNodeSlowsVolumes
+        exp_alerts:
+          - exp_labels: {severity: warning, node: store-3}
+            exp_annotations:
+              summary: Node store-3 slows 40 volumes down. Run `voldrain top volumes --sort wait --node store-3`.
+  - name: repeated stalls alert, and a single one does not
+    interval: 1m
+    input_series:
+      - {series: 'voldrain_node_host_read_latency_seconds_count{instance="a"}', values: 0+100x20}
+      - {series: 'voldrain_node_host_read_latency_seconds_bucket{instance="a", le="1.024"}', values: 0+100x20}
+      - {series: 'voldrain_node_host_write_latency_seconds_count{instance="a"}', values: 0+100x20}
+      - {series: 'voldrain_node_host_write_latency_seconds_bucket{instance="a", le="1.024"}', values: 0+99x20}
+      - {series: 'voldrain_node_host_read_latency_seconds_count{instance="b"}', values: 0+100x20}
+      - {series: 'voldrain_node_host_read_latency_seconds_bucket{instance="b", le="1.024"}', values: 0+100x9 950+100x10}
+      - {series: 'voldrain_node_host_write_latency_seconds_count{instance="b"}', values: 0x20}
+      - {series: 'voldrain_node_host_write_latency_seconds_bucket{instance="b", le="1.024"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: VoldrainRequestsStalled
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: Host requests on node a keep taking more than 1 s. Run `voldrain top volumes --sort wait`.
+  - name: a slow disk alerts, unless its last measurement is old
+    interval: 1m
+    input_series:
+      - {series: 'voldrain_node_disk_write_latency_seconds{instance="slow"}', values: 0.05x20}
+      - {series: 'voldrain_node_disk_flushes_total{instance="slow"}', values: 0+1000x20}
+      - {series: 'voldrain_node_disk_write_latency_seconds{instance="idle"}', values: 0.05x20}
+      - {series: 'voldrain_node_disk_flushes_total{instance="idle"}', values: 7x20}
+      - {series: 'voldrain_node_disk_write_latency_seconds{instance="fast"}', values: 0.001x20}
+      - {series: 'voldrain_node_disk_flushes_total{instance="fast"}', values: 0+1000x20}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: VoldrainDiskSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: slow}
+            exp_annotations:
+              summary: Durable writes on node slow take 50ms. Check its disk.

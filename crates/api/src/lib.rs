@@ -42,6 +42,7 @@ macro_rules! define_string_enum {
     };
 }
 
+mod activity;
 mod certificate;
 #[cfg(feature = "client")]
 mod client;
@@ -55,6 +56,7 @@ mod node;
 mod rollout;
 mod volume;
 
+pub use activity::*;
 pub use certificate::*;
 #[cfg(feature = "client")]
 pub use client::{Client, ClientConfig, ClientError, TlsFiles};

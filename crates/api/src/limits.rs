@@ -21,6 +21,7 @@ pub const MAX_HOSTS_PER_VOLUME: usize = 16;
 pub const MAX_HOST_COUNT: usize = 100_000;
 pub const MAX_VOLUME_SIZE_BYTES: u64 = 8 << 40;
 pub const DEFAULT_PAGE_SIZE: usize = 500;
+pub const DEFAULT_RANKING_SIZE: usize = 20;
 pub const MAX_PAGE_SIZE: usize = 10_000;
 /// The longest wait within one HTTP request.
 pub const MAX_WAIT: Duration = Duration::from_secs(60);

@@ -3,6 +3,7 @@
 //! One thread owns the reconciler and never waits for I/O. Node streams and the store run on one
 //! tokio runtime and the HTTP API on another, so no API client can delay a failover.
 
+mod activity;
 mod certificates;
 mod config;
 mod daemon;

@@ -2,8 +2,9 @@
 //! one that stops reading is disconnected and gets a snapshot when it returns.
 
 use std::io;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt};
@@ -16,6 +17,7 @@ use voldrain_reconciler::StreamId;
 use voldrain_transport::{
     Credentials, HANDSHAKE_TIMEOUT, Identity, MessageCodec, Preamble, accept, exchange_preamble,
 };
+use voldrain_types::NodeId;
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
 
 use crate::leader::{LeaderHandle, NodeEvent, NodeSender, QueuedMessage};
@@ -66,6 +68,15 @@ async fn run_stream(
         return Err(io::Error::other(reason));
     }
 
+    // The snapshot says that the node is admitted, and under which id its activity is recorded.
+    let (admitted_node, name) = (OnceLock::new(), hello.name.clone());
+    let note_admission = |message: &ControllerMessage| {
+        if let ControllerMessage::Snapshot { node, .. } = *message
+            && admitted_node.set(node).is_ok()
+        {
+            leader.get_activity().add_node(node, &name);
+        }
+    };
     let join_permit = Some(leader.acquire_join_permit().await);
     let stream = StreamId(NEXT_STREAM_ID.fetch_add(1, Ordering::Relaxed));
     let (queue, queued_messages) = mpsc::channel(SEND_QUEUE_LENGTH);
@@ -77,8 +88,8 @@ async fn run_stream(
         )
         .await;
     let result = tokio::select! {
-        result = receive_messages(source, stream, &leader) => result,
-        result = send_messages(sink, queued_messages) => result,
+        result = receive_messages(source, stream, &leader, &admitted_node) => result,
+        result = send_messages(sink, queued_messages, note_admission) => result,
         () = async { _ = closed.await; tokio::time::sleep(CLOSE_TIMEOUT).await } => Ok(()),
     };
     leader.send_node_event(stream, NodeEvent::Closed).await;
@@ -98,11 +109,16 @@ async fn receive_messages(
     mut source: impl Stream<Item = io::Result<NodeMessage>> + Unpin,
     stream: StreamId,
     leader: &LeaderHandle,
+    admitted_node: &OnceLock<NodeId>,
 ) -> io::Result<()> {
-    while let Some(message) = timeout(IDLE_TIMEOUT, source.try_next()).await?? {
+    while let Some(mut message) = timeout(IDLE_TIMEOUT, source.try_next()).await?? {
         // A second Hello would bypass the identity check.
         if matches!(message, NodeMessage::Hello(_)) {
             return Err(io::Error::other("the node sent a second Hello"));
+        }
+        if let (NodeMessage::Heartbeat(statistics), Some(node)) = (&mut message, admitted_node.get()) {
+            let shards = std::mem::take(&mut statistics.shard_activities);
+            leader.get_activity().record_heartbeat(Instant::now(), *node, shards, statistics.disk_latency);
         }
         leader.send_node_event(stream, NodeEvent::Message(message)).await;
     }
@@ -112,16 +128,21 @@ async fn receive_messages(
 async fn send_messages(
     mut sink: FramedWrite<impl AsyncWrite + Unpin, Codec>,
     mut queue: mpsc::Receiver<QueuedMessage>,
+    inspect_message: impl Fn(&ControllerMessage),
 ) -> io::Result<()> {
     // The first message is the snapshot or a refusal. Encoding it waits for no peer.
     let Some((first_message, join_permit)) = queue.recv().await else { return Ok(()) };
+    inspect_message(&first_message);
     sink.feed(first_message).await?;
     drop(join_permit);
     sink.flush().await?;
     // The buffer would keep the snapshot's size for the life of the stream.
     *sink.write_buffer_mut() = BytesMut::new();
     sink.send_all(
-        &mut futures::stream::poll_fn(|context| queue.poll_recv(context)).map(|(message, _)| Ok(message)),
+        &mut futures::stream::poll_fn(|context| queue.poll_recv(context))
+            .map(|(message, _)| message)
+            .inspect(inspect_message)
+            .map(Ok),
     )
     .await?;
     sink.close().await

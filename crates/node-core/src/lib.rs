@@ -238,6 +238,7 @@ impl NodeCore {
             let is_inventory_stalled = self.inventory.is_stalled();
             messages.push(NodeMessage::Heartbeat(NodeStatistics {
                 volume_loads,
+                shard_activities: self.outbox.take_shard_activities(),
                 is_inventory_stalled,
                 ..statistics
             }));

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use voldrain_types::control::{DeletionOrder, NodeMessage, Report, UnassignedReplica};
-use voldrain_types::{HostId, HostStatus, ReplicaStatus, StoreRevision, TargetStatus, VolumeId};
+use voldrain_types::{
+    HostId, HostStatus, ReplicaStatus, ShardActivity, StoreRevision, TargetActivity, TargetStatus, VolumeId,
+};
 
 use crate::ShardReport;
 
@@ -18,6 +20,7 @@ struct Changes {
     host_connections: BTreeMap<HostId, bool>,
     hosts: BTreeMap<HostId, HostStatus>,
     volume_loads: BTreeMap<VolumeId, u32>,
+    activities: BTreeMap<u16, Vec<TargetActivity>>,
     verify_results: Vec<NodeMessage>,
     /// `None` until the first report of the stream.
     sent_revision: Option<StoreRevision>,
@@ -49,7 +52,8 @@ impl Outbox {
     }
 
     pub fn add_report(&mut self, shard_report: ShardReport) {
-        let ShardReport { shard_index, snapshot_number, report, volume_loads, verify_results } = shard_report;
+        let ShardReport { shard_index, snapshot_number, report, volume_loads, activity, verify_results } =
+            shard_report;
         if snapshot_number != self.snapshot_number {
             return;
         }
@@ -63,11 +67,17 @@ impl Outbox {
         changes.host_connections.extend(report.host_connections);
         changes.hosts.extend(report.hosts.into_iter().map(|status| (status.host, status)));
         changes.volume_loads.extend(volume_loads);
+        changes.activities.extend(activity.map(|targets| (shard_index, targets)));
         changes.verify_results.extend(verify_results);
     }
 
     pub fn take_volume_loads(&mut self) -> Vec<(VolumeId, u32)> {
         take(&mut self.changes.volume_loads).into_iter().collect()
+    }
+
+    pub fn take_shard_activities(&mut self) -> Vec<ShardActivity> {
+        let activities = take(&mut self.changes.activities).into_iter();
+        activities.map(|(shard_index, targets)| ShardActivity { shard_index, targets }).collect()
     }
 
     /// Returns nothing until every shard has reported, because the first report must be complete.

@@ -2,7 +2,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_types::control::{NodeMessage, Report, Update};
-use voldrain_types::{HostId, PathState, StoreRevision, VolumeId};
+use voldrain_types::{HostId, PathState, StoreRevision, TargetActivity, VolumeId};
 
 #[derive(Default)]
 pub struct ShardReport {
@@ -11,6 +11,8 @@ pub struct ShardReport {
     pub snapshot_number: u64,
     pub report: Report,
     pub volume_loads: Vec<(VolumeId, u32)>,
+    /// Set at the end of a sample.
+    pub activity: Option<Vec<TargetActivity>>,
     pub verify_results: Vec<NodeMessage>,
 }
 

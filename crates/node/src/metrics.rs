@@ -1,11 +1,16 @@
 //! The node's metrics. No label carries a name or an identifier, so their number is fixed.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use voldrain_engine::DiskStatus;
+use voldrain_types::DiskLatency;
 use voldrain_types::control::{DiskHealth, NodeStatistics};
+
+use crate::latency_histogram::LatencyHistogram;
 
 macro_rules! define_metrics {
     ($($name:ident: $kind:ty = $initial:expr, $help:literal;)*) => {
@@ -55,6 +60,10 @@ define_metrics! {
     failed_stores: Gauge = Gauge::default(), "Shards whose store has failed and takes no writes";
     hung_stores: Gauge = Gauge::default(), "Shards with a request that has been on the disk for over 5 s";
     controller_connected: Gauge = Gauge::default(), "1 while the node has a stream to a controller";
+    host_read_latency_seconds: LatencyHistogram = Default::default(), "From a host read's arrival until its data";
+    host_write_latency_seconds: LatencyHistogram = Default::default(), "From a host write's arrival until its acknowledgement";
+    disk_read_latency_seconds: Gauge<f64, AtomicU64> = Gauge::default(), "The recent mean of the disk's reads for hosts";
+    disk_write_latency_seconds: Gauge<f64, AtomicU64> = Gauge::default(), "The recent mean of the disk's durable log writes";
     switchover_hold_seconds: Histogram = create_histogram(), "From the handoff request until the target served";
 }
 
@@ -74,6 +83,8 @@ impl Metrics {
     pub fn set_disk_status(&self, status: &DiskStatus) {
         self.disk_allocated_bytes.set(status.space.allocated_bytes as i64);
         self.disk_used_bytes.set(status.space.used_bytes as i64);
+        self.disk_read_latency_seconds.set(status.read_latency.unwrap_or_default().as_secs_f64());
+        self.disk_write_latency_seconds.set(status.log_write_latency.unwrap_or_default().as_secs_f64());
         self.disk_full.set(status.is_full.into());
     }
 
@@ -81,12 +92,17 @@ impl Metrics {
         DiskHealth::new(self.failed_stores.get() > 0, self.hung_stores.get() > 0)
     }
 
-    pub fn get_statistics(&self) -> NodeStatistics {
+    pub fn get_statistics(&self, disk: &DiskStatus) -> NodeStatistics {
         NodeStatistics {
             disk_health: self.get_disk_health(),
             catch_up_bytes: self.catch_up_bytes.get(),
             single_copy_write_count: self.single_copy_writes.get(),
             accepted_association_count: self.accepted_associations.get(),
+            disk_latency: DiskLatency {
+                mean_read: disk.read_latency,
+                mean_write: disk.log_write_latency,
+                oldest_request_age: disk.oldest_request_age,
+            },
             ..Default::default()
         }
     }

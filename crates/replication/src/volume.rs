@@ -5,8 +5,8 @@ use std::sync::Arc;
 use voldrain_storage::{ExtentContent, ScanResult};
 use voldrain_types::control::Assignment;
 use voldrain_types::{
-    Epoch, HostError, HostRequest, Member, NodeId, PathState, ReplicaCondition, ReplicaStatus, Timestamp,
-    VolumeId, VolumeRecord,
+    Epoch, HostError, HostRequest, LatencySummary, Member, NodeId, PathState, ReplicaCondition,
+    ReplicaStatus, Timestamp, VolumeId, VolumeRecord,
 };
 
 use crate::catch_up::CatchUp;
@@ -31,7 +31,6 @@ pub(crate) struct Volume {
     verification: Option<Box<Verification>>,
     path_state: PathState,
     reported_condition: Option<ReplicaCondition>,
-    pub host_request_count: u64,
     /// The result of `list_nodes` under which the engine has indexed this volume.
     pub indexed_nodes: Vec<NodeId>,
     /// Whether the engine lists this volume for the next `advance`, and for the next tick.
@@ -57,7 +56,6 @@ impl Volume {
             verification: None,
             path_state: PathState::Inaccessible,
             reported_condition: None,
-            host_request_count: 0,
             indexed_nodes: Vec::new(),
             is_woken: false,
             is_ticking: false,
@@ -91,6 +89,11 @@ impl Volume {
 
     pub fn get_target(&self) -> Option<&Target> {
         self.target.as_deref()
+    }
+
+    /// Returns `None` unless the volume has a target here.
+    pub fn take_member_latencies(&mut self) -> Option<Vec<(NodeId, LatencySummary)>> {
+        self.target.as_mut().map(|target| target.take_member_latencies())
     }
 
     pub fn get_target_epoch(&self) -> Option<Epoch> {
@@ -183,7 +186,6 @@ impl Volume {
 
     pub fn handle_host_request(&mut self, context: &mut Context, request: HostRequest) {
         if self.path_state == (PathState::Optimized { epoch: request.epoch }) {
-            self.host_request_count += 1;
             self.with_target(context, |target, env| target.handle_host_request(env, request));
         } else {
             context.respond_to_host(request.tag, Err(HostError::Inaccessible));

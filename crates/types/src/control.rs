@@ -114,6 +114,9 @@ pub struct NodeStatistics {
     pub volume_loads: Vec<(VolumeId, u32)>,
     /// The node cannot save its inventory, so its shards receive no updates.
     pub is_inventory_stalled: bool,
+    /// The shards that have finished a sample since the last heartbeat.
+    pub shard_activities: Vec<crate::ShardActivity>,
+    pub disk_latency: crate::DiskLatency,
     pub disk_health: DiskHealth,
 }
 

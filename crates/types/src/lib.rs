@@ -1,5 +1,6 @@
 //! Identifiers, records and messages that more than one voldrain crate uses. No I/O and no policy.
 
+mod activity;
 mod backoff;
 pub mod control;
 mod disk;
@@ -9,6 +10,7 @@ mod name;
 mod status;
 mod volume;
 
+pub use activity::*;
 pub use backoff::*;
 pub use disk::*;
 pub use host_io::*;

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::output::{OutputFormat, write_stdout};
 use crate::{
     certificate, cluster, delete, describe, drain, get, host, host_secret, node_maintenance, recover,
-    replace, rollout, volume,
+    replace, rollout, top, volume,
 };
 
 const OVERVIEW: &str = "\
@@ -98,6 +98,9 @@ enum ClientCommand {
     /// Show one node or volume with its recent events
     #[command(subcommand)]
     Describe(describe::DescribeCommand),
+    /// Show the busiest or slowest volumes or nodes, live
+    #[command(subcommand)]
+    Top(top::TopCommand),
     #[command(flatten)]
     Volume(volume::VolumeCommand),
     /// Delete a volume, a host or an orphan replica, or remove a node
@@ -180,6 +183,7 @@ impl ClientCommand {
             Self::Status => describe::describe_cluster(context).await,
             Self::Get(command) => command.run(context).await,
             Self::Describe(command) => command.run(context).await,
+            Self::Top(command) => command.run(context).await,
             Self::Volume(command) => command.run(context).await,
             Self::Delete(command) => command.run(context).await,
             Self::Replace(command) => command.run(context).await,

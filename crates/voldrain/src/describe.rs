@@ -6,6 +6,7 @@ use voldrain_api::{Distribution, EventQuery};
 
 use crate::context::Context;
 use crate::output::{format_boolean, format_fields, format_list, format_section, format_size, format_time};
+use crate::top::describe_latency;
 
 const RECENT_EVENT_COUNT: usize = 10;
 
@@ -14,7 +15,7 @@ pub enum DescribeCommand {
     /// A node, its drain and what blocks it
     #[command(after_help = "Example:\n  voldrain describe node node-3")]
     Node { name: String },
-    /// A volume, its replicas and its attachments
+    /// A volume, its replicas, its attachments, its latency, and why it is slow
     #[command(after_help = "Example:\n  voldrain describe volume db-1")]
     Volume { name: String },
 }
@@ -69,9 +70,10 @@ async fn describe_node(context: &Context, name: String) -> Result<()> {
 async fn describe_volume(context: &Context, name: String) -> Result<()> {
     let client = context.create_client()?;
     let volume = client.get_volume(&name).await?;
+    let activity = client.get_volume_activity(&name).await?;
     let query = EventQuery { volume: Some(name), last: Some(RECENT_EVENT_COUNT), ..EventQuery::default() };
     let events = client.list_events(&query).await?;
-    context.output.print(&json!({ "volume": volume, "events": events }), || {
+    context.output.print(&json!({ "volume": volume, "activity": activity, "events": events }), || {
         let fields = [
             ("Name", volume.name),
             ("UUID", volume.uuid.to_string()),
@@ -90,11 +92,14 @@ async fn describe_volume(context: &Context, name: String) -> Result<()> {
             ),
             ("Minimum copies", volume.min_copies.to_string()),
             ("Load", format!("{} IOPS", volume.load_iops)),
+            ("Latency", describe_latency(&activity.requests)),
         ];
+        let slowness = activity.slowness.map(|slowness| ("Slow", slowness.message));
         let moving_to = volume.moving_to.map(|node| ("Moving to", node));
         let message = volume.message.map(|message| ("Message", message));
-        format_fields(fields.into_iter().chain(moving_to).chain(message))
+        format_fields(fields.into_iter().chain(slowness).chain(moving_to).chain(message))
             + &format_section("Replicas", &volume.replicas)
+            + &format_section("Replica latency", &activity.replicas)
             + &format_section("Attachments", &volume.attachments)
             + &format_section("Events", &events)
     })

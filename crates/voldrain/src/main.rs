@@ -25,6 +25,7 @@ mod rollout_claim;
 mod rollout_runner;
 mod shell_template;
 mod tables;
+mod top;
 mod verify;
 mod volume;
 

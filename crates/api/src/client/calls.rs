@@ -59,6 +59,18 @@ impl Client {
         self.get_json(&["volumes", name], NO_QUERY).await
     }
 
+    pub async fn get_volume_activity(&self, name: &str) -> Result<VolumeActivity> {
+        self.get_json(&["volumes", name, "activity"], NO_QUERY).await
+    }
+
+    pub async fn rank_volumes(&self, query: &TopQuery) -> Result<Vec<VolumeActivity>> {
+        self.get_json(&["top", "volumes"], query).await
+    }
+
+    pub async fn rank_nodes(&self, query: &TopQuery) -> Result<Vec<NodeActivity>> {
+        self.get_json(&["top", "nodes"], query).await
+    }
+
     pub async fn list_hosts(&self, query: &HostQuery) -> Result<Vec<Host>> {
         let limit = query.limit.or(Some(limits::MAX_PAGE_SIZE));
         self.list_all_pages("hosts", |after| HostQuery {

@@ -1,7 +1,7 @@
 //! Prometheus metrics, computed at each scrape.
 //!
-//! No label holds a volume, a host or an operator's text. Only draining nodes have series of their
-//! own, so the series count follows the wave and not the fleet.
+//! No label holds a volume, a host or an operator's text. Only draining nodes and the slowest few
+//! have series of their own, so the series count follows the wave and not the fleet.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -15,12 +15,16 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use voldrain_api::{Certificate, ClusterSummary, Distribution, Drain, NodeQuery, NodeState, RolloutState};
+use voldrain_api::{
+    Certificate, ClusterSummary, Distribution, Drain, NodeQuery, NodeState, RolloutState, SlowCause,
+};
 
 use super::ServerState;
+use crate::activity::{FleetActivity, SlowVolumeCounts};
 use crate::leader::{LeaderState, SOFTWARE_VERSION};
 use crate::store::Usage;
 
+const MAX_SLOW_NODE_SERIES_COUNT: usize = 10;
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub fn build_router() -> OpenApiRouter<ServerState> {
@@ -31,7 +35,10 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
 #[utoipa::path(get, path = "/metrics", tag = "health", responses((status = OK, body = String)))]
 async fn get_metrics(State(state): State<ServerState>) -> impl IntoResponse {
     let cluster = match state.get_leader() {
-        Ok(leader) => leader.read_state(|state| Ok(ClusterMetrics::collect(state))).await.ok(),
+        Ok(leader) => {
+            let slow_volumes = leader.get_activity().read_fleet(FleetActivity::count_slow_volumes).await;
+            leader.read_state(|state| Ok(ClusterMetrics::collect(state, slow_volumes))).await.ok()
+        }
         Err(_) => None,
     };
     let is_ready =
@@ -61,11 +68,13 @@ struct ClusterMetrics {
     drains: Vec<Drain>,
     node_certificates: Vec<Certificate>,
     pass_times: Distribution,
+    slow_volumes: SlowVolumeCounts,
 }
 
 impl ClusterMetrics {
-    fn collect(state: &LeaderState) -> Self {
+    fn collect(state: &LeaderState, slow_volumes: SlowVolumeCounts) -> Self {
         Self {
+            slow_volumes,
             summary: state.build_summary(),
             node_states: state.reconciler.iter_nodes(&NodeQuery::default()).map(|node| node.state).collect(),
             rollout_states: state.reconciler.list_rollouts().iter().map(|rollout| rollout.state).collect(),
@@ -121,9 +130,20 @@ impl ClusterMetrics {
             NodeState::ALL.iter().map(|state| (state.as_str(), count_equal(&self.node_states, state))))?;
         writer.write_gauges("rollouts", "Rollouts by state.", "state",
             RolloutState::ALL.iter().map(|state| (state.as_str(), count_equal(&self.rollout_states, state))))?;
+        writer.write_gauges("slow_volumes", "Volumes that were slow in the last 10 s, by cause.", "cause",
+            SlowCause::ALL.iter().map(|cause| (cause.as_str(), self.slow_volumes.by_cause.get(cause).copied().unwrap_or(0))))?;
+        writer.write_gauges("slow_volumes_by_node", "Slow volumes of the 10 nodes that cause the most.", "node", self.list_slow_nodes())?;
         writer.write_gauges("drain_remaining", "Targets and replicas that a drain has yet to move or retire.", "node",
             self.drains.iter().map(|drain| (drain.node.as_str(), drain.remaining_count)))?;
         writer.write_gauges("drain_blockers", "Blockers of drains by reason.", "reason", self.count_blockers())
+    }
+
+    fn list_slow_nodes(&self) -> Vec<(&str, u64)> {
+        let mut nodes: Vec<_> =
+            self.slow_volumes.by_node.iter().map(|(name, count)| (name.as_str(), *count)).collect();
+        nodes.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
+        nodes.truncate(MAX_SLOW_NODE_SERIES_COUNT);
+        nodes
     }
 
     fn count_blockers(&self) -> BTreeMap<&str, u64> {

@@ -1,6 +1,7 @@
 //! The HTTP server: its connections and its routes.
 
 mod access;
+mod activity;
 mod cluster;
 mod disks;
 mod extract;
@@ -29,7 +30,7 @@ use tokio_rustls::TlsAcceptor;
 use utoipa::OpenApi;
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
-use voldrain_api::{ApiError, ErrorKind, NodeState, VolumeHealth, limits};
+use voldrain_api::{ActivityOrder, ApiError, ErrorKind, NodeState, VolumeHealth, limits};
 use voldrain_transport::{ClientAuthentication, Credentials, HANDSHAKE_TIMEOUT, get_peer_identity};
 
 use self::access::Caller;
@@ -55,7 +56,7 @@ struct ServerState {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "voldrain", description = "The HTTP API of the voldrain controller."),
-    components(schemas(ApiError, NodeState, VolumeHealth))
+    components(schemas(ActivityOrder, ApiError, NodeState, VolumeHealth))
 )]
 struct ApiDocument;
 
@@ -65,6 +66,7 @@ fn build_api() -> (Router<ServerState>, utoipa::openapi::OpenApi) {
         .merge(nodes::build_router())
         .merge(disks::build_router())
         .merge(volumes::build_router())
+        .merge(activity::build_router())
         .merge(metrics::build_router())
         .split_for_parts();
     let error_response = ResponseBuilder::new()

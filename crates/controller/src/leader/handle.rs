@@ -8,6 +8,7 @@ use voldrain_reconciler::{Command, Reply, StreamId};
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
 
 use super::LeaderState;
+use crate::activity::ActivityStore;
 use crate::restore::encode_backup;
 use crate::store::Leadership;
 
@@ -42,6 +43,7 @@ pub struct LeaderHandle {
     pub(super) changes: watch::Receiver<u64>,
     pub(super) leadership: Arc<Leadership>,
     pub(super) join_permits: Arc<Semaphore>,
+    pub(super) activity: Arc<ActivityStore>,
 }
 
 impl LeaderHandle {
@@ -53,6 +55,10 @@ impl LeaderHandle {
     /// Waits for room in the queue. When the tenure has ended, the stream is closed anyway.
     pub async fn send_node_event(&self, stream: StreamId, event: NodeEvent) {
         _ = self.node_events.send((stream, event)).await;
+    }
+
+    pub fn get_activity(&self) -> Arc<ActivityStore> {
+        self.activity.clone()
     }
 
     pub fn is_lease_valid(&self) -> bool {

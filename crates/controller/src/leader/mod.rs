@@ -141,6 +141,7 @@ impl Leader {
             changes: changes.subscribe(),
             leadership: leadership.clone(),
             join_permits: Arc::new(Semaphore::new(MAX_JOINING_NODE_COUNT)),
+            activity: Arc::default(),
         };
         let state = LeaderState {
             reconciler,

@@ -1,5 +1,6 @@
 //! The controller on real sockets and stores.
 
+mod activity;
 mod api;
 mod config;
 mod failover;

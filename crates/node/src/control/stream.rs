@@ -64,8 +64,11 @@ async fn run_stream(
             node.update_core(|core, now| core.handle_message(now, id, message));
         }
     };
-    let get_statistics =
-        || node.shards.is_making_progress().then(|| node.shards.get_metrics().get_statistics());
+    let get_statistics = || {
+        node.shards
+            .is_making_progress()
+            .then(|| node.shards.get_metrics().get_statistics(&node.shards.get_disk_status()))
+    };
     let send_messages = async {
         loop {
             has_messages.notified().await;

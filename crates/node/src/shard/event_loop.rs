@@ -23,6 +23,7 @@ use voldrain_replication::{Engine, EngineConfig, Reply, Request, WireMessage};
 use voldrain_types::control::Update;
 use voldrain_types::{NodeId, Timestamp};
 
+use super::activity_meter::ActivityMeter;
 use super::connections::{ConnectionRole, Connections};
 use super::counters::Counters;
 use super::load_meter::LoadMeter;
@@ -60,6 +61,7 @@ pub(super) struct Shard {
     /// Messages for each other shard, sent at the end of the iteration.
     pub shard_batches: Vec<Vec<ShardMessage>>,
     pub reporter: Reporter,
+    pub activity_meter: ActivityMeter,
     pub load_meter: LoadMeter,
     pub counters: Counters,
     pub has_reported_store_failure: bool,
@@ -95,6 +97,7 @@ impl Shard {
             engine: Engine::new(config, store),
             connections: Connections::default(),
             request_origins: Slab::new(),
+            activity_meter: ActivityMeter::default(),
             load_meter: LoadMeter::default(),
             counters: Counters::default(),
             has_reported_store_failure: false,
@@ -145,7 +148,7 @@ impl Shard {
             self.engine.get_next_deadline(),
             self.nvme.get_next_deadline(),
             self.store_driver.get_next_deadline(self.engine.get_store_mut(), self.now),
-            self.load_meter.get_next_deadline(),
+            self.activity_meter.get_next_deadline(),
         ];
         let deadline = deadlines.into_iter().flatten().min();
         if self.connections.has_listed_connections() || deadline.is_some_and(|deadline| deadline <= self.now)
@@ -210,6 +213,7 @@ impl Shard {
         self.drain_engine_outputs();
         self.reporter.start_snapshot(snapshot_number);
         self.load_meter.forget_reported_rates();
+        self.activity_meter.start_sampling(self.now);
         self.nvme.handle_snapshot(self.now, update);
         self.engine.handle_snapshot(self.now, node, update);
         self.drain_engine_outputs();

@@ -1,56 +1,45 @@
-//! Turns the targets' request counts into rates, and reports the rates that changed materially.
-
-use std::time::Duration;
+//! Rounds the targets' request rates for the planner, and reports those that changed materially.
+//!
+//! The controller adds the rates up for each node. So each rounding error is carried to the next volume,
+//! and the sum stays right even if every volume has less than one request a second.
 
 use rustc_hash::FxHashMap;
-use voldrain_types::{Timestamp, VolumeId};
+use voldrain_types::VolumeId;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
-/// A change is material if it exceeds both this many requests a second and a quarter of the last rate.
-const MIN_RATE_CHANGE: u32 = 5;
+/// A rate is reported again if it is off by one request a second and by this fraction.
+const VOLUME_TOLERANCE: f64 = 0.125;
+/// The sum of the reported rates is off by at most one request a second or this fraction.
+const SUM_TOLERANCE: f64 = 0.02;
 
 #[derive(Default)]
 pub(super) struct LoadMeter {
-    /// The rates above 0 that the controller knows.
+    /// The rates that the controller knows.
     reported_rates: FxHashMap<VolumeId, u32>,
-    /// `None` while the shard is idle, so that it needs no timer.
-    sample_start: Option<Timestamp>,
 }
 
 impl LoadMeter {
-    pub fn note_request(&mut self, now: Timestamp) {
-        self.sample_start.get_or_insert(now);
-    }
-
-    pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.sample_start.map(|start| start + SAMPLE_INTERVAL)
-    }
-
-    /// Makes the next sample report every rate, for a controller that knows none.
+    /// Makes the next call report every rate, for a controller that knows none.
     pub fn forget_reported_rates(&mut self) {
         self.reported_rates.clear();
     }
 
-    /// Ends the sample, in which each target had the given number of requests, and returns the changes.
-    pub fn finish_sample(
-        &mut self,
-        now: Timestamp,
-        request_counts: impl Iterator<Item = (VolumeId, u64)>,
-    ) -> Vec<(VolumeId, u32)> {
-        let Some(start) = self.sample_start.take() else { return Vec::new() };
+    /// Takes the requests a second of every target, and returns the changes to report.
+    pub fn update_rates(&mut self, rates: &[(VolumeId, f64)]) -> Vec<(VolumeId, u32)> {
         let previous_rates = std::mem::take(&mut self.reported_rates);
-        let mut changes = Vec::new();
-        for (volume, request_count) in request_counts {
-            let rate = (request_count as f64 / (now - start).as_secs_f64()) as u32;
-            let mut reported_rate = previous_rates.get(&volume).copied().unwrap_or(0);
-            let change = rate.abs_diff(reported_rate);
-            if change > MIN_RATE_CHANGE.max(reported_rate / 4) || (rate == 0 && change > 0) {
-                reported_rate = rate;
-                changes.push((volume, rate));
-            }
-            if reported_rate > 0 {
-                self.reported_rates.insert(volume, reported_rate);
-                self.sample_start = Some(now);
+        let max_sum_error = (rates.iter().map(|(_, rate)| rate).sum::<f64>() * SUM_TOLERANCE).max(1.0);
+        let (mut changes, mut sum_error) = (Vec::new(), 0.0);
+        for &(volume, rate) in rates {
+            let previous_rate = previous_rates.get(&volume).copied();
+            let is_accurate = |reported_rate: &u32| {
+                let error = f64::from(*reported_rate) - rate;
+                error.abs() < (rate * VOLUME_TOLERANCE).max(1.0) && (sum_error + error).abs() <= max_sum_error
+            };
+            let reported_rate = (previous_rate.filter(is_accurate))
+                .unwrap_or_else(|| (rate - sum_error).round().clamp(rate.floor(), rate.ceil()) as u32);
+            sum_error += f64::from(reported_rate) - rate;
+            self.reported_rates.insert(volume, reported_rate);
+            if previous_rate != Some(reported_rate) {
+                changes.push((volume, reported_rate));
             }
         }
         changes
@@ -62,14 +51,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_material_changes_are_reported_and_an_idle_shard_has_no_timer() {
-        let (mut meter, mut changes) = (LoadMeter::default(), Vec::new());
-        meter.note_request(Timestamp::ZERO);
-        for request_count in [200, 210, 400, 0] {
-            let now = meter.get_next_deadline().unwrap();
-            changes.extend(meter.finish_sample(now, [(VolumeId(1), request_count)].into_iter()));
+    fn only_the_first_rate_and_material_changes_are_reported() {
+        let mut meter = LoadMeter::default();
+        let rates = [0.0, 0.0, 100.0, 101.0, 200.0, 0.0];
+        let changes: Vec<_> =
+            rates.into_iter().flat_map(|rate| meter.update_rates(&[(VolumeId(1), rate)])).collect();
+        assert_eq!(changes, [0, 100, 200, 0].map(|rate| (VolumeId(1), rate)));
+    }
+
+    #[test]
+    fn light_loads_add_up_to_their_true_sum() {
+        let (mut meter, mut known_rates) = (LoadMeter::default(), FxHashMap::default());
+        for rate in [0.1, 0.4, 0.97, 1.5, 20.0, 21.9, 0.0] {
+            known_rates.extend(meter.update_rates(&Vec::from_iter((0..120).map(|id| (VolumeId(id), rate)))));
+            let (sum, expected_sum) = (f64::from(known_rates.values().sum::<u32>()), rate * 120.0);
+            assert!((sum - expected_sum).abs() <= (expected_sum * SUM_TOLERANCE).max(1.0), "{sum} at {rate}");
         }
-        assert_eq!(changes, [(VolumeId(1), 100), (VolumeId(1), 200), (VolumeId(1), 0)]);
-        assert_eq!(meter.get_next_deadline(), None);
     }
 }

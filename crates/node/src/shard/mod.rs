@@ -1,5 +1,6 @@
 //! Shard threads, and the messages to and from them.
 
+mod activity_meter;
 mod connections;
 mod counters;
 mod event_loop;

@@ -4,6 +4,7 @@ use voldrain_replication::{LinkKey, Output, WireMessage};
 use voldrain_types::control::NodeMessage;
 use voldrain_types::{HostError, HostRequest, HostResponse, PathState, VolumeId};
 
+use super::activity_meter::{MeteredRequest, SampledTarget};
 use super::connections::ConnectionRole;
 use super::event_loop::Shard;
 use super::{ConnectRequest, ShardEvent, ShardMessage};
@@ -12,14 +13,19 @@ use crate::socket::Socket;
 pub(super) struct RequestOrigin {
     shard_index: u16,
     tag: u64,
+    metered: MeteredRequest,
 }
 
 impl Shard {
     pub fn submit_request(&mut self, origin_index: u16, mut request: HostRequest) {
         self.counters.count_request(&request.operation);
-        self.load_meter.note_request(self.now);
-        request.tag =
-            self.request_origins.insert(RequestOrigin { shard_index: origin_index, tag: request.tag }) as u64;
+        self.activity_meter.start_sampling(self.now);
+        let metered = MeteredRequest::new(&request);
+        request.tag = self.request_origins.insert(RequestOrigin {
+            shard_index: origin_index,
+            tag: request.tag,
+            metered,
+        }) as u64;
         self.engine.handle_host_request(self.now, request);
     }
 
@@ -90,6 +96,10 @@ impl Shard {
         let origin = self.request_origins.remove(response.tag as usize);
         response.tag = origin.tag;
         match response.result {
+            Ok(_) => self.activity_meter.record_completion(self.now, &origin.metered),
+            Err(_) => self.activity_meter.record_wait(self.now, &origin.metered),
+        }
+        match response.result {
             Ok(_) => {}
             Err(HostError::Inaccessible) => _ = self.shards.get_metrics().host_retries.inc(),
             Err(HostError::Busy) => _ = self.shards.get_metrics().host_timeouts.inc(),
@@ -105,6 +115,9 @@ impl Shard {
     /// Uses the same queues as responses, so a host that gets `Inaccessible` finds the new state.
     fn broadcast_path_state(&mut self, volume: VolumeId, state: PathState) {
         self.reporter.handle_path_state(volume, state);
+        if matches!(state, PathState::Optimized { .. }) {
+            self.activity_meter.handle_target_start(self.now, volume);
+        }
         for index in 0..self.shards.get_shard_count() {
             if index == self.index {
                 self.nvme.handle_path_state(self.now, volume, state);
@@ -119,20 +132,39 @@ impl Shard {
         let _ = self.events.send(event);
     }
 
+    fn publish_activity(&mut self) {
+        let meter = &mut self.activity_meter;
+        self.request_origins.iter().for_each(|(_, origin)| meter.record_wait(self.now, &origin.metered));
+        let targets = self.engine.take_member_latencies().map(|(record, members)| SampledTarget {
+            volume: record.id,
+            name: &record.name,
+            limits: record.rate_limits,
+            members,
+        });
+        let activities = meter.finish_sample(self.now, targets);
+        let metrics = self.shards.get_metrics();
+        metrics.host_read_latency_seconds.add_batch(std::mem::take(&mut meter.read_buckets));
+        metrics.host_write_latency_seconds.add_batch(std::mem::take(&mut meter.write_buckets));
+        let rates: Vec<_> =
+            activities.iter().map(|(volume, activity)| (*volume, activity.get_iops())).collect();
+        let report = self.reporter.get_pending();
+        report.volume_loads = self.load_meter.update_rates(&rates);
+        let activities = activities.into_iter().map(|(_, activity)| activity);
+        report.activity = Some(activities.filter(|activity| !activity.is_idle()).collect());
+    }
+
     /// Passes this iteration's changes to the control thread and to the metrics.
     pub fn publish_changes(&mut self) {
-        let is_sample_due = self.load_meter.get_next_deadline().is_some_and(|deadline| deadline <= self.now);
+        let is_sample_due =
+            self.activity_meter.get_next_deadline().is_some_and(|deadline| deadline <= self.now);
         if is_sample_due {
-            let changes = self.load_meter.finish_sample(self.now, self.engine.take_request_counts());
-            if !changes.is_empty() {
-                self.reporter.get_pending().volume_loads = changes;
-            }
+            self.publish_activity();
         }
         let metrics = self.shards.get_metrics();
         self.counters.publish_engine_statistics(metrics, self.engine.get_statistics());
         self.counters.publish_hung_disk(metrics, self.engine.is_disk_hung());
         self.counters.publish_connection_count(metrics, self.connections.get_count());
-        // The load meter's timer publishes the last requests before the shard goes idle.
+        // The activity meter's timer publishes the last requests before the shard goes idle.
         if is_sample_due || self.counters.are_requests_due(self.now) {
             self.counters.publish_requests(metrics, self.now, self.nvme.get_buffered_bytes());
         }

@@ -10,7 +10,7 @@ mod schedule;
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_storage::{LogIndex, ReplicaStore};
 use voldrain_types::control::DeletionOrder;
-use voldrain_types::{NodeId, ReplicaId, Role, Timestamp, VolumeId};
+use voldrain_types::{LatencySummary, NodeId, ReplicaId, Role, Timestamp, VolumeId, VolumeRecord};
 
 use crate::context::Context;
 use crate::copy_scheduler::CopyScheduler;
@@ -76,10 +76,14 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         self.context.statistics
     }
 
-    /// Returns the host requests that each volume with a target here has admitted since the last call.
-    pub fn take_request_counts(&mut self) -> impl Iterator<Item = (VolumeId, u64)> {
-        let targets = self.volumes.iter_mut().filter(|(_, volume)| volume.get_target_epoch().is_some());
-        targets.map(|(id, volume)| (*id, std::mem::take(&mut volume.host_request_count)))
+    /// Returns each volume with a target here, and the write latencies of its members since the last call.
+    pub fn take_member_latencies(
+        &mut self,
+    ) -> impl Iterator<Item = (&VolumeRecord, Vec<(NodeId, LatencySummary)>)> {
+        self.volumes.values_mut().filter_map(|volume| {
+            let latencies = volume.take_member_latencies()?;
+            Some((&*volume.record, latencies))
+        })
     }
 
     /// Whether every replica here is stale, so that no I/O depends on this engine.

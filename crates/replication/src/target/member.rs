@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use voldrain_types::{
-    Backoff, DeltaCoverage, Epoch, FailureReason, Member, MemberHealth, MemberKind, MemberStatus,
-    MembershipVersion, Position, SequenceNumber, Timestamp,
+    Backoff, DeltaCoverage, Epoch, FailureReason, LatencySummary, Member, MemberHealth, MemberKind,
+    MemberStatus, MembershipVersion, Position, SequenceNumber, Timestamp,
 };
 
 use super::TargetEnv;
@@ -80,6 +80,8 @@ pub(super) struct MemberState {
     pub is_late_without_load: bool,
     /// Since when it has been complete and has not been awaited, because it does not keep up.
     pub lagging_since: Option<Timestamp>,
+    /// The samples and waits while it was awaited, until the node takes them for its report.
+    pub reported_latencies: LatencySummary,
     pub slow_period: Option<SlowPeriod>,
     /// When the session opened, or when it closed.
     changed_at: Timestamp,
@@ -107,6 +109,7 @@ impl MemberState {
             delivered_at: Timestamp::ZERO,
             is_late_without_load: false,
             lagging_since: None,
+            reported_latencies: LatencySummary::default(),
             slow_period: None,
             changed_at: now,
             backoff: Backoff::default(),
@@ -116,6 +119,14 @@ impl MemberState {
     /// Whether acknowledgements and reads wait for this member.
     pub fn is_awaited(&self) -> bool {
         self.record.role.is_required() || self.provisional_version.is_some()
+    }
+
+    /// Records for the node's report how long writes have been waiting for this member, which may never answer.
+    pub fn record_current_wait(&mut self, now: Timestamp) {
+        let start = if self.is_streaming() { self.latency.get_sample_start() } else { Some(self.changed_at) };
+        if let Some(start) = start.filter(|_| self.is_awaited()) {
+            self.reported_latencies.record_wait(now.saturating_sub(start));
+        }
     }
 
     pub fn get_session_id(&self) -> Option<SessionId> {
@@ -318,7 +329,11 @@ impl MemberState {
         while let Some((_, charge)) = self.charges.pop_front_if(|(sent, _)| *sent <= sequence) {
             context.credits.release(self.get_resource(), charge, Some(now));
         }
+        let sample_start = self.latency.get_sample_start();
         let is_measured = self.latency.finish_sample(now, sequence);
+        if let Some(start) = sample_start.filter(|_| is_measured && self.is_awaited()) {
+            self.reported_latencies.record_completion(now.saturating_sub(start));
+        }
         self.is_late_without_load &= !is_measured;
         if self.durable < self.sent {
             self.latency.start_sample(now, self.sent);
@@ -357,6 +372,7 @@ impl MemberState {
             failed_log: self.failed_log.take(),
             provisional_version: self.provisional_version,
             backoff: self.backoff,
+            reported_latencies: self.reported_latencies,
             ..Self::new(self.record, self.epoch, context.now)
         };
     }

@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use voldrain_storage::Operation;
 use voldrain_types::{
-    Epoch, FailureReason, PathState, Position, ReplicaId, SequenceNumber, TargetPhase, TargetStatus,
-    Timestamp, VolumeRecord,
+    Epoch, FailureReason, LatencySummary, NodeId, PathState, Position, ReplicaId, SequenceNumber,
+    TargetPhase, TargetStatus, Timestamp, VolumeRecord,
 };
 
 use self::admission::Flow;
@@ -121,6 +121,14 @@ impl Target {
 
     pub fn get_record(&self) -> &VolumeRecord {
         &self.record
+    }
+
+    /// Returns the latencies since the last call of each member that is awaited, or was in that time.
+    pub fn take_member_latencies(&mut self) -> Vec<(NodeId, LatencySummary)> {
+        (self.members.iter_mut())
+            .filter(|member| member.is_awaited() || !member.reported_latencies.is_empty())
+            .map(|member| (member.record.node, std::mem::take(&mut member.reported_latencies)))
+            .collect()
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -359,6 +367,7 @@ impl Target {
 
     /// Applies all timeouts. Returns whether any is still running.
     pub fn handle_tick(&mut self, env: &mut TargetEnv) -> bool {
+        self.members.iter_mut().for_each(|member| member.record_current_wait(env.context.now));
         let now = env.context.now;
         match self.stage {
             Stage::Stopped => return false,

@@ -1,5 +1,6 @@
 //! The encoding of the control stream, one file for each subject. See [`voldrain_schema`] for the syntax.
 
+mod activity;
 mod credentials;
 mod disk;
 mod host;

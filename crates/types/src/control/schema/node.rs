@@ -2,6 +2,7 @@
 
 use voldrain_schema::define_schema;
 
+use super::activity::{DiskLatency, ShardActivity};
 use super::disk::{DiskClaim, NodeDisks};
 use super::inventory::Inventory;
 use crate::{VolumeId, control};
@@ -37,6 +38,8 @@ define_schema! {
         4 => volume_loads: Vec<VolumeLoad>,
         5 => is_inventory_stalled: bool,
         6 => disk_health: enum DiskHealth,
+        20 => shard_activities: Vec<ShardActivity>,
+        21 => disk_latency: DiskLatency,
     }
 
     enum DiskHealth for control::DiskHealth {

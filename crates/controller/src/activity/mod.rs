@@ -1,0 +1,95 @@
+//! The newest latency reports of the nodes, and the rankings and diagnoses that follow from them.
+//!
+//! The node streams write here and the API reads here, so none of this work runs on the reconciler's
+//! thread, where it would delay failovers. Nothing is stored: a new leader has it all after one report.
+
+mod diagnosis;
+mod fleet;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use voldrain_types::{
+    ACTIVITY_INTERVAL, ACTIVITY_WINDOW, DiskLatency, NodeId, ShardActivity, TargetActivity,
+};
+
+pub use self::fleet::{FleetActivity, SlowVolumeCounts};
+
+/// A shard's report is ignored at this age, because its node hangs or is cut off.
+const REPORT_LIFETIME: Duration = ACTIVITY_INTERVAL.saturating_mul(3);
+const MAX_DISK_SAMPLE_COUNT: usize = 256;
+
+#[derive(Clone, Default)]
+struct NodeReports {
+    name: String,
+    shards: BTreeMap<u16, (Instant, Arc<[TargetActivity]>)>,
+    /// One for each heartbeat of the last `ACTIVITY_WINDOW`, oldest first.
+    disk_samples: VecDeque<(Instant, DiskLatency)>,
+}
+
+impl NodeReports {
+    fn remove_expired(&mut self, now: Instant) {
+        self.shards.retain(|_, (received_at, _)| now < *received_at + REPORT_LIFETIME);
+        while self
+            .disk_samples
+            .pop_front_if(|(received_at, _)| *received_at + ACTIVITY_WINDOW <= now)
+            .is_some()
+        {}
+    }
+}
+
+#[derive(Default)]
+pub struct ActivityStore {
+    nodes: Mutex<BTreeMap<NodeId, NodeReports>>,
+}
+
+impl ActivityStore {
+    fn lock_nodes(&self) -> MutexGuard<'_, BTreeMap<NodeId, NodeReports>> {
+        self.nodes.lock().expect("no holder of the lock panics")
+    }
+
+    /// Records a node that the reconciler has admitted.
+    pub fn add_node(&self, node: NodeId, name: &str) {
+        let mut nodes = self.lock_nodes();
+        nodes.retain(|_, reports| reports.name != name);
+        nodes.insert(node, NodeReports { name: name.to_owned(), ..Default::default() });
+    }
+
+    pub fn record_heartbeat(
+        &self,
+        now: Instant,
+        node: NodeId,
+        shards: Vec<ShardActivity>,
+        disk: DiskLatency,
+    ) {
+        let shards =
+            Vec::from_iter(shards.into_iter().map(|shard| (shard.shard_index, (now, shard.targets.into()))));
+        let mut nodes = self.lock_nodes();
+        let Some(reports) = nodes.get_mut(&node) else { return };
+        reports.remove_expired(now);
+        reports.shards.extend(shards);
+        if reports.disk_samples.len() == MAX_DISK_SAMPLE_COUNT {
+            reports.disk_samples.pop_front();
+        }
+        reports.disk_samples.push_back((now, disk));
+    }
+
+    /// Takes time in proportion to the number of active volumes, of which little is under the lock.
+    fn summarize_fleet(&self, now: Instant) -> FleetActivity {
+        let mut nodes = self.lock_nodes().clone();
+        nodes.values_mut().for_each(|reports| reports.remove_expired(now));
+        FleetActivity::new(nodes)
+    }
+
+    /// Runs `read` on the current activity, on a thread that may block.
+    pub async fn read_fleet<T: Send + 'static>(
+        self: Arc<Self>,
+        read: impl FnOnce(&FleetActivity) -> T + Send + 'static,
+    ) -> T {
+        let task = tokio::task::spawn_blocking(move || read(&self.summarize_fleet(Instant::now())));
+        task.await.expect("reading the activity does not panic")
+    }
+}

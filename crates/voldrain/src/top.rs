@@ -1,0 +1,137 @@
+//! `top`, and the latency part of `describe`.
+
+use std::io::IsTerminal;
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use voldrain_api::{
+    ActivityOrder, ClientError, NodeActivity, ReplicaLatency, RequestActivity, TopQuery, VolumeActivity,
+    limits,
+};
+use voldrain_types::ACTIVITY_INTERVAL;
+
+use crate::context::Context;
+use crate::output::{
+    OutputFormat, TableRow, format_list, format_rows, format_size, print_message, write_stdout,
+};
+use crate::tables::define_table;
+
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(clap::Subcommand)]
+pub enum TopCommand {
+    /// The volumes that had requests in the last 10 s, and why the slow ones are slow
+    #[command(after_help = "Example:\n  voldrain top volumes --sort wait --node node-3")]
+    Volumes(TopOptions),
+    /// The nodes, with the latency of their targets, their replicas and their disks
+    #[command(after_help = "Example:\n  voldrain top nodes --sort latency")]
+    Nodes(TopOptions),
+}
+
+#[derive(clap::Args)]
+pub struct TopOptions {
+    /// The column to sort by, highest first
+    #[arg(long, value_name = "COLUMN", default_value = "iops", value_parser =
+        PossibleValuesParser::new(ActivityOrder::ALL.iter().map(|order| order.as_str()))
+            .try_map(|text| text.parse::<ActivityOrder>()))]
+    sort: ActivityOrder,
+    /// Only this node, or the volumes whose requests wait for it
+    #[arg(long, value_name = "NODE")]
+    node: Option<String>,
+    /// The number of rows
+    #[arg(long, value_name = "COUNT", default_value_t = limits::DEFAULT_RANKING_SIZE)]
+    limit: usize,
+    /// Print one table. By default, a table on a terminal is refreshed every 2 s until Ctrl-C
+    #[arg(long)]
+    once: bool,
+}
+
+impl TopCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = context.create_client()?;
+        match self {
+            Self::Volumes(options) => {
+                options.show_ranking(context, async |query| client.rank_volumes(query).await).await
+            }
+            Self::Nodes(options) => {
+                options.show_ranking(context, async |query| client.rank_nodes(query).await).await
+            }
+        }
+    }
+}
+
+impl TopOptions {
+    async fn show_ranking<Row: TableRow>(
+        self,
+        context: &Context,
+        fetch_rows: impl AsyncFn(&TopQuery) -> Result<Vec<Row>, ClientError>,
+    ) -> Result<()> {
+        let query = TopQuery { sort: Some(self.sort), node: self.node, limit: Some(self.limit) };
+        let mut rows = fetch_rows(&query).await?;
+        if self.once || context.output == OutputFormat::Json || !std::io::stdout().is_terminal() {
+            return context.output.print_rows(&rows);
+        }
+        while write_stdout(&format!("{CLEAR_SCREEN}{}", format_rows(&rows)))? {
+            rows = loop {
+                tokio::time::sleep(ACTIVITY_INTERVAL).await;
+                match fetch_rows(&query).await {
+                    Err(error) if error.is_transient() => {
+                        print_message(format!("the table is outdated: {error}"))
+                    }
+                    result => break result?,
+                }
+            };
+        }
+        Ok(())
+    }
+}
+
+fn format_latency(latency_us: impl Into<Option<u64>>) -> String {
+    format_list(latency_us.into().map(|latency_us| format!("{:.1}ms", latency_us as f64 / 1e3)))
+}
+
+fn format_iops(requests: &RequestActivity) -> String {
+    let iops = requests.read_iops + requests.write_iops;
+    format!("{iops:.*}", usize::from(iops < 10.0))
+}
+
+pub fn describe_latency(requests: &RequestActivity) -> String {
+    format!(
+        "read {}, write {}, longest wait {} (last 10 s)",
+        format_latency(requests.read_latency_us),
+        format_latency(requests.write_latency_us),
+        format_latency(requests.longest_wait_us)
+    )
+}
+
+define_table!(VolumeActivity, |volume| {
+    "NAME" => volume.name,
+    "TARGET" => volume.target_node,
+    "IOPS" => format_iops(&volume.requests),
+    "BANDWIDTH" => format_size(volume.requests.bytes_per_second) + "/s",
+    "READ" => format_latency(volume.requests.read_latency_us),
+    "WRITE" => format_latency(volume.requests.write_latency_us),
+    "LONGEST" => format_latency(volume.requests.longest_wait_us),
+    "SLOWED-BY" => format_list(volume.slowness.as_ref().map(|slow| format!("{}({})", slow.cause, slow.node))),
+});
+
+define_table!(NodeActivity, |node| {
+    "NAME" => node.name,
+    "IOPS" => format_iops(&node.requests),
+    "BANDWIDTH" => format_size(node.requests.bytes_per_second) + "/s",
+    "READ" => format_latency(node.requests.read_latency_us),
+    "WRITE" => format_latency(node.requests.write_latency_us),
+    "LONGEST" => format_latency(node.requests.longest_wait_us),
+    "AS-REPLICA" => format_latency(node.replicas.write_latency_us),
+    "DISK-READ" => format_latency(node.replicas.disk_read_latency_us),
+    "DISK-WRITE" => format_latency(node.replicas.disk_write_latency_us),
+    "SLOWED-VOLUMES" => node.slowed_volume_count,
+});
+
+define_table!(ReplicaLatency, |replica| {
+    "NODE" => replica.node,
+    "WRITE" => format_latency(replica.write_latency_us),
+    "LONGEST" => format_latency(replica.longest_wait_us),
+    "DISK-READ" => format_latency(replica.disk_read_latency_us),
+    "DISK-WRITE" => format_latency(replica.disk_write_latency_us),
+});
