@@ -1,5 +1,41 @@
 # The structure of the reconciler
 
+## The problem
+
+`Reconciler` had 358 methods in 45 files, and each could change any field. Four files besides `index.rs` changed
+records or indexes, creation reserved capacity by raising the nodes' counters and lowering them again, the permission
+to shut down called a view, and the dry run and `ok-to-stop` each restated the rule for dropping a replica.
+
+## The design
+
+`ClusterState` owns the records, the observations and the indexes. Its tables are public for reading and wrapped in
+`ReadOnly`, so the compiler refuses a change from outside `state/`. `Reconciler` keeps 65 methods in 9 files: the
+loop, the streams, the dispatch of commands, and the queries.
+
+| Option | Result |
+|---|---|
+| One `Action` enum for all components | Rejected on paper. Most variants would be deferred calls of `ClusterState`, and adoption after a rollback must read what it has just written |
+| Typed results where a decision is one step | Chosen: `Verdict`, `Change`, the `Step` of a move, `Replacement`, `Rollback` and a rollout's `Action`. Commands and adoption call the methods of `ClusterState` directly |
+| The `Moves` component owns each move | Rejected. Health, failover, membership, placement and four commands read or cancel moves, so all would depend on it. A move is intent, and lives in the state as `MoveState` |
+| The pacer is told of each ended move | Not needed. Before it admits moves it frees the slots of those that have ended |
+
+We expected the crate to shrink, and it grew from 11,341 to 12,330 lines of source. Functions name what they use,
+where `self` hid it, so signatures and imports are longer. The index check, the assertions and the types of the
+results are new.
+
+## What it changed
+
+- `poll_transaction` no longer reconciles. After a node's failure the first transaction therefore holds the decisions
+  for 128 volumes, not 256.
+- `ok-to-stop` no longer counts a replica whose storage has failed. The dry run counts a failed replica as leaving, and
+  chooses the nodes for copies with the real placement rule.
+- `set volume`, and `NAME=UUID` in any command, passed the check for unconfirmed records, and could then trip the
+  assertion in `start_epoch`. Moving that check beside the lookup of volumes showed it.
+- Recovery now writes a host whose last namespace identifier it raises. That shifted the simulator's random schedule, and
+  seed 37 then showed a fault of the storage engine, which seeds 715 and 1742 also showed without this change.
+- Seed 1216 showed a node that was reported `retired` because a volume that needed it was deleted, while the deletion
+  was not committed. The next leader had the volume again. A node now waits for that commit.
+
 ## Removed switches
 
 Commit 8422b84 (release 0.1.0) has `[policy.mechanisms]`, `planner = "greedy"` and `policy.rebuild_timeout`, and so does

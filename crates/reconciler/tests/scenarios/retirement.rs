@@ -254,3 +254,17 @@ fn least_redundant_volumes_resync_first() {
         assert_eq!(is_syncing, volume.replicas.iter().any(|replica| replica.is_delta), "{}", volume.name);
     }
 }
+
+#[test]
+fn deleting_a_volume_retires_its_node_only_once_the_deletion_is_committed() {
+    let mut model = Model::new(2, 2);
+    model.create_volume(&[0, 1]);
+    model.drain(&[1], "patch", true);
+    model.run_for(Duration::from_secs(1));
+    assert_eq!(model.list_blocker_reasons(1), ["no-delta-node"]);
+    model.store_latency = Duration::from_secs(1);
+    model.submit(voldrain_reconciler::Command::DeleteVolume { volume: "volume".into(), force: true });
+    model.run_for(Duration::from_millis(500));
+    assert_eq!(model.get_node(1).state, NodeState::Drained);
+    model.wait_for_state(&[1], NodeState::Retired);
+}
