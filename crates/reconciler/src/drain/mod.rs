@@ -90,7 +90,9 @@ pub fn find_shutdown_reason(cluster: &ClusterState, node: &Node) -> Option<&'sta
         None
     } else if cluster.nodes.values().all(|other| other.record.is_shutdown_requested || other.is_offline()) {
         Some("all nodes are stopping")
-    } else if cluster.writes.is_pending(RecordKey::Node(node.record.id)) {
+    } else if cluster.writes.is_pending(RecordKey::Node(node.record.id))
+        || !node.uncommitted_deletions.is_empty()
+    {
         None
     } else if node.get_state() == NodeState::Retired {
         Some("it is retired")

@@ -121,6 +121,8 @@ pub(crate) struct Node {
     pub disk_hang: Option<DiskHang>,
     /// Its state at the end of the latest reconciliation, which clients may have seen.
     pub announced_state: Option<NodeState>,
+    /// Deleted volumes that needed it. Until their deletion is committed, the next leader may have them again.
+    pub uncommitted_deletions: BTreeSet<VolumeId>,
 }
 
 impl Node {
@@ -209,6 +211,7 @@ impl Node {
             NodeState::Draining
         } else if self.is_retiring()
             && self.index.pending_retirements.is_empty()
+            && self.uncommitted_deletions.is_empty()
             && self.observed.first_report != FirstReport::AwaitedByRecovery
         {
             NodeState::Retired

@@ -104,6 +104,12 @@ impl ClusterState {
         self.cancel_move(id);
         let volume = self.volumes.0.remove(&id).expect("the caller found the volume");
         self.unindex_volume(&volume);
+        for member in &volume.get_record().members {
+            let node = self.get_node_mut(member.node);
+            if node.is_needed_by(&volume, member) {
+                node.uncommitted_deletions.insert(id);
+            }
+        }
         self.writes.enqueue(RecordKey::Volume(id), Priority::Command);
         self.delete_former_members(volume.get_record());
         // Lets the components discard what they keep about it.

@@ -223,6 +223,15 @@ impl ClusterState {
             }
         }
         transaction.deletes.iter().for_each(|&key| self.publisher.0.apply_delete(key));
+        let deleted_keys = BTreeSet::from_iter(transaction.deletes);
+        for (&id, node) in self.nodes.0.iter_mut().filter(|_| !deleted_keys.is_empty()) {
+            let committed = node
+                .uncommitted_deletions
+                .extract_if(.., |&volume| deleted_keys.contains(&RecordKey::Volume(volume)));
+            if committed.count() > 0 {
+                self.work.changed_nodes.insert(id);
+            }
+        }
         self.now - started_at
     }
 
