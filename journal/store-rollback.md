@@ -1,6 +1,6 @@
 # Recovering from a restored control store
 
-The design of 0.2.0 comes first. [The design of 0.1.0](#the-design-of-010), which it replaced, follows.
+The design of 0.2.0 comes first, and then [its corrections](#a-disk-that-is-rolled-back-with-the-store). [The design of 0.1.0](#the-design-of-010), which it replaced, follows.
 
 ## Saved records instead of attestation
 
@@ -51,16 +51,48 @@ failures none was a wrong read. Tests fail without the withholding (P3), the hol
 | After a rollback in place, an epoch that no node had received was committed again | Harmless. The monitor allows it for that kind of rollback only |
 | A host forgot a new member that answered discovery before it had its record | The save widened an existing race. The host keeps a node that another node lists |
 
-**The final code** ran seeds 0 to 19,999 with `--store-rollbacks`: 53,186 restores and 77 million requests. 19,989 passed.
-The causes of the others were read from their traces. Only the last is fixed.
+**The first complete version** ran seeds 0 to 19,999 with `--store-rollbacks`: 53,186 restores and 77 million requests. 19,989 passed.
+The causes of the others were read from their traces. The next section has their fixes.
 
 | Seeds | Cause |
 |---|---|
-| 3911, 4211, 6049, 6540 | I7, so writes are lost. A new target dropped the other members, and then its disk was rolled back as well as the store. It confirms the old record, and the delta that knows better is not a member of that. Only a wait for every node would prevent it, so it is a documented exception |
+| 3911, 4211, 6049, 6540 | I7, so writes are lost. A new target dropped the other members, and then its disk was rolled back as well as the store. It confirms the old record, and the delta that knows better is not a member of that. |
 | 1410 | I1. The same two faults with a rollback in place. The epoch that was handed out again had never left convergence |
 | 813, 8197 | A volume created shortly before the restore waits for `recover volume`, because none of its replicas is known to be complete |
 | 10902, 19381, 19722 | A disk accepted after the backup was rolled back or damaged. It is kept out as foreign, and the simulated operator does not replace it again |
 | 2409 | The monitor missed the commit of a failover that was queued when the rollback was detected |
+
+## A disk that is rolled back with the store
+
+**Problem.** The rule above trusts each member's saved record, but the protocol lets one disk of a volume be rolled back.
+Restoring the snapshot of a machine with a controller and a node does both at once. Four seeds in 20,000 lost writes.
+
+| Option | Outcome |
+|---|---|
+| Document it as a second exception | Rejected: it loses data, and 0.1.0 did not |
+| Confirm if the other members were in contact up to the newest revision that any node has seen | Unsound. If the delta and all other witnesses are down, the cut-off members have seen the newest revision that anyone reports. That looks exactly like a power loss at the time of the backup |
+| Always wait for every node | Safe, but one dead node would stop all failovers in a cluster whose nodes all kept running |
+| Only a process that has kept running confirms. Otherwise wait for every node | **Chosen.** The cost: after a restore *and* a restart of a member, a missing node needs `replace node` |
+
+*Wrong guess:* that refusing the confirmation is enough. The rolled-back member still received the old record, and the old
+target, which had kept running, could use it and serve old reads without any controller. Withholding the record erases it from
+the inventory, which a second restore needs. A fence above all lost epochs solves both. It is durable, so a second leader does
+not mistake the member for one that has kept running.
+
+| Other finding | Outcome |
+|---|---|
+| After a rollback in place all old members could answer before the delta did | Restarted nodes get no snapshot until the wait after the election ends |
+| That wait of 1 s was shorter than TCP's backoff after the controller's machine was down | It lasts until the controller has listened for 6 s. A standby has, so its takeover is no slower. The 6 s were derived from the timeouts, not measured |
+| `recover volume` can choose a stale member that the restored record did not wait for | Stale full members confirm too. Their volumes keep serving meanwhile |
+| Seed 1410 reused an epoch of which no disk had a trace, and which had committed nothing | No rule can see that. The monitor allows it for exactly such epochs after a rollback in place |
+| A retired node became required when a record or an orphan was adopted later, in 3 of 4,500 seeds | Adopting the orphan as stale fixed only two. No node is retired until all have reported |
+| Seeds 10902, 19381, 19722: no node had a record of an accepted disk | Keeping it out is right. The simulated operator repeats `replace node`, for such disks only |
+| A deleted volume returned, healthy, from a replica that had missed the deletion and earlier writes | Nodes save their last 4,096 deletions. Inferring one from missing replicas was rejected, because a rolled-back disk looks the same |
+| A revoked secret returned if the host's nodes had restarted, or connected late | Nodes save the secret's revision, and not the secret. An outdated secret admits nobody |
+| Identifiers of nodes, hosts and namespaces can repeat between two restores of one backup | Left as it is, with the probabilities in the guarantees. They are too narrow to hold a time |
+
+One case remains that no rule can cover: a node that joined after the backup and is down, when the only other node that knew of
+it has lost that record.
 
 ## The design of 0.1.0
 

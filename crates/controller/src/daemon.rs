@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use tokio::net::{TcpListener, TcpSocket};
@@ -116,6 +117,7 @@ impl Controller {
         let (stop_sender, stop) = watch::channel(false);
         let supervisor = Supervisor {
             config: Arc::new(config),
+            start_time: Instant::now(),
             backend,
             detector,
             maintenance,
@@ -165,6 +167,8 @@ fn bind_listener(runtime: &Runtime, address: SocketAddr) -> Result<TcpListener> 
 }
 
 struct Supervisor {
+    /// When the node listener opened.
+    start_time: Instant,
     config: Arc<Config>,
     backend: Arc<dyn Backend>,
     maintenance: Arc<Maintenance>,
@@ -234,7 +238,8 @@ impl Supervisor {
     async fn run_event_loop(&self, leadership: Arc<Leadership>, records: Records) -> Result<(), StoreError> {
         let (_stop_guard, stop) = oneshot::channel();
         let (handle_sender, handle) = oneshot::channel();
-        let (config, record_count) = (self.config.clone(), records.len());
+        let (mut config, record_count) = (Config::clone(&self.config), records.len());
+        config.policy.set_uptime(self.start_time.elapsed());
         let (detector, position) = (self.detector.clone(), self.backend.read_log_position().await?);
         let (store_health, certificates) = (self.maintenance.subscribe(), self.certificates.clone());
         let event_loop = spawn_blocking(move || {

@@ -6,7 +6,7 @@
 //! - The inventory in a `Hello` includes every record that a shard has received or still may receive.
 //!
 //! One save runs at a time, and covers all updates that arrived before it. An update that changes no
-//! volume and no node's identity needs none. The destination of a switchover saves the new epoch before it
+//! volume, secret or node identity needs none. The destination of a switchover saves the new epoch before it
 //! asks for the handoff, and the other members accept that epoch without its record, so no save is inside
 //! the pause.
 
@@ -94,9 +94,7 @@ impl InventoryKeeper {
         let has_changes = match &message {
             ControllerMessage::Snapshot { node, update, .. } => {
                 self.accept_revision(update)?;
-                let previous = std::mem::replace(&mut self.inventory, Inventory::new(*node));
-                self.inventory.apply_update(update);
-                !self.inventory.has_same_saved_part(&previous)
+                self.inventory.apply_snapshot(*node, update)
             }
             ControllerMessage::Update(update) => {
                 self.accept_revision(update)?;

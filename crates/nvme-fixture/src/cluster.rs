@@ -56,6 +56,7 @@ impl MemoryCluster {
                 host_nqn: HOST_NQN.into(),
                 subsystem_nqn: SUBSYSTEM_NQN.into(),
                 secret: None,
+                secret_revision: Default::default(),
                 path_nodes: Vec::new(),
             },
             volumes: BTreeMap::new(),

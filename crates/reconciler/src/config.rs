@@ -10,6 +10,9 @@ pub struct Config {
     /// The Unix time, in milliseconds, at which the timestamps passed to the core are zero.
     #[serde(skip)]
     pub unix_time_at_origin_ms: u64,
+    /// How long after the election a running node may still be unable to connect. See `set_uptime`.
+    #[serde(skip)]
+    pub remaining_reconnection_delay: Duration,
     /// A node without a heartbeat for this long is offline.
     #[serde(with = "humantime_serde")]
     pub heartbeat_timeout: Duration,
@@ -40,10 +43,22 @@ pub struct Config {
     pub pacing: PacingConfig,
 }
 
+impl Config {
+    /// The longest interval between a node's attempts to reach a machine that was down: TCP's retransmission
+    /// interval of under 5 s before the node gives up a connection, and the node's backoff.
+    const MAX_RECONNECTION_DELAY: Duration = Duration::from_secs(6);
+
+    /// `uptime` is how long the controller has been listening for nodes when it wins the election.
+    pub fn set_uptime(&mut self, uptime: Duration) {
+        self.remaining_reconnection_delay = Self::MAX_RECONNECTION_DELAY.saturating_sub(uptime);
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {
             unix_time_at_origin_ms: 0,
+            remaining_reconnection_delay: Duration::ZERO,
             heartbeat_timeout: Duration::from_millis(1500),
             mass_loss_timeout: Duration::from_secs(30),
             election_grace: Duration::from_secs(3),

@@ -8,7 +8,7 @@ use voldrain_types::control::{AcceptedSecrets, HostSecret};
 use voldrain_types::{HostId, HostStatus, NodeId};
 
 use crate::HostRecord;
-use crate::state::{ClusterState, Priority};
+use crate::state::ClusterState;
 
 /// The summary names this many hosts for each kind of warning.
 const MAX_LISTED_HOSTS: usize = 10;
@@ -111,7 +111,7 @@ impl HostAccess {
                 let message =
                     format!("{} uses its new secret, so the previous one is dropped", record.host_nqn);
                 let secrets = AcceptedSecrets::from(current.clone());
-                cluster.update_host(id, Priority::Command, |record| record.secret = Some(secrets));
+                cluster.change_host_secret(id, Some(secrets));
                 cluster.log_event("host-secret", None, None, None, message);
             }
         }
@@ -135,6 +135,14 @@ impl HostAccess {
                 cluster.hosts[host].record.host_nqn
             )
         };
+        let locked_hosts = &cluster.index.hosts_with_lost_secrets;
+        let describe_loss = |host: &HostId| {
+            format!(
+                "host {} is refused, because its secret changed after the backup that was restored; repeat that \
+                 `voldrain host-secret` command",
+                cluster.hosts[host].record.host_nqn
+            )
+        };
         let describe_others = |hosts: &BTreeSet<HostId>, condition: &str| {
             let count = hosts.len().saturating_sub(MAX_LISTED_HOSTS);
             (count > 0).then(|| format!("{count} more hosts {condition}; `voldrain get hosts` lists them"))
@@ -143,6 +151,8 @@ impl HostAccess {
             .chain(describe_others(conflicting_hosts, "have an NQN that several machines use"))
             .chain(rotating_hosts.iter().take(MAX_LISTED_HOSTS).map(describe_rotation))
             .chain(describe_others(rotating_hosts, "are still admitted with a previous secret"))
+            .chain(locked_hosts.iter().take(MAX_LISTED_HOSTS).map(describe_loss))
+            .chain(describe_others(locked_hosts, "are refused because a restore has lost their secrets"))
             .collect()
     }
 }

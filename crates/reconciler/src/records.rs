@@ -106,11 +106,33 @@ pub struct HostRecord {
     pub host_nqn: String,
     pub subsystem_nqn: String,
     pub secret: Option<AcceptedSecrets>,
+    /// The revision at which `secret` last changed.
+    pub secret_revision: StoreRevision,
+    /// `secret` is `HostSecret::create_lost`, which its encrypted form does not show.
+    pub is_secret_lost: bool,
     /// Namespace identifiers are assigned round-robin after this one, to delay their reuse.
     pub last_nsid: u32,
 }
 
 impl HostRecord {
+    pub fn new(id: HostId, host_nqn: String, subsystem_nqn: String) -> Self {
+        let secret_revision = StoreRevision::default();
+        Self {
+            id,
+            host_nqn,
+            subsystem_nqn,
+            secret: None,
+            secret_revision,
+            is_secret_lost: false,
+            last_nsid: 0,
+        }
+    }
+
+    pub(crate) fn set_secret(&mut self, secret: Option<AcceptedSecrets>, revision: StoreRevision) {
+        self.is_secret_lost = secret.as_ref().is_some_and(|secrets| secrets.current.is_lost());
+        (self.secret, self.secret_revision) = (secret, revision);
+    }
+
     pub(crate) fn has_previous_secret(&self) -> bool {
         self.secret.as_ref().is_some_and(|secrets| secrets.previous.is_some())
     }

@@ -31,6 +31,7 @@ pub struct ControllerProcess {
     /// Exists while this process believes that it leads.
     pub reconciler: Option<Reconciler>,
     term: u64,
+    started_at: Timestamp,
     renewal_at: Timestamp,
     /// Until then the store does not answer, so a deposed leader does not find out.
     pub store_outage_end: Timestamp,
@@ -45,6 +46,7 @@ impl ControllerProcess {
             index,
             reconciler: None,
             term: 0,
+            started_at: environment.now,
             renewal_at: environment.now,
             store_outage_end: Timestamp::ZERO,
             transaction: None,
@@ -86,11 +88,12 @@ impl ControllerProcess {
             self.term = store.term;
             let records =
                 store.records.values().map(|bytes| Record::decode(bytes).expect("a stored record decodes"));
-            let config = Config {
+            let mut config = Config {
                 rebuild_after: environment.settings.rebuild_after,
                 unix_time_at_origin_ms: UNIX_TIME_AT_START_MS,
                 ..Config::default()
             };
+            config.set_uptime(now - self.started_at);
             match Reconciler::new(config, environment.random.random(), records.collect(), now) {
                 Ok(reconciler) => self.reconciler = Some(reconciler),
                 Err(error) => {

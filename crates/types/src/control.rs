@@ -178,6 +178,19 @@ pub struct Peer {
 #[serde(transparent)]
 pub struct HostSecret(pub String);
 
+impl HostSecret {
+    const LOST_TEXT: &str = "lost";
+
+    /// Stands for a secret that a store rollback has lost. It is malformed, so it admits nobody.
+    pub fn create_lost() -> Self {
+        Self(Self::LOST_TEXT.to_owned())
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.0 == Self::LOST_TEXT
+    }
+}
+
 impl std::fmt::Debug for HostSecret {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str("HostSecret(<redacted>)")
@@ -215,6 +228,8 @@ pub struct HostEntry {
     pub host_nqn: String,
     pub subsystem_nqn: String,
     pub secret: Option<AcceptedSecrets>,
+    /// The revision at which `secret` last changed. It orders the secrets of all histories of the store.
+    pub secret_revision: StoreRevision,
     /// The nodes with a full replica of a volume attached to this host: its discovery log.
     pub path_nodes: Vec<NodeId>,
 }
@@ -241,6 +256,8 @@ pub struct Update {
     pub assignments: Vec<Assignment>,
     /// Volumes of which the node is no longer a member. Their replicas stay without a deletion order.
     pub removed_volumes: Vec<VolumeId>,
+    /// Those volumes of `removed_volumes` and `deletions` that no longer exist.
+    pub deleted_volumes: Vec<VolumeId>,
     pub removed_hosts: Vec<HostId>,
     /// The cluster's keys, unless the node has received them on this stream. The node keeps them on its disk.
     pub secret_keys: Vec<SecretKey>,

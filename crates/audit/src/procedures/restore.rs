@@ -107,7 +107,7 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
             report::add_violation("restore", format!("expected {expected} after {variant:?}, got {actual}"));
         }
     }
-    // The deleted volume reappears without data, and a new one must reuse no identifier.
+    // The deleted volume reappears if no node remembers it, and a new one must reuse no identifier.
     load.delete_volume(api, &deleted_devices).await?;
     let later_devices = load.create_volume(api, json!({})).await?;
     load.start_workers(&later_devices);

@@ -228,6 +228,8 @@ mod tests {
         }
         let secrets = AcceptedSecrets { current: HostSecret("secret".to_owned()), previous: None };
         let mut host = HostRecord {
+            secret_revision: Default::default(),
+            is_secret_lost: false,
             id: HostId(1),
             host_nqn: String::new(),
             subsystem_nqn: String::new(),

@@ -202,10 +202,7 @@ impl Leader {
             }
             self.advance_reconciler();
             warm_up.take_if(|warm_up| {
-                !warm_up.should_hold_requests(
-                    self.get_timestamp(),
-                    self.state.reconciler.count_unreported_nodes(),
-                )
+                !warm_up.should_hold_requests(self.get_timestamp(), &self.state.reconciler)
             });
             // Requests wait until every volume reflects the known failures.
             if warm_up.is_none() && !self.state.reconciler.has_unfinished_work() {

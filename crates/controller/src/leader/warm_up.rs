@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use voldrain_reconciler::Reconciler;
 use voldrain_types::Timestamp;
 
 /// Exceeds the nodes' longest delay between connection attempts. A node that is down costs this much.
@@ -22,8 +23,9 @@ impl WarmUp {
     }
 
     /// Call it after each pass, because it also records the progress.
-    pub fn should_hold_requests(&mut self, now: Timestamp, unreported_count: usize) -> bool {
-        if unreported_count < self.unreported_count {
+    pub fn should_hold_requests(&mut self, now: Timestamp, reconciler: &Reconciler) -> bool {
+        let unreported_count = reconciler.count_unreported_nodes();
+        if unreported_count < self.unreported_count || reconciler.has_delayed_snapshots() {
             (self.unreported_count, self.progress_time) = (unreported_count, now);
         }
         unreported_count > 0 && now < MAX_DURATION.min(self.progress_time + PROGRESS_TIMEOUT)

@@ -134,8 +134,14 @@ async fn first_request_after_a_restart_sees_the_nodes() {
     assert_eq!(cluster.client.get_cluster().await.unwrap().volumes.healthy, 5);
 
     cluster.nodes.pop();
-    let cluster = cluster.restart_controller(|_| {});
+    let mut cluster = cluster.restart_controller(|_| {});
     assert_eq!(cluster.client.get_cluster().await.unwrap().online_node_count, 2);
+
+    // Nodes that have restarted get their snapshots only after the wait for the missing one.
+    cluster.nodes.clear();
+    let cluster = cluster.restart_controller(|_| {});
+    let _node = EmulatedNode::start("node-0", &[cluster.controller.node_address], None);
+    assert_eq!(cluster.client.get_cluster().await.unwrap().online_node_count, 1);
 }
 
 #[tokio::test]

@@ -29,6 +29,7 @@ pub fn create_host(id: HostId) -> HostEntry {
         host_nqn: format!("nqn.test:host-{id}"),
         subsystem_nqn: format!("nqn.test:subsystem-{id}"),
         secret: None,
+        secret_revision: Default::default(),
         path_nodes: vec![NODE],
     }
 }

@@ -26,10 +26,7 @@ pub fn register_host(cluster: &mut ClusterState, nqn: &str) -> HostId {
     cluster.record.last_host = cluster.record.last_host.next();
     let id = cluster.record.last_host;
     let subsystem_nqn = format!("nqn.2014-08.org.nvmexpress:uuid:{}", generate_uuid(&mut cluster.rng));
-    cluster.insert_host(
-        HostRecord { id, host_nqn: nqn.to_owned(), subsystem_nqn, secret: None, last_nsid: 0 },
-        Priority::Command,
-    );
+    cluster.insert_host(HostRecord::new(id, nqn.to_owned(), subsystem_nqn), Priority::Command);
     id
 }
 
@@ -53,7 +50,7 @@ pub fn set_host_secret(
     check_host_count(cluster, usize::from(is_new))?;
     let id = register_host(cluster, &request.host_nqn);
     let record = &cluster.hosts[&id].record;
-    let secrets = request.secret.map(|secret| match request.revoke_previous {
+    let secrets = request.secret.map(|secret| match request.revoke_previous || record.is_secret_lost {
         true => secret.into(),
         false => host_access.rotate_secrets(record, secret),
     });
@@ -63,7 +60,7 @@ pub fn set_host_secret(
         Some(_) if request.revoke_previous => format!("set the secret of {nqn} and revoked any other"),
         Some(_) => format!("set the secret of {nqn}"),
     };
-    cluster.update_host(id, Priority::Command, |record| record.secret = secrets);
+    cluster.change_host_secret(id, secrets);
     cluster.log_event("host-secret", Some(actor), None, None, message);
     Ok(Accepted { reply: PendingReply::Host(request.host_nqn), keys: vec![RecordKey::Host(id)] })
 }

@@ -57,6 +57,8 @@ pub struct StoreRecovery {
     pub last_host: HostId,
     /// A node has seen a lost revision, so the store was not merely moved.
     pub is_proven: bool,
+    /// No leader has heard from every node since, so a volume that the store lacks may still be adopted.
+    pub has_unheard_nodes: bool,
 }
 
 impl StoreHistory {

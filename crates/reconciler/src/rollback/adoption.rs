@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use voldrain_api::limits::MAX_NQN_BYTES;
-use voldrain_types::control::{HostEntry, Inventory, Peer};
-use voldrain_types::{HostId, NodeId, Role, VolumeId, VolumeRecord};
+use voldrain_types::control::{HostEntry, HostSecret, Inventory, Peer};
+use voldrain_types::{HostId, NodeId, Role, StoreRevision, VolumeId, VolumeRecord};
 
 use super::collection::Inventories;
 use crate::state::{ClusterState, Priority};
@@ -20,19 +20,24 @@ pub(super) fn adopt_inventories(cluster: &mut ClusterState, collected: Inventori
     let lost_inventories = inventories.iter().filter(|inventory| is_from_lost_history(cluster, inventory));
     let hosts = BTreeMap::from_iter(lost_inventories.flat_map(|inventory| &inventory.hosts));
     hosts.into_values().for_each(|host| adopt_host(cluster, host));
+    for inventory in &inventories {
+        adopt_secrets(cluster, inventory);
+        adopt_deletions(cluster, inventory);
+    }
     inventories.iter().rev().for_each(|inventory| adopt_volumes(cluster, inventory));
 }
 
 /// Adopts the hosts and volumes of a node that is admitted, and notes which records it can confirm.
 pub fn accept_inventory(cluster: &mut ClusterState, node: NodeId, inventory: Option<&Inventory>) {
     if let Some(inventory) = inventory {
-        // The operator may have set the secret of a known host since the restore.
         let is_lost = is_from_lost_history(cluster, inventory);
         for host in inventory.hosts.values() {
             if is_lost && !cluster.hosts.contains_key(&host.id) {
                 adopt_host(cluster, host);
             }
         }
+        adopt_secrets(cluster, inventory);
+        adopt_deletions(cluster, inventory);
         adopt_volumes(cluster, inventory);
     }
     // A disk that an operator has accepted in place of another may be old.
@@ -67,6 +72,7 @@ pub fn adopt_nodes(cluster: &mut ClusterState, peers: &BTreeMap<NodeId, Peer>) -
                 nvme_endpoint,
                 ..defaults
             });
+            cluster.observe_node(id).is_retirement_deferred = recovery.has_unheard_nodes;
             cluster.writes.hold_snapshots_for(RecordKey::Node(id));
         }
     }
@@ -88,12 +94,13 @@ fn adopt_disks(cluster: &mut ClusterState, peer: &Peer) -> Option<NodeId> {
 }
 
 fn adopt_host(cluster: &mut ClusterState, entry: &HostEntry) {
-    let HostEntry { id, host_nqn, subsystem_nqn, secret, .. } = entry.clone();
+    let HostEntry { id, host_nqn, subsystem_nqn, secret, secret_revision, .. } = entry.clone();
     if let Some(host) = cluster.hosts.get(&id) {
-        if host.record.host_nqn != host_nqn {
+        // Release 0.1.0 gave a secret no revision. `adopt_secrets` orders all others.
+        if host.record.host_nqn != host_nqn || host.record.secret_revision != StoreRevision::default() {
             return;
         }
-        cluster.update_host(id, Priority::Urgent, |record| record.secret = secret);
+        cluster.update_host(id, Priority::Urgent, |record| record.set_secret(secret, secret_revision));
     } else {
         if cluster.record.history.recovery.is_none_or(|recovery| id <= recovery.last_host) {
             return;
@@ -104,10 +111,46 @@ fn adopt_host(cluster: &mut ClusterState, entry: &HostEntry) {
             None => {}
         }
         cluster.record.last_host = cluster.record.last_host.max(id);
-        cluster
-            .insert_host(HostRecord { id, host_nqn, subsystem_nqn, secret, last_nsid: 0 }, Priority::Urgent);
+        let mut record = HostRecord::new(id, host_nqn, subsystem_nqn);
+        record.set_secret(secret, secret_revision);
+        cluster.insert_host(record, Priority::Urgent);
     }
     cluster.writes.hold_snapshots_for(RecordKey::Host(id));
+}
+
+/// Replaces each secret that has changed since the backup. A node that has restarted knows only that it has
+/// changed, so the host is refused until an operator or a running node supplies it.
+fn adopt_secrets(cluster: &mut ClusterState, inventory: &Inventory) {
+    for (&id, &revision) in &inventory.secret_revisions {
+        let Some(known) = cluster.hosts.get(&id).map(|host| &host.record) else { continue };
+        let entry = inventory.hosts.get(&id);
+        let is_supplied = known.is_secret_lost && entry.is_some();
+        if revision > known.secret_revision || revision == known.secret_revision && is_supplied {
+            let secret = entry.map_or(Some(HostSecret::create_lost().into()), |entry| entry.secret.clone());
+            cluster.update_host(id, Priority::Urgent, |record| record.set_secret(secret, revision));
+            cluster.writes.hold_snapshots_for(RecordKey::Host(id));
+        }
+    }
+}
+
+/// Removes the volumes that were deleted after the backup. A replica that missed the deletion is outdated, and
+/// must not serve. It becomes an orphan.
+fn adopt_deletions(cluster: &mut ClusterState, inventory: &Inventory) {
+    for &(id, revision) in &inventory.deleted_volumes {
+        cluster.adopted_deletions.insert(id, revision);
+        if cluster.is_unconfirmed(id) && is_deleted(cluster, cluster.volumes[&id].get_record()) {
+            let message = "it was deleted after the backup".to_owned();
+            cluster.log_event("delete", None, None, Some(id), message);
+            cluster.forget_volume(id);
+            // No priority is higher, so the store never holds it beside an adopted volume with its name.
+            cluster.writes.raise_priority(RecordKey::Volume(id), Priority::Metadata);
+        }
+    }
+}
+
+/// A record that is newer than the deletion belongs to a volume that an operator has brought back.
+fn is_deleted(cluster: &ClusterState, record: &VolumeRecord) -> bool {
+    cluster.adopted_deletions.get(&record.id).is_some_and(|revision| *revision > record.revision)
 }
 
 /// Frees the NQN of a host that was deleted after the backup. An operator deletes it again.
@@ -136,6 +179,7 @@ fn adopt_volumes(cluster: &mut ClusterState, inventory: &Inventory) {
             Some(_) if !cluster.is_unconfirmed(id) => {}
             // It was deleted before the backup, or since the restore.
             None if lost_range.is_none() => {}
+            None if is_deleted(cluster, reported) => {}
             None if reported.members.iter().any(|member| cluster.has_deletion_order(id, member.replica)) => {}
             _ => adopt_volume(cluster, reported),
         }

@@ -54,8 +54,6 @@ impl Inventories {
                 self.peers.insert(peer.id, peer.clone());
             }
         }
-        let (hosts, volumes) = (inventory.hosts.clone(), inventory.volumes.clone());
-        self.by_node
-            .insert(name.to_owned(), Inventory { peers: BTreeMap::new(), hosts, volumes, ..*inventory });
+        self.by_node.insert(name.to_owned(), Inventory { peers: BTreeMap::new(), ..inventory.clone() });
     }
 }

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use voldrain_types::control::Update;
 use voldrain_types::{Member, MemberKind, NodeId, Role, VolumeId};
 
-use crate::redundancy::is_retirement_final;
 use crate::state::{ClusterState, Node, Priority, Volume};
 
 /// Whether no record or replica on the node's disk can be unknown to this leader.
@@ -85,8 +84,6 @@ fn collect_orphans(cluster: &ClusterState) -> BTreeMap<VolumeId, Vec<Member>> {
             && !cluster.has_deletion_order(kept.volume, kept.replica)
     }) {
         let (role, kind) = match orphan.delta_start {
-            // A retired node may lose power, so it is compared and copied from, but never required.
-            None if is_retirement_final(cluster, node) => (Role::Stale, MemberKind::Full),
             None => (Role::InSync, MemberKind::Full),
             start => (Role::Stale, MemberKind::Delta { start }),
         };

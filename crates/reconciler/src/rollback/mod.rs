@@ -27,7 +27,7 @@ use voldrain_types::{Epoch, Member, NodeId, Role, StoreRevision, Timestamp, Volu
 
 use self::adoption::{adopt_inventories, adopt_nodes, is_from_lost_history};
 use self::collection::{CONNECTION_TIMEOUT, ConnectionWait, Inventories};
-use self::confirmation::confirm_volumes_by_all_nodes;
+use self::confirmation::{confirm_volumes_by_all_nodes, is_disk_known};
 use crate::state::{ClusterState, FirstReport, MAX_NSID, Node, Priority, Volume};
 use crate::{SkippedRange, StoreRecovery};
 
@@ -59,7 +59,10 @@ enum Phase {
     /// After an election: a volume with a silent member is left alone, because that member may be about
     /// to prove a rollback. A node that has restarted stays silent meanwhile: if its disk was rolled back
     /// with the store, any other node may hold the proof.
-    Listening(ConnectionWait),
+    Listening {
+        wait: ConnectionWait,
+        earliest_end: Timestamp,
+    },
     /// The same, until the restarted nodes have reported their replicas, whose fences are evidence too.
     Admitting {
         deadline: Timestamp,
@@ -84,7 +87,7 @@ impl RollbackRecovery {
             return recovery;
         }
         skip_counters(cluster, cluster.record.revision.0 + ELECTION_MARGIN);
-        if !cluster.index.unconfirmed_volumes.is_empty() {
+        if has_unheard_nodes(cluster) {
             await_all_reports(cluster);
         }
         if cluster.record.history.is_restored {
@@ -93,7 +96,10 @@ impl RollbackRecovery {
                 Rollback { evidence: "it is a backup or a copy".to_owned(), highest_seen: None },
             );
         } else if !cluster.volumes.is_empty() {
-            recovery.phase = Phase::Listening(ConnectionWait::default());
+            recovery.phase = Phase::Listening {
+                wait: ConnectionWait::default(),
+                earliest_end: cluster.now + cluster.config.remaining_reconnection_delay,
+            };
         }
         recovery
     }
@@ -123,11 +129,15 @@ impl RollbackRecovery {
     }
 
     pub fn is_listening(&self) -> bool {
-        matches!(self.phase, Phase::Listening(_) | Phase::Admitting { .. })
+        matches!(self.phase, Phase::Listening { .. } | Phase::Admitting { .. })
+    }
+
+    pub fn has_delayed_snapshots(&self) -> bool {
+        matches!(&self.phase, Phase::Listening { wait, .. } if !wait.restarted_names.is_empty())
     }
 
     pub fn is_snapshot_delayed(&self, node_name: &str) -> bool {
-        matches!(&self.phase, Phase::Listening(wait) if wait.restarted_names.contains(node_name))
+        matches!(&self.phase, Phase::Listening { wait, .. } if wait.restarted_names.contains(node_name))
     }
 
     /// Returns `None` unless it is collecting.
@@ -155,8 +165,9 @@ impl RollbackRecovery {
         }
         let inventory = hello.inventory.as_deref();
         let lost_inventory = inventory.filter(|inventory| is_from_lost_history(cluster, inventory));
-        let needs_inventory =
-            has_seen_lost_revision || self.is_collecting() || !cluster.index.unconfirmed_volumes.is_empty();
+        let needs_inventory = has_seen_lost_revision
+            || has_unheard_nodes(cluster)
+            || !cluster.index.unconfirmed_volumes.is_empty();
         if needs_inventory && inventory.is_none() {
             return Err("the control store was restored, and the controller needs the inventory".to_owned());
         }
@@ -170,7 +181,7 @@ impl RollbackRecovery {
                 );
                 return Err("the control store was restored, and other nodes are still reporting".to_owned());
             }
-            Phase::Listening(wait) => {
+            Phase::Listening { wait, .. } => {
                 wait.record_node(&hello.name, cluster.now);
                 wait.restarted_names.extend((!hello.has_snapshot).then(|| hello.name.clone()));
             }
@@ -183,8 +194,8 @@ impl RollbackRecovery {
 
     /// Returns whether the delayed snapshots are due now. The caller sends them before it calls `advance`.
     pub fn end_listening(&mut self, cluster: &ClusterState) -> bool {
-        let Phase::Listening(wait) = &self.phase else { return false };
-        let has_ended = wait.has_expired(cluster.now)
+        let Phase::Listening { wait, earliest_end } = &self.phase else { return false };
+        let has_ended = wait.has_expired(cluster.now) && cluster.now >= *earliest_end
             || cluster.nodes.values().all(|node| wait.has_node(&node.record.name));
         if has_ended {
             self.phase = Phase::Admitting { deadline: cluster.now + CONNECTION_TIMEOUT };
@@ -210,7 +221,10 @@ impl RollbackRecovery {
                 adopt_inventories(cluster, inventories);
                 return Some(RecoveryEvent::InventoriesAdopted);
             }
-            Phase::Running => confirm_volumes_by_all_nodes(cluster),
+            Phase::Running => {
+                confirm_volumes_by_all_nodes(cluster);
+                resume_retirements(cluster);
+            }
             phase => self.phase = phase,
         }
         None
@@ -274,10 +288,42 @@ pub fn detect_by_epoch(
     })
 }
 
+fn has_unheard_nodes(cluster: &ClusterState) -> bool {
+    cluster.record.history.recovery.is_some_and(|recovery| recovery.has_unheard_nodes)
+}
+
+/// Returns a warning while nodes that may know newer volumes have not reported since the rollback.
+pub fn describe_unheard_nodes(cluster: &ClusterState) -> Option<String> {
+    if !has_unheard_nodes(cluster) {
+        return None;
+    }
+    let nodes = cluster.index.node_names.values().copied().filter(|id| !is_disk_known(&cluster.nodes[id]));
+    let names = cluster.abbreviate_node_names(nodes);
+    (!names.is_empty()).then(|| {
+        format!(
+            "no node is retired, because volumes that the restored store lacks may be known to {names}; start \
+             each, or run `voldrain replace node` or `voldrain delete node --force` for a disk that is lost"
+        )
+    })
+}
+
+fn resume_retirements(cluster: &mut ClusterState) {
+    if !has_unheard_nodes(cluster) || !cluster.nodes.values().all(is_disk_known) {
+        return;
+    }
+    cluster.record.history.recovery.iter_mut().for_each(|recovery| recovery.has_unheard_nodes = false);
+    cluster.writes.request_confirmation();
+    for id in cluster.index.node_ids.clone() {
+        cluster.observe_node(id).is_retirement_deferred = false;
+        cluster.mark_node_dirty(id);
+    }
+}
+
 fn await_all_reports(cluster: &mut ClusterState) {
     for id in cluster.index.node_ids.clone() {
         let observed = cluster.observe_node(id);
-        observed.first_report = FirstReport::AwaitedByRecovery;
+        observed.first_report = FirstReport::Missing;
+        observed.is_retirement_deferred = true;
         observed.recorded_replicas.clear();
     }
 }
@@ -309,6 +355,7 @@ fn record_recovery(cluster: &mut ClusterState, highest_seen: Option<u64>) {
         last_node: previous.map_or(record.last_node, |recovery| recovery.last_node),
         last_host: previous.map_or(record.last_host, |recovery| recovery.last_host),
         is_proven: highest_seen.is_some(),
+        has_unheard_nodes: true,
     });
     // These have only 32 bits, so a random step separates two recoveries from one backup. A node's NVMe
     // controller identifier is its own modulo `MAX_CONTROLLER_ID`, and must stay unique too.

@@ -97,6 +97,8 @@ impl ClusterState {
     }
 
     pub(super) fn index_host_secrets(&mut self, id: HostId) {
+        let is_lost = self.hosts[&id].record.is_secret_lost;
+        set_membership(&mut self.index.0.hosts_with_lost_secrets, id, is_lost);
         let is_rotating = self.hosts[&id].record.has_previous_secret();
         set_membership(&mut self.index.0.rotating_hosts, id, is_rotating);
         set_membership(&mut self.work.changed_hosts, id, is_rotating);

@@ -23,7 +23,7 @@ use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 use uuid::Uuid;
 use voldrain_api::{self as api, VolumeHealth};
-use voldrain_types::{HostId, NodeId, ReplicaId, Timestamp, VolumeId, VolumeRecord};
+use voldrain_types::{HostId, NodeId, ReplicaId, StoreRevision, Timestamp, VolumeId, VolumeRecord};
 
 pub(crate) use self::host::{Host, MAX_NSID, MAX_VOLUMES_PER_HOST};
 pub(crate) use self::node::{Connection, DiskHang, FirstReport, HangStage, Liveness, Node};
@@ -59,6 +59,7 @@ pub(crate) struct Indexes {
     pub volume_counts: api::VolumeCounts,
     /// The hosts that have a previous secret.
     pub rotating_hosts: BTreeSet<HostId>,
+    pub hosts_with_lost_secrets: BTreeSet<HostId>,
     /// The volumes in `MoveState::AwaitingPlan`.
     pub unplanned_moves: BTreeSet<VolumeId>,
     /// The volumes in `MoveState::Active`.
@@ -72,6 +73,8 @@ pub(crate) struct ClusterState {
     pub now: Timestamp,
     /// Has no index, and is part of every transaction, so any code may change it.
     pub record: ClusterRecord,
+    /// The volumes that nodes have reported as deleted since a rollback, with the revision of the deletion.
+    pub adopted_deletions: FxHashMap<VolumeId, StoreRevision>,
     pub nodes: ReadOnly<FxHashMap<NodeId, Node>>,
     pub hosts: ReadOnly<FxHashMap<HostId, Host>>,
     pub volumes: ReadOnly<FxHashMap<VolumeId, Box<Volume>>>,
@@ -126,6 +129,7 @@ impl ClusterState {
             volumes: Default::default(),
             rollouts: Default::default(),
             deletion_orders: Default::default(),
+            adopted_deletions: FxHashMap::default(),
             index: Default::default(),
             writes: Default::default(),
             work: Default::default(),

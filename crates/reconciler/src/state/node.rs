@@ -64,8 +64,6 @@ pub(crate) struct DiskHang {
 pub(crate) enum FirstReport {
     #[default]
     Missing,
-    /// Missing, and the recovery from a store rollback may adopt the node's replicas. So it is not retired.
-    AwaitedByRecovery,
     Received,
 }
 
@@ -76,6 +74,8 @@ pub(crate) struct NodeObservation {
     /// This leader has sent it a snapshot, on any stream.
     pub has_joined: bool,
     pub first_report: FirstReport,
+    /// The recovery from a store rollback may still adopt a record that requires the node, so it is not retired.
+    pub is_retirement_deferred: bool,
     /// Its current run was sent `ShutdownPermitted`.
     pub is_shutdown_permitted: bool,
     pub applied_revision: StoreRevision,
@@ -212,7 +212,7 @@ impl Node {
         } else if self.is_retiring()
             && self.index.pending_retirements.is_empty()
             && self.uncommitted_deletions.is_empty()
-            && self.observed.first_report != FirstReport::AwaitedByRecovery
+            && !self.observed.is_retirement_deferred
         {
             NodeState::Retired
         } else {

@@ -114,7 +114,9 @@ impl Publisher {
             Record::Host(host) => {
                 let published = self.hosts.entry(host.id).or_default();
                 let previous = published.record.replace(host.clone());
-                if previous.is_none_or(|previous| previous.secret != host.secret) {
+                if previous.is_none_or(|previous| {
+                    (previous.secret, previous.secret_revision) != (host.secret.clone(), host.secret_revision)
+                }) {
                     published.secret_revision = None;
                     self.changed_hosts.insert(host.id);
                 }
@@ -302,6 +304,7 @@ impl Publisher {
                     host_nqn: record.host_nqn.clone(),
                     subsystem_nqn: record.subsystem_nqn.clone(),
                     secret: record.secret.clone(),
+                    secret_revision: record.secret_revision,
                     path_nodes: host.path_nodes.clone(),
                 }),
                 None => update.removed_hosts.push(*id),
@@ -321,6 +324,9 @@ impl Publisher {
                 None => update.removed_volumes.push(*id),
             }
         }
+        let unassigned = update.deletions.iter().map(|order| &order.volume).chain(&update.removed_volumes);
+        let deleted = BTreeSet::from_iter(unassigned.copied().filter(|id| !self.volumes.contains_key(id)));
+        update.deleted_volumes.extend(deleted);
         update
     }
 }

@@ -79,6 +79,11 @@ impl ClusterState {
         self.writes.enqueue(RecordKey::Host(id), priority);
     }
 
+    pub fn change_host_secret(&mut self, id: HostId, secret: Option<AcceptedSecrets>) {
+        let revision = self.record.revision.next();
+        self.update_host(id, Priority::Command, |record| record.set_secret(secret, revision));
+    }
+
     /// Lets the driver change the form of each host's secrets in the working copy. It queues no write.
     pub fn iter_host_secrets_mut(&mut self) -> impl Iterator<Item = (HostId, &mut AcceptedSecrets)> {
         self.hosts.0.iter_mut().filter_map(|(id, host)| Some((*id, host.record.secret.as_mut()?)))
@@ -89,6 +94,7 @@ impl ClusterState {
         assert!(host.namespaces.is_empty(), "host {id} is removed while a volume is attached to it");
         self.index.0.host_names.remove(&host.record.host_nqn);
         self.index.0.rotating_hosts.remove(&id);
+        self.index.0.hosts_with_lost_secrets.remove(&id);
         self.work.changed_hosts.remove(&id);
         // No priority is higher, so the store never holds this record beside a later one with its NQN.
         self.writes.enqueue(RecordKey::Host(id), Priority::Metadata);
@@ -101,6 +107,13 @@ impl ClusterState {
 
     /// Also orders the deletion of the volume's replicas.
     pub fn remove_volume(&mut self, id: VolumeId) {
+        let record = self.volumes[&id].stored.record.clone();
+        self.forget_volume(id);
+        self.delete_former_members(&record);
+    }
+
+    /// Leaves the volume's replicas on their nodes, as orphans.
+    pub fn forget_volume(&mut self, id: VolumeId) {
         self.cancel_move(id);
         let volume = self.volumes.0.remove(&id).expect("the caller found the volume");
         self.unindex_volume(&volume);
@@ -111,7 +124,6 @@ impl ClusterState {
             }
         }
         self.writes.enqueue(RecordKey::Volume(id), Priority::Command);
-        self.delete_former_members(volume.get_record());
         // Lets the components discard what they keep about it.
         self.work.mark_dirty(id);
     }

@@ -142,6 +142,7 @@ impl Reconciler {
         }
         summary.warnings.extend(describe_unresolved_starts(cluster));
         summary.warnings.extend(list_certificate_warnings(cluster));
+        summary.warnings.extend(crate::rollback::describe_unheard_nodes(cluster));
         summary.warnings.extend(self.host_access.list_host_warnings(cluster));
         summary
             .warnings
@@ -156,6 +157,11 @@ impl Reconciler {
             summary.warnings.push(format!("{count} volumes need a new replica, and no node is eligible"));
         }
         summary
+    }
+
+    /// Whether nodes that have restarted wait for their snapshots, because other nodes may still connect.
+    pub fn has_delayed_snapshots(&self) -> bool {
+        self.recovery.has_delayed_snapshots()
     }
 
     /// Counts the nodes whose state is unknown because their first report has not arrived.

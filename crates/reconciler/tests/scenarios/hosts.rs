@@ -110,7 +110,7 @@ fn deletion_makes_room_at_the_host_limit() {
     let mut model = create_detached_host();
     for index in 1..MAX_HOST_COUNT {
         let (id, host_nqn) = (HostId(1_000_000 + index as u32), get_host_nqn(index));
-        let record = HostRecord { id, subsystem_nqn: host_nqn.clone(), host_nqn, secret: None, last_nsid: 0 };
+        let record = HostRecord::new(id, host_nqn.clone(), host_nqn);
         model.store.insert(RecordKey::Host(id), Record::Host(record).encode());
     }
     model.restart_controller();

@@ -336,7 +336,7 @@ impl Model {
                     update.peers.iter().map(|peer| (peer.id, peer.name["node-".len()..].parse().unwrap())),
                 );
                 (node.cluster, node.id, node.refusal) = (Some(cluster), Some(id), None);
-                node.inventory = Inventory::new(id);
+                node.inventory.apply_snapshot(id, &update);
                 node.snapshot_run = Some(node.run);
                 node.assignments.clear();
                 node.reported.clear();

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use voldrain_api::{self as api, ErrorKind, NodeState};
 use voldrain_reconciler::{Command, LoadError, Record, RecordKey};
+use voldrain_types::control::HostSecret;
 
 use crate::model::{Model, ModelNode};
 use crate::operator::*;
@@ -117,7 +118,7 @@ fn recovery_adopts_the_changes_that_running_nodes_know() {
             (volume.uuid, volume.replicas, volume.attachments)
         );
     }
-    assert!(model.core.get_volume("reused.deleted-2").is_ok());
+    assert_eq!(model.list_volumes().len(), 3);
 }
 
 /// Restores a backup after all nodes have restarted, except `dead_node`. Node 1 has lost its records.
@@ -342,4 +343,71 @@ fn second_recovery_from_one_backup_reuses_no_identifier_that_no_node_reports() {
         used_numbers[0].iter().zip(&used_numbers[1]).all(|(first, second)| first != second),
         "{used_numbers:?}"
     );
+}
+
+#[test]
+fn volume_that_was_deleted_after_the_backup_does_not_return_from_a_replica_that_missed_the_deletion() {
+    for is_created_after_backup in [false, true] {
+        let mut model = Model::new(3, 3);
+        let early_backup = model.store.clone();
+        model.create_volume(&[0, 1, 2]);
+        let backup = if is_created_after_backup { early_backup } else { model.store.clone() };
+        model.kill_node(2);
+        model.execute(Command::DeleteVolume { volume: "volume".into(), force: true }).unwrap();
+        model.run_for(Duration::from_secs(1));
+        // The nodes remember the deletion across restarts and the snapshots of the first recovery.
+        for _ in 0..2 {
+            model.restore_store(&backup);
+            (0..3).for_each(|index| model.start_node(index));
+            wait_for_recovery(&mut model);
+            assert_eq!(model.list_volumes(), []);
+            assert_eq!(model.nodes[2].replicas.len(), 1, "the replica is kept as an orphan");
+        }
+    }
+}
+
+#[test]
+fn no_node_is_retired_before_every_node_has_reported_to_one_leader() {
+    let mut model = create_cluster(5);
+    model.kill_node(4);
+    model.restore_store(&model.store.clone());
+    wait_for_recovery(&mut model);
+    model.drain(&[3], "patch", true);
+    model.restart_controller();
+    model.run_for(Duration::from_secs(10));
+    assert_eq!(model.get_node(3).state, NodeState::Drained);
+    assert!(has_warning(&model, "may be known to node-4;"));
+    model.execute(Command::RemoveNode { node: get_name(4), force: true }).unwrap();
+    model.wait_for_state(&[3], NodeState::Retired);
+}
+
+fn has_warning(model: &Model, fragment: &str) -> bool {
+    model.core.get_summary().warnings.iter().any(|warning| warning.contains(fragment))
+}
+
+#[test]
+fn secret_that_was_set_after_the_backup_refuses_the_host_until_a_running_node_reports_it() {
+    let mut model = create_cluster(3);
+    let backup = model.store.clone();
+    let secret = HostSecret("DHHC-1:00:ia6zGodOr4SEG0Zzaw398rpY0wqipUWj4jWjUh4HWUz6aQ2n:".to_owned());
+    let request = api::HostSecretRequest {
+        host_nqn: get_host_nqn(0),
+        secret: Some(secret.clone()),
+        revoke_previous: true,
+    };
+    model.execute(Command::SetHostSecret(request)).unwrap();
+    model.run_for(Duration::from_secs(1));
+    let get_secret = |model: &Model| model.nodes[0].inventory.hosts.values().next().unwrap().secret.clone();
+    model.change_node(2, |node| node.is_cut_off = true);
+    model.restore_store(&backup);
+    (0..2).for_each(|index| model.start_node(index));
+    model.run_for(Duration::from_secs(10));
+    model.restart_controller();
+    model.run_for(Duration::from_secs(10));
+    assert_eq!(get_secret(&model), Some(HostSecret::create_lost().into()));
+    assert!(has_warning(&model, "its secret changed after the backup"));
+    model.change_node(2, |node| node.is_cut_off = false);
+    wait_for_recovery(&mut model);
+    assert_eq!(get_secret(&model), Some(secret.into()));
+    assert!(!has_warning(&model, "its secret changed after the backup"));
 }

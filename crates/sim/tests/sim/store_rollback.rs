@@ -1,7 +1,7 @@
 //! A control store that is restored from a backup, and the records that nodes save against that.
 
 use rayon::prelude::*;
-use voldrain_api::{RecoverStoreRequest, Role};
+use voldrain_api::{NodeState, RecoverStoreRequest, Role};
 use voldrain_history::Operation;
 use voldrain_sim::Machine::{Controller, Node};
 use voldrain_sim::RestoreKind::{Detected, InPlace};
@@ -124,16 +124,20 @@ fn member_whose_disk_was_rolled_back_with_the_store_confirms_no_record_and_no_ol
 
 #[test]
 fn node_that_is_no_member_is_heard_before_a_member_that_was_rolled_back_in_place_with_the_store() {
-    for writer in [0, 1] {
+    // Shortly after the controller's start, a node's connection attempt may still be backing off.
+    let delays = [(seconds(10), seconds(3) / 4), (seconds(0), seconds(5))];
+    for (writer, (writer_delay, delta_delay)) in
+        [0, 1].into_iter().flat_map(|writer| delays.map(|pair| (writer, pair)))
+    {
         check_script(|world| {
             roll_back_disk_of_only_informed_member(world, writer)?;
             let delta_node = find_delta_node(world);
             world.restore_store(InPlace);
-            world.run_for(seconds(5))?;
+            world.run_for(writer_delay)?;
             world.heal_network();
             world.start_node(writer);
             world.submit_request(1, 0, Operation::Read, 0);
-            world.run_for(seconds(3) / 4)?;
+            world.run_for(delta_delay)?;
             world.start_node(delta_node);
             check_stall(world, 1, Operation::Read)
         });
@@ -163,7 +167,7 @@ fn members_that_recover_volume_abandoned_after_the_backup_wait_for_the_stale_rep
 }
 
 #[test]
-fn orphan_on_a_retired_node_is_adopted_as_a_stale_replica() {
+fn no_node_is_retired_while_an_orphan_on_it_may_still_be_adopted() {
     check_script(|world| {
         world.run_for(seconds(2))?;
         world.back_up_store();
@@ -176,9 +180,10 @@ fn orphan_on_a_retired_node_is_adopted_as_a_stale_replica() {
         world.restore_store(Detected);
         start_nodes(world, 0..5);
         world.run_for(seconds(8))?;
-        retire_node(world, 3)?;
+        world.drain(&[3], true)?;
+        world.run_for(seconds(2))?;
         world.start_node(5);
-        wait_until_ready(world)
+        world.wait_for_node_state(&[3], NodeState::Retired)
     });
 }
 

@@ -6,6 +6,9 @@ use std::sync::Arc;
 use super::{HostEntry, Peer, Update};
 use crate::{HostId, NodeId, StoreRevision, VolumeId, VolumeRecord};
 
+/// Bounds `Inventory::deleted_volumes`.
+const MAX_DELETED_VOLUME_COUNT: usize = 4096;
+
 /// The records that a node last received. They confirm and repair a store that was restored from a backup.
 ///
 /// A node saves all of it but `hosts`, whose secrets stay off its disk.
@@ -19,6 +22,11 @@ pub struct Inventory {
     pub peers: BTreeMap<NodeId, Peer>,
     pub hosts: BTreeMap<HostId, HostEntry>,
     pub volumes: BTreeMap<VolumeId, Arc<VolumeRecord>>,
+    /// When the secrets of `hosts` last changed. It shows that a restored secret was revoked.
+    pub secret_revisions: BTreeMap<HostId, StoreRevision>,
+    /// Former entries of `volumes` that were deleted, oldest first, each with the revision at which the node
+    /// learned that. A snapshot does not replace them.
+    pub deleted_volumes: Vec<(VolumeId, StoreRevision)>,
 }
 
 impl Inventory {
@@ -27,19 +35,46 @@ impl Inventory {
     }
 
     pub fn clone_saved_part(&self) -> Self {
-        Self { peers: self.peers.clone(), hosts: BTreeMap::new(), volumes: self.volumes.clone(), ..*self }
+        Self {
+            peers: self.peers.clone(),
+            hosts: BTreeMap::new(),
+            volumes: self.volumes.clone(),
+            secret_revisions: self.secret_revisions.clone(),
+            deleted_volumes: self.deleted_volumes.clone(),
+            ..*self
+        }
+    }
+
+    /// Returns whether the result must be saved.
+    pub fn apply_snapshot(&mut self, node: NodeId, update: &Update) -> bool {
+        let has_deletions = self.record_deletions(update);
+        let next = Self { deleted_volumes: self.deleted_volumes.clone(), ..Self::new(node) };
+        let previous = std::mem::replace(self, next);
+        self.apply_update(update);
+        has_deletions || !self.has_same_saved_part(&previous)
+    }
+
+    fn record_deletions(&mut self, update: &Update) -> bool {
+        let previous_count = self.deleted_volumes.len();
+        // The deletion of an orphan says nothing about its volume, which the store may not know.
+        let deleted = update.deleted_volumes.iter().filter(|id| self.volumes.contains_key(id));
+        self.deleted_volumes.extend(deleted.map(|id| (*id, update.revision)));
+        let count = self.deleted_volumes.len();
+        self.deleted_volumes.drain(..count.saturating_sub(MAX_DELETED_VOLUME_COUNT));
+        count > previous_count
     }
 
     /// Whether a node that has saved `other` need not save `self`.
-    pub fn has_same_saved_part(&self, other: &Self) -> bool {
+    fn has_same_saved_part(&self, other: &Self) -> bool {
         (self.node, self.is_outdated, &self.volumes) == (other.node, other.is_outdated, &other.volumes)
+            && self.secret_revisions == other.secret_revisions
             && self.peers.len() == other.peers.len()
             && self.peers.values().zip(other.peers.values()).all(|(own, other)| own.has_same_identity(other))
     }
 
     /// Returns whether the result must be saved.
     pub fn apply_update(&mut self, update: &Update) -> bool {
-        let mut has_changes = false;
+        let mut has_changes = self.record_deletions(update);
         self.revision = update.revision;
         for peer in &update.peers {
             let previous = self.peers.insert(peer.id, peer.clone());
@@ -58,8 +93,13 @@ impl Inventory {
         for id in &update.removed_volumes {
             has_changes |= self.volumes.remove(id).is_some();
         }
+        for host in update.hosts.iter().filter(|host| host.secret_revision != StoreRevision::default()) {
+            has_changes |=
+                self.secret_revisions.insert(host.id, host.secret_revision) != Some(host.secret_revision);
+        }
         for id in &update.removed_hosts {
             self.hosts.remove(id);
+            has_changes |= self.secret_revisions.remove(id).is_some();
         }
         has_changes
     }

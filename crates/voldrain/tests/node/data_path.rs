@@ -91,6 +91,7 @@ impl ScriptedCluster {
                 host_nqn: HOST_NQN.into(),
                 subsystem_nqn: "nqn.2027-01.example:subsystem".into(),
                 secret: None,
+                secret_revision: Default::default(),
                 path_nodes: node_ids.clone(),
             }],
             assignments: vec![Assignment { record: Arc::new(record.clone()), should_prepare: false }],

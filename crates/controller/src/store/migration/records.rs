@@ -68,6 +68,7 @@ fn convert_history(cluster: &v1::ClusterRecord) -> StoreHistory {
         origin: None,
         skipped_ranges: Vec::from_iter(has_started.then_some(range)),
         recovery: has_started.then_some(StoreRecovery {
+            has_unheard_nodes: true,
             first_revision,
             last_node,
             last_host,
@@ -127,6 +128,8 @@ fn convert_node(node: v1::NodeRecord) -> NodeRecord {
 
 fn convert_host(host: v1::HostRecord) -> HostRecord {
     HostRecord {
+        secret_revision: Default::default(),
+        is_secret_lost: false,
         id: host.id,
         host_nqn: host.host_nqn,
         subsystem_nqn: host.subsystem_nqn,

@@ -159,6 +159,8 @@ fn find_changes(saved: &Inventory, current: &Inventory) -> Option<Inventory> {
         peers: find_changed_entries(&saved.peers, &current.peers)?,
         hosts: BTreeMap::new(),
         volumes: find_changed_entries(&saved.volumes, &current.volumes)?,
+        secret_revisions: find_changed_entries(&saved.secret_revisions, &current.secret_revisions)?,
+        deleted_volumes: current.deleted_volumes.strip_prefix(&saved.deleted_volumes[..])?.to_vec(),
         ..*current
     })
 }
@@ -194,7 +196,10 @@ fn decode_log(bytes: &[u8], owner: DiskId) -> Option<(Inventory, u64)> {
     {
         inventory.peers.append(&mut changes.peers);
         inventory.volumes.append(&mut changes.volumes);
-        inventory = Inventory { peers: inventory.peers, volumes: inventory.volumes, ..changes };
+        inventory.secret_revisions.append(&mut changes.secret_revisions);
+        inventory.deleted_volumes.append(&mut changes.deleted_volumes);
+        let Inventory { node, revision, is_outdated, .. } = changes;
+        inventory = Inventory { node, revision, is_outdated, ..inventory };
         (offset, save_count) = (offset + frame_bytes, save_count + 1);
     }
     Some((inventory, save_count))
@@ -231,6 +236,10 @@ mod tests {
         inventory
             .peers
             .insert(id, Peer { id, name: "n".repeat(random.random_range(1..300)), ..Peer::default() });
+        if random.random_bool(0.3) {
+            inventory.secret_revisions.insert(voldrain_types::HostId(id.0), inventory.revision);
+            inventory.deleted_volumes.push((voldrain_types::VolumeId(id.0.into()), inventory.revision));
+        }
         files.save(inventory).unwrap();
     }
 

@@ -125,6 +125,8 @@ fn convert_inventory(inventory: Inventory) -> control::Inventory {
         is_outdated: true,
         peers: peers.into_iter().map(|(id, peer)| (id, convert_peer(peer))).collect(),
         hosts: BTreeMap::new(),
+        secret_revisions: BTreeMap::new(),
+        deleted_volumes: Vec::new(),
         volumes: volumes
             .into_iter()
             .map(|(id, record)| (id, Arc::new(convert_volume(record, revision))))

@@ -38,5 +38,6 @@ define_schema! {
         2 => last_node: u32,
         3 => last_host: u32,
         4 => is_proven: bool,
+        5 => has_unheard_nodes: bool,
     }
 }

@@ -9,6 +9,8 @@ define_schema! {
         3 => subsystem_nqn: String,
         4 => secret: Option<AcceptedSecrets>,
         5 => last_nsid: u32,
+        6 => secret_revision: u64,
+        7 => is_secret_lost: bool,
     }
 
     message AcceptedSecrets for voldrain_types::control::AcceptedSecrets {

@@ -13,6 +13,7 @@ define_schema! {
         3 => subsystem_nqn: String,
         4 => secret: Option<AcceptedSecrets>,
         5 => path_nodes: Vec<u32>,
+        9 => secret_revision: u64,
     }
 
     message AcceptedSecrets for control::AcceptedSecrets {

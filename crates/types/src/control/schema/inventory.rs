@@ -7,7 +7,7 @@ use voldrain_schema::{DecodeError, Schema, define_schema};
 use super::host::HostEntry;
 use super::node::Peer;
 use super::volume::VolumeRecord;
-use crate::{HostId, NodeId, VolumeId, control};
+use crate::{HostId, NodeId, StoreRevision, VolumeId, control};
 
 define_schema! {
     message Inventory for control::Inventory {
@@ -17,6 +17,18 @@ define_schema! {
         4 => peers: Vec<PeerById>,
         5 => hosts: Vec<HostById>,
         6 => volumes: Vec<VolumeById>,
+        7 => secret_revisions: Vec<SecretRevision>,
+        8 => deleted_volumes: Vec<DeletedVolume>,
+    }
+
+    entry DeletedVolume for (VolumeId, StoreRevision) {
+        1 => volume: u64,
+        2 => revision: u64,
+    }
+
+    entry SecretRevision for (HostId, StoreRevision) {
+        1 => host: u32,
+        2 => revision: u64,
     }
 
     entry PeerById for (NodeId, control::Peer) {

@@ -17,6 +17,7 @@ define_schema! {
         4 => hosts: Vec<HostEntry>,
         5 => assignments: Vec<Assignment>,
         6 => removed_volumes: Vec<u64>,
+        13 => deleted_volumes: Vec<u64>,
         7 => removed_hosts: Vec<u32>,
         9 => secret_keys: Vec<Bytes>,
         8 => deletions: Vec<DeletionOrder>,

@@ -159,3 +159,25 @@ async fn secret_that_nodes_return_to_an_older_store_is_encrypted() {
     check_host_is_admitted(&workspace, "secret").await;
     check_no_clear_text(&workspace, "secret");
 }
+
+#[tokio::test]
+async fn restored_store_revives_no_revoked_secret_after_all_nodes_restarted() {
+    let workspace = start_cluster("").await;
+    let daemons = "controller-0 node-0 node-1 node-2";
+    workspace.run_ok("backup store backup").await;
+    let set_secret = format!("host-secret set --host {HOST_NQN} --file next --revoke-previous");
+    workspace.run_ok(&format!("{set_secret} --generate")).await;
+    check_host_is_admitted(&workspace, "next").await;
+    workspace.run_ok(&format!("cluster kill --dir cluster {daemons}")).await;
+    let config_path = workspace.open_cluster().get_daemon("controller-0").unwrap().get_config_path();
+    workspace
+        .run_ok(&format!("controller restore backup --force --config-file {}", config_path.display()))
+        .await;
+    workspace.run_ok(&format!("cluster start --dir cluster {daemons}")).await;
+    workspace.run_ok("wait").await;
+    check_host_is_refused(&workspace, Some("secret")).await;
+    check_host_is_refused(&workspace, None).await;
+    assert!(workspace.run("status").await.stdout.contains("its secret changed after the backup"));
+    workspace.run_ok(&set_secret).await;
+    check_host_is_admitted(&workspace, "next").await;
+}
