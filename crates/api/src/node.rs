@@ -19,11 +19,23 @@ define_string_enum! {
     }
 }
 
+define_string_enum! {
+    /// Why a node that is online gets no new target or replica, whatever its state.
+    DiskFault {
+        /// A request has been on the disk for over 5 s.
+        Hung = "hung",
+        /// A write or flush has failed. The node must restart after the repair.
+        Failed = "failed",
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Node {
     pub name: String,
     pub online: bool,
     pub state: NodeState,
+    #[serde(default)]
+    pub disk_fault: Option<DiskFault>,
     pub cordon_labels: Vec<String>,
     pub drain_labels: Vec<String>,
     /// The drain labels that ask for retirement. The node catches up once none is left.

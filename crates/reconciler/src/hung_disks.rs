@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use voldrain_api::DiskFault;
 use voldrain_types::control::DiskHealth;
 
 use crate::state::{ClusterState, DiskHang, HangStage, Node};
@@ -42,16 +43,24 @@ pub fn check_hung_disks(cluster: &mut ClusterState) {
     }
 }
 
+/// An offline node's last report is outdated.
+pub fn get_disk_fault(node: &Node) -> Option<DiskFault> {
+    match node.observed.statistics.disk_health {
+        _ if node.is_offline() => None,
+        DiskHealth::Working => None,
+        DiskHealth::Hung => Some(DiskFault::Hung),
+        DiskHealth::Failed => Some(DiskFault::Failed),
+    }
+}
+
 /// Returns the warning about a node whose disk hangs or has failed.
 pub fn describe_disk_fault(node: &Node) -> Option<String> {
-    let condition = match node.observed.statistics.disk_health {
-        _ if node.is_offline() => return None,
-        DiskHealth::Working => return None,
-        DiskHealth::Failed => "has failed, so it gets no new work: repair the disk and restart the node",
-        DiskHealth::Hung if node.has_hang_stage(HangStage::Abandoned) => {
+    let condition = match get_disk_fault(node)? {
+        DiskFault::Failed => "has failed, so it gets no new work: repair the disk and restart the node",
+        DiskFault::Hung if node.has_hang_stage(HangStage::Abandoned) => {
             "hangs, so its replicas are rebuilt elsewhere"
         }
-        DiskHealth::Hung => "hangs, so it gets no new work",
+        DiskFault::Hung => "hangs, so it gets no new work",
     };
     Some(format!("the disk of node {} {condition}", node.record.name))
 }

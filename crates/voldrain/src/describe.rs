@@ -39,13 +39,14 @@ async fn describe_node(context: &Context, name: String) -> Result<()> {
         let disks = Vec::from_iter(
             node.disks.iter().map(|disk| format!("{} (generation {})", disk.id, disk.generation)),
         );
+        let state = crate::tables::format_node_state(&node);
         let refusals = Vec::from_iter(node.refused_disks.into_iter().map(|refused| refused.message));
         let allocation =
             format!("{} of {}", format_size(node.allocated_bytes), format_size(node.capacity_bytes));
         format_fields([
             ("Name", node.name),
             ("Online", format_boolean(node.online)),
-            ("State", node.state.to_string()),
+            ("State", state),
             ("Cordon labels", format_list(&node.cordon_labels)),
             ("Drain labels", format_list(&node.drain_labels)),
             ("Retire labels", format_list(&node.retire_labels)),

@@ -24,10 +24,17 @@ macro_rules! define_table {
 }
 pub(crate) use define_table;
 
+pub(crate) fn format_node_state(node: &Node) -> String {
+    match node.disk_fault {
+        Some(fault) => format!("{},disk-{fault}", node.state),
+        None => node.state.to_string(),
+    }
+}
+
 define_table!(Node, |node| {
     "NAME" => node.name,
     "ONLINE" => format_boolean(node.online),
-    "STATE" => node.state,
+    "STATE" => format_node_state(node),
     "DOMAIN" => node.failure_domain,
     "TARGETS" => node.target_count,
     "REPLICAS" => node.replica_count,

@@ -10,7 +10,9 @@ pub struct Capacity {
 }
 
 pub fn compute_capacity(nodes: &[Node], replica_count: usize) -> Capacity {
-    let usable_nodes = nodes.iter().filter(|node| node.online && node.state == NodeState::Schedulable);
+    let usable_nodes = nodes
+        .iter()
+        .filter(|node| node.online && node.state == NodeState::Schedulable && node.disk_fault.is_none());
     divide_free_space(
         usable_nodes.map(|node| node.capacity_bytes.saturating_sub(node.allocated_bytes)).collect(),
         replica_count,

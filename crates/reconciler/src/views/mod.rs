@@ -217,6 +217,7 @@ impl Reconciler {
         api::Node {
             name: record.name.clone(),
             online: node.is_reachable(),
+            disk_fault: crate::hung_disks::get_disk_fault(node),
             state: node.get_state(),
             cordon_labels: record.cordon_labels.iter().cloned().collect(),
             drain_labels: record.drain_labels.keys().cloned().collect(),

@@ -28,6 +28,7 @@ fn node_with_a_faulty_disk_is_named_and_gets_no_new_replica() {
         model.run_for(Duration::from_secs(1));
         let expected = format!("the disk of node {} {condition}", model.nodes[0].name);
         assert!(model.core.get_summary().warnings.iter().any(|warning| warning.starts_with(&expected)));
+        assert!(model.get_node(0).disk_fault.is_some() && model.get_node(1).disk_fault.is_none());
         model.create_fleet(20);
         assert_eq!(model.get_node(0).replica_count, 0);
         model.nodes[0].disk_health = DiskHealth::Working;
