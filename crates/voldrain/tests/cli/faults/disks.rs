@@ -1,5 +1,8 @@
 use std::os::unix::fs::{FileExt, MetadataExt};
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
 use super::*;
 
 /// Every read goes to the disk.
@@ -93,26 +96,78 @@ async fn block_that_is_corrupt_everywhere_fails_its_read_until_it_is_rewritten()
     fixture.check_recovery().await;
 }
 
+fn run_program(program: &str, arguments: &[&str], path: &Path) {
+    let status = std::process::Command::new(program).args(arguments).arg(path).status();
+    assert!(status.unwrap().success(), "{program} {arguments:?} {} failed", path.display());
+}
+
+/// A file system of its own as a node's data directory.
+struct Mount(PathBuf);
+
+impl Mount {
+    async fn replace_disk(fixture: &Fixture, name: &str, mount_arguments: &[&str]) -> Self {
+        fixture.control("kill", name).await;
+        fixture.erase_disk(name);
+        let directory = fixture.get_data_directory(name);
+        std::fs::create_dir(&directory).unwrap();
+        run_program("mount", mount_arguments, &directory);
+        let mount = Self(directory);
+        fixture.start_replaced_node(name).await;
+        mount
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        // A process that waits for a frozen file system cannot be killed.
+        _ = std::process::Command::new("fsfreeze").arg("--unfreeze").arg(&self.0).output();
+        _ = std::process::Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+async fn is_node_healthy(fixture: &Fixture, name: &str) -> bool {
+    let address = fixture.workspace.open_cluster().get_daemon(name).unwrap().get_http_address();
+    let (mut socket, mut response) = (TcpStream::connect(address).await.unwrap(), String::new());
+    socket.write_all(b"GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n").await.unwrap();
+    socket.read_to_string(&mut response).await.unwrap();
+    response.starts_with("HTTP/1.1 200")
+}
+
+#[tokio::test]
+#[ignore = "mounts a file system, which needs root"]
+async fn hung_disk_is_named_and_its_replica_is_rebuilt_elsewhere() {
+    let mut fixture = Fixture::new("--nodes 4 --controller-setting rebuild_after=8s").await;
+    let image = fixture.workspace.get_path("disk.img");
+    std::fs::File::create(&image).unwrap().set_len(2 << 30).unwrap();
+    run_program("mkfs.ext4", &["-q"], &image);
+    let mount = Mount::replace_disk(&fixture, "node-0", &["-o", "loop", image.to_str().unwrap()]).await;
+    fixture.host.write(0..1).await;
+    fixture.check_recovery().await;
+    fixture.workspace.run_ok("move v --to node-0").await;
+    assert!(is_node_healthy(&fixture, "node-0").await);
+
+    run_program("fsfreeze", &["--freeze"], &mount.0);
+    fixture.host.write(0..BLOCK_COUNT).await;
+    wait_until("status names the disk", async || {
+        let status = fixture.workspace.run("status -o json").await.parse_json();
+        status["warnings"].to_string().contains("the disk of node node-0 hangs")
+    })
+    .await;
+    assert!(!is_node_healthy(&fixture, "node-0").await);
+    let node = fixture.workspace.get_node("node-0").await;
+    assert_eq!((node["online"].as_bool(), node["disk_fault"].as_str()), (Some(true), Some("hung")));
+    fixture.wait_for_role("node-3", "in-sync").await;
+
+    run_program("fsfreeze", &["--unfreeze"], &mount.0);
+    wait_until("the node is healthy", async || is_node_healthy(&fixture, "node-0").await).await;
+    fixture.check_recovery().await;
+}
+
 #[tokio::test]
 #[ignore = "mounts a file system, which needs root"]
 async fn full_disk_takes_its_replica_out_until_it_has_space_and_loses_nothing() {
-    struct Mount(PathBuf);
-    impl Drop for Mount {
-        fn drop(&mut self) {
-            _ = std::process::Command::new("umount").arg("--lazy").arg(&self.0).status();
-        }
-    }
     let mut fixture = Fixture::new("--nodes 4").await;
-    fixture.control("kill", "node-0").await;
-    fixture.erase_disk("node-0");
-    let mount = Mount(fixture.get_data_directory("node-0"));
-    std::fs::create_dir(&mount.0).unwrap();
-    let status = std::process::Command::new("mount")
-        .args(["-t", "tmpfs", "-o", "size=96m", "tmpfs"])
-        .arg(&mount.0)
-        .status();
-    assert!(status.unwrap().success());
-    fixture.start_replaced_node("node-0").await;
+    let mount = Mount::replace_disk(&fixture, "node-0", &["-t", "tmpfs", "-o", "size=96m", "tmpfs"]).await;
     fixture.host.write(0..1).await;
     fixture.check_recovery().await;
     fixture.workspace.run_ok("move v --to node-0").await;
