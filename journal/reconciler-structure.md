@@ -36,6 +36,21 @@ results are new.
 - Seed 1216 showed a node that was reported `retired` because a volume that needed it was deleted, while the deletion
   was not committed. The next leader had the volume again. A node now waits for that commit.
 
+## Speed
+
+`cargo bench -p voldrain-controller --bench control_plane -- --backend embedded --waves 1`, with 300 nodes and 45,000
+volumes on tmpfs. Three alternating runs each, on 32 cores with a load average of 85 to 134, so differences of a few
+percent are not resolved.
+
+| Commit | Creation | Drain | CPU time of the run |
+|---|---|---|---|
+| 8422b84, release 0.1.0 | 3.3 to 4.5 s | 1.16 to 1.17 s | 11.4 to 11.6 s |
+| a54e47b, before | 3.6 to 4.2 s | 1.16 to 1.18 s | 14.0 to 15.3 s |
+| 3ff8c59, after | 4.0 to 4.6 s | 1.16 to 1.18 s | 14.1 to 16.9 s |
+
+Most of the CPU time added since 0.1.0 predates this change. A flat profile shows no single cause: Protocol Buffers
+encoding and one `HashMap::retain` are new, at 1.5% and 1% of the samples.
+
 ## Removed switches
 
 Commit 8422b84 (release 0.1.0) has `[policy.mechanisms]`, `planner = "greedy"` and `policy.rebuild_timeout`, and so does
