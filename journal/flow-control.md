@@ -32,3 +32,26 @@ An R2T can wait, and a read can. A write of up to 32 KiB brings its data along, 
 The same status keeps every command under 10 s when the hosts have more in flight than the disks can write in that time. A return is safe at any moment: a write that is in the log already precedes its retry, and any other is dropped. On Linux 6.1 and 6.12, with the command timeout lowered to 10 s and a limit of 1 IOPS, 100 small writes took at most 8.1 s, and 64 large ones 14.5 and 15.7 s with a return in between. Neither kernel logged a timeout.
 
 Small and large commands first shared one pool, of which large ones could use the first half. Small ones could then fill that half and starve them, so each kind has its own.
+
+## Measurements
+
+`bench io --shapes overload-small,overload-large --duration 2500ms`, three nodes that share one ext4 disk (synced write 0.14 to 0.21 ms) on 32 AMD EPYC cores, alternating with a54e47b, the commit before. Each cell has the first run, in which the virtual CPUs waited 2 to 6 s for their host, and the third, in which they waited 95 to 147 s. The second run used a floor of 512 KiB. Steps this short and runs this few show large effects only.
+
+| Shape | | Requests a second at the peak | In overload | Light volume's p99 alone, ms | In overload |
+|---|---|---|---|---|---|
+| 4 KiB, one volume | Before | 21,451; 10,082 | 21,962; 10,110 | 1.5; 4.1 | 4.1; 10.9 |
+| | After | 27,934; 16,518 | 24,380; 15,672 | 1.6; 4.1 | 6.3; 8.5 |
+| 1 MiB, one volume | Before | 156; 67 | 186; 76 | 1.8; 6.6 | 3.1; 8.1 |
+| | After | 285; 206 | 269; 189 | 1.2; 1.5 | 3.8; 5.1 |
+| 4 KiB, 150 hosts | After | 20,223; 13,087 | 24,628; 16,074 | 1.4; 2.9 | 15.9; 21.1 |
+| 1 MiB, 150 hosts | After | 409; 296 | 416; 261 | 1.7; 4.8 | 6.6; 17.2 |
+
+- With 150 hosts a54e47b did not finish in 50 s, in its one run. No run of the new code had a failover or dropped a replica.
+- Overload kept 87 to 123% of the peak. A light volume's p99 was 2.1 to 3.9 times its value alone, and 7 to 11 times beside 150 hosts of small writes. The goal was 3. The likely cause of the last is that light and heavy requests share a shard's loop, which handles every ready socket before it answers any; that was not isolated.
+- Beside a light volume, a lone heavy one is faster than with the fixed window of 32 entries or 256 KiB, and the light one pays for that.
+- 150 hosts with 1 MiB writes leave 1.2 GiB submitted when the generator stops. That takes 3 to 5 s to write, so latency is not yet normal after 2 s.
+- A floor of 512 KiB has parts of 256 KiB, which the store writes once instead of through its log. It was expected to be faster, and its one run, on a contended host, was not: 139 and 322 writes a second, and a light p99 of 12 and 22 ms. The floor stays at 256 KiB.
+
+**Many links to one disk.** The floor is for each link, so a disk with n busy links has up to n times 256 KiB queued, and more in the first round. With 12 nodes on one disk, 150 hosts and 1 MiB writes, on a machine with a load average above 100, a light volume's p99 was 0.65 and 3.0 s in two runs, and the second dropped two replicas. Once the windows had shrunk it was 61 and 105 ms. A grant that follows the receiver's own disk latency would bound that queue, and is not built.
+
+**CPU with many peers** is unchanged: 209 µs a request against 194 to 210 µs, on 20 nodes at 40,000 requests a second, both with overflow checks. In the two runs on a contended host that shape fell behind, with a p99 of 1.0 and 1.7 s against 74 ms for a54e47b in its one such run, whose CPUs waited less. A profile has 61% in the kernel, for sockets and wake-ups, and no function of ours above 2%. I5 needs a barrier to each other member for nearly every read there, so 150 µs was not reached.
