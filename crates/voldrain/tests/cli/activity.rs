@@ -111,6 +111,42 @@ async fn node_that_stalls_is_named_as_the_cause() {
     run_with_stalling_node(&workspace, "node-2", wait_until("node-2 is named", is_node_named)).await;
 }
 
+#[tokio::test]
+#[ignore = "needs strace"]
+async fn slow_disk_is_named_as_the_cause() {
+    let workspace = Workspace::with_cluster("--nodes 3 --node-setting io_backend=threads").await;
+    workspace.create_volumes(6).await;
+    let _load = start_writers(&list_volumes(&workspace).await, Duration::from_millis(20)).await;
+    let daemons = workspace.open_cluster().get_status().unwrap();
+    let pid = daemons.iter().find(|daemon| daemon.name == "node-1").unwrap().pid.unwrap();
+    let calls = "pwritev2,fdatasync";
+    let _tracer = Command::new("strace")
+        .args(["-fqq", "-o", "/dev/null", "-p", &pid.to_string(), "-e", &format!("trace={calls}")])
+        .args(["-e", &format!("inject={calls}:delay_exit=30000")])
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    wait_until("every volume names the disk of node-1", async || {
+        let causes = select_field(&workspace.get_json("top volumes").await, "slowness");
+        select_field(&causes, "cause") == json!(vec!["disk"; 6])
+            && select_field(&causes, "node") == json!(vec!["node-1"; 6])
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn rate_limit_is_named_as_the_cause() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    workspace.create_volumes(1).await;
+    workspace.run_ok("set volume volume-0 --max-iops 10").await;
+    let _load = start_writers(&list_volumes(&workspace).await, Duration::from_millis(1)).await;
+    wait_until("the limit is named, and no node", async || {
+        workspace.get_json("top volumes").await[0]["slowness"]["cause"] == "rate-limit"
+            && sum_field(&workspace.get_json("top nodes").await, "slowed_volume_count") == 0.0
+    })
+    .await;
+}
+
 /// Returns whether `expression` has a result that is a number.
 async fn has_numeric_result(address: &str, expression: &str) -> bool {
     let arguments = ["query", "instant", "-o", "json", &format!("http://{address}"), expression];
