@@ -4,7 +4,7 @@
 took 6 s on 6.1. The kernel retries a dispatched command only after a socket error or a timeout. Debian's 6.1 also sends Keep Alive
 synchronously, and its error recovery waits for one that is in flight.
 
-All figures are from guests with 2 emulated CPUs on a machine with a load average of 25 to 110, with the target frozen by SIGSTOP.
+All figures are from guests with 2 emulated CPUs on a machine with a load average of 25 to 140, with the target frozen by SIGSTOP.
 
 ## Options
 
@@ -33,14 +33,14 @@ Milliseconds, the worst of the trials in parentheses.
 
 | | 6.1 busy | 6.1 idle | 6.12 busy | 6.12 idle |
 |---|---|---|---|---|
-| Before | 12,387 (6) | | 7,309 (6) | |
-| Traffic-based Keep Alive alone, with nvme-cli's 5 s | 13,900 (3) | 11,313 (3) | 8,416 (3) | 6,129 (3) |
+| Before | 12,691 (9) | | 8,337 (9) | |
+| Traffic-based Keep Alive alone, with nvme-cli's 5 s | 13,900 (9) | 11,350 (9) | 8,795 (9) | 6,969 (9) |
 | The agent's abort alone | 1,533 (3) | 10,923 (3) | 1,612 (3) | 1,549 (3) |
-| Both | 1,717 (9) | 1,632 (9) | 1,753 (9) | 1,713 (9) |
+| Both | 1,717 (12) | 1,632 (12) | 1,753 (12) | 1,713 (12) |
 
-With both, the worst of 9 kills was 244 ms on 6.1 and 229 ms on 6.12. The agent's trigger never fired in the guest tests' moves and drains.
+With both, the worst of 12 kills was 244 ms on 6.1 and 272 ms on 6.12, against 188 and 317 ms in 9 kills before, when none met a Keep Alive in flight. The agent's trigger never fired in the guest tests' moves and drains.
 
-**What it costs.** A host without the agent waits up to 1.25 s longer on a busy path, because the kernel first lets a check pass without traffic. With the agent's
+**What it costs.** A host without the agent waits 1 to 2 s longer on a busy path, because the kernel first lets a check pass without traffic. With the agent's
 timeout of 10 s and no running agent, the kernel's timers give twice the old pause. `keep_alive_tmo=0` would remove the kernel's Keep Alive altogether, but then
 an idle standby path never notices that its node has rebooted. Not tried.
 
