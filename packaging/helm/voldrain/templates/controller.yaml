@@ -1,5 +1,6 @@
 {{- define "voldrain.controllerConfiguration" -}}
 tls_dir = "/tls"
+data_dir = "/data"
 api_listen = "{{ .Values.listenAddress }}:7400"
 node_listen = "{{ .Values.listenAddress }}:7401"
 {{- with .Values.controller.etcd }}
@@ -9,8 +10,6 @@ etcd_endpoints = {{ toJson .endpoints }}
 etcd_ca_file = "/etcd-tls/ca.crt"
 etcd_cert_file = "/etcd-tls/tls.crt"
 etcd_key_file = "/etcd-tls/tls.key"
-{{- else }}
-data_dir = "/data"
 {{- end }}
 {{- end }}
 {{ .Values.controller.configuration }}
@@ -83,16 +82,20 @@ spec:
             periodSeconds: 2
           resources: {{ toJson .Values.controller.resources }}
           volumeMounts:
-            - {name: store, mountPath: {{ ternary "/etcd-tls" "/data" $hasEtcd }}}
+            - {name: data, mountPath: /data}
+            {{- if $hasEtcd }}
+            - {name: etcd-tls, mountPath: /etcd-tls}
+            {{- end }}
             - {name: tls, mountPath: /tls, readOnly: true}
             - {name: configuration, mountPath: /configuration}
       volumes:
-        - name: store
-          {{- if $hasEtcd }}
-          secret: {secretName: {{ required "set controller.etcd.secret" .Values.controller.etcd.secret | quote }}}
-          {{- else }}
+        # The store, or with etcd the file that reveals a restored copy of it.
+        - name: data
           hostPath: {path: {{ .Values.controller.dataDirectory | quote }}, type: DirectoryOrCreate}
-          {{- end }}
+        {{- if $hasEtcd }}
+        - name: etcd-tls
+          secret: {secretName: {{ required "set controller.etcd.secret" .Values.controller.etcd.secret | quote }}}
+        {{- end }}
         - {name: tls, emptyDir: {medium: Memory}}
         - {name: configuration, configMap: {name: {{ include "voldrain.configurationName" $configuration }}}}
         {{- include "voldrain.enrollmentVolume" . | nindent 8 }}
