@@ -33,11 +33,11 @@ impl Fixture {
         .await;
     }
 
-    fn delete_replica_file(&self, name: &str) {
+    fn delete_container_file(&self, name: &str) {
         let directories = std::fs::read_dir(self.get_data_directory(name)).unwrap();
         let paths = directories.flat_map(|entry| std::fs::read_dir(entry.unwrap().path())).flatten();
         let mut paths = paths.map(|entry| entry.unwrap().path());
-        let path = paths.find(|path| path.file_name().unwrap().to_string_lossy().starts_with("replica-"));
+        let path = paths.find(|path| path.file_name().unwrap().to_string_lossy().starts_with("container-"));
         std::fs::remove_file(path.unwrap()).unwrap();
     }
 }
@@ -85,14 +85,14 @@ async fn waiting_volume_names_its_stale_replicas_and_resumes_from_them() {
 }
 
 #[tokio::test]
-async fn deleted_replica_file_is_rebuilt_in_place_after_every_node_restarts() {
+async fn replica_in_a_deleted_container_is_rebuilt_in_place_after_every_node_restarts() {
     let mut fixture = Fixture::new("--nodes 3 --node-setting max_log_size=32MiB").await;
-    // Until a checkpoint lists the file, a restart writes it again from the log.
+    // Until a checkpoint has written the blocks, a restart writes them again from the log.
     for _ in 0..2 {
         fixture.host.write(0..BLOCK_COUNT).await;
     }
     fixture.control("kill", "node-0 node-1 node-2").await;
-    fixture.delete_replica_file("node-0");
+    fixture.delete_container_file("node-0");
     fixture.control("start", "node-0 node-1 node-2").await;
     fixture.check_recovery().await;
     assert_eq!(fixture.workspace.get_json("status").await["counters"]["rebuild_count"], 1);
