@@ -18,6 +18,19 @@ We chose ranges whose length follows the density of the last reply. The first re
 is still one request. What a reply leaves is still a gap, so the durable state did not change. After any failure the copies run
 one at a time, because the handling of corrupt blocks needs every source's answer for the same block.
 
+**Figures, from a machine at load 80 to 100 on 32 cores, so only indicative.** `bench io --volume-size 48GiB --working-set 256MiB
+--evict-cache --shapes restart --iops 10000 --duration 5s`, three nodes on one ext4 disk, 5.6 s away. Before is a release build of
+02d56bd, which also lacks flow control and a fix of the disk's budget. After is a debug build.
+
+| Volumes | Catch-up before, seconds | After |
+|---|---|---|
+| 1 | 3.1, 4.1 | 3.7, 1.3, 1.7, 1.3, 1.3, 1.2 |
+| 150 | 1.7, 1.7 | 2.4, 1.1 |
+
+In the run of 3.7 s the volume got 6,000 of its 10,000 IOPS, and requests waited up to 1.6 s. It did not recur, and the cause is
+unknown. Phases without a catch-up reached 0.4 s in other runs. One suspect is the CPU time of many scans on the source's shard,
+which no budget counts.
+
 ## Pacing
 
 The disk's budget used to gate the requests. With 32 slots, all would start when it had room, and their replies would reach the
