@@ -87,6 +87,7 @@ not mistake the member for one that has kept running.
 | Seed 1410 reused an epoch of which no disk had a trace, and which had committed nothing | No rule can see that. The monitor allows it for exactly such epochs after a rollback in place |
 | A retired node became required when a record or an orphan was adopted later, in 3 of 4,500 seeds | Adopting the orphan as stale fixed only two. No node is retired until all have reported |
 | Seeds 10902, 19381, 19722: no node had a record of an accepted disk | Keeping it out is right. The simulated operator repeats `replace node`, for such disks only |
+| Seed 282, like 813 and 8197 before: a volume being created waited, because one member had a damaged log | If no other member has ever logged an entry, no write was acknowledged, and the creation continues |
 | A deleted volume returned, healthy, from a replica that had missed the deletion and earlier writes | Nodes save their last 4,096 deletions. Inferring one from missing replicas was rejected, because a rolled-back disk looks the same |
 | A revoked secret returned if the host's nodes had restarted, or connected late | Nodes save the secret's revision, and not the secret. An outdated secret admits nobody |
 | Identifiers of nodes, hosts and namespaces can repeat between two restores of one backup | Left as it is, with the probabilities in the guarantees. They are too narrow to hold a time |

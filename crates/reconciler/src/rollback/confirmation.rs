@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use voldrain_types::control::Update;
-use voldrain_types::{Member, MemberKind, NodeId, Role, VolumeId};
+use voldrain_types::{Member, MemberKind, NodeId, ReplicaStatus, Role, VolumeId};
 
 use crate::state::{ClusterState, Node, Priority, Volume};
 
@@ -49,13 +49,23 @@ pub fn confirm_volumes_by_all_nodes(cluster: &mut ClusterState) {
     }
 }
 
+/// Whether one of the `replicas` of a volume that was being created is incomplete, and a lost history may have
+/// acknowledged writes. It has acknowledged none if too few members have ever logged an entry.
+fn may_lack_acknowledged_writes(replicas: &[ReplicaStatus], min_copies: u8) -> bool {
+    // A member without a status has no record, and would be an orphan if it held data.
+    let used_count = replicas.iter().filter(|status| !status.is_empty() || status.is_incomplete()).count();
+    let is_unwritten = min_copies >= 2 && used_count <= 1;
+    !is_unwritten && replicas.iter().any(ReplicaStatus::is_incomplete)
+}
+
 fn confirm_volume_by_all_nodes(cluster: &mut ClusterState, id: VolumeId, orphans: &[Member]) {
     if !adopt_orphans(cluster, id, orphans) {
         return;
     }
     // An uninitialized record would make the target trust a replica that has gaps.
-    let may_have_gaps = cluster.volumes[&id].observed.replicas.iter().any(|status| status.is_incomplete())
-        || !orphans.is_empty();
+    let volume = &cluster.volumes[&id];
+    let may_have_gaps = !orphans.is_empty()
+        || may_lack_acknowledged_writes(&volume.observed.replicas, volume.get_record().min_copies);
     cluster.update_volume(id, Priority::Urgent, |record| {
         record.is_initialized |= may_have_gaps;
         record.requires_full_comparison = true;
@@ -203,4 +213,31 @@ pub fn iter_missing_members<'a>(
         let is_needed = member.role != Role::Stale || member.is_full() || record.is_compared(member);
         is_needed && !has_confirmed(cluster, volume, member)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use voldrain_types::ReplicaCondition::{Empty, Untrusted};
+    use voldrain_types::{Epoch, ReplicaId};
+
+    use super::*;
+
+    #[test]
+    fn new_volume_has_no_acknowledged_write_if_only_its_damaged_member_may_have_logged_one() {
+        let (damaged, unused) = (Empty { has_lost_records: true }, Empty { has_lost_records: false });
+        for (conditions, min_copies, expected) in [
+            ([damaged, unused, unused], 2, false),
+            ([damaged, unused, unused], 1, true),
+            ([damaged, Untrusted, unused], 2, true),
+            ([damaged, damaged, unused], 2, true),
+        ] {
+            let replicas = conditions.map(|condition| ReplicaStatus {
+                volume: VolumeId(1),
+                replica: ReplicaId(1),
+                fenced_epoch: Epoch(1),
+                condition,
+            });
+            assert_eq!(may_lack_acknowledged_writes(&replicas, min_copies), expected, "{conditions:?}");
+        }
+    }
 }

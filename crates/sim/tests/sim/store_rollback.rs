@@ -183,6 +183,7 @@ fn no_node_is_retired_while_an_orphan_on_it_may_still_be_adopted() {
         world.drain(&[3], true)?;
         world.run_for(seconds(2))?;
         world.start_node(5);
+        wait_until_ready(world)?;
         world.wait_for_node_state(&[3], NodeState::Retired)
     });
 }
