@@ -78,7 +78,7 @@ pub async fn accept_swapped_disks(fixture: &Fixture) -> Infallible {
     }
 }
 
-/// Ends with the documented remedy: free some space and restart the node.
+/// Ends with the documented remedy: free some space. The node must resume without a restart.
 pub async fn fill_disk(node: &Daemon, duration: Duration, restarts_while_full: bool) -> Result<()> {
     let _guard = node.lock.lock().await;
     node.freeze().await?;
@@ -89,9 +89,7 @@ pub async fn fill_disk(node: &Daemon, duration: Duration, restarts_while_full: b
     }
     node.thaw()?;
     sleep(duration).await;
-    node.kill_if_running().await?;
-    node.disk.undo_fill().await?;
-    node.start()
+    node.disk.undo_fill().await
 }
 
 /// Kills the daemons that no other fault holds, all at once, and discards their unsynced writes.
