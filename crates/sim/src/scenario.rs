@@ -165,7 +165,7 @@ impl World {
         self.stop_faults();
         self.check_drains()?;
         self.uncordon(&Vec::from_iter(0..self.environment.settings.node_count))?;
-        self.heal_volumes()?;
+        self.wait_for_healthy_volumes()?;
         self.check_identical_replicas()?;
         self.set_loading(false);
         self.wait_for_idle_hosts()?;
