@@ -266,15 +266,19 @@ impl<'a> Decision<'a> {
     /// Whether a full member must be replaced by a new one.
     fn is_lost(&self, member: &Member) -> bool {
         let node = self.get_node(member);
+        let failures = self.volume.observed.get_member_failures(member.node);
+        let fails_repeatedly = failures.count_failures(self.cluster.now) >= MAX_REBUILD_FAILURES;
         let is_abandoned_rebuild = self.volume.is_unfinished(member)
-            && (self.volume.observed.get_member_failures(member.node).count_failures(self.cluster.now)
-                >= MAX_REBUILD_FAILURES
+            && (fails_repeatedly
                 || (node.is_offline() && self.cluster.now >= node.liveness_since + REBUILD_OFFLINE_TIMEOUT));
+        // Its node may be online and report no fault, as with a disk that stays full.
+        let is_abandoned_resync =
+            fails_repeatedly && failures.get_duration() >= self.cluster.config.rebuild_after;
         node.is_rebuild_due()
             || self.cluster.is_disk_lost(member.node)
             || node.record.is_evacuating
             || self.volume.has_storage_failed(member)
-            || (is_abandoned_rebuild && member.role == Role::Stale)
+            || ((is_abandoned_rebuild || is_abandoned_resync) && member.role == Role::Stale)
             || (!self.volume.get_record().is_initialized && node.is_offline() && self.is_stalled())
     }
 

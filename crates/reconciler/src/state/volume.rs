@@ -19,6 +19,7 @@ const FAILURE_HISTORY_LIFETIME: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct FailureHistory {
     count: u32,
+    first_failure_at: Timestamp,
     last_failure_at: Timestamp,
     backoff: Backoff<250, 16_000>,
 }
@@ -30,7 +31,17 @@ impl FailureHistory {
 
     pub fn record_failure(&mut self, now: Timestamp) {
         (self.count, self.last_failure_at) = (self.count_failures(now) + 1, now);
-        if self.count == 1 { self.backoff.reset() } else { _ = self.backoff.record_failure() }
+        if self.count == 1 {
+            self.first_failure_at = now;
+            self.backoff.reset();
+        } else {
+            self.backoff.record_failure();
+        }
+    }
+
+    /// Returns the time from the first to the last of the related failures.
+    pub fn get_duration(&self) -> Duration {
+        self.last_failure_at - self.first_failure_at
     }
 
     /// Delays the next attempt as long as possible, after a failure that only ends when its cause is repaired.

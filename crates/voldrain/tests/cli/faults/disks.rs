@@ -163,11 +163,9 @@ async fn hung_disk_is_named_and_its_replica_is_rebuilt_elsewhere() {
     fixture.check_recovery().await;
 }
 
-#[tokio::test]
-#[ignore = "mounts a file system, which needs root"]
-async fn full_disk_takes_its_replica_out_until_it_has_space_and_loses_nothing() {
-    let mut fixture = Fixture::new("--nodes 4").await;
-    let mount = Mount::replace_disk(&fixture, "node-0", &["-t", "tmpfs", "-o", "size=96m", "tmpfs"]).await;
+/// Fills the disk of node-0 until the volume has left it.
+async fn fill_disk_of_target(fixture: &mut Fixture) -> Mount {
+    let mount = Mount::replace_disk(fixture, "node-0", &["-t", "tmpfs", "-o", "size=96m", "tmpfs"]).await;
     fixture.host.write(0..1).await;
     fixture.check_recovery().await;
     fixture.workspace.run_ok("move v --to node-0").await;
@@ -184,6 +182,23 @@ async fn full_disk_takes_its_replica_out_until_it_has_space_and_loses_nothing() 
         std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
         fixture.host.write(0..BLOCK_COUNT).await;
     }
+    mount
+}
+
+#[tokio::test]
+#[ignore = "mounts a file system, which needs root"]
+async fn replica_on_a_disk_that_stays_full_is_rebuilt_elsewhere() {
+    let mut fixture = Fixture::new("--nodes 4 --controller-setting rebuild_after=8s").await;
+    let _mount = fill_disk_of_target(&mut fixture).await;
+    fixture.wait_for_role("node-3", "in-sync").await;
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
+#[ignore = "mounts a file system, which needs root"]
+async fn full_disk_takes_its_replica_out_until_it_has_space_and_loses_nothing() {
+    let mut fixture = Fixture::new("--nodes 4").await;
+    let mount = fill_disk_of_target(&mut fixture).await;
     fixture.wait_for_role("node-0", "stale").await;
     fixture.host.write(0..BLOCK_COUNT).await;
     fixture.host.check_contents().await;
