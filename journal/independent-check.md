@@ -62,3 +62,23 @@ connection attempt. The dead node logged nothing after SIGCONT, which suggests a
 stopped. A run at `2edb926` aimed at both, beside a full build and test run (`--clusters 12 --seed 600 --duration 7m
 --procedures rollout,retirement --faults freeze-node`). It had 1,412 freezes, 151 rollouts and 117 million requests,
 no violation, and no planned request over 217 ms.
+
+## The operator's mistakes, for 0.2.0
+
+The check gained unmounted, swapped and cloned disks, a second host, a second runner, five ways to restore a store, and the
+upgrade in the middle of a wave. It no longer passes `accept_data_loss` to `replace node`, nor restarts a node after a full disk.
+
+| Finding | Outcome |
+|---|---|
+| etcd's directories, restored beside new controllers, passed for the current store | [Fixed](store-rollback.md). The first run showed only the missing detection and no stale read, so the procedure now places a volume on the old nodes |
+| With the new engine, recovery took 30 to 77 s on a loaded machine, and `verify` timed out | Scheduling noise kept the background budget at its minimum. Fixed in the engine |
+| A leader judged certificates by the clock at its election | Fixed |
+| `cluster up` timed out beside the running daemons of 0.1.0 | It restarts them |
+| A replica on a disk that stays full was resynced for ever | It is rebuilt elsewhere after `rebuild_after`. The test that required a rebuild had been changed with the engine |
+
+The check of deallocation first required the files to shrink by nine tenths. They shrank by 62 to 72% while other volumes
+were still being filled, and once by only 83% after that: replicas share extents, and only whole ones go back to the file
+system. The check now requires half, and that another volume reuses nine tenths.
+
+Holding a node for `replace node` whenever its address changes after a crash would catch a block-level image on another
+machine. It was rejected: it would also hold every crashed node that gets a new address, and miss an image that is restored in place.
