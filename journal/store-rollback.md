@@ -92,6 +92,9 @@ not mistake the member for one that has kept running.
 | A revoked secret returned if the host's nodes had restarted, or connected late | Nodes save the secret's revision, and not the secret. An outdated secret admits nobody |
 | Identifiers of nodes, hosts and namespaces can repeat between two restores of one backup | Left as it is, with the probabilities in the guarantees. They are too narrow to hold a time |
 
+At 41d96e7, seeds 0 to 20,999 ran with 55,949 restores and 78 million requests, and only seed 282 failed. With its fix, at
+dc7a654, seeds 0 to 6,499 ran and passed.
+
 One case remains that no rule can cover: a node that joined after the backup and is down, when the only other node that knew of
 it has lost that record.
 
