@@ -12,7 +12,7 @@ use hdrhistogram::Histogram;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
-use rustix::event::epoll;
+use rustix::event::{PollFd, PollFlags, epoll, poll};
 use rustix::time::{ClockId, clock_gettime};
 use voldrain_disk_io::{Backend, DiskQueue, IoQueue, RealDirectory};
 use voldrain_engine::{Disk, Store, StoreConfig};
@@ -418,7 +418,16 @@ impl<'a> Driver<'a> {
             if !self.queue.has_ready_completion() {
                 events.clear();
                 let timeout = timeout.min(Duration::from_secs((!load.is_polling).into())).try_into()?;
-                match epoll::wait(&self.epoll, rustix::buffer::spare_capacity(&mut events), Some(&timeout)) {
+                // The timeout of `epoll::wait` is rounded up to a millisecond, which would delay arrivals.
+                let result =
+                    poll(&mut [PollFd::new(&self.epoll, PollFlags::IN)], Some(&timeout)).and_then(|_| {
+                        epoll::wait(
+                            &self.epoll,
+                            rustix::buffer::spare_capacity(&mut events),
+                            Some(&Default::default()),
+                        )
+                    });
+                match result {
                     Ok(_) | Err(rustix::io::Errno::INTR) => {}
                     Err(error) => return Err(error.into()),
                 }
