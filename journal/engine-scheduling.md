@@ -10,13 +10,13 @@ fio gave 115,000 to 166,000 random reads a second, 80,000 to 121,000 random writ
 
 | Goal | Bound | Measured |
 |---|---|---|
-| Depth-1 write | 155 µs | 154 to 184 µs with polling |
+| Depth-1 write | 155 µs | 132 to 169 µs with polling |
 | Mixed saturation | 1.31 reads, 0.57 writes and 11 KB written for each request take about 9 + 6 + 6 µs, so 47,000 a second | 44,500 to 49,100. At 1.6 requests for each host request, that is 28,000 to 31,000 IOPS |
 | 1 MiB writes | The disk's bandwidth | 1,360 to 1,640 MiB/s |
-| Uncached read | Two parallel reads, about 0.1 ms, plus any wait behind the 3,400 flushes a second | p50 0.5 ms, p99 1.5 ms. **The goal of 1 ms is missed** |
-| Start | 50 to 150 MB of catalog, by calculation | 0.53 to 0.62 s for one store |
+| Uncached read | Two parallel reads, about 0.1 ms, plus any wait behind a flush | p50 0.2 to 0.3 ms, p99 1.3 to 2.0 ms. **The goal of 1 ms is missed** |
+| Start | 50 to 150 MB of catalog, by calculation | 0.43 to 0.56 s for one store |
 
-The read p99 was 1.5 to 1.6 ms with one store and with three, and beside a copy or a discard too. That points to the device's flush and not to the engine's background work, but no probe outside the engine has confirmed it.
+**Wrong guess.** The read p99 was 1.5 to 1.6 ms whatever ran beside it, which seemed to be the device's flush. But fio, with 14,000 reads, 6,000 writes and 2,000 durable writes a second, has a read p99 of 0.23 to 0.29 ms. A part was the benchmark: its sleep was rounded up to a millisecond, so requests started late and in batches. Every latency at a fixed rate below includes that. With an exact timer the median halved, but the p99 stayed at 1.3 to 2.0 ms, and the write p99 rose to 2.7 to 3.5 ms. Flushes rose from 3,400 to 4,500 a second, and two of these three runs had a second of CPU steal. The cause of the tail is not known. The next things to try are fewer flushes across the stores of a disk, and smaller batches of leaves. One of the three `neighbour` runs also had a pause of 0.3 s, in which the light store's event loop was not stalled.
 
 One store saturates at 26,000 to 36,000 because of its one thread. Its profile is flat: the largest entries are page pinning (6%), B-tree searches (6%) and checksums (6%).
 
