@@ -81,6 +81,7 @@ async fn is_unready_for_quota(controller: &TestController) -> bool {
 #[ignore = "needs etcd"]
 async fn controllers_warn_before_the_quota_are_unready_at_it_and_resume_after_the_remedy() {
     let etcd = EtcdCluster::start_with(1, None, &["--quota-backend-bytes", &QUOTA_BYTES.to_string()]);
+    let directory = tempfile::TempDir::new().unwrap();
     let controllers = ["first", "second"].map(|name| {
         TestController::start(Settings {
             name: Some(name.to_owned()),
@@ -89,7 +90,7 @@ async fn controllers_warn_before_the_quota_are_unready_at_it_and_resume_after_th
             etcd_quota: Some(ByteSize(QUOTA_BYTES)),
             etcd_compaction_interval: Some(Duration::ZERO),
             leader_timeout: Some(Duration::from_secs(1)),
-            ..build_settings("unused".as_ref())
+            ..build_settings(&directory.path().join(name))
         })
         .unwrap()
     });
