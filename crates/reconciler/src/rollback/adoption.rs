@@ -164,6 +164,15 @@ fn rename_deleted_host(cluster: &mut ClusterState, id: HostId) {
     cluster.writes.hold_snapshots_for(RecordKey::Host(id));
 }
 
+/// Whether the latest recovery is known to have adopted an inventory from the current disk of `node`.
+///
+/// `has_unheard_nodes` does not cover a node that joined after the backup, or a replacement disk.
+fn has_reported_since_recovery(cluster: &ClusterState, node: NodeId) -> bool {
+    let recovery = cluster.record.history.recovery;
+    recovery.is_some_and(|recovery| !recovery.has_unheard_nodes && node <= recovery.last_node)
+        && cluster.nodes.get(&node).is_some_and(|node| !node.record.has_unverified_disk)
+}
+
 fn adopt_volumes(cluster: &mut ClusterState, inventory: &Inventory) {
     for (&id, reported) in &inventory.volumes {
         // A node's removal changes an unconfirmed record, and not its revision.
@@ -180,6 +189,8 @@ fn adopt_volumes(cluster: &mut ClusterState, inventory: &Inventory) {
             // It was deleted before the backup, or since the restore.
             None if lost_range.is_none() => {}
             None if is_deleted(cluster, reported) => {}
+            // The recovery adopted it, so it was deleted since. The node's disk was rolled back.
+            None if has_reported_since_recovery(cluster, inventory.node) => {}
             None if reported.members.iter().any(|member| cluster.has_deletion_order(id, member.replica)) => {}
             _ => adopt_volume(cluster, reported),
         }
