@@ -7,8 +7,10 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
+use voldrain_types::Timestamp;
 
 use super::{CAPSULE_DATA_BYTES, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_QUEUE_SIZE, NAMESPACE_BUFFER_BYTES};
+use crate::codec::Operation;
 
 const MIN_QUEUE_SIZE: usize = 32;
 
@@ -25,9 +27,31 @@ impl LaneKey {
     }
 }
 
+/// Memory that was granted to a returned write, and that only the host's retry of `operation` may use.
+pub(super) struct RetryReservation {
+    pub operation: Operation,
+    pub length_bytes: usize,
+    pub deadline: Timestamp,
+}
+
+impl RetryReservation {
+    /// Whether `operation` writes the first blocks of the returned write. A host may split a request to retry it.
+    fn has_prefix(&self, operation: Operation) -> bool {
+        matches!(
+            (self.operation, operation),
+            (
+                Operation::Write { start_block: reserved_start, block_count: reserved_count, .. },
+                Operation::Write { start_block, block_count, .. },
+            ) if start_block == reserved_start && block_count <= reserved_count
+        )
+    }
+}
+
 #[derive(Default)]
 struct Lane {
+    /// Includes `retry_reservations`.
     reserved_bytes: usize,
+    retry_reservations: VecDeque<RetryReservation>,
     /// The index and the length of each command that waits for memory, oldest first.
     waiting_commands: VecDeque<(usize, usize)>,
 }
@@ -104,6 +128,51 @@ impl BufferPool {
         }
         self.reserved_bytes[usize::from(key.is_large)] -= length_bytes;
         self.has_released = true;
+    }
+
+    /// Takes over memory that a command of lane `key` has reserved.
+    pub fn add_retry_reservation(&mut self, key: LaneKey, reservation: RetryReservation) {
+        let lane = self.lanes.get_mut(&key).expect("a lane with reserved memory exists");
+        lane.retry_reservations.push_back(reservation);
+    }
+
+    /// Transfers `length_bytes` of the memory that is reserved for a retry of `operation` to the caller, and
+    /// releases the rest. Returns whether there was such a reservation.
+    pub fn take_retry_reservation(
+        &mut self,
+        key: LaneKey,
+        operation: Operation,
+        length_bytes: usize,
+    ) -> bool {
+        let Some(Lane { retry_reservations, .. }) = self.lanes.get_mut(&key) else { return false };
+        let index = (retry_reservations.iter())
+            .enumerate()
+            .filter(|(_, reservation)| length_bytes <= reservation.length_bytes)
+            .filter(|(_, reservation)| {
+                reservation.operation == operation || reservation.has_prefix(operation)
+            })
+            .min_by_key(|(_, reservation)| reservation.length_bytes)
+            .map(|(index, _)| index);
+        let Some(reservation) = index.and_then(|index| retry_reservations.remove(index)) else {
+            return false;
+        };
+        self.release(key, reservation.length_bytes - length_bytes);
+        true
+    }
+
+    pub fn release_retry_reservations(
+        &mut self,
+        should_release: impl Fn(LaneKey, &RetryReservation) -> bool,
+    ) {
+        let mut releases = Vec::new();
+        for (key, lane) in &mut self.lanes {
+            while let Some(reservation) =
+                lane.retry_reservations.pop_front_if(|reservation| should_release(*key, reservation))
+            {
+                releases.push((*key, reservation.length_bytes));
+            }
+        }
+        releases.into_iter().for_each(|(key, length_bytes)| self.release(key, length_bytes));
     }
 
     pub fn get_unsent_bytes(&self, association: ConnectionKey) -> usize {

@@ -2,9 +2,12 @@
 //!
 //! A command waits for buffer space without its data, so that no socket has to stop being read. A write whose
 //! data came in its capsule loses that data, and is returned to the host once there is space for the retry.
+//! That space stays reserved, because newer commands would otherwise take it before every retry arrives.
 //!
 //! A command is never completed while the host is still sending its data, and a submitted command
 //! keeps its index until replication has answered, even if its association ends.
+
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use voldrain_types::{
@@ -12,11 +15,14 @@ use voldrain_types::{
     Timestamp, VolumeId, VolumeRecord,
 };
 
-use super::buffers::LaneKey;
+use super::buffers::{LaneKey, RetryReservation};
 use super::{BUFFER_TIMEOUT, ChangeCount, ConnectionKey, HOLD_TIMEOUT, NvmeServer, Output, TRANSFER_TIMEOUT};
 use crate::codec::{
     AnaState, BlockRange, Command, DataRange, DataTransfer, Operation, Pdu, ProtocolError, Status,
 };
+
+/// How long buffer space stays reserved for the retry of a write that lost its data.
+const RETRY_RESERVATION_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) struct IoCommand {
     connection: ConnectionKey,
@@ -144,8 +150,9 @@ impl NvmeServer {
         let lane = LaneKey::new(association_key, nsid, length_bytes);
         let entry = self.commands.vacant_entry();
         let index = entry.key();
-        let is_reserved =
-            length_bytes == 0 || self.buffers.reserve_or_queue(lane, index, length_bytes as usize);
+        let is_reserved = length_bytes == 0
+            || self.buffers.take_retry_reservation(lane, operation, length_bytes as usize)
+            || self.buffers.reserve_or_queue(lane, index, length_bytes as usize);
         entry.insert(IoCommand {
             connection,
             association: Some(association_key),
@@ -205,6 +212,15 @@ impl NvmeServer {
             {
                 self.finish_command(index, Err(Status::ANA_INACCESSIBLE));
             } else if matches!(previous_state, State::Waiting { has_lost_data: true }) {
+                let command = &mut self.commands[index];
+                let reservation = RetryReservation {
+                    operation: command.operation,
+                    length_bytes: command.get_reserved_bytes(),
+                    deadline: now + RETRY_RESERVATION_TIMEOUT,
+                };
+                self.buffers.add_retry_reservation(command.lane, reservation);
+                // The command no longer owns the memory, so its completion must not release it.
+                command.state = previous_state;
                 self.finish_command(index, Err(Status::INTERNAL_PATH_ERROR));
             } else {
                 self.start_transfer(now, index);
@@ -214,6 +230,7 @@ impl NvmeServer {
 
     /// Returns the commands that have waited `BUFFER_TIMEOUT`. Each retry restarts the host's timeout.
     pub(super) fn expire_waiting_commands(&mut self, now: Timestamp) {
+        self.buffers.release_retry_reservations(|_, reservation| now >= reservation.deadline);
         for index in self
             .buffers
             .remove_waiting_commands(|index| now >= self.commands[index].received_at + BUFFER_TIMEOUT)
@@ -452,6 +469,7 @@ impl NvmeServer {
 
     /// Discards the association's commands, and counts the writes among them that may still land.
     pub(super) fn abandon_commands(&mut self, key: ConnectionKey) {
+        self.buffers.release_retry_reservations(|lane, _| lane.association == key);
         self.buffers.remove_waiting_commands(|index| self.commands[index].association == Some(key));
         self.commands.retain(|_, command| {
             if command.association.take_if(|association| *association == key).is_none() {

@@ -87,11 +87,52 @@ fn capsule_writes_beyond_the_bound_are_returned_once_there_is_room_and_never_sub
         fixture.answer_request(Ok(Bytes::new()));
         submitted_count += 1;
     }
+    let (mut completed_count, mut returned_count) = (0, 0);
+    while completed_count < queues.len() * QUEUE_DEPTH {
+        fixture.advance_time(Duration::ZERO);
+        assert!(fixture.requests.is_empty(), "a write without data was submitted");
+        let previous_count = completed_count + returned_count;
+        for io in &queues {
+            for pdu in receive_all_pdus(&mut fixture, *io) {
+                if is_returned(&pdu) {
+                    returned_count += 1;
+                    fixture.send_capsule(*io, write, &[1; CAPSULE_DATA_BYTES]);
+                } else {
+                    completed_count += 1;
+                }
+            }
+        }
+        assert!(completed_count + returned_count > previous_count, "no command was answered");
+        assert!(fixture.target.get_buffered_bytes() <= BUFFER_BYTES / 2);
+        while !fixture.requests.is_empty() {
+            fixture.answer_request(Ok(Bytes::new()));
+        }
+    }
+    assert!(returned_count > 0);
+    assert_eq!(returned_count, completed_count - submitted_count, "each retry must be admitted");
+    assert_eq!(fixture.target.get_buffered_bytes(), 0);
+}
+
+#[test]
+fn retry_reservation_ends_with_a_partial_retry_a_timeout_or_its_association() {
+    let (mut fixture, queues) = connect_hosts(60);
+    let build_write = |block_count| Operation::Write { nsid: NSID, start_block: 0, block_count };
+    for _ in 0..QUEUE_DEPTH {
+        queues.iter().for_each(|io| fixture.send_capsule(*io, build_write(8), &[1; CAPSULE_DATA_BYTES]));
+    }
+    while !fixture.requests.is_empty() {
+        fixture.answer_request(Ok(Bytes::new()));
+    }
     fixture.advance_time(Duration::ZERO);
-    let pdus = Vec::from_iter(queues.iter().flat_map(|io| receive_all_pdus(&mut fixture, *io)));
-    assert_eq!(pdus.len(), queues.len() * QUEUE_DEPTH);
-    assert_eq!(pdus.iter().filter(|pdu| !is_returned(pdu)).count(), submitted_count);
-    assert!(submitted_count < pdus.len());
+    let reserved_bytes = fixture.target.get_buffered_bytes();
+    fixture.send_capsule(queues[0], build_write(1), &[1; 4096]);
+    fixture.answer_request(Ok(Bytes::new()));
+    assert_eq!(fixture.target.get_buffered_bytes(), reserved_bytes - CAPSULE_DATA_BYTES);
+    for io in &queues[1..] {
+        fixture.target.handle_connection_closed(fixture.now, *io);
+    }
+    assert!((1..=QUEUE_DEPTH * CAPSULE_DATA_BYTES).contains(&fixture.target.get_buffered_bytes()));
+    (0..3).for_each(|_| fixture.advance_time(Duration::from_secs(1)));
     assert_eq!(fixture.target.get_buffered_bytes(), 0);
 }
 

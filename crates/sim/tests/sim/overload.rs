@@ -215,3 +215,10 @@ fn a_copy_reads_from_all_its_sources_at_once() {
     };
     check_script(script);
 }
+
+/// The seed has so little buffer memory that in-capsule writes are returned throughout the cycle.
+#[test]
+fn retries_of_returned_writes_do_not_starve_in_a_patch_cycle() {
+    let settings = voldrain_sim::Settings::from_seed(332_435);
+    voldrain_sim::run_patch_cycle(settings).unwrap_or_else(|failure| panic!("{failure}"));
+}
