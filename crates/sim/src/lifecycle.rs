@@ -54,7 +54,7 @@ impl World {
         }
     }
 
-    pub(crate) fn submit_delete(&mut self, volume_index: usize) {
+    pub fn submit_delete(&mut self, volume_index: usize) {
         let Some(volume) = self.find_volume_uuid(volume_index) else { return };
         let monitor = &mut self.environment.monitor;
         monitor.revoked_attachments.extend(self.hosts.keys().map(|&host_index| (host_index, volume)));

@@ -73,7 +73,8 @@ pub(crate) struct ClusterState {
     pub now: Timestamp,
     /// Has no index, and is part of every transaction, so any code may change it.
     pub record: ClusterRecord,
-    /// The volumes that nodes have reported as deleted since a rollback, with the revision of the deletion.
+    /// The volumes that nodes have reported as deleted since a rollback, or that predate it and this leader has
+    /// deleted, with the revision of the deletion.
     pub adopted_deletions: FxHashMap<VolumeId, StoreRevision>,
     pub nodes: ReadOnly<FxHashMap<NodeId, Node>>,
     pub hosts: ReadOnly<FxHashMap<HostId, Host>>,

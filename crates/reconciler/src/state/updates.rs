@@ -108,6 +108,10 @@ impl ClusterState {
     /// Also orders the deletion of the volume's replicas.
     pub fn remove_volume(&mut self, id: VolumeId) {
         let record = self.volumes[&id].stored.record.clone();
+        // A disk that is rolled back later may report this volume's record from a lost history.
+        if id.0 <= self.record.history.get_counter_floor() {
+            self.adopted_deletions.insert(id, self.record.revision);
+        }
         self.forget_volume(id);
         self.delete_former_members(&record);
     }
