@@ -351,6 +351,19 @@ impl<'a> Decision<'a> {
         removal_times.max().unwrap_or_default()
     }
 
+    /// Whether `min_copies` full members can complete a salvage. A delta must not end it in their stead: it
+    /// would start after their gaps, so the target's disk would be their only source.
+    fn can_salvage_with_full_members(&self) -> bool {
+        let can_catch_up = |member: &Member| {
+            member.is_full()
+                && member.role != Role::Stale
+                && !self.is_down(member)
+                && !self.is_retiring(member)
+                && !matches!(self.volume.get_member_health(member), MemberHealth::Failed(_))
+        };
+        self.volume.get_record().is_salvaging && self.count_members(can_catch_up) >= self.min_copies
+    }
+
     fn reconcile_deltas(&mut self) {
         let mut deltas: SmallVec<[Member; 2]> =
             self.change.members.iter().filter(|member| !member.is_full()).copied().collect();
@@ -381,6 +394,7 @@ impl<'a> Decision<'a> {
         let is_needed_now = self.is_stalled() || !self.volume.is_move_in_progress();
         if has_log
             && is_needed_now
+            && !self.can_salvage_with_full_members()
             && !self.change.is_fault_undecided
             && self.volume.get_record().is_initialized
         {

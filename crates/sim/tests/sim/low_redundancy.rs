@@ -191,3 +191,10 @@ fn an_override_continues_from_a_restarted_sole_replica_with_every_write() -> Out
         world.check_recovery()
     })
 }
+
+/// The seed rolls back the target's disk soon after a salvage in which all full members were reachable.
+#[test]
+fn salvaged_volume_survives_a_rollback_of_the_target_disk() {
+    let settings = voldrain_sim::Settings::from_seed(350_796);
+    voldrain_sim::run_random_faults(settings).unwrap_or_else(|failure| panic!("{failure}"));
+}
