@@ -208,3 +208,15 @@ every commit. The simulator issues too few of those commands to reach these case
 | A namespace identifier that was reused after the backup dropped out of the host's index | The adopted volume takes it, and the other volume is detached |
 | Two recoveries from one backup skip to the same node identifier, so a new node replaced an adopted one | The counter continues after the highest adopted identifier |
 | Seed 20,822, the only failure in seeds 5,000 to 34,999: `--assume-current` on a backup, then `delete node`, and the rollback is detected before that deletion commits. The recovery adopts a later node of that name, and the store holds both records until the deletion follows in the same recovery | No order of the writes works, because the adopted node must precede the volumes and the deletion must follow them. The command had failed anyway, so the recovery undoes the deletion |
+
+## What 230,000 seeds found that 20,000 did not
+
+The mode that restores the store in every seed passed 50,000 seeds. The default mode, which also deletes volumes and rolls
+disks back, failed 10 of 66,000, one with a stale read. Nine had one shape: after a recovery a volume is deleted, and a disk
+is then rolled back to an inventory of the lost history, from which the leader adopts the volume again and reuses an epoch.
+
+| Option | Outcome |
+|---|---|
+| Adopt no unknown volume from a node that the recovery has already heard | Built. It does not cover a node that joined after the backup, or a replaced disk |
+| The leader remembers its own deletions | Built. It is lost with the leader |
+| Keep deletions in the store for as long as a lost range exists | Closes the rest, and seed 110963. Not built |
