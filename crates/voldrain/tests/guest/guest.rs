@@ -17,7 +17,7 @@ pub const GUEST_ADDRESS: &str = "127.0.0.15";
 /// Queued I/O never times out in the kernel, so a fault of the target shows as a hang.
 const SCRIPT_TIMEOUT: Duration = Duration::from_secs(600);
 const BOOT_TIMEOUT: Duration = Duration::from_secs(180);
-/// Multi-threaded emulation occasionally crashes a kernel while it patches its code during boot.
+/// An emulated kernel can crash while it boots.
 const BOOT_ATTEMPT_COUNT: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
