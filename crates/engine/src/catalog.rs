@@ -14,7 +14,7 @@ use voldrain_types::SequenceNumber;
 use crate::StoreError;
 use crate::allocator::Allocator;
 use crate::format::frame::{Frame, FrameHeader, FrameKind, FrameReader};
-use crate::format::messages::{CatalogChange, CatalogEntry, Summary, append_message, decode_messages};
+use crate::format::messages::{CatalogChange, CatalogEntry, Empty, Summary, append_message, decode_messages};
 use crate::io::{Io, Lane, Purpose, is_disk_full};
 use crate::log::LogPosition;
 use crate::map::{BlockMap, MapId, Owner};
@@ -63,7 +63,7 @@ impl Contents {
                         .zero_groups((&zeros.groups).into(), SequenceNumber(zeros.stamp));
                 }
                 CatalogChange::PutGroup(group) => self.maps.entry(id).or_default().load_group(&group),
-                CatalogChange::DurableFrameEnd(_) => {}
+                CatalogChange::DurableFrameEnd(_) | CatalogChange::RequireXxh3(_) => {}
                 CatalogChange::Summary(summary) => self.summary = summary,
                 change => self.allocator.load_change(&change),
             }
@@ -81,11 +81,27 @@ struct SweepFrames {
     unfinished_frames: Vec<Frame>,
 }
 
+fn create_readers(files: &[FileHandle; 2]) -> std::io::Result<[FrameReader; 2]> {
+    let [first, second] = files.clone().map(|file| FrameReader::new(file, FrameKind::Catalog));
+    Ok([first?, second?])
+}
+
+/// Returns each copy's frame at `offset`. A read error counts as a missing frame only if the other copy
+/// has the frame, so it never ends a sweep.
+fn read_copies(
+    readers: &mut [FrameReader; 2],
+    offset: u64,
+    is_expected: impl Fn(&FrameHeader) -> bool,
+) -> Result<[Option<Frame>; 2], StoreError> {
+    Ok(match readers.each_mut().map(|reader| reader.read_frame(offset, &is_expected)) {
+        [Ok(Some(frame)), Err(_)] => [Some(frame), None],
+        [Err(_), Ok(Some(frame))] => [None, Some(frame)],
+        [first, second] => [first?, second?],
+    })
+}
+
 fn read_sweep(store_id: u64, files: &[FileHandle; 2]) -> Result<SweepFrames, StoreError> {
-    let mut readers = [
-        FrameReader::new(files[0].clone(), FrameKind::Catalog)?,
-        FrameReader::new(files[1].clone(), FrameKind::Catalog)?,
-    ];
+    let mut readers = create_readers(files)?;
     let mut sweep =
         SweepFrames { frames: Vec::new(), missing: Default::default(), unfinished_frames: Vec::new() };
     while sweep.frames.last().is_none_or(|frame| !frame.header.is_last) {
@@ -96,9 +112,7 @@ fn read_sweep(store_id: u64, files: &[FileHandle; 2]) -> Result<SweepFrames, Sto
                     (header.generation, header.number) == (frame.header.generation, frame.header.number + 1)
                 })
         };
-        let copies = readers
-            .each_mut()
-            .map(|reader| reader.read_frame(previous.map_or(0, |frame| frame.offsets.end), is_expected));
+        let copies = read_copies(&mut readers, previous.map_or(0, |frame| frame.offsets.end), is_expected)?;
         // The first frame after a start replaces a partial frame of the same number.
         let get_rank = |frame: &Frame| (frame.header.number, !frame.header.is_partial);
         let Some(rank) = copies.iter().flatten().map(get_rank).max() else { break };
@@ -161,11 +175,9 @@ impl Catalog {
     pub fn load_contents(&mut self, pool: &BufferPool) -> Result<Option<Contents>, StoreError> {
         let mut newest_numbers = [None; 2];
         for (files, newest_number) in self.files.iter().zip(&mut newest_numbers) {
-            for file in files {
-                let mut reader = FrameReader::new(file.clone(), FrameKind::Catalog)?;
-                let frame = reader.read_frame(0, |header| header.store_id == self.store_id);
-                *newest_number = frame.map(|frame| frame.header.number).max(*newest_number);
-            }
+            let copies =
+                read_copies(&mut create_readers(files)?, 0, |header| header.store_id == self.store_id)?;
+            *newest_number = copies.iter().flatten().map(|frame| frame.header.number).max();
         }
         let newer_index = usize::from(newest_numbers[1] > newest_numbers[0]);
         let mut sweeps = vec![(newer_index, read_sweep(self.store_id, &self.files[newer_index])?)];
@@ -216,10 +228,9 @@ impl Catalog {
         is_last: bool,
         pool: &BufferPool,
     ) -> [Operation; 2] {
-        append_message(
-            &CatalogEntry { map: 0, change: Some(CatalogChange::Summary(summary)) },
-            &mut descriptor,
-        );
+        for change in [CatalogChange::RequireXxh3(Empty {}), CatalogChange::Summary(summary)] {
+            append_message(&CatalogEntry { map: 0, change: Some(change) }, &mut descriptor);
+        }
         self.build_writes(
             &descriptor,
             FrameHeader { is_last, is_partial: false, ..self.build_partial_header() },

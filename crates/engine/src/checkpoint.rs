@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - The catalog frame is written only after everything that it refers to is durable.
-//! - A block that the last durable checkpoint refers to is not allocated again.
+//! - A block that the last durable checkpoint refers to is not allocated again, and neither is one that is
+//!   being read.
 
 use std::ops::Range;
 
@@ -97,6 +98,8 @@ pub struct Checkpointer {
     partial_write_count: usize,
     /// Ranges that the last checkpoint has freed, and that the allocator does not know about yet.
     released: Vec<Range<Address>>,
+    /// Released ranges that wait for a read to complete.
+    pinned: Vec<Range<Address>>,
     /// When entries that belong to no generation were first seen.
     entries_since: Option<Timestamp>,
     /// The free blocks that the checkpoint waits for.
@@ -112,6 +115,7 @@ impl Checkpointer {
             is_requested: false,
             partial_write_count: 0,
             released: Vec::new(),
+            pinned: Vec::new(),
             entries_since: None,
             required_block_count: 0,
             checkpoint_count: 0,
@@ -191,9 +195,17 @@ impl Checkpointer {
         pressure: Pressure,
         is_stopping: bool,
     ) {
+        let media = &mut context.media;
+        self.released.extend(self.pinned.extract_if(.., |run| !media.active_reads.has_overlap(run)));
         let first_kept = self.released.len().saturating_sub(MAX_ITEMS_PER_CALL);
         if !self.released.is_empty() {
-            self.released.drain(first_kept..).for_each(|run| context.media.allocator.free_run(run));
+            for run in self.released.drain(first_kept..) {
+                if media.active_reads.has_overlap(&run) {
+                    self.pinned.push(run);
+                } else {
+                    media.allocator.free_run(run);
+                }
+            }
             context.has_more_work = true;
         }
         if self.running.is_none() && self.is_due(context, pressure) {
@@ -353,7 +365,13 @@ impl Checkpointer {
             durable_frame_end: context.log.get_durable_frame_end(),
             container_extent_count: media.containers.extent_count,
             containers: media.containers.describe_containers(&reset_containers),
-            unreferenced: freed.iter().chain(&self.released).chain(&bypassed).map(Span::from).collect(),
+            unreferenced: freed
+                .iter()
+                .chain(&self.released)
+                .chain(&self.pinned)
+                .chain(&bypassed)
+                .map(Span::from)
+                .collect(),
         };
         let (entries, is_sweep_finished) = tree.take_final_entries();
         for operation in self.catalog.build_final_writes(entries, summary, is_sweep_finished, &media.io.pool)
@@ -367,6 +385,7 @@ impl Checkpointer {
 
     /// Forgets the released blocks of containers that have become damaged.
     pub fn drop_lost_blocks(&mut self, context: &Context) {
+        self.released.append(&mut self.pinned);
         self.released =
             self.released.drain(..).flat_map(|run| context.media.containers.list_intact_parts(run)).collect();
     }

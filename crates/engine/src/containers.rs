@@ -14,11 +14,13 @@ use smallvec::smallvec;
 use voldrain_disk_io::{Buffer, DirectoryHandle, FileHandle, OpenMode, Operation, Output};
 use voldrain_types::{BLOCK_SIZE, Timestamp};
 
+use crate::StoreError;
 use crate::allocator::{Allocator, ExtentState};
 use crate::format::checksum::{Integrity, check_metadata, compute_metadata_checksum};
 use crate::format::pages::ADDRESS_LIMIT;
 use crate::format::{Address, BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES, FORMAT_VERSION, messages};
-use crate::io::{FULL_DISK_RETRY_DELAY, Io, Lane, Purpose, is_disk_full};
+use crate::io::{Io, Lane, Purpose, RETRY_DELAY, is_disk_full};
+use crate::read_retry::retry_read;
 
 pub const FILE_PREFIX: &str = "container-";
 /// The header is in the first block. The extents keep their alignment in the file.
@@ -173,12 +175,15 @@ impl Containers {
         index: u32,
         generation: u64,
         min_length: u64,
-    ) -> Result<(), String> {
-        let length = file.get_length().map_err(|error| error.to_string())?;
+    ) -> io::Result<Result<(), String>> {
+        let length = file.get_length()?;
         if length < min_length {
-            return Err(format!("it has {length} bytes instead of at least {min_length}"));
+            return Ok(Err(format!("it has {length} bytes instead of at least {min_length}")));
         }
-        let mut header = file.read_bytes(0, BLOCK_SIZE).map_err(|error| error.to_string())?.to_vec();
+        Ok(self.check_header(file.read_bytes(0, BLOCK_SIZE)?.to_vec(), index, generation))
+    }
+
+    fn check_header(&self, mut header: Vec<u8>, index: u32, generation: u64) -> Result<(), String> {
         let get_word = |header: &[u8], index: usize| u64::from_le_bytes(header.as_chunks().0[index]);
         let checksum = get_word(&header, 5);
         if check_metadata(&mut header[..40], checksum) == Integrity::Corrupt {
@@ -200,7 +205,7 @@ impl Containers {
         index: u32,
         generation: u64,
         allocator: &mut Allocator,
-    ) -> io::Result<Option<String>> {
+    ) -> Result<Option<String>, StoreError> {
         if self.intact.contains_key(&index) || self.is_damaged(index) {
             return Ok(None);
         }
@@ -208,9 +213,11 @@ impl Containers {
         let used_extent_count = allocator.find_used_end(&extents).map(|end| u64::from(end - extents.start));
         let min_length = used_extent_count.map_or(0, |count| FIRST_EXTENT_OFFSET + count * EXTENT_BYTES);
         let result = match self.directory.open_file(&name, OpenMode::Existing) {
-            Ok(file) => self.check_file(&file, index, generation, min_length).map(|()| file),
+            Ok(file) => retry_read(|| self.check_file(&file, index, generation, min_length))
+                .map_err(StoreError::Unreadable)?
+                .map(|()| file),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Err("it is missing".to_owned()),
-            Err(error) => return Err(error),
+            Err(error) => return Err(error.into()),
         };
         match result {
             Ok(file) => {
@@ -395,7 +402,7 @@ impl Containers {
             Err(error) if is_disk_full(&error) && step != ResizeStep::Flush => {
                 self.max_growth_extents = (resize.extents.len() as u64 / 2).max(1);
                 if resize.extents.len() == 1 {
-                    self.growth_retry_time = Some(io.now + FULL_DISK_RETRY_DELAY);
+                    self.growth_retry_time = Some(io.now + RETRY_DELAY);
                 }
                 return Ok(());
             }

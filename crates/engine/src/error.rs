@@ -19,6 +19,11 @@ pub enum StoreError {
          `voldrain replace node` to rebuild its replicas from other nodes"
     )]
     Corrupt { file: String, reason: String },
+    #[error(
+        "{0}; the stored data is unchanged: repair the disk and start the node again, or move the data \
+         directory aside, restart the node and run `voldrain replace node` to rebuild its replicas"
+    )]
+    Unreadable(io::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
 }

@@ -3,6 +3,7 @@
 //! [`Store`] implements [`voldrain_storage::ReplicaStore`] as a state machine: it emits disk requests, and
 //! takes their completions and the time. The stores of one device share a [`Disk`].
 
+mod active_reads;
 mod admission;
 mod allocator;
 mod cache;
@@ -23,6 +24,7 @@ mod media;
 pub mod migration;
 mod open;
 mod query;
+mod read_retry;
 mod reclaim;
 mod record;
 mod replay;

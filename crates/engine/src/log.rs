@@ -18,7 +18,7 @@ use crate::StoreConfig;
 use crate::format::BLOCK_BYTES;
 use crate::format::frame::{FrameHeader, FrameKind, get_prefix_bytes};
 use crate::format::messages::{Action, LogRecord, append_message};
-use crate::io::{FULL_DISK_RETRY_DELAY, Io, Lane, Purpose, is_disk_full};
+use crate::io::{Io, Lane, Purpose, RETRY_DELAY, is_disk_full};
 
 pub const FILE_NAMES: [&str; 2] = ["journal-0", "journal-1"];
 /// A file grows by written zeros, so that a frame changes no file system metadata.
@@ -349,7 +349,7 @@ impl Log {
         let length = file.resized_length.take().expect("a resize is in flight");
         match result {
             Ok(_) => file.length = length,
-            Err(error) if is_disk_full(&error) => self.growth_retry_time = Some(now + FULL_DISK_RETRY_DELAY),
+            Err(error) if is_disk_full(&error) => self.growth_retry_time = Some(now + RETRY_DELAY),
             Err(error) => return Err(error),
         }
         Ok(())

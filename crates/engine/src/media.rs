@@ -12,6 +12,7 @@ use smallvec::{SmallVec, smallvec};
 use voldrain_disk_io::{Buffer, Operation, Output, WriteData};
 use voldrain_types::{BLOCK_SIZE, ReplicaId};
 
+use crate::active_reads::ActiveReads;
 use crate::allocator::Allocator;
 use crate::cache::{Cache, PageKind};
 use crate::containers::Containers;
@@ -19,14 +20,13 @@ use crate::format::checksum::{Integrity, check_metadata, compute_metadata_checks
 use crate::format::pages::PagePointer;
 use crate::format::{Address, BLOCK_BYTES, get_length};
 use crate::io::{Io, Lane, Purpose};
+use crate::read_retry::{IMMEDIATE_READ_ATTEMPTS, MAX_READ_ATTEMPTS};
 
 /// New pages, and new blocks in short runs, are collected into writes of this many blocks.
 const BATCH_BLOCKS: u64 = 32;
 /// The most blocks that the two open batches hold without using them.
 pub const MAX_BATCHED_BLOCKS: u64 = 2 * BATCH_BLOCKS;
 const MAX_WRITE_BLOCKS: u64 = 64;
-/// A page that cannot be read loses its blocks, so a read error is retried.
-const MAX_PAGE_READ_ATTEMPTS: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PageKey {
@@ -49,15 +49,24 @@ pub struct Pins {
     /// `None` for a page that is unreadable.
     pages: FxHashMap<PagePointer, Option<Bytes>>,
     loading_count: usize,
+    /// Whether a page is `None` because its read failed, so that it may be intact.
+    pub has_read_error: bool,
+    is_cache_bypassed: bool,
 }
 
 impl Pins {
+    /// If `is_cache_bypassed`, the task reads even cached pages from the device.
+    pub fn new(is_cache_bypassed: bool) -> Self {
+        Self { is_cache_bypassed, ..Self::default() }
+    }
+
     pub fn is_loading(&self) -> bool {
         self.loading_count > 0
     }
 
     pub fn add_page(&mut self, loaded: &LoadedPage) {
         self.pages.insert(loaded.pointer, loaded.page.clone());
+        self.has_read_error |= loaded.read_error.is_some();
         self.loading_count = self.loading_count.saturating_sub(1);
     }
 }
@@ -65,6 +74,7 @@ impl Pins {
 pub struct LoadedPage {
     pointer: PagePointer,
     page: Option<Bytes>,
+    pub read_error: Option<String>,
 }
 
 struct PageLoad {
@@ -90,6 +100,7 @@ pub struct Media {
     pub containers: Containers,
     pub allocator: Allocator,
     pub cache: Cache,
+    pub active_reads: ActiveReads,
     pub corrected_page_count: u64,
     /// A host's read never joins a load that waits for the budget, so the lane is part of the key.
     page_loads: FxHashMap<(PagePointer, Lane), PageLoad>,
@@ -107,6 +118,7 @@ impl Media {
             containers,
             allocator,
             cache,
+            active_reads: ActiveReads::default(),
             corrected_page_count: 0,
             page_loads: FxHashMap::default(),
             unwritten: FxHashMap::default(),
@@ -128,9 +140,8 @@ impl Media {
         kind: PageKind,
         pointer: PagePointer,
     ) -> Result<Option<&'a Bytes>, PageKey> {
-        if let Some(page) =
-            self.cache.get_page(kind, pointer).or_else(|| self.unwritten.get(&pointer.address))
-        {
+        let cached = self.cache.get_page(kind, pointer).filter(|_| !pins.is_cache_bypassed);
+        if let Some(page) = cached.or_else(|| self.unwritten.get(&pointer.address)) {
             return Ok(Some(page));
         }
         match pins.pages.get(&pointer) {
@@ -161,10 +172,17 @@ impl Media {
     pub fn read_blocks(&mut self, addresses: Range<Address>, lane: Lane, purpose: Purpose) {
         let (file, offset) = self.containers.locate_block(addresses.start).expect("the container is intact");
         let buffer = self.io.pool.allocate(get_length(&addresses) as usize * BLOCK_SIZE);
-        self.io.push_operation(lane, purpose, Operation::Read { file, offset, buffer });
+        self.active_reads.add_read(&addresses);
+        let operation = Operation::Read { file, offset, buffer };
+        match purpose {
+            Purpose::Page { attempt_count, .. } if attempt_count > IMMEDIATE_READ_ATTEMPTS => {
+                self.io.push_delayed_operation(lane, purpose, operation)
+            }
+            _ => self.io.push_operation(lane, purpose, operation),
+        }
     }
 
-    /// Returns the page and its waiters, unless the read is repeated.
+    /// Returns the page, and the waiters for which the read is not repeated.
     pub fn finish_page_read(
         &mut self,
         pointer: PagePointer,
@@ -172,12 +190,22 @@ impl Media {
         attempt_count: u32,
         result: io::Result<Output>,
     ) -> Option<(LoadedPage, SmallVec<[Waiter; 1]>)> {
-        if result.is_err()
-            && attempt_count < MAX_PAGE_READ_ATTEMPTS
-            && self.containers.locate_block(pointer.address).is_some()
-        {
-            self.read_page(pointer, lane, attempt_count + 1);
-            return None;
+        self.active_reads.remove_read(&(pointer.address..pointer.address + 1));
+        let is_container_intact = self.containers.locate_block(pointer.address).is_some();
+        let read_error = result.as_ref().err().filter(|_| is_container_intact).map(ToString::to_string);
+        if read_error.is_some() && attempt_count < MAX_READ_ATTEMPTS {
+            let load = self.page_loads.get_mut(&(pointer, lane))?;
+            // Another replica can answer a query sooner than a delayed attempt.
+            let (failed_waiters, remaining_waiters) = load.waiters.iter().copied().partition(|waiter| {
+                attempt_count >= IMMEDIATE_READ_ATTEMPTS && matches!(waiter, Waiter::Query(_))
+            });
+            load.waiters = remaining_waiters;
+            if load.waiters.is_empty() {
+                self.page_loads.remove(&(pointer, lane));
+            } else {
+                self.read_page(pointer, lane, attempt_count + 1);
+            }
+            return Some((LoadedPage { pointer, page: None, read_error }, failed_waiters));
         }
         let load = self.page_loads.remove(&(pointer, lane))?;
         let page = result.ok().map(Output::into_data).and_then(|mut buffer| {
@@ -190,7 +218,7 @@ impl Media {
         {
             self.cache.insert_page(load.kind, pointer, page.clone());
         }
-        Some((LoadedPage { pointer, page }, load.waiters))
+        Some((LoadedPage { pointer, page, read_error }, load.waiters))
     }
 
     /// Whether writeback can allocate `block_count` blocks now.

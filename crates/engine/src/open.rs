@@ -23,6 +23,7 @@ use crate::io::Io;
 use crate::log::{self, Log};
 use crate::map::{MapId, Owner};
 use crate::media::Media;
+use crate::read_retry::retry_read;
 use crate::record::{Action, Bypass, DataSource, decode_entry, decode_state};
 use crate::replay::{RecoveredLog, create_placeholder};
 use crate::replica::{Health, Replica, Replicas};
@@ -55,8 +56,10 @@ impl Files {
     fn find_store_id(&self) -> Result<Option<u64>, StoreError> {
         let catalog_files = self.catalog.as_flattened().iter().map(|file| (file, FrameKind::Catalog));
         let mut votes = BTreeMap::<u64, u32>::new();
+        let mut read_error = None;
         for (file, kind) in catalog_files.chain(self.log.iter().map(|file| (file, FrameKind::Log))) {
-            let Some(stored) = FrameReader::new(file.clone(), kind)?.read_header(0) else { continue };
+            let header = FrameReader::new(file.clone(), kind)?.read_header(0);
+            let Ok(Some(stored)) = header.map_err(|error| read_error = Some(error)) else { continue };
             if stored.version != FORMAT_VERSION {
                 return Err(StoreError::UnsupportedVersion {
                     file: file.get_name().to_owned(),
@@ -64,6 +67,9 @@ impl Files {
                 });
             }
             *votes.entry(stored.header.store_id).or_default() += 1;
+        }
+        if let Some(error) = read_error.filter(|_| votes.is_empty()) {
+            return Err(error);
         }
         Ok(votes.into_iter().max_by_key(|(_, count)| *count).map(|(id, _)| id))
     }
@@ -185,7 +191,7 @@ impl Store {
         let write_error = write_error.or(recovered_log.write_error.take());
         let outcome = recovered_log.replay_frames(&mut store)?;
         for id in store.list_replicas() {
-            let is_tail_intact = store.check_tail(id);
+            let is_tail_intact = store.check_tail(id)?;
             store.check_damage(id, !is_tail_intact || outcome.changed_replicas.contains(&id));
         }
         // The replicas of a store that cannot be written still show which other replicas are outdated.
@@ -229,19 +235,23 @@ impl Store {
 
     /// Loads the data of the replica's tail, and cuts the tail at the first corrupt entry. Even the tail of
     /// a failed replica can be copied to others. Returns whether it is intact.
-    fn check_tail(&mut self, id: ReplicaId) -> bool {
+    fn check_tail(&mut self, id: ReplicaId) -> Result<bool, StoreError> {
         let Context { media, replicas, .. } = &mut self.context;
-        let Some(replica) = replicas.get_replica_mut(id) else { return true };
-        let first_damaged = replica.state.tail.iter_mut().find_map(|entry| {
+        let Some(replica) = replicas.get_replica_mut(id) else { return Ok(true) };
+        let mut first_damaged = None;
+        for entry in &mut replica.state.tail {
             let is_intact = match (replica.tail_sources.get(&entry.position.sequence), &mut entry.operation) {
                 (Some(DataSource::Bypassed(bypass)), Operation::Write { data, .. }) => {
-                    *data = read_runs(media, bypass);
+                    *data = read_runs(media, bypass)?;
                     matches!(DataSource::check_data(data, &bypass.checksums), DataSource::Logged)
                 }
                 (source, _) => source.is_none(),
             };
-            (!is_intact).then_some(entry.position.sequence)
-        });
+            if !is_intact {
+                first_damaged = Some(entry.position.sequence);
+                break;
+            }
+        }
         if let Some(sequence) = first_damaged {
             self.damage
                 .push(format!("the data of the uncommitted entry {sequence} of replica {id} is corrupt"));
@@ -251,7 +261,7 @@ impl Store {
                 log_action(&mut self.context, id, None, &action, DataSource::Logged);
             }
         }
-        first_damaged.is_none()
+        Ok(first_damaged.is_none())
     }
 
     /// Writes a frame to the log and then to the catalog. Each overwrites a torn frame, which a later
@@ -285,8 +295,8 @@ impl Store {
     }
 }
 
-/// Returns the blocks at the addresses of `bypass`. What cannot be read is zeros.
-fn read_runs(media: &Media, bypass: &Bypass) -> Bytes {
+/// Returns the blocks at the addresses of `bypass`. Those of a damaged container are zeros.
+fn read_runs(media: &Media, bypass: &Bypass) -> Result<Bytes, StoreError> {
     let mut buffer =
         Buffer::new_zeroed(bypass.runs.iter().map(get_length).sum::<u64>() as usize * BLOCK_SIZE);
     let mut run_offset = 0;
@@ -294,49 +304,45 @@ fn read_runs(media: &Media, bypass: &Bypass) -> Bytes {
         for part in media.containers.list_intact_parts(run.clone()) {
             let start = (run_offset + part.start - run.start) as usize * BLOCK_SIZE;
             let data = &mut buffer[start..start + get_length(&part) as usize * BLOCK_SIZE];
-            if media
-                .containers
-                .locate_block(part.start)
-                .is_none_or(|(file, offset)| file.read_at(data, offset).is_err())
-            {
-                data.fill(0);
+            if let Some((file, offset)) = media.containers.locate_block(part.start) {
+                retry_read(|| file.read_at(data, offset)).map_err(StoreError::Unreadable)?;
             }
         }
         run_offset += get_length(run);
     }
-    buffer.freeze()
+    Ok(buffer.freeze())
 }
 
-fn load_replica(media: &Media, map: MapId, stored: &messages::Replica) -> Option<Replica> {
+fn load_replica(media: &Media, map: MapId, stored: &messages::Replica) -> Result<Replica, StoreError> {
     let (mut state, mut sources) = (decode_state(stored), BTreeMap::new());
     for entry in &stored.tail {
         let bypass =
             Bypass { runs: entry.runs.iter().map(Into::into).collect(), checksums: entry.checksums.clone() };
         let (data, source) = if entry.is_copy {
-            let data = read_runs(media, &bypass);
+            let data = read_runs(media, &bypass)?;
             let source = DataSource::check_data(&data, &bypass.checksums);
             (data, source)
         } else {
             (create_placeholder(&bypass), DataSource::Bypassed(bypass))
         };
-        let entry = decode_entry(&entry.entry, data)?;
+        let entry = decode_entry(&entry.entry, data).ok_or_else(|| {
+            StoreError::new_corrupt(
+                catalog::FILE_NAMES[0][0],
+                "an entry has a kind that this build does not know",
+            )
+        })?;
         if !matches!(source, DataSource::Logged) {
             sources.insert(entry.position.sequence, source);
         }
         state.tail.push_back(entry);
     }
-    Some(Replica::new(map, state, sources, stored.damage.clone()))
+    Ok(Replica::new(map, state, sources, stored.damage.clone()))
 }
 
 fn load_replicas(context: &mut Context) -> Result<(), StoreError> {
     for (id, map) in &context.tree.maps {
         if let Owner::Replica(stored) = &map.owner {
-            let replica = load_replica(&context.media, *id, stored).ok_or_else(|| {
-                StoreError::new_corrupt(
-                    catalog::FILE_NAMES[0][0],
-                    "an entry has a kind that this build does not know",
-                )
-            })?;
+            let replica = load_replica(&context.media, *id, stored)?;
             context.replicas.insert_replica(ReplicaId(stored.id), replica);
         }
     }

@@ -17,11 +17,12 @@ use voldrain_types::{BLOCK_SIZE, ReplicaId, SequenceNumber};
 use crate::admission::Admission;
 use crate::changes::ChangeMap;
 use crate::context::Context;
-use crate::format::checksum::compute_data_checksum;
+use crate::format::checksum::has_data_checksum;
 use crate::format::{Address, get_length};
 use crate::io::{Lane, Purpose};
 use crate::map::MapId;
 use crate::media::{LoadedPage, Media, PageKey, Pins, Waiter};
+use crate::read_retry::IMMEDIATE_READ_ATTEMPTS;
 use crate::view::{Lookup, Piece, Source, View};
 
 /// Limits of one scan result, beside its `max_bytes`.
@@ -69,6 +70,7 @@ struct Query {
     pins: Pins,
     round_count: u32,
     read_count: usize,
+    read_error_counts: FxHashMap<Address, u32>,
     /// Unchecked data, by its first address.
     fetched: BTreeMap<Address, Bytes>,
     /// The address, stamp and checksum of each version that could not be read.
@@ -260,8 +262,7 @@ impl Query {
         let mut is_intact = true;
         for piece in pieces {
             let Source::Stored { address, checksum } = piece.source else { continue };
-            match find_fetched_block(&self.fetched, address)
-                .filter(|data| compute_data_checksum(data) == checksum)
+            match find_fetched_block(&self.fetched, address).filter(|data| has_data_checksum(data, checksum))
             {
                 Some(data) if matches!(self.kind, QueryKind::Read) => {
                     media.cache.insert_block(self.map, piece.blocks.start, piece.stamp, checksum, data);
@@ -368,7 +369,7 @@ impl Query {
                 (Source::Corrupt, _) => ExtentContent::Corrupt,
                 (Source::Zeros, _) => ExtentContent::Zeros,
                 (_, ScanMode::Checksums) => ExtentContent::Checksums(
-                    self.join_data(run).chunks(BLOCK_SIZE).map(compute_data_checksum).collect(),
+                    self.join_data(run).chunks(BLOCK_SIZE).map(crc_fast::crc32_iscsi).collect(),
                 ),
                 (_, ScanMode::Changes { .. } | ScanMode::Contents) => {
                     ExtentContent::Data(self.join_data(run))
@@ -413,9 +414,10 @@ impl Queries {
             blocks,
             kind,
             stage: Stage::LoadingPages { map_change_count: 0 },
-            pins: Pins::default(),
+            pins: Pins::new(matches!(kind, QueryKind::Scan { mode: ScanMode::Checksums, .. })),
             round_count: 0,
             read_count: 0,
+            read_error_counts: FxHashMap::default(),
             fetched: BTreeMap::new(),
             failed_versions: FxHashSet::default(),
         };
@@ -488,11 +490,18 @@ impl Queries {
             query.read_count -= 1;
             match result {
                 Ok(output) => drop(query.fetched.insert(addresses.start, output.into_data().freeze())),
+                Err(_) if media.containers.is_block_lost(addresses.start) => {}
                 // One bad sector fails the whole read, so the blocks are read again one by one.
-                Err(_) if get_length(&addresses) > 1 && !media.containers.is_block_lost(addresses.start) => {
+                Err(_) if get_length(&addresses) > 1 => {
                     addresses.for_each(|address| query.read_run(media, id, address..address + 1))
                 }
-                Err(_) => {}
+                Err(_) => {
+                    let error_count = query.read_error_counts.entry(addresses.start).or_default();
+                    *error_count += 1;
+                    if *error_count < IMMEDIATE_READ_ATTEMPTS {
+                        query.read_run(media, id, addresses);
+                    }
+                }
             }
         });
     }

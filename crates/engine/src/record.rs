@@ -8,7 +8,7 @@ use voldrain_storage::{Entry, Extent, ExtentContent, Gap, Operation, Record, Rep
 use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
 
 use crate::changes::{Change, Content, get_checksum};
-use crate::format::checksum::compute_data_checksum;
+use crate::format::checksum::{compute_data_checksum, has_data_checksum};
 use crate::format::messages::{self, Empty, Span};
 use crate::format::pages::MAX_STAMP;
 use crate::format::{Address, GROUP_BLOCKS, get_length};
@@ -49,7 +49,7 @@ impl DataSource {
     pub fn check_data(data: &[u8], checksums: &[u8]) -> Self {
         let blocks = (0..).zip(data.chunks(BLOCK_SIZE));
         let damaged =
-            blocks.filter(|(offset, block)| compute_data_checksum(block) != get_checksum(checksums, *offset));
+            blocks.filter(|(offset, block)| !has_data_checksum(block, get_checksum(checksums, *offset)));
         let offsets: Vec<u64> = damaged.map(|(offset, _)| offset).collect();
         if offsets.is_empty() { Self::Logged } else { Self::Damaged(offsets) }
     }

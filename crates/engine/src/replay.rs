@@ -93,7 +93,7 @@ impl RecoveredLog {
         for generation in [start.generation, start.generation + 1] {
             let file_index = (generation % 2) as usize;
             let mut reader = FrameReader::new(files[file_index].clone(), FrameKind::Log)?;
-            let first_header = reader.read_header(0).map(|stored| stored.header);
+            let first_header = reader.read_header(0)?.map(|stored| stored.header);
             is_replaced[file_index] = reader.length == 0
                 || first_header.is_some_and(|header| {
                     header.store_id != store_id || header.generation % 2 != generation % 2
@@ -111,7 +111,7 @@ impl RecoveredLog {
                     (header.store_id, header.generation) == (store_id, generation)
                         && header.number >= min_number
                 };
-                let Some(frame) = reader.read_frame(offset, is_expected) else {
+                let Some(frame) = reader.read_frame(offset, is_expected)? else {
                     offset += BLOCK_BYTES;
                     continue;
                 };

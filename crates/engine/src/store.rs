@@ -198,6 +198,7 @@ impl Store {
                 result.map(|_| self.admission.finish_bypass_write(context, bypass_id))?
             }
             Purpose::Data { query, addresses } => {
+                media.active_reads.remove_read(&addresses);
                 self.queries.handle_data(context, &self.admission, query, addresses, result)
             }
             Purpose::Page { pointer, lane, attempt_count } => {
@@ -205,6 +206,8 @@ impl Store {
                 else {
                     return Ok(());
                 };
+                // Writeback would replace the page, and lose its other blocks. The log keeps the changes.
+                let is_written_back = waiters.iter().any(|waiter| matches!(waiter, Waiter::WritebackStep(_)));
                 for waiter in waiters {
                     match waiter {
                         Waiter::Query(id) => self.queries.handle_page(context, &self.admission, id, &loaded),
@@ -212,6 +215,9 @@ impl Store {
                         Waiter::Reclaim => self.reclaimer.handle_page(&loaded),
                         Waiter::Admission(replica) => self.admission.handle_page(replica, &loaded),
                     }
+                }
+                if let Some(error) = loaded.read_error.filter(|_| is_written_back) {
+                    return Err(io::Error::other(error));
                 }
             }
         }
@@ -335,7 +341,7 @@ impl Store {
     /// Whether a shutdown has finished, or can get no further because the disk is full or has failed.
     pub fn is_stopped(&self) -> bool {
         let is_blocked =
-            self.context.media.containers.is_full() || self.context.media.io.is_waiting_for_space();
+            self.context.media.containers.is_full() || self.context.media.io.has_delayed_requests();
         self.is_idle()
             && match self.lifecycle {
                 Lifecycle::Running => false,

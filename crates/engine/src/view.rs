@@ -92,6 +92,10 @@ impl<'a> View<'a> {
         };
         match lookup {
             Lookup::Missing(..) => return (lookup, end),
+            // The page that could not be read may hold a newer version.
+            Lookup::Found(SequenceNumber(0), Source::Corrupt) if self.pins.has_read_error => {
+                return (lookup, end);
+            }
             Lookup::Found(stamp, _) if !change.replaces_stamp(stamp) => return (lookup, end),
             Lookup::Found(..) | Lookup::Skipped => {}
         }

@@ -1,10 +1,16 @@
-//! Checksums. Data has CRC-32C. Metadata has CRC-64/NVME, which can also correct one inverted bit.
+//! Checksums. Data has XXH3. Metadata has CRC-64/NVME, which can also correct one inverted bit.
 
 /// The bit-reversed generator polynomial of CRC-64/NVME.
 const REFLECTED_POLYNOMIAL: u64 = 0x9a6c_9329_ac4b_c9b5;
 
+/// Returns the low 32 bits of XXH3. A CRC would be the same for all blocks that end with their own CRC.
 pub fn compute_data_checksum(block: &[u8]) -> u32 {
-    crc_fast::crc32_iscsi(block)
+    twox_hash::XxHash3_64::oneshot(block) as u32
+}
+
+/// Whether `block` has `checksum`, which is a CRC-32C if release 0.2.0 wrote it.
+pub fn has_data_checksum(block: &[u8], checksum: u32) -> bool {
+    compute_data_checksum(block) == checksum || crc_fast::crc32_iscsi(block) == checksum
 }
 
 pub fn compute_metadata_checksum(metadata: &[u8]) -> u64 {
@@ -43,6 +49,12 @@ pub fn check_metadata(metadata: &mut [u8], expected_checksum: u64) -> Integrity 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn data_checksum_of_release_0_2_0_is_accepted() {
+        assert!(has_data_checksum(b"123456789", 0xe306_9283));
+        assert!(!has_data_checksum(b"123456780", 0xe306_9283));
+    }
 
     #[test]
     fn one_inverted_bit_is_corrected_and_two_are_detected() {

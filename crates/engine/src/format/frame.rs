@@ -10,6 +10,8 @@ use voldrain_types::BLOCK_SIZE;
 
 use super::checksum::{Integrity, check_metadata, compute_metadata_checksum};
 use super::{BLOCK_BYTES, FORMAT_VERSION};
+use crate::StoreError;
+use crate::read_retry::retry_read;
 
 pub const HEADER_BYTES: usize = 64;
 const CHECKED_HEADER_BYTES: usize = HEADER_BYTES - 8;
@@ -96,7 +98,7 @@ pub struct Frame {
     pub is_corrected: bool,
 }
 
-/// Reads the frames of a file at start-up. What is missing or unreadable reads as zeros.
+/// Reads the frames of a file at start-up. What is missing reads as zeros, and what is unreadable is an error.
 pub struct FrameReader {
     file: FileHandle,
     kind: FrameKind,
@@ -111,32 +113,29 @@ impl FrameReader {
         Ok(Self { file, kind, length, buffer_offset: 0, buffer: Bytes::new() })
     }
 
-    fn read_range(&mut self, offset: u64, length: u64) -> Bytes {
+    fn read_range(&mut self, offset: u64, length: u64) -> Result<Bytes, StoreError> {
         if offset < self.buffer_offset || offset + length > self.buffer_offset + self.buffer.len() as u64 {
             // Most files are opened only for their first header.
             let read_ahead = if self.buffer.is_empty() { 0 } else { READ_AHEAD_BYTES };
             let read_length = length.max(read_ahead.min(self.length.saturating_sub(offset))) as usize;
+            // The retries omit the read-ahead, which may cover a bad sector that nothing needs.
+            let result = self.file.read_bytes(offset, read_length);
+            let result = result.or_else(|_| retry_read(|| self.file.read_bytes(offset, length as usize)));
+            self.buffer = result.map_err(StoreError::Unreadable)?;
             self.buffer_offset = offset;
-            self.buffer = self.file.read_bytes(offset, read_length).unwrap_or_else(|_| {
-                let mut buffer = voldrain_disk_io::Buffer::new_zeroed(read_length);
-                for (block, block_offset) in buffer.chunks_mut(BLOCK_SIZE).zip((offset..).step_by(BLOCK_SIZE))
-                {
-                    if self.file.read_at(block, block_offset).is_err() {
-                        block.fill(0);
-                    }
-                }
-                buffer.freeze()
-            });
         }
         let start = (offset - self.buffer_offset) as usize;
-        self.buffer.slice(start..start + length as usize)
+        Ok(self.buffer.slice(start..start + length as usize))
     }
 
-    pub fn read_header(&mut self, offset: u64) -> Option<StoredHeader> {
+    pub fn read_header(&mut self, offset: u64) -> Result<Option<StoredHeader>, StoreError> {
         if offset >= self.length {
-            return None;
+            return Ok(None);
         }
-        let mut bytes: [u8; HEADER_BYTES] = *self.read_range(offset, BLOCK_BYTES).first_chunk()?;
+        Ok(self.read_range(offset, BLOCK_BYTES)?.first_chunk().and_then(|bytes| self.decode_header(*bytes)))
+    }
+
+    fn decode_header(&self, mut bytes: [u8; HEADER_BYTES]) -> Option<StoredHeader> {
         let get_word = |bytes: &[u8], index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
         if (get_word(&bytes, 0) ^ self.kind.get_magic()).count_ones() > 1 {
             return None;
@@ -161,26 +160,32 @@ impl FrameReader {
     }
 
     /// Returns the frame at `offset`, if `is_expected` accepts its header.
-    pub fn read_frame(&mut self, offset: u64, is_expected: impl Fn(&FrameHeader) -> bool) -> Option<Frame> {
-        let stored = self.read_header(offset).filter(|stored| is_expected(&stored.header))?;
+    pub fn read_frame(
+        &mut self,
+        offset: u64,
+        is_expected: impl Fn(&FrameHeader) -> bool,
+    ) -> Result<Option<Frame>, StoreError> {
+        let Some(stored) = self.read_header(offset)?.filter(|stored| is_expected(&stored.header)) else {
+            return Ok(None);
+        };
         let prefix_bytes = get_prefix_bytes(stored.descriptor_length);
         let length = prefix_bytes + u64::from(stored.header.data_block_count) * BLOCK_BYTES;
-        let bytes = self.read_range(offset, length);
+        let bytes = self.read_range(offset, length)?;
         let mut descriptor = bytes.slice(HEADER_BYTES..HEADER_BYTES + stored.descriptor_length);
         let is_intact = compute_metadata_checksum(&descriptor) == stored.descriptor_checksum;
         if !is_intact {
             let mut copy = descriptor.to_vec();
             if check_metadata(&mut copy, stored.descriptor_checksum) == Integrity::Corrupt {
-                return None;
+                return Ok(None);
             }
             descriptor = copy.into();
         }
-        Some(Frame {
+        Ok(Some(Frame {
             header: stored.header,
             descriptor,
             data: bytes.slice(prefix_bytes as usize..),
             offsets: offset..offset + length,
             is_corrected: !is_intact || stored.integrity == Integrity::Corrected,
-        })
+        }))
     }
 }

@@ -111,7 +111,7 @@ pub struct Install {
 pub struct LogRecord {
     #[prost(uint64, tag = "1")]
     pub replica: u64,
-    /// The CRC-32C of each data block.
+    /// The checksum of each data block.
     #[prost(bytes = "bytes", tag = "2")]
     pub checksums: Bytes,
     /// The addresses of the data, if it bypassed the log. Otherwise it is the frame's next data.
@@ -283,7 +283,7 @@ pub struct CatalogEntry {
     /// The map that the first four kinds of change apply to.
     #[prost(uint64, tag = "1")]
     pub map: u64,
-    #[prost(oneof = "CatalogChange", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11")]
+    #[prost(oneof = "CatalogChange", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12")]
     pub change: Option<CatalogChange>,
 }
 
@@ -310,6 +310,9 @@ pub enum CatalogChange {
     /// Raises `Summary::durable_frame_end` at once, even in a partial frame.
     #[prost(uint64, tag = "11")]
     DurableFrameEnd(u64),
+    /// Makes release 0.2.0 refuse the store, because it would take blocks with XXH3 checksums for corrupt.
+    #[prost(message, tag = "12")]
+    RequireXxh3(Empty),
 }
 
 pub fn append_message(message: &impl Message, descriptor: &mut Vec<u8>) {

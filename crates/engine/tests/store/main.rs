@@ -4,6 +4,7 @@ mod behaviour;
 mod bypass;
 mod corruption;
 mod model;
+mod read_errors;
 mod real_files;
 mod scheduling;
 mod simulation;

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -57,6 +57,8 @@ struct Simulation {
     next_number: u64,
     /// Whether a write or flush may have failed since the last crash.
     has_io_fault: bool,
+    /// Whether queries may report intact blocks as corrupt.
+    has_read_fault: bool,
     omitted_flush: Option<OmittedFlush>,
 }
 
@@ -121,6 +123,7 @@ impl Simulation {
             queries: BTreeMap::new(),
             next_number: 0,
             has_io_fault: false,
+            has_read_fault: false,
             omitted_flush,
         }
     }
@@ -199,6 +202,7 @@ impl Simulation {
                             self.assert_version(&query, block, |version| version.1 == value);
                         }
                     }
+                    Err(_) if self.has_read_fault => {}
                     Err(blocks) => blocks.into_iter().for_each(|block| {
                         self.assert_version(&query, block, |version| version.1 == Value::Corrupt)
                     }),
@@ -212,6 +216,9 @@ impl Simulation {
                     .filter(|block| (query.blocks.start..result.next_block).contains(block))
                 {
                     let found = find_version(&result.extents, block);
+                    if self.has_read_fault && found.is_some_and(|version| version.1 == Value::Corrupt) {
+                        continue;
+                    }
                     self.assert_version(&query, block, |version| {
                         found == (version.0 > query.after).then_some(version)
                     });
@@ -412,6 +419,44 @@ fn store_matches_the_model_across_crashes() {
         results.iter().any(|counts| counts.iter().all(|count| *count > 0)),
         "no history had a bypass and a checkpoint"
     );
+}
+
+#[test]
+fn transient_and_lasting_errors_of_any_access_lose_nothing() {
+    use AccessKind::{Allocate, Flush, FlushWrite, Read, Write};
+    for seed in 0..100 {
+        println!("seed {seed}");
+        let mut simulation = Simulation::new(seed, None);
+        for kind in [Write, Read, FlushWrite, Read, Flush, Read, Allocate, Read] {
+            (0..1000).for_each(|_| simulation.run_step());
+            let first_index = simulation.random.random_range(0..30);
+            let failed_accesses =
+                first_index..first_index + [1, 4, 1 << 30][simulation.random.random_range(0..3)];
+            let access_count = AtomicU64::new(0);
+            simulation.disk.set_fault_rule(move |access| {
+                (access.kind == kind
+                    && failed_accesses.contains(&access_count.fetch_add(1, Ordering::Relaxed)))
+                .then_some(Fault::Fail)
+            });
+            (simulation.has_io_fault, simulation.has_read_fault) = (true, kind == Read);
+            for _ in 0..simulation.random.random_range(0..80) {
+                (0..40).for_each(|_| simulation.run_step());
+                simulation.now += Duration::from_millis(250);
+            }
+            simulation.queries.clear();
+            simulation.disk = simulation.disk.clone_disk();
+            let result = try_open_with(&simulation.disk, simulation.config.clone())
+                .map(|mut store| drop(write_checkpoint(&mut store)));
+            assert!(
+                matches!(result, Ok(()) | Err(StoreError::Io(_) | StoreError::Unreadable(_))),
+                "{result:?}"
+            );
+            simulation.disk.clear_fault_rule();
+            simulation.has_read_fault = false;
+            simulation.crash_store();
+            simulation.recover_store();
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,117 @@
+//! A failed, slow or outdated read never loses data or returns another block.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use voldrain_disk_io::{AccessKind, Fault, MemoryDisk};
+use voldrain_engine::{Store, StoreConfig, StoreError};
+use voldrain_storage::*;
+use voldrain_types::{BLOCK_SIZE, ReplicaId, Timestamp, VolumeId};
+
+use crate::support::*;
+
+/// Returns a disk whose store crashed with checkpointed blocks, logged overwrites and a bypassed tail.
+fn create_crashed_disk() -> MemoryDisk {
+    let (disk, mut store) = create_store(1);
+    (0..4).for_each(|region| _ = commit_operation(&mut store, REPLICA, build_write(region * 256, 4, 7)));
+    write_checkpoint(&mut store);
+    for region in 0..4 {
+        commit_write(&mut store, REPLICA, region * 256, 8);
+        run_until_idle(&mut store);
+    }
+    append_operation(&mut store, REPLICA, build_write(100, 8, 9));
+    run_until_idle(&mut store);
+    drop(store);
+    disk.lose_power();
+    disk
+}
+
+#[test]
+fn read_errors_during_recovery_and_writeback_lose_nothing() {
+    let crashed_disk = create_crashed_disk();
+    let recover_store = |disk: &MemoryDisk| match try_open_store(disk) {
+        Ok(mut store) => {
+            run_for(&mut store, &mut Timestamp::default(), Duration::from_secs(60));
+            store.get_failure().is_none()
+        }
+        Err(StoreError::Unreadable(_)) => false,
+        Err(error) => panic!("{error}"),
+    };
+    let healthy_disk = crashed_disk.clone_disk();
+    assert!(recover_store(&healthy_disk));
+    for first_index in 0..healthy_disk.get_counts().read_count - crashed_disk.get_counts().read_count {
+        for error_count in [1, 2, 3, 4, 8, 20, 1 << 30] {
+            let (disk, read_count) = (crashed_disk.clone_disk(), AtomicU64::new(0));
+            let failed_reads = first_index..first_index + error_count;
+            println!("reads {failed_reads:?} fail");
+            disk.set_fault_rule(move |access| {
+                (access.kind == AccessKind::Read
+                    && failed_reads.contains(&read_count.fetch_add(1, Ordering::Relaxed)))
+                .then_some(Fault::Fail)
+            });
+            assert!(recover_store(&disk) || error_count > 2);
+            disk.clear_fault_rule();
+            let mut store = open_store(&disk);
+            let state = store.get_state(REPLICA).unwrap();
+            assert!(!store.is_damaged(REPLICA) && !state.has_lost_records);
+            assert_eq!(state.tail[0].operation, build_write(100, 8, 9));
+            for block in (0..4).map(|region| region * 256) {
+                assert_eq!(read_blocks(&mut store, REPLICA, block..block + 1), Ok(build_data(8, 1)));
+                assert_eq!(read_blocks(&mut store, REPLICA, block + 1..block + 4), Ok(build_data(7, 3)));
+            }
+        }
+    }
+}
+
+/// Returns a block that ends with its own CRC-32C. All such blocks have the same CRC-32C.
+fn build_checksummed_block(pattern: u64) -> Bytes {
+    let contents = &build_data(pattern, 1)[..BLOCK_SIZE - 4];
+    [contents, &crc_fast::crc32_iscsi(contents).to_le_bytes()].concat().into()
+}
+
+fn write_checksummed_region(store: &mut Store, replica: ReplicaId, pattern: u64) {
+    let data = build_checksummed_block(pattern).repeat(256).into();
+    commit_operation(store, replica, Operation::Write { first_block: 0, data });
+    run_until_idle(store);
+    write_checkpoint(store);
+}
+
+#[test]
+fn address_is_not_reused_while_it_is_read() {
+    let (_disk, mut store) = create_store_with(1, StoreConfig::default());
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    write_checksummed_region(&mut store, REPLICA, 1);
+    store.start_read(5, REPLICA, 7..8);
+    let slow_read = store.poll_request().unwrap();
+    write_checksummed_region(&mut store, REPLICA, 2);
+    write_checksummed_region(&mut store, OTHER_REPLICA, 3);
+    let used_bytes = store.get_statistics().space.used_bytes;
+    store.handle_completion(slow_read.execute());
+    let expected = StoreEvent::ReadFinished { tag: 5, result: Ok(build_checksummed_block(1)) };
+    assert_eq!(run_until_idle(&mut store), [expected]);
+    assert!(store.get_statistics().space.used_bytes <= used_bytes - MIB);
+}
+
+#[test]
+fn lost_overwrite_of_a_block_with_its_own_checksum_is_corrupt() {
+    let (disk, mut store) = create_store_with(1, StoreConfig::default());
+    write_checksummed_region(&mut store, REPLICA, 2);
+    let location = store.locate_block(REPLICA, 0).unwrap().data;
+    overwrite_file(&disk, &location.file_name, location.offset, &build_checksummed_block(1));
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Err(vec![0]));
+}
+
+#[test]
+fn verification_reads_cached_pages_from_the_disk() {
+    for is_leaf in [false, true] {
+        let (disk, mut store) =
+            create_store_with(1, StoreConfig { max_pending_regions: 0, ..StoreConfig::default() });
+        write_checksummed_region(&mut store, REPLICA, 1);
+        let location = store.locate_block(REPLICA, 0).unwrap();
+        erase_block(&disk, &if is_leaf { location.leaf } else { location.group_page.unwrap() });
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_checksummed_block(1)));
+        let result = scan_prefix(&mut store, REPLICA, 0..1, ScanMode::Checksums, BLOCK_SIZE);
+        assert_eq!(result.extents[0].content, ExtentContent::Corrupt);
+    }
+}
