@@ -89,6 +89,7 @@ impl MemoryCluster {
             requires_full_comparison: false,
             is_salvaging: false,
             uncompared_replicas: Vec::new(),
+            history_epoch: Default::default(),
             revision: Default::default(),
             is_shared: false,
             rate_limits: Default::default(),

@@ -70,6 +70,8 @@ pub struct NodeRecord {
     pub disks: NodeDisks,
     /// Its disks were replaced, and not all its replicas have been made identical to the others since.
     pub has_unverified_disk: bool,
+    /// Its disks are lost at each reboot.
+    pub has_ephemeral_disks: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -91,6 +93,7 @@ impl NodeRecord {
         self.disks.admit(&hello.disks);
         self.name = hello.name;
         self.run = hello.run;
+        self.has_ephemeral_disks = hello.has_ephemeral_disks;
         self.failure_domain = hello.failure_domain;
         self.capacity_bytes = hello.capacity_bytes;
         self.shard_count = hello.shard_count;
@@ -152,6 +155,10 @@ pub struct StoredVolume {
     pub previous_targets: Vec<NodeId>,
     /// The membership version in which each stale member became stale.
     pub stale_since: Vec<(ReplicaId, MembershipVersion)>,
+    /// The membership version in which each delta first became required.
+    pub required_since: Vec<(ReplicaId, MembershipVersion)>,
+    /// The membership version in which each member that is no longer required last stopped being so.
+    pub required_until: Vec<(ReplicaId, MembershipVersion)>,
     /// Full replicas that have never been in sync.
     pub unfinished_replicas: Vec<ReplicaId>,
     /// The record is unconfirmed after a rollback, and its members do not suffice to confirm it.
@@ -164,6 +171,8 @@ impl StoredVolume {
             record: Arc::new(record),
             previous_targets: Vec::new(),
             stale_since: Vec::new(),
+            required_since: Vec::new(),
+            required_until: Vec::new(),
             unfinished_replicas: Vec::new(),
             needs_all_nodes: false,
         }
@@ -182,6 +191,22 @@ impl StoredVolume {
         for member in record.members.iter().filter(|member| member.role == Role::Stale) {
             if self.stale_since.iter().all(|&(replica, _)| replica != member.replica) {
                 self.stale_since.push((member.replica, record.membership_version));
+            }
+        }
+        self.required_since.retain(|&(replica, _)| find_role(replica).is_some());
+        self.required_until
+            .retain(|&(replica, _)| find_role(replica).is_some_and(|role| !role.is_required()));
+        // An adopted record may skip versions, so each bound is the one that claims less.
+        for previous in &self.record.members {
+            let replica = previous.replica;
+            match (previous.role.is_required(), find_role(replica).map(Role::is_required)) {
+                (true, Some(false)) => {
+                    self.required_until.push((replica, self.record.membership_version.next()))
+                }
+                (false, Some(true)) if !previous.is_full() && previous.get_delta_start().is_none() => {
+                    self.required_since.push((replica, record.membership_version));
+                }
+                _ => {}
             }
         }
         self.unfinished_replicas

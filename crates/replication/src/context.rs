@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use voldrain_storage::ReplicaStore;
+use voldrain_storage::{ReplicaStore, ScanMode};
 use voldrain_types::{Epoch, HostError, HostResponse, Member, NodeId, SequenceNumber, Timestamp, VolumeId};
 
 use crate::disk_monitor::DiskMonitor;
@@ -16,6 +16,7 @@ use crate::{ConnectionId, EngineConfig, EngineStatistics, LinkClass, LinkKey, Ou
 
 /// A scan that this shard runs for another replica.
 pub(crate) struct ServedScan {
+    pub mode: ScanMode,
     pub volume: VolumeId,
     pub connection: ConnectionId,
     pub request_tag: u64,

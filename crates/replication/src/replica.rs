@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 
 use voldrain_storage::{ALL_BLOCKS, Gap, LogIndex, Record, ReplicaState, ScanMode, ScanResult};
-use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Timestamp, VolumeId};
+use voldrain_types::{
+    BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Timestamp, VolumeId, VolumeRecord,
+};
 
 use crate::block_limit::BlockLimit;
 use crate::context::{Context, ServedScan};
@@ -14,6 +16,7 @@ use crate::flow::{CONTENTION_DURATION, Intensity};
 use crate::message::{
     LogSummary, OpenMode, Revocation, ScanReply, ScanRequest, SessionId, SessionReply, SessionRequest,
 };
+use crate::target::SEQUENCE_JUMP;
 use crate::{ConnectionId, Reply, Safeguard};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +37,10 @@ enum Condition {
     Trusted,
     /// Final for this run. It only describes its log.
     Failed,
+    /// Its log is not in the volume's history. It changes nothing, and describes its log as empty.
+    Diverged {
+        has_storage_failed: bool,
+    },
 }
 
 struct Session {
@@ -79,10 +86,11 @@ impl Replica {
     pub fn open(
         context: &mut Context,
         id: ReplicaId,
-        volume: VolumeId,
+        record: &VolumeRecord,
         epoch: Epoch,
         is_failed: bool,
     ) -> Self {
+        let volume = record.id;
         if context.store.get_state(id).is_none() {
             context.store.create_replica(id, volume);
         }
@@ -104,7 +112,26 @@ impl Replica {
         if context.config.has_safeguard(Safeguard::StartupFence) {
             replica.submit(context, Record::Fence(epoch));
         }
+        if !replica.is_in_history(context, record) {
+            tracing::warn!(volume = %record.name, replica = %id, "the replica belongs to an abandoned history");
+            replica.condition = Condition::Diverged { has_storage_failed: replica.is_failed() };
+        }
         replica
+    }
+
+    pub fn is_in_history(&self, context: &Context, record: &VolumeRecord) -> bool {
+        context
+            .store
+            .get_state(self.id)
+            .is_none_or(|state| record.is_in_history(state.get_last_position().epoch))
+    }
+
+    pub fn is_diverged(&self) -> bool {
+        matches!(self.condition, Condition::Diverged { .. })
+    }
+
+    pub fn has_storage_failed(&self) -> bool {
+        matches!(self.condition, Condition::Failed | Condition::Diverged { has_storage_failed: true })
     }
 
     pub fn is_trusted(&self) -> bool {
@@ -112,7 +139,7 @@ impl Replica {
     }
 
     pub fn is_failed(&self) -> bool {
-        self.condition == Condition::Failed
+        self.condition == Condition::Failed || self.is_diverged()
     }
 
     pub fn set_trusted(&mut self, is_trusted: bool) {
@@ -123,7 +150,11 @@ impl Replica {
     }
 
     pub fn mark_failed(&mut self) {
-        self.condition = Condition::Failed;
+        self.condition = if self.is_diverged() {
+            Condition::Diverged { has_storage_failed: true }
+        } else {
+            Condition::Failed
+        };
         self.has_status_change = true;
     }
 
@@ -251,6 +282,10 @@ impl Replica {
                     self.commit_known(context, known);
                 }
                 self.submit(context, Record::Skip { to, delta_start: delta_start.filter(|_| !self.is_full) });
+                // The members of a salvage may have used the same stamps for different writes, so all blocks are copied.
+                if self.is_full && to.sequence.0 - committed.0 >= SEQUENCE_JUMP {
+                    self.submit(context, Record::ConvertDelta { is_backfilled: false });
+                }
                 if !context.config.has_safeguard(Safeguard::CatchUp) {
                     self.discard_gaps(context);
                 }
@@ -276,6 +311,10 @@ impl Replica {
                 Err(SessionReply::Revoked(Revocation::Fenced))
             }
             Some(state) if self.is_failed() => Err(match mode {
+                // It holds nothing of this history, like an empty disk.
+                OpenMode::ReturnTail if self.is_diverged() => {
+                    SessionReply::Failed(Box::new(self.build_summary(&ReplicaState::default(), mode)))
+                }
                 OpenMode::ReturnTail => SessionReply::Failed(Box::new(self.build_summary(state, mode))),
                 _ => SessionReply::Revoked(Revocation::StorageFailed),
             }),
@@ -482,9 +521,10 @@ impl Replica {
             return is_lacking;
         }
         let tag = context.allocate_tag();
-        context
-            .served_scans
-            .insert(tag, ServedScan { volume: self.volume, connection, request_tag, covered_through });
+        context.served_scans.insert(
+            tag,
+            ServedScan { volume: self.volume, connection, request_tag, covered_through, mode: scan.mode },
+        );
         let max_bytes = context.config.copy_bytes.min(scan.max_bytes as usize);
         context.store.start_scan(tag, self.id, scan.blocks, scan.mode, max_bytes);
         true

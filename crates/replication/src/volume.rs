@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use voldrain_storage::{ExtentContent, ScanResult};
+use voldrain_storage::{ExtentContent, ScanMode, ScanResult};
 use voldrain_types::control::Assignment;
 use voldrain_types::{
     Epoch, HostError, HostRequest, LatencySummary, Member, NodeId, PathState, ReplicaCondition,
@@ -47,7 +47,7 @@ impl Volume {
         is_failed: bool,
     ) -> Self {
         Self {
-            replica: Replica::open(context, member.replica, record.id, fence, is_failed),
+            replica: Replica::open(context, member.replica, &record, fence, is_failed),
             record,
             catch_up: CatchUp::default(),
             target: None,
@@ -227,8 +227,11 @@ impl Volume {
 
     /// Queues the repair of the blocks that a scan of this replica found corrupt, and removes those beyond
     /// the end of the volume from `result`.
-    pub fn handle_corrupt_blocks(&mut self, result: &mut ScanResult) {
-        for extent in result.extents.iter().filter(|extent| extent.content == ExtentContent::Corrupt) {
+    pub fn handle_corrupt_blocks(&mut self, now: Timestamp, mode: ScanMode, result: &mut ScanResult) {
+        let is_suppressed = mode == ScanMode::Contents && now < self.catch_up.repairs_suppressed_until;
+        for extent in
+            result.extents.iter().filter(|extent| !is_suppressed && extent.content == ExtentContent::Corrupt)
+        {
             tracing::warn!(volume = %self.record.name, blocks = ?extent.blocks, "blocks failed their checksum");
             self.catch_up.request_repair(extent.blocks.clone());
             self.replica.has_status_change = true;
@@ -279,6 +282,7 @@ impl Volume {
     pub fn report_replica_status(&mut self, context: &mut Context) {
         let state = self.replica.get_state(context);
         let condition = match state {
+            None if self.replica.is_diverged() => ReplicaCondition::Diverged,
             None if context.store.is_damaged(self.replica.id) => ReplicaCondition::Damaged,
             None => ReplicaCondition::Failed,
             Some(_) if self.replica.is_trusted() => ReplicaCondition::Trusted,

@@ -121,6 +121,8 @@ pub enum ReplicaCondition {
     Failed,
     /// It failed because its blocks are lost, so a restart does not help. Its node can hold a new replica.
     Damaged,
+    /// It belongs to an abandoned history. It answers nothing, is replaced, and remains as an orphan.
+    Diverged,
 }
 
 impl ReplicaStatus {
@@ -144,11 +146,16 @@ impl ReplicaStatus {
     }
 
     pub fn is_failed(&self) -> bool {
-        matches!(self.condition, ReplicaCondition::Failed | ReplicaCondition::Damaged)
+        self.condition == ReplicaCondition::Failed || self.is_damaged()
     }
 
+    /// Whether the volume cannot use its blocks, even after a restart.
     pub fn is_damaged(&self) -> bool {
-        self.condition == ReplicaCondition::Damaged
+        self.condition == ReplicaCondition::Damaged || self.is_diverged()
+    }
+
+    pub fn is_diverged(&self) -> bool {
+        self.condition == ReplicaCondition::Diverged
     }
 }
 

@@ -123,6 +123,9 @@ pub struct VolumeRecord {
     pub is_salvaging: bool,
     /// The members that a full comparison omits, because they are known to hold no newer write.
     pub uncompared_replicas: Vec<ReplicaId>,
+    /// The epoch in which the current history began, after the latest decision that may have lost acknowledged
+    /// writes. It is 0 for the first history.
+    pub history_epoch: Epoch,
     /// The store's revision when this version of the record was committed.
     pub revision: StoreRevision,
 }
@@ -138,6 +141,18 @@ impl VolumeRecord {
     /// Whether a full comparison waits for the log of `member`, whatever its role.
     pub fn is_compared(&self, member: &Member) -> bool {
         self.requires_full_comparison && !self.uncompared_replicas.contains(&member.replica)
+    }
+
+    /// Whether a replica whose last log entry has `last_epoch` is in the current history. An empty one, with
+    /// epoch 0, is in every history. Stamps of different histories cannot be compared.
+    pub fn is_in_history(&self, last_epoch: Epoch) -> bool {
+        last_epoch == Epoch::default() || last_epoch >= self.history_epoch
+    }
+
+    /// Whether an orphan whose last log entry has `last_epoch` can be a member of a later record than this one.
+    /// With an older entry it was removed earlier, or belongs to an abandoned history.
+    pub fn may_adopt(&self, last_epoch: Option<Epoch>) -> bool {
+        last_epoch.is_none_or(|last_epoch| last_epoch >= self.epoch)
     }
 
     pub fn find_member(&self, node: NodeId) -> Option<&Member> {

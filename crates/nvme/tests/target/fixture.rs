@@ -74,6 +74,7 @@ pub fn create_record(id: VolumeId, host: HostId, nsid: u32) -> VolumeRecord {
         requires_full_comparison: false,
         is_salvaging: false,
         uncompared_replicas: Vec::new(),
+        history_epoch: Default::default(),
         revision: Default::default(),
         is_shared: false,
         rate_limits: Default::default(),

@@ -281,6 +281,7 @@ fn create_volume(
         requires_full_comparison: false,
         is_salvaging: false,
         uncompared_replicas: Vec::new(),
+        history_epoch: Default::default(),
         revision: cluster.record.revision,
         is_shared: spec.shared.unwrap_or(false),
         rate_limits: Default::default(),

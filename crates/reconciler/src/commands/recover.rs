@@ -36,8 +36,12 @@ pub fn recover_volume(
             "accept_data_loss must be true: acknowledged writes that no reachable replica holds are lost";
         return Err(ApiError::new(ErrorKind::Unsafe, message));
     }
-    let is_readable =
-        |member: &Member| cluster.nodes[&member.node].is_reachable() && !volume.has_storage_failed(member);
+    // Histories are never merged, so a return to an abandoned one gives up every other member.
+    let is_source_diverged = record.find_member(source).is_some_and(|member| volume.is_diverged(member));
+    let is_readable = |member: &Member| {
+        cluster.nodes[&member.node].is_reachable()
+            && if is_source_diverged { member.node == source } else { !volume.has_storage_failed(member) }
+    };
     let (mut members, abandoned): (Vec<Member>, Vec<Member>) =
         record.members.iter().partition(|member| is_readable(member));
     let is_repeated =
@@ -52,6 +56,9 @@ pub fn recover_volume(
     cluster.update_volume(id, Priority::Urgent, |record| {
         record.members = members;
         record.target_node = source;
+        if is_source_diverged {
+            record.history_epoch = Default::default();
+        }
         // A volume that is not initialized has acknowledged no write.
         record.requires_full_comparison = record.is_initialized;
         record.is_salvaging = record.is_initialized;
@@ -91,7 +98,9 @@ fn check_recoverable(
         )
     } else if abandoned.iter().any(|member| member.node == source) {
         (ErrorKind::Conflict, format!("the replica on node {source_name} is offline or failed"))
-    } else if let Some(node) = find_node_name(&|member| is_reachable(member) && !volume.is_damaged(member)) {
+    } else if let Some(node) = find_node_name(&|member| {
+        is_reachable(member) && volume.has_storage_failed(member) && !volume.is_damaged(member)
+    }) {
         (
             ErrorKind::Unsafe,
             format!(

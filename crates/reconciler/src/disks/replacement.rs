@@ -6,10 +6,11 @@
 
 use voldrain_api::{self as api, ApiError, ErrorKind, ReplacementOutcome, VolumeHealth};
 use voldrain_types::control::Hello;
-use voldrain_types::{DiskOrigin, Member, NodeId, Role};
+use voldrain_types::{DiskOrigin, Member, NodeId};
 
 use super::claims::{Mismatch, check_claims};
 use super::{DiskAdmission, find_disk_owner, is_accepted};
+use crate::coverage::count_write_copies;
 use crate::state::{ClusterState, Connection, Liveness, Node, Volume};
 
 const MAX_LISTED_VOLUMES: usize = 10;
@@ -106,6 +107,7 @@ impl DiskAdmission {
             .is_some_and(|status| status.is_empty() || status.is_incomplete() || status.is_failed());
         !(is_kept_out
             || is_defective
+            || (node.record.has_ephemeral_disks && !node.is_reachable())
             || node.record.disks.is_lost()
             || is_unverified_successor(cluster, volume, member)
             || volume.is_unfinished(member))
@@ -123,15 +125,13 @@ impl DiskAdmission {
             return true;
         }
         let others = || record.members.iter().filter(|member| member.node != id);
-        let intact = || others().filter(|member| self.is_intact(cluster, volume, member));
         // Two old members would outvote an absent current one.
         let has_two_old_members = has_old_successor
             && record.iter_required_members().any(|member| member.node == id)
             && others()
                 .any(|member| member.role.is_required() && is_unverified_successor(cluster, volume, member));
-        let has_copy = intact().any(|member| member.role == Role::InSync)
-            || (intact().any(|member| member.role == Role::Delta) && intact().any(Member::is_full));
-        has_copy && !has_two_old_members
+        let is_kept = |member: &Member| member.node != id && self.is_intact(cluster, volume, member);
+        count_write_copies(&volume.stored, is_kept) > 0 && !has_two_old_members
     }
 
     fn check_other_copies(

@@ -4,6 +4,7 @@ use voldrain_api::VolumeHealth;
 use voldrain_types::{HostId, Member, NodeId, Role, TargetPhase};
 
 use crate::moves::destinations::can_host_target;
+use crate::redundancy::is_ephemeral_disk_needed;
 use crate::state::{ClusterState, MoveStage, Node, Volume};
 
 /// Why a volume does not leave a draining node.
@@ -12,6 +13,7 @@ pub(crate) enum BlockerCause {
     VolumeUnavailable,
     NoDestination,
     NoDeltaNode,
+    EphemeralDisk(NodeId),
     HostHasNoPath { host: HostId, destination: NodeId },
     DestinationNotPrepared(NodeId),
     DestinationNotResponding(NodeId),
@@ -35,7 +37,9 @@ pub fn is_drain_blocked(cluster: &ClusterState, node: &Node) -> bool {
     node.index.pending_moves.union(&node.index.pending_retirements).all(|id| {
         let volume = &cluster.volumes[id];
         match find_blocker_cause(cluster, volume, node.record.id) {
-            Some(BlockerCause::NoDestination | BlockerCause::NoDeltaNode) => true,
+            Some(
+                BlockerCause::NoDestination | BlockerCause::NoDeltaNode | BlockerCause::EphemeralDisk(_),
+            ) => true,
             Some(BlockerCause::VolumeUnavailable) => is_waiting_for_node(cluster, volume),
             _ => false,
         }
@@ -76,6 +80,10 @@ fn find_blocker_cause(cluster: &ClusterState, volume: &Volume, node: NodeId) -> 
         move_blocker.or(volume.placement_failure.for_replica.then_some(BlockerCause::NoDestination))
     } else if volume.placement_failure.for_delta {
         Some(BlockerCause::NoDeltaNode)
+    } else if record.members.iter().all(|member| member.role != Role::Syncing)
+        && is_ephemeral_disk_needed(cluster, volume, node)
+    {
+        Some(BlockerCause::EphemeralDisk(node))
     } else {
         move_blocker.filter(|cause| matches!(cause, BlockerCause::WaitingForCopy(_)))
     }

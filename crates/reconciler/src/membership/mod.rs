@@ -6,7 +6,7 @@ mod resyncs;
 
 use std::collections::BTreeSet;
 
-use voldrain_types::{FailureReason, Member, MemberHealth, TargetPhase, VolumeId};
+use voldrain_types::{FailureReason, Member, MemberHealth, TargetPhase, VolumeId, VolumeRecord};
 
 use self::additions::add_new_members;
 pub(crate) use self::additions::add_restore_member;
@@ -103,17 +103,23 @@ impl Membership {
                 self.resyncs.release_slot(node, id);
             }
         }
+        // A diverged replica may hold the only copy of abandoned writes, so it remains as an orphan.
+        let mut deletable = VolumeRecord::clone(&record);
+        deletable.members.retain(|member| !cluster.volumes[&id].is_diverged(member));
         cluster.update_volume(id, priority, |record| {
             record.members = change.members;
             record.membership_version = record.membership_version.next();
             record.is_initialized |= change.initializes;
             if change.ends_comparison {
+                if record.is_salvaging {
+                    record.history_epoch = record.epoch;
+                }
                 record.requires_full_comparison = false;
                 record.is_salvaging = false;
                 record.uncompared_replicas.clear();
             }
         });
-        cluster.delete_former_members(&record);
+        cluster.delete_former_members(&deletable);
     }
 }
 

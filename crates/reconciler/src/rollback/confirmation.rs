@@ -91,6 +91,7 @@ fn collect_orphans(cluster: &ClusterState) -> BTreeMap<VolumeId, Vec<Member>> {
     for (node, orphan) in unassigned.filter(|(_, kept)| {
         kept.has_data
             && cluster.is_unconfirmed(kept.volume)
+            && cluster.volumes[&kept.volume].get_record().may_adopt(kept.last_epoch)
             && !cluster.has_deletion_order(kept.volume, kept.replica)
     }) {
         let (role, kind) = match orphan.delta_start {

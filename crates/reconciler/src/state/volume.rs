@@ -141,6 +141,10 @@ impl Volume {
         }
     }
 
+    pub fn is_diverged(&self, member: &Member) -> bool {
+        self.find_replica_status(member).is_some_and(|status| status.is_diverged())
+    }
+
     pub fn get_record(&self) -> &VolumeRecord {
         &self.stored.record
     }

@@ -37,6 +37,15 @@ pub fn build_blocker(cluster: &ClusterState, volume: &Volume, cause: BlockerCaus
                 record.min_copies
             ),
         ),
+        BlockerCause::EphemeralDisk(node) => (
+            "ephemeral-disk",
+            format!(
+                "a reboot erases the disk of {}, and some writes would have fewer than {} copies; retire \
+                 fewer nodes at once, or evacuate this one",
+                get_name(node),
+                record.min_copies
+            ),
+        ),
         BlockerCause::HostHasNoPath { host, destination } => (
             "host-has-no-path",
             format!(

@@ -148,3 +148,56 @@ fn node_of_release_0_1_0_is_admitted_with_its_data_and_not_with_an_empty_disk() 
     let copy = DiskClaim { id: DiskId(Uuid::from_u128(101)), ..model.build_own_disk(index, 0, &[6]) };
     assert_eq!(model.restart_with_disk(index, copy), Some(RefusalReason::Foreign));
 }
+
+#[test]
+fn disk_with_the_writes_between_a_stale_replica_and_a_delta_needs_consent() {
+    for (lost_index, expected) in [(1, Ok(ReplacementOutcome::DeclaredLost)), (2, Err(ErrorKind::Unsafe))] {
+        let mut model = Model::new(4, 4);
+        model.create_volume(&[0, 1, 2]);
+        for index in [1, 2] {
+            model.drain(&[index], "patch", true);
+            model.wait_for_state(&[index], api::NodeState::Retired);
+        }
+        (0..3).for_each(|index| model.kill_node(index));
+        model.run_for(Duration::from_secs(40));
+        assert_eq!(model.replace_node(lost_index, false), Ok(ReplacementOutcome::DeclaredLost));
+        assert_eq!(model.replace_node(0, false), expected);
+    }
+}
+
+#[test]
+fn ephemeral_disks_retire_only_while_each_write_keeps_min_copies() {
+    for (ephemeral_nodes, expected_count) in [(&[1][..], 2), (&[1, 2], 1)] {
+        let mut model = Model::new(6, 6);
+        for &index in ephemeral_nodes {
+            model.kill_node(index);
+            model.nodes[index].has_ephemeral_disks = true;
+            model.start_node(index);
+        }
+        model.run_for(Duration::from_secs(10));
+        model.create_volume(&[0, 1, 2]);
+        model.drain(&[1, 2], "patch", true);
+        model.run_for(Duration::from_secs(30));
+        let (retired, blocked): (Vec<_>, Vec<_>) =
+            [1, 2].into_iter().partition(|&index| model.get_node(index).state == api::NodeState::Retired);
+        assert_eq!(retired.len(), expected_count);
+        assert!(blocked.iter().all(|&index| !model.list_blocker_reasons(index).is_empty()));
+    }
+}
+
+#[test]
+fn running_node_keeps_its_name_against_a_clone_that_reaches_a_new_leader_first() {
+    let mut model = Model::new(3, 3);
+    model.kill_node(2);
+    model.nodes[0].is_cut_off = true;
+    model.restart_controller();
+    model.nodes[2].name = get_name(0);
+    model.nodes[2].disk = Some(model.build_own_disk(0, 1, &[1, 2]));
+    model.nodes[2].replication_endpoint.port = 1;
+    model.start_node(2);
+    model.run_for(Duration::from_secs(1));
+    model.nodes[0].is_cut_off = false;
+    model.run_for(Duration::from_secs(10));
+    let node = model.get_node(0);
+    assert_eq!((node.online, node.disks[0].generation), (true, 1));
+}

@@ -31,6 +31,7 @@ pub struct ModelNode {
     pub frozen_since: Option<Timestamp>,
     /// Cannot reach the controller.
     pub is_cut_off: bool,
+    pub replication_endpoint: Endpoint,
     pub blocks_inbound_links: bool,
     pub blocks_outbound_links: bool,
     pub blocks_hosts: bool,
@@ -414,6 +415,7 @@ impl Model {
             replica,
             delta_start: None,
             has_data: false,
+            last_epoch: None,
         }));
     }
 
@@ -450,7 +452,7 @@ impl Model {
                 failure_domain: node.failure_domain.clone(),
                 capacity_bytes: NODE_CAPACITY,
                 shard_count: 1,
-                replication_endpoint: Endpoint::default(),
+                replication_endpoint: node.replication_endpoint.clone(),
                 nvme_endpoint: Endpoint::default(),
                 software_version: "model".into(),
                 disks: vec![node.disk.clone().unwrap_or_else(|| build_disk(index, node.cluster))],

@@ -29,8 +29,14 @@ use crate::replica::Replica;
 /// Further corrupt ranges are found again by the next read or verification.
 const MAX_REPAIR_COUNT: usize = 1024;
 
+/// Exceeds the time in which the other members give up the same blocks.
+const REPAIR_SUPPRESSION_DURATION: std::time::Duration = std::time::Duration::from_secs(60);
+
 #[derive(Default)]
 pub(crate) struct CatchUp {
+    /// Until then another member's repair starts none here. Otherwise the repairs of a block that is corrupt
+    /// on every replica would start each other without end.
+    pub repairs_suppressed_until: Timestamp,
     /// Sorted by their first block.
     copies: Vec<PendingCopy>,
     /// Set while copies may run concurrently.
@@ -126,6 +132,7 @@ impl CatchUp {
             tracing::error!(volume = %record.name, block = first_block, "block is corrupt on every replica");
             self.sources.forget_failures();
             self.sources.forget_corrupt_blocks();
+            self.repairs_suppressed_until = context.now + REPAIR_SUPPRESSION_DURATION;
             advance_first_range(&mut self.repairs, first_block + 1);
             return None;
         }

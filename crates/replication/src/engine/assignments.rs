@@ -70,7 +70,9 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             {
                 return;
             }
-            if member.is_none_or(|member| member.replica != volume.replica.id) {
+            let has_history_changed =
+                volume.replica.is_diverged() == volume.replica.is_in_history(&self.context, record);
+            if has_history_changed || member.is_none_or(|member| member.replica != volume.replica.id) {
                 self.remove_volume(record.id);
             }
         }
@@ -111,7 +113,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
     fn remove_volume(&mut self, id: VolumeId) {
         self.index_volume(id, Vec::new());
         if let Some(mut volume) = self.volumes.remove(&id) {
-            if volume.replica.is_failed() {
+            if volume.replica.has_storage_failed() {
                 self.failed_replicas.insert(volume.replica.id);
             }
             volume.shut_down(&mut self.context, Revocation::UnknownReplica);

@@ -43,8 +43,13 @@ impl<S: ReplicaStore + 'static> Engine<S> {
                 continue;
             }
             let has_data = state.get_last_position().sequence.0 > 0;
-            let report =
-                UnassignedReplica { volume: state.volume, replica, delta_start: state.delta_start, has_data };
+            let report = UnassignedReplica {
+                volume: state.volume,
+                replica,
+                delta_start: state.delta_start,
+                has_data,
+                last_epoch: Some(state.get_last_position().epoch),
+            };
             self.context.outputs.push_back(Output::UnassignedReplica(report));
         }
     }

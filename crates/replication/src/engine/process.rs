@@ -126,7 +126,9 @@ impl<S: ReplicaStore + 'static> Engine<S> {
                 }
                 StoreEvent::ScanFinished { tag, mut result } => {
                     let Some(scan) = self.context.served_scans.remove(&tag) else { continue };
-                    self.with_volume(scan.volume, |volume, _| volume.handle_corrupt_blocks(&mut result));
+                    self.with_volume(scan.volume, |volume, context| {
+                        volume.handle_corrupt_blocks(context.now, scan.mode, &mut result)
+                    });
                     let reply = ScanReply { result, covered_through: scan.covered_through };
                     self.context.send_reply(
                         scan.connection,

@@ -9,7 +9,7 @@ use crate::message::LogSummary;
 
 /// Exceeds the writes that a damaged log can lose. Their blocks may still be in a replica, and a copy finds
 /// only stamps up to the end of a gap.
-const SEQUENCE_JUMP: u64 = 1 << 32;
+pub(crate) const SEQUENCE_JUMP: u64 = 1 << 32;
 
 /// Returns the position at which the new log starts, and the positions that count as committed.
 ///

@@ -123,6 +123,7 @@ fn convert_node(node: v1::NodeRecord) -> NodeRecord {
         is_evacuating: node.is_evacuating,
         disks: Default::default(),
         has_unverified_disk: false,
+        has_ephemeral_disks: false,
     }
 }
 
@@ -164,12 +165,15 @@ fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> Stor
         requires_full_comparison: record.requires_full_comparison,
         is_salvaging: false,
         uncompared_replicas: Vec::new(),
+        history_epoch: Default::default(),
         revision,
     };
     StoredVolume {
         record: Arc::new(record),
         previous_targets: volume.previous_targets,
         stale_since: volume.stale_since,
+        required_since: Vec::new(),
+        required_until: Vec::new(),
         unfinished_replicas: volume.unfinished_replicas,
         needs_all_nodes,
     }

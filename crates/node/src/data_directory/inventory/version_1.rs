@@ -172,6 +172,7 @@ fn convert_volume(record: VolumeRecord, revision: StoreRevision) -> types::Volum
         is_salvaging: false,
         rate_limits: Default::default(),
         uncompared_replicas: Vec::new(),
+        history_epoch: Default::default(),
         revision,
     }
 }

@@ -22,6 +22,7 @@ define_schema! {
         14 => is_evacuating: bool,
         15 => disks: NodeDisks,
         16 => has_unverified_disk: bool,
+        35 => has_ephemeral_disks: bool,
     }
 
     entry DrainLabelEntry for (String, crate::DrainLabel) {

@@ -7,12 +7,14 @@ define_schema! {
     message StoredVolume for crate::StoredVolume {
         1 => record: VolumeRecord,
         2 => previous_targets: Vec<u32>,
-        3 => stale_since: Vec<StaleMember>,
+        3 => stale_since: Vec<MemberVersion>,
         4 => unfinished_replicas: Vec<u64>,
+        35 => required_since: Vec<MemberVersion>,
+        36 => required_until: Vec<MemberVersion>,
         5 => needs_all_nodes: bool,
     }
 
-    entry StaleMember for (ReplicaId, MembershipVersion) {
+    entry MemberVersion for (ReplicaId, MembershipVersion) {
         1 => replica: u64,
         2 => since: u64,
     }
@@ -39,6 +41,7 @@ define_schema! {
         19 => uncompared_replicas: Vec<u64>,
         20 => revision: u64,
         21 => rate_limits: RateLimits,
+        30 => history_epoch: u64,
     }
 
     message RateLimits for voldrain_types::RateLimits {

@@ -25,6 +25,7 @@ define_schema! {
         19 => uncompared_replicas: Vec<u64>,
         20 => revision: u64,
         21 => rate_limits: RateLimits,
+        30 => history_epoch: u64,
     }
 
     message RateLimits for crate::RateLimits {

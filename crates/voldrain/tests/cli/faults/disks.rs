@@ -208,3 +208,24 @@ async fn full_disk_takes_its_replica_out_until_it_has_space_and_loses_nothing() 
     fixture.workspace.run_ok("move v --to node-0").await;
     fixture.host.check_contents().await;
 }
+
+#[tokio::test]
+async fn repair_ends_when_every_replica_is_corrupt() {
+    let fixture = Fixture::new(UNCACHED_OPTIONS).await;
+    let names = ["node-0", "node-1", "node-2"];
+    names.iter().for_each(|name| corrupt_blocks(&fixture, name, 16));
+    fixture.workspace.run("verify v").await.expect_exit_code(3);
+    let count_failed_repairs = || {
+        let cluster = fixture.workspace.open_cluster();
+        let logs = names
+            .map(|name| std::fs::read_to_string(cluster.get_daemon(name).unwrap().get_log_path()).unwrap());
+        logs.concat().matches("block is corrupt on every replica").count()
+    };
+    wait_until("a repair has failed", async || count_failed_repairs() > 0).await;
+    wait_until("no repair fails for a second", async || {
+        let previous_count = count_failed_repairs();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        count_failed_repairs() == previous_count
+    })
+    .await;
+}

@@ -357,3 +357,63 @@ async fn sigterm_between_two_runs_of_one_process_stops_it() {
     fs::write(pipe_path, "").unwrap();
     wait_until("node-0 has exited", async || get_status().await["running"] == false).await;
 }
+
+/// Writes to `node-1` and `node-2` alone, and recovers from `node-0` without their disks. Returns the contents
+/// of the abandoned history.
+async fn abandon_history(fixture: &mut Fixture) -> Vec<u8> {
+    let recovered_bytes = fixture.host.expected_bytes.clone();
+    // It commits the earlier writes on every member.
+    fixture.workspace.run_ok("move v --to node-1").await;
+    fixture.control("kill", "node-0").await;
+    fixture.wait_for_role("node-0", "stale").await;
+    for block in 0..64 {
+        fixture.host.write(block..block + 1).await;
+    }
+    fixture.control("kill", "node-1 node-2").await;
+    for name in ["node-1", "node-2"] {
+        fixture.unmount_disk(name);
+        fixture.control("start", name).await;
+        fixture.wait_for_refusal(name, "empty").await;
+        fixture.workspace.run_ok(&format!("replace node {name} --accept-data-loss")).await;
+        fixture.wait_until_online(name, true).await;
+    }
+    fixture.control("start", "node-0").await;
+    fixture.workspace.run_ok("recover volume v --from-node node-0 --accept-data-loss").await;
+    let abandoned_bytes = std::mem::replace(&mut fixture.host.expected_bytes, recovered_bytes);
+    fixture.host.write(0..8).await;
+    fixture.check_recovery().await;
+    abandoned_bytes
+}
+
+#[tokio::test]
+async fn replica_of_an_abandoned_history_becomes_an_orphan() {
+    let mut fixture = Fixture::new("--nodes 3").await;
+    abandon_history(&mut fixture).await;
+    fixture.control("kill", "node-1").await;
+    fixture.mount_disk("node-1", "node-1");
+    fixture.start_replaced_node("node-1").await;
+    fixture.wait_until_online("node-1", true).await;
+    fixture.host.write(0..1).await;
+    fixture.check_recovery().await;
+    fixture.workspace.run_ok("move v --to node-1").await;
+    fixture.host.check_contents().await;
+    let orphans = fixture.workspace.get_json("get orphans").await;
+    assert_eq!((&orphans[0]["node"], &orphans[0]["has_data"]), (&json!("node-1"), &json!(true)));
+}
+
+#[tokio::test]
+async fn recovery_returns_to_an_abandoned_history_when_the_current_one_is_lost() {
+    let mut fixture = Fixture::new("--nodes 5").await;
+    fixture.host.expected_bytes = abandon_history(&mut fixture).await;
+    fixture.control("kill", &NODES.join(" ")).await;
+    fixture.mount_disk("node-1", "node-1");
+    fixture.control("start", "node-1").await;
+    fixture.wait_for_refusal("node-1", "superseded").await;
+    for name in NODES {
+        fixture.wait_until_online(name, false).await;
+        fixture.workspace.run_ok(&format!("replace node {name} --accept-data-loss")).await;
+    }
+    fixture.host.check_stall().await;
+    fixture.workspace.run_ok("recover volume v --from-node node-1 --accept-data-loss").await;
+    fixture.host.check_contents().await;
+}
