@@ -17,7 +17,8 @@ use crate::tables::get_rollout_nodes;
 
 const RUN_HELP: &str = "\
 The command runs under `sh -c`, for all nodes of a wave at once. It must restart the node's daemon,
-and may return before the node is back. A rerun repeats a command that failed. It never repeats one
+and may return before the node is back. A node that restarts is done, whatever the exit code.
+A rerun repeats any other command that failed. It never repeats one
 whose result is unknown: that node waits for its restart, or for `rollout retry` or `rollout skip`.
 
 A rollout has one runner. A second is refused, and takes over if the first has died.
@@ -58,6 +59,10 @@ pub enum RolloutCommand {
         /// Start no further command after this long, and exit with code 3 [default: no limit]
         #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
         timeout: Option<Duration>,
+        /// Kill a command's shell after this long, and exit with code 3. Also bounds the wait for a restart
+        /// after exit code 255, which ssh returns when a reboot cuts it off
+        #[arg(long, value_name = "DURATION", default_value = "30m", value_parser = parse_duration)]
+        command_timeout: Duration,
         /// Another runner may take over after this one has been silent for this long
         #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_claim_timeout)]
         claim_timeout: Duration,
@@ -70,7 +75,7 @@ pub enum RolloutCommand {
         #[arg(long)]
         label: Option<String>,
     },
-    /// Start no further command or wave. `rollout run` keeps waiting
+    /// Start no further command, and release the nodes that wait for theirs. `rollout run` keeps waiting
     Pause(RolloutSelection),
     /// Continue a paused or failed rollout. Its commands need a running `rollout run`
     Resume(RolloutSelection),
@@ -95,12 +100,28 @@ impl RolloutCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.create_client()?;
         let (selection, action) = match self {
-            Self::Run { label, wave_size, exec, late_node_timeout, timeout, claim_timeout, nodes } => {
+            Self::Run {
+                label,
+                wave_size,
+                exec,
+                late_node_timeout,
+                timeout,
+                command_timeout,
+                claim_timeout,
+                nodes,
+            } => {
                 let late_node_timeout_ms = late_node_timeout.map(|timeout| timeout.as_millis() as u64);
                 let request = RolloutRequest { label, wave_size, nodes, late_node_timeout_ms, runner: None };
                 let template = ShellTemplate::new(&exec);
-                let mut runner =
-                    RolloutRunner::claim_rollout(client, template, request, claim_timeout, timeout).await?;
+                let mut runner = RolloutRunner::claim_rollout(
+                    client,
+                    template,
+                    request,
+                    claim_timeout,
+                    timeout,
+                    command_timeout,
+                )
+                .await?;
                 let result = runner.run_until_stopped().await;
                 print_rollout(context, runner.get_rollout())?;
                 return result.and_then(|()| check_completion(runner.get_rollout()));

@@ -5,11 +5,12 @@
 //! claim starts nothing more. It still waits for its running commands, and repeats each result until the
 //! controller has recorded it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use humantime::format_duration;
+use tokio::process::Child;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use voldrain_api::{
@@ -17,7 +18,7 @@ use voldrain_api::{
 };
 
 use crate::Incomplete;
-use crate::output::{print_blockers, print_message};
+use crate::output::{format_list, print_blockers, print_message};
 use crate::rollout_claim::{Claim, read_boot_time, wait_for_former_runner};
 use crate::shell_template::ShellTemplate;
 use crate::tables::get_rollout_nodes;
@@ -29,6 +30,19 @@ const CONTROLLER_OUTAGE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// If the release takes longer, the claim is left to expire.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
+/// What ssh returns when it loses its connection, as it does when the node reboots.
+const SSH_DISCONNECT_EXIT_CODE: i32 = 255;
+
+enum CommandResult {
+    Succeeded,
+    /// Until `restart_deadline`, the node may still restart because of the command.
+    Failed {
+        message: String,
+        restart_deadline: Option<Instant>,
+    },
+    /// A remote part may still run, so nothing is reported, and the start becomes unresolved.
+    TimedOut,
+}
 
 /// Whether the rollout's current state does not allow the request.
 fn is_refusal(error: &ClientError) -> bool {
@@ -43,7 +57,10 @@ pub struct RolloutRunner {
     start_time: Instant,
     /// No command starts this long after `start_time`.
     timeout: Option<Duration>,
-    commands: JoinSet<(String, RolloutAction)>,
+    command_timeout: Duration,
+    commands: JoinSet<(String, CommandResult)>,
+    restart_deadlines: BTreeMap<String, Instant>,
+    timed_out_nodes: BTreeSet<String>,
     unreported_results: VecDeque<(String, RolloutAction)>,
     /// Nodes with a command that is running or whose result is not recorded yet.
     busy_nodes: BTreeSet<String>,
@@ -60,6 +77,7 @@ impl RolloutRunner {
         request: RolloutRequest,
         claim_timeout: Duration,
         timeout: Option<Duration>,
+        command_timeout: Duration,
     ) -> Result<Self> {
         let start_time = Instant::now();
         wait_for_former_runner(&client, &request.label, timeout).await?;
@@ -70,6 +88,9 @@ impl RolloutRunner {
             print_message(
                 "this rollout was already completed and nothing is restarted; another pass needs a new label",
             );
+        }
+        if rollout.state == RolloutState::Paused {
+            print_message("this rollout is paused, and continues after `voldrain rollout resume`");
         }
         let done_count = get_rollout_nodes(&rollout, RolloutNodePhase::Done).count();
         print_message(format!(
@@ -87,7 +108,10 @@ impl RolloutRunner {
             claim,
             start_time,
             timeout,
+            command_timeout,
             commands: JoinSet::new(),
+            restart_deadlines: BTreeMap::new(),
+            timed_out_nodes: BTreeSet::new(),
             unreported_results: VecDeque::new(),
             busy_nodes: BTreeSet::new(),
             announced_nodes: BTreeSet::new(),
@@ -150,10 +174,15 @@ impl RolloutRunner {
                 if let Some(cause) = self.claim.get_loss_cause() {
                     bail!(Incomplete(format!("{cause}; this runner starts no further command")));
                 }
-                if matches!(
-                    self.rollout.state,
-                    RolloutState::Completed | RolloutState::Failed | RolloutState::Aborted
-                ) {
+                if !self.timed_out_nodes.is_empty() {
+                    bail!(Incomplete(format!(
+                        "the command exceeded --command-timeout {} on {}; a node stays retired until its \
+                         restart, `voldrain rollout retry` or `voldrain rollout skip`",
+                        format_duration(self.command_timeout),
+                        format_list(&self.timed_out_nodes)
+                    )));
+                }
+                if self.has_rollout_stopped() {
                     return Ok(());
                 }
                 if let Some(timeout) = self.get_expired_timeout().map(format_duration) {
@@ -163,10 +192,39 @@ impl RolloutRunner {
                 }
             }
             tokio::select! {
-                Some(result) = self.commands.join_next() => self.unreported_results.push_back(result?),
+                Some(result) = self.commands.join_next() => self.record_result(result?),
                 () = tokio::time::sleep(POLL_INTERVAL) => {}
             }
         }
+    }
+
+    fn has_rollout_stopped(&self) -> bool {
+        let may_restart =
+            |node: &str| self.restart_deadlines.get(node).is_some_and(|deadline| Instant::now() < *deadline);
+        match self.rollout.state {
+            RolloutState::Completed | RolloutState::Aborted => true,
+            RolloutState::Failed => {
+                !get_rollout_nodes(&self.rollout, RolloutNodePhase::Failed).any(may_restart)
+            }
+            RolloutState::Running | RolloutState::Paused | RolloutState::Rebalancing => false,
+        }
+    }
+
+    fn record_result(&mut self, (node, result): (String, CommandResult)) {
+        let runner = Some(self.claim.get_id());
+        let action = match result {
+            CommandResult::Succeeded => RolloutAction::CommandSucceeded { node: node.clone(), runner },
+            CommandResult::Failed { message, restart_deadline } => {
+                self.restart_deadlines.extend(restart_deadline.map(|deadline| (node.clone(), deadline)));
+                RolloutAction::CommandFailed { node: node.clone(), runner, message }
+            }
+            CommandResult::TimedOut => {
+                self.busy_nodes.remove(&node);
+                self.timed_out_nodes.insert(node);
+                return;
+            }
+        };
+        self.unreported_results.push_back((node, action));
     }
 
     fn get_expired_timeout(&self) -> Option<Duration> {
@@ -176,6 +234,7 @@ impl RolloutRunner {
     fn may_start_commands(&self) -> bool {
         self.claim.get_loss_cause().is_none()
             && self.get_expired_timeout().is_none()
+            && self.timed_out_nodes.is_empty()
             && self.rollout.state == RolloutState::Running
     }
 
@@ -260,16 +319,12 @@ impl RolloutRunner {
         let mut command = self.template.build_command(&node);
         // stdout is reserved for the result of `rollout run`.
         let child = command.stdout(std::io::stderr()).spawn();
-        let runner = Some(self.claim.get_id());
+        let deadline = Instant::now() + self.command_timeout;
         self.commands.spawn(async move {
-            let message = match async { child?.wait().await }.await {
-                Ok(status) if status.success() => {
-                    return (node.clone(), RolloutAction::CommandSucceeded { node, runner });
-                }
-                Ok(status) => format!("the command ended with {status}"),
-                Err(error) => format!("cannot run sh: {error}"),
-            };
-            (node.clone(), RolloutAction::CommandFailed { node, runner, message })
+            let result = wait_for_command(child, deadline).await.unwrap_or_else(|error| {
+                CommandResult::Failed { message: format!("cannot run sh: {error}"), restart_deadline: None }
+            });
+            (node, result)
         });
     }
 
@@ -303,4 +358,23 @@ impl RolloutRunner {
         }
         is_due
     }
+}
+
+async fn wait_for_command(
+    child: std::io::Result<Child>,
+    deadline: Instant,
+) -> std::io::Result<CommandResult> {
+    let mut child = child?;
+    let Ok(status) = tokio::time::timeout_at(deadline.into(), child.wait()).await else {
+        // The result is unknown whether or not the kill succeeds.
+        let _ = child.start_kill();
+        return Ok(CommandResult::TimedOut);
+    };
+    Ok(match status? {
+        status if status.success() => CommandResult::Succeeded,
+        status => CommandResult::Failed {
+            message: format!("the command ended with {status}"),
+            restart_deadline: (status.code() == Some(SSH_DISCONNECT_EXIT_CODE)).then_some(deadline),
+        },
+    })
 }

@@ -18,6 +18,8 @@ pub struct RolloutRecord {
     pub message: Option<String>,
     pub started_at_ms: u64,
     pub claim: Option<RunnerClaim>,
+    /// The latest client to start or resume it took a claim, so without one nobody runs its commands.
+    pub requires_claim: bool,
 }
 
 /// The exclusive right to start a rollout's commands. It has no expiry time, because the clocks of two
@@ -72,6 +74,10 @@ impl RolloutStep {
 impl RolloutRecord {
     pub(crate) fn is_finished(&self) -> bool {
         matches!(self.state, RolloutState::Completed | RolloutState::Aborted)
+    }
+
+    pub(crate) fn is_runner_missing(&self) -> bool {
+        self.requires_claim && self.claim.is_none()
     }
 
     /// Returns the wave that starts next, unless one is in progress.

@@ -47,7 +47,11 @@ impl Pass<'_> {
             self.check_resumable(&rollout, &label, if request.nodes.is_empty() { &[] } else { &nodes })?;
             self.take_claim(&mut rollout, claim)?;
             rollout.late_node_timeout = late_node_timeout;
-            self.resume_rollout(actor, &mut rollout);
+            self.resize_pending_waves(actor, &mut rollout, request.wave_size);
+            // Only `rollout resume` ends a pause, which may be somebody else's.
+            if rollout.state != RolloutState::Paused {
+                self.resume_rollout(actor, &mut rollout);
+            }
             return Ok(rollout);
         }
         // No command restarts a node a second time under the same label.
@@ -102,9 +106,26 @@ impl Pass<'_> {
             message: None,
             started_at_ms: self.cluster.get_unix_time_ms(),
             claim: None,
+            requires_claim: false,
         };
         self.take_claim(&mut rollout, claim)?;
         Ok(rollout)
+    }
+
+    fn resize_pending_waves(&mut self, actor: &str, rollout: &mut RolloutRecord, wave_size: u32) {
+        if std::mem::replace(&mut rollout.wave_size, wave_size) == wave_size {
+            return;
+        }
+        let pending = rollout.entries.iter().filter(|entry| entry.step == RolloutStep::Pending);
+        let nodes = pending.map(|entry| entry.node).filter(|node| self.cluster.nodes.contains_key(node));
+        let waves = choose_waves(self.cluster, nodes.collect(), wave_size as usize);
+        for (nodes, wave) in waves.iter().zip(rollout.wave + 1..) {
+            for entry in rollout.entries.iter_mut().filter(|entry| nodes.contains(&entry.node)) {
+                entry.wave = wave;
+            }
+        }
+        rollout.entries.sort_by_key(|entry| entry.wave);
+        self.log(Some(actor), None, format!("rollout {} now has wave size {wave_size}", rollout.label));
     }
 
     /// Refuses a request that the unfinished `rollout` would complete without having fulfilled it.
@@ -150,6 +171,7 @@ impl Pass<'_> {
             }
             (None, None) => {}
         }
+        rollout.requires_claim = claim.is_some();
         rollout.claim = claim;
         self.renew_claim();
         Ok(())
@@ -311,12 +333,16 @@ impl Pass<'_> {
         let entry = &mut rollout.entries[index];
         let run = match (&entry.step, &outcome) {
             (RolloutStep::Started { run, runner_id: starter }, _) if *starter == runner_id => *run,
-            (
-                RolloutStep::Restarting { .. } | RolloutStep::CatchingUp | RolloutStep::Done,
-                CommandOutcome::Succeeded,
+            (RolloutStep::Restarting { .. }, CommandOutcome::Succeeded)
+            | (
+                RolloutStep::CatchingUp | RolloutStep::Done,
+                CommandOutcome::Succeeded | CommandOutcome::Failed(_),
             )
             | (RolloutStep::Failed { .. }, CommandOutcome::Failed(_))
-            | (RolloutStep::Draining | RolloutStep::Ready, CommandOutcome::Cancelled) => return Ok(()),
+            | (
+                RolloutStep::Pending | RolloutStep::Draining | RolloutStep::Ready,
+                CommandOutcome::Cancelled,
+            ) => return Ok(()),
             _ => return self.reject_in_phase(rollout, index),
         };
         match outcome {
@@ -328,7 +354,11 @@ impl Pass<'_> {
                 entry.step = RolloutStep::Failed { run };
                 entry.message = Some(message.to_owned());
                 let message = format!("the command failed on {name}: {message}");
-                self.set_rollout_state(Some(actor), rollout, RolloutState::Failed, Some(message));
+                if rollout.state == RolloutState::Paused {
+                    self.log(Some(actor), None, message);
+                } else {
+                    self.set_rollout_state(Some(actor), rollout, RolloutState::Failed, Some(message));
+                }
             }
         }
         Ok(())

@@ -5,10 +5,12 @@
 //! - At most one rollout is unfinished. Its next wave starts only when the previous one is complete.
 //! - A command's start is committed, under the runner's claim, before the command runs.
 //! - A node whose command may have started stays retired until it restarts or an operator decides.
+//! - Any other node is released when the rollout is paused or has lost its runner.
 //! - A start is repeated only after its runner has reported the outcome, or on an operator's order.
 
 mod claim;
 mod commands;
+mod gate;
 mod hazards;
 mod timers;
 mod waves;
@@ -19,6 +21,7 @@ use voldrain_api::{self as api, ApiError, ErrorKind, NodeState, RolloutNodePhase
 use voldrain_types::NodeId;
 
 use self::claim::ClaimTimer;
+pub(crate) use self::gate::describe_hold;
 use self::timers::{ConditionTimers, NodeCondition};
 use crate::disks::DiskAdmission;
 use crate::moves::Moves;
@@ -184,9 +187,23 @@ impl Pass<'_> {
 
     fn advance_entry(&mut self, rollout: &mut RolloutRecord, index: usize) {
         let is_unresolved = rollout.get_phase(&rollout.entries[index]) == Phase::Unresolved;
+        let is_suspended = rollout.state == RolloutState::Paused || rollout.is_runner_missing();
         let entry = &mut rollout.entries[index];
         let node = &self.cluster.nodes[&entry.node];
         match entry.step {
+            RolloutStep::Draining | RolloutStep::Ready if is_suspended => {
+                entry.step = RolloutStep::Pending;
+                self.remove_label(ACTOR, entry.node, &rollout.label);
+            }
+            // A reboot cuts off the `ssh` that ordered it, so the restart overrules the exit code.
+            RolloutStep::Failed { run } if node.record.run != run => {
+                entry.step = RolloutStep::CatchingUp;
+                let has_failure =
+                    rollout.entries.iter().any(|entry| matches!(entry.step, RolloutStep::Failed { .. }));
+                if rollout.state == RolloutState::Failed && !has_failure {
+                    self.set_rollout_state(None, rollout, RolloutState::Running, None);
+                }
+            }
             RolloutStep::Draining | RolloutStep::Ready => {
                 if !node.record.drain_labels.contains_key(&rollout.label) {
                     entry.step = RolloutStep::Draining;
@@ -296,6 +313,9 @@ impl Pass<'_> {
         let Some(wave) = rollout.find_next_wave() else {
             return self.set_rollout_state(None, rollout, RolloutState::Rebalancing, None);
         };
+        if describe_hold(self.cluster, rollout).is_some() {
+            return;
+        }
         rollout.wave = wave;
         for entry in rollout
             .entries

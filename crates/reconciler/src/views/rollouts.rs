@@ -3,7 +3,7 @@
 use voldrain_api::{self as api, ApiError, RolloutNodePhase as Phase};
 
 use super::blockers::iter_blockers;
-use crate::rollout::find_rollout;
+use crate::rollout::{describe_hold, find_rollout};
 use crate::state::ClusterState;
 use crate::{Reconciler, RolloutEntry, RolloutRecord, RolloutStep};
 
@@ -52,7 +52,7 @@ impl Reconciler {
                 .filter_map(|entry| cluster.nodes.get(&entry.node))
                 .flat_map(|node| iter_blockers(cluster, node))
                 .collect(),
-            message: rollout.message.clone().or(waiting),
+            message: rollout.message.clone().or(waiting).or_else(|| describe_hold(cluster, rollout)),
             started_at_ms: rollout.started_at_ms,
             runner: rollout.claim.as_ref().map(|claim| self.rollouts.build_runner_view(claim)),
         }

@@ -170,6 +170,7 @@ fn rollout_resumes_after_restarts_of_the_controller_and_the_client() {
     );
     model.update_rollout(RolloutAction::ReleaseClaim { runner: "successor".into() }).unwrap();
     model.update_rollout(RolloutAction::Retry { node: get_name(wave[1]) }).unwrap();
+    model.start_rollout(2);
     let remaining = model.finish_rollout().concat();
     assert!(remaining.len() == 5 && !remaining.contains(&wave[0]));
     model.start_rollout(2);
@@ -284,6 +285,7 @@ fn claim_excludes_other_runners_and_lasts_its_whole_timeout_under_a_new_leader()
     assert!(model.start_command(wave[0], "first").is_err());
     assert!(model.update_rollout(RolloutAction::RenewClaim { runner: "first".into() }).is_err());
     model.claim_rollout("second").unwrap();
+    assert_eq!(model.wait_for_wave(), wave);
     model.start_command(wave[0], "second").unwrap();
 }
 
@@ -375,4 +377,52 @@ fn node_that_a_rollout_does_not_restart_is_never_answered_with_success() {
     model.finish_rollout();
     let error = model.execute(build_rollout("patch", &[0])).unwrap_err();
     assert!(error.kind == ErrorKind::Unsafe && error.message.contains("left behind node-0"), "{error}");
+}
+
+#[test]
+fn lost_runner_releases_only_the_nodes_whose_command_has_not_started() {
+    let (mut model, wave) = start_small_rollout();
+    model.claim_rollout("first").unwrap();
+    model.start_command(wave[0], "first").unwrap();
+    model.wait_for_claim_expiry();
+    model.run_for(Duration::from_secs(1));
+    assert_eq!(model.get_node(wave[0]).state, NodeState::Retired);
+    assert_eq!(model.get_node(wave[1]).state, NodeState::Schedulable);
+    model.kill_node(wave[0]);
+    model.start_node(wave[0]);
+    model.restart_controller();
+    model.run_for(Duration::from_secs(10));
+    assert_eq!((model.list_nodes_in_phase(Phase::Done), model.core.list_drains()), (vec![wave[0]], vec![]));
+    assert!(model.get_rollout().message.unwrap().contains("no runner"));
+}
+
+#[test]
+fn rerun_keeps_a_pause_and_applies_its_wave_size() {
+    let (mut model, _) = start_small_rollout();
+    model.update_rollout(RolloutAction::Pause).unwrap();
+    model.wait_until_healthy();
+    model.start_rollout(1);
+    assert_eq!((model.get_rollout().state, model.core.list_drains()), (RolloutState::Paused, vec![]));
+    model.update_rollout(RolloutAction::Resume).unwrap();
+    assert_eq!(model.finish_rollout().len(), 6);
+}
+
+#[test]
+fn restarted_node_that_fails_holds_the_next_wave_until_it_returns() {
+    let mut model = Model::new(6, 6);
+    model.create_fleet(60);
+    model.start_rollout(1);
+    let first = model.wait_for_wave();
+    model.stop_wave(&first);
+    model.update_rollout(RolloutAction::Pause).unwrap();
+    model.start_node(first[0]);
+    model.wait_until("the node is done", |model| model.list_nodes_in_phase(Phase::Done) == first);
+    model.kill_node(first[0]);
+    model.run_for(Duration::from_secs(5));
+    model.update_rollout(RolloutAction::Resume).unwrap();
+    model.run_for(Duration::from_secs(5));
+    assert_eq!(model.list_nodes_in_phase(Phase::Pending).len(), 5);
+    assert!(model.get_rollout().message.unwrap().ends_with(&get_name(first[0])));
+    model.start_node(first[0]);
+    assert_eq!(model.finish_rollout().len(), 5);
 }

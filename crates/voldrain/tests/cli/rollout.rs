@@ -175,8 +175,8 @@ async fn frozen_runner_starts_nothing_after_its_claim_has_expired() {
     let frozen = spawn_held_rollout(&workspace, 1, "--claim-timeout 4s").await;
     send_signal(&frozen, Signal::STOP);
     remove_file(&workspace, "hold");
-    // The first command restarts its node, the claim expires, and the second wave is offered.
-    wait_for_node_in_phase(&workspace, "ready").await;
+    // The first command restarts its node, which is done only once the claim has expired.
+    wait_for_node_in_phase(&workspace, "done").await;
     send_signal(&frozen, Signal::CONT);
     let outcome = wait_for_outcome(frozen).await.expect_exit_code(3);
     assert!(outcome.stderr.contains("claim on rollout patch has expired"), "{outcome:?}");
@@ -236,7 +236,9 @@ async fn permission_that_arrives_after_the_claim_has_expired_starts_nothing() {
     wait_for_outcome(runner).await.expect_exit_code(3);
     assert!(list_started_nodes(&workspace).is_empty());
     // The runner has said that it ran nothing, so no operator needs to decide.
-    assert_eq!(wait_for_node_in_phase(&workspace, "ready").await, node);
+    wait_until("the node is released", async || workspace.get_node(&node).await["state"] == "schedulable")
+        .await;
+    assert_eq!(count_nodes_in_phase(&get_rollout(&workspace).await, "pending"), 4);
 }
 
 #[tokio::test]
@@ -358,4 +360,45 @@ async fn rollout_that_release_0_1_left_in_mid_wave_finishes() {
     assert_no_labels(&workspace).await;
     workspace.run_ok("wait").await;
     workspace.run_ok("verify --all").await;
+}
+
+#[tokio::test]
+async fn rollout_over_two_windows_and_a_controller_crash_restarts_each_node_once() {
+    let workspace = create_cluster(4).await;
+    let load = workspace.start_load().await;
+    let first = workspace
+        .spawn("rollout run --label patch --wave-size 1 --timeout 5s --exec 'sleep 5; sh restart.sh {node}'");
+    wait_for_outcome(first).await.expect_exit_code(3);
+    wait_for_node_in_phase(&workspace, "done").await;
+    workspace.run_ok("cluster kill --dir cluster controller-0").await;
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    workspace.run_ok("wait").await;
+    assert_no_labels(&workspace).await;
+    assert_eq!(count_nodes_in_phase(&get_rollout(&workspace).await, "pending"), 3);
+
+    wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_exit_code(0);
+    assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-2", "node-3"]);
+    workspace.finish_load(load).await;
+}
+
+#[tokio::test]
+async fn node_that_restarts_after_exit_code_255_is_done() {
+    let workspace = create_cluster(4).await;
+    let runner = workspace.spawn("rollout run --label patch --wave-size 1 --exec 'exit 255' node-0");
+    wait_until("the rollout exists", async || workspace.get_json("rollout status").await != json!([])).await;
+    wait_for_node_in_phase(&workspace, "failed").await;
+    workspace.run_ok("cluster kill --dir cluster node-0").await;
+    workspace.run_ok("cluster start --dir cluster node-0").await;
+    wait_for_outcome(runner).await.expect_exit_code(0);
+}
+
+#[tokio::test]
+async fn hung_command_times_out_and_leaves_its_node_unresolved() {
+    let workspace = create_cluster(4).await;
+    let command =
+        "rollout run --label patch --wave-size 1 --command-timeout 1s --exec 'exec sleep 600' node-2";
+    let outcome = workspace.run(command).await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("exceeded --command-timeout 1s on node-2"), "{outcome:?}");
+    assert_eq!(wait_for_node_in_phase(&workspace, "unresolved").await, "node-2");
+    assert_eq!(workspace.get_node("node-2").await["state"], "retired");
 }

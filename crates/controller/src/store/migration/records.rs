@@ -219,6 +219,7 @@ fn convert_rollout(rollout: v1::RolloutRecord) -> RolloutRecord {
         message: rollout.message,
         started_at_ms: rollout.started_at_ms,
         claim: None,
+        requires_claim: false,
     }
 }
 

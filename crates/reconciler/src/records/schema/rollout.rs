@@ -14,6 +14,7 @@ define_schema! {
         8 => message: Option<String>,
         9 => started_at_ms: u64,
         10 => claim: Option<RunnerClaim>,
+        11 => requires_claim: bool,
     }
 
     message RunnerClaim for crate::RunnerClaim {
