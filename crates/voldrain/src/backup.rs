@@ -1,10 +1,12 @@
 //! `backup store` and `controller restore`: the control store as one file.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{IsTerminal, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use voldrain_api::{ApiError, ClientError};
 use voldrain_controller::{Backup, RunArgs};
 
@@ -14,7 +16,10 @@ use crate::context::Context;
 pub enum BackupCommand {
     /// Write the control store to a file, while the cluster runs
     #[command(after_help = "Example:\n  voldrain backup store /var/backups/voldrain-$(date +%F)")]
-    Store { file: PathBuf },
+    Store {
+        /// A file, a named pipe, or `-` for standard output
+        file: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -31,11 +36,51 @@ pub struct RestoreArgs {
 impl BackupCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let Self::Store { file } = self;
+        let is_stdout = is_standard_output(&file);
+        ensure!(
+            !(is_stdout && std::io::stdout().is_terminal()),
+            "a backup is binary, and standard output is a terminal; redirect it, or name a file"
+        );
         let bytes = context.create_client()?.back_up_store().await?;
         let Backup { summary, .. } =
             Backup::decode(&bytes).context("the controller sent an invalid backup")?;
-        replace_file(&file, &bytes).with_context(|| format!("cannot write {}", file.display()))?;
+        if is_stdout {
+            let mut stdout = std::io::stdout().lock();
+            // Not an `io::Error`, so that a closed pipe is never taken for success.
+            stdout
+                .write_all(&bytes)
+                .and_then(|()| stdout.flush())
+                .map_err(|error| anyhow::anyhow!("cannot write the backup to standard output: {error}"))?;
+            eprintln!("saved {summary}");
+            return Ok(());
+        }
+        write_backup(&file, &bytes)
+            .map_err(|error| anyhow::anyhow!("cannot write {}: {error}", file.display()))?;
         context.output.print(&summary, || format!("saved {summary}"))
+    }
+}
+
+/// Whether `path` is `-`, or a name such as `/dev/stdout` for the same file.
+fn is_standard_output(path: &Path) -> bool {
+    let compare_inodes = || -> std::io::Result<bool> {
+        let stdout = File::from(std::io::stdout().as_fd().try_clone_to_owned()?).metadata()?;
+        let named = path.metadata()?;
+        Ok((stdout.dev(), stdout.ino()) == (named.dev(), named.ino()))
+    };
+    path == Path::new("-") || compare_inodes().unwrap_or(false)
+}
+
+/// Writes into a pipe or a device, and replaces a regular file.
+fn write_backup(path: &Path, contents: &[u8]) -> std::io::Result<()> {
+    if !path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        return replace_file(path, contents);
+    }
+    let mut file = File::options().write(true).open(path)?;
+    file.write_all(contents)?;
+    match file.sync_all() {
+        // Pipes and character devices cannot be synchronized.
+        Err(error) if error.kind() == std::io::ErrorKind::InvalidInput => Ok(()),
+        result => result,
     }
 }
 

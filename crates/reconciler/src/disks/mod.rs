@@ -197,6 +197,12 @@ impl DiskAdmission {
         self.list_refused_disks(cluster, id).into_iter().next().map(|refused| refused.message)
     }
 
+    /// Returns a sentence while nodes of another cluster connect to a store that has no volume.
+    pub fn describe_lost_store(&self, cluster: &ClusterState) -> Option<String> {
+        let refusal = self.refusals.values().find(|refusal| indicates_lost_store(cluster, refusal))?;
+        Some(describe_refusal(cluster, refusal))
+    }
+
     pub fn list_disk_warnings(&self, cluster: &ClusterState) -> Vec<String> {
         let mut refusals = self.refusals.values().filter(|refusal| refusal.is_reported);
         let mut warnings = Vec::from_iter(
@@ -246,6 +252,12 @@ pub fn record_advanced_generation(cluster: &mut ClusterState, id: NodeId, claims
     }
 }
 
+fn indicates_lost_store(cluster: &ClusterState, refusal: &Refusal) -> bool {
+    cluster.volumes.is_empty()
+        && matches!(refusal.mismatch, Mismatch::OtherCluster(_))
+        && !cluster.index.node_names.contains_key(&refusal.hello.name)
+}
+
 fn describe_refusal(cluster: &ClusterState, refusal: &Refusal) -> String {
     let name = &refusal.hello.name;
     let remedy = match cluster.index.node_names.get(name).map(|id| &cluster.nodes[id]) {
@@ -260,6 +272,9 @@ fn describe_refusal(cluster: &ClusterState, refusal: &Refusal) -> String {
                 "start the node with its own disk mounted, or accept this one with `voldrain replace node {name}`"
             )
         }
+        None if indicates_lost_store(cluster, refusal) => "the control store may be lost: keep the node's data, \
+            check the controller's data_dir or etcd_prefix and the node's controller endpoints, or restore a \
+            backup with `voldrain controller restore`".to_owned(),
         None => "check the node's name and controller endpoints and the controller's store, or give a new node an \
             empty data directory".to_owned(),
     };

@@ -1,7 +1,7 @@
 //! Evaluates the conditions for which clients wait.
 
 use voldrain_api::limits::check_limit;
-use voldrain_api::{ApiError, Blocker, Condition, NodeState, VolumeHealth, WaitResult, limits};
+use voldrain_api::{ApiError, Blocker, Condition, ErrorKind, NodeState, VolumeHealth, WaitResult, limits};
 
 use super::blockers::{build_blocker, describe_volume, iter_blockers};
 use super::is_volume_ready;
@@ -24,6 +24,9 @@ fn build_result(remaining_count: u64, blockers: impl Iterator<Item = Blocker>) -
 impl Reconciler {
     pub fn check_condition(&self, condition: &Condition) -> Result<WaitResult, ApiError> {
         let cluster = &self.cluster;
+        if let Some(message) = self.disks.describe_lost_store(cluster) {
+            return Err(ApiError::new(ErrorKind::Unsafe, message));
+        }
         Ok(match condition {
             Condition::VolumesReady { volumes } => {
                 check_limit("the number of volumes", volumes.len(), limits::MAX_VOLUMES_PER_REQUEST)?;

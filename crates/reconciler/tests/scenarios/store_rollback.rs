@@ -78,6 +78,10 @@ fn empty_store_refuses_the_nodes_of_the_previous_cluster() {
         model.nodes.iter().all(|node| node.refusal.as_ref().unwrap().contains("belongs to cluster")
             && node.assignments.len() == 1)
     );
+    assert!(has_warning(&model, "`voldrain controller restore`"));
+    assert!(!has_warning(&model, "empty data directory"));
+    let error = model.core.check_condition(&api::Condition::VolumesHealthy).unwrap_err();
+    assert!(error.kind == ErrorKind::Unsafe && error.message.contains("store may be lost"), "{error}");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The command line's behaviour, on local clusters of real processes.
 
 mod access;
+mod backup;
 mod activity;
 mod bad_input;
 mod certificate_expiry;

@@ -1,0 +1,22 @@
+//! `backup store` delivers the backup to destinations that are not regular files.
+
+use voldrain_controller::Backup;
+
+use crate::harness::Workspace;
+
+#[tokio::test]
+async fn backup_reaches_standard_output_and_a_named_pipe() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    let output = workspace.spawn("backup store -").wait_with_output().await.unwrap();
+    assert!(output.status.success());
+    assert_eq!(Backup::decode(&output.stdout).unwrap().summary.node_count, 3);
+
+    let pipe_path = workspace.get_path("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe_path).status().unwrap().success());
+    let arguments = format!("backup store {}", pipe_path.display());
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(std::fs::read(pipe_path).unwrap()));
+    workspace.run_ok(&arguments).await;
+    let bytes = receiver.recv_timeout(std::time::Duration::from_secs(30)).unwrap();
+    assert_eq!(Backup::decode(&bytes).unwrap().summary.node_count, 3);
+}
