@@ -260,8 +260,8 @@ impl Allocator {
     pub fn withdraw_extents(&mut self, extents: Range<u32>) {
         let partial: Vec<u32> = self.partial.range(extents.clone()).map(|(extent, _)| *extent).collect();
         partial.into_iter().for_each(|extent| self.set_free_blocks(extent, FreeBlocks::NONE));
-        for free in self.free.overlapping(&extents).cloned().collect::<Vec<_>>() {
-            self.set_extents(free.start.max(extents.start)..free.end.min(extents.end), ExtentState::Absent);
+        for free in self.list_free_extents(&extents) {
+            self.set_extents(free, ExtentState::Absent);
         }
     }
 
@@ -270,6 +270,13 @@ impl Allocator {
         extents: &'a Range<u32>,
     ) -> impl Iterator<Item = Range<u32>> + 'a {
         self.backed.gaps(extents)
+    }
+
+    pub fn list_free_extents(&self, extents: &Range<u32>) -> Vec<Range<u32>> {
+        self.free
+            .overlapping(extents)
+            .map(|free| free.start.max(extents.start)..free.end.min(extents.end))
+            .collect()
     }
 
     pub fn get_last_free_extents(&self) -> Option<Range<u32>> {

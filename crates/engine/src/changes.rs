@@ -115,7 +115,12 @@ impl ChangeMap {
     fn count_new_pages(&self, change: &Change) -> u64 {
         let is_unchanged = |unit_blocks| {
             let unit = get_unit_blocks(change.blocks.start / unit_blocks, unit_blocks);
-            self.find_changes(unit).next().is_none()
+            // Zeros that cover the whole unit have reserved no page for it.
+            self.find_changes(unit.clone()).next().is_none_or(|first| {
+                matches!(first.content, Content::Zeros)
+                    && first.blocks.start <= unit.start
+                    && unit.end <= first.blocks.end
+            })
         };
         match (count_regions(&change.blocks), &change.content) {
             (1, _) if is_unchanged(GROUP_BLOCKS) => 2,

@@ -354,6 +354,9 @@ impl Checkpointer {
         {
             return None;
         }
+        // Merged ranges keep the frame small, which matters most when a discard meets a full disk.
+        tree.freed.sort_unstable_by_key(|run| run.start);
+        std::mem::take(&mut tree.freed).into_iter().for_each(|run| tree.free_later(run));
         let freed: Vec<_> =
             tree.freed.drain(..).flat_map(|run| media.containers.list_intact_parts(run)).collect();
         let bypassed = context.replicas.generation.bypassed.iter().chain(admission.list_bypass_runs());

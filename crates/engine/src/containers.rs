@@ -232,6 +232,35 @@ impl Containers {
         }
     }
 
+    /// Allocates the free extents again at start-up, because holes may have been punched in them since the
+    /// last checkpoint. An extent for which the disk has no space becomes absent.
+    pub fn reallocate_free_extents(&self, allocator: &mut Allocator) -> io::Result<()> {
+        for (index, Container { file, .. }) in &self.intact {
+            let mut ranges = allocator.list_free_extents(&self.get_extents(*index));
+            if ranges.is_empty() {
+                continue;
+            }
+            while let Some(extents) = ranges.pop() {
+                match file.allocate(self.get_byte_range(&extents)) {
+                    Ok(()) => {}
+                    Err(error) if !is_disk_full(&error) => return Err(error),
+                    Err(_) if extents.len() == 1 => allocator.set_extents(extents, ExtentState::Absent),
+                    Err(_) => {
+                        let middle = extents.start.midpoint(extents.end);
+                        ranges.extend([middle..extents.end, extents.start..middle]);
+                    }
+                }
+            }
+            file.flush()?;
+        }
+        Ok(())
+    }
+
+    fn get_byte_range(&self, extents: &Range<u32>) -> Range<u64> {
+        let offset = self.get_offset(u64::from(extents.start) * EXTENT_BLOCKS);
+        offset..offset + extents.len() as u64 * EXTENT_BYTES
+    }
+
     /// Returns the containers for the catalog, without those in `omitted`.
     pub fn describe_containers(&self, omitted: &[u32]) -> Vec<messages::Container> {
         let intact = self.intact.iter().map(|(index, container)| (*index, container.generation));
@@ -359,8 +388,7 @@ impl Containers {
 
     fn start_step(&mut self, io: &mut Io, resize: Resize) {
         let index = resize.extents.start / self.extent_count;
-        let start = self.get_offset(u64::from(resize.extents.start) * EXTENT_BLOCKS);
-        let range = start..start + resize.extents.len() as u64 * EXTENT_BYTES;
+        let range = self.get_byte_range(&resize.extents);
         let directory = self.directory.clone();
         let operation = match (resize.steps[0], resize.file.clone()) {
             (ResizeStep::Open, _) | (_, None) => {

@@ -205,6 +205,8 @@ impl Store {
 
     fn finish_recovery(&mut self, summary: Summary, has_hole: bool) -> Result<(), StoreError> {
         self.begin_run(summary)?;
+        let media = &mut self.context.media;
+        media.containers.reallocate_free_extents(&mut media.allocator)?;
         if has_hole {
             // The log cannot be replayed in the same way once new records follow the hole.
             self.request_checkpoint();

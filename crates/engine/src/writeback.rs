@@ -289,12 +289,13 @@ fn apply_to_region(
         group.block_count -= old_entry.get_allocated_block_count() as u32;
     });
     let group = group.expect("the group exists or was just inserted");
-    if is_group_finished && group.pending_regions.len() > context.config.max_pending_regions {
-        let group = group.clone();
-        rewrite_group_page(context, step.map, group_index, group, group_page);
-    } else {
+    if group.pending_regions.len() <= context.config.max_pending_regions {
         let change = group.describe_regions(group_index, &[((region % GROUP_REGIONS) as u8, entry)]);
         context.tree.add_entry(step.map, CatalogChange::PutGroup(change));
+    } else if is_group_finished {
+        // The new page also covers the earlier regions of this checkpoint that got no catalog entry.
+        let group = group.clone();
+        rewrite_group_page(context, step.map, group_index, group, group_page);
     }
     if is_group_finished {
         context.tree.get_map_mut(step.map).frozen_changes.release_page();

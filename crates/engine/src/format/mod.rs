@@ -1,4 +1,4 @@
-//! What the files hold. docs/storage.md describes the layout.
+//! What the files hold. The crate's README.md describes the layout.
 
 pub mod checksum;
 pub mod frame;

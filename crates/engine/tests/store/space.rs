@@ -178,3 +178,76 @@ fn store_on_a_full_disk_gets_the_space_that_another_has_freed() {
         first.get_statistics().space + second.get_statistics().space
     );
 }
+
+fn commit_durably(store: &mut Store, replica: ReplicaId, operation: Operation) -> bool {
+    let index = commit_operation(store, replica, operation);
+    is_durable(&run_until_idle(store), replica, index)
+}
+
+fn assert_deletion_frees_all_space(mut store: Store, mut now: Timestamp) {
+    run_for(&mut store, &mut now, Duration::from_secs(60));
+    store.list_replicas().into_iter().for_each(|replica| _ = store.delete_replica(replica));
+    run_for(&mut store, &mut now, Duration::from_secs(600));
+    assert_eq!(store.get_statistics().space.used_bytes, 0);
+}
+
+/// Returns a store with `size_mib` in `REPLICA`, an empty `OTHER_REPLICA`, and a log of its usual size.
+fn create_used_store(size_mib: u64) -> (MemoryDisk, Store) {
+    let (disk, mut store) = create_store_with(1, StoreConfig::default());
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    assert!(write_sequentially(&mut store, REPLICA, size_mib, 7));
+    assert!((0..12_000).all(|block| commit_durably(&mut store, REPLICA, build_write(block, 1, 8))));
+    write_checkpoint(&mut store);
+    (disk, store)
+}
+
+#[test]
+fn writes_under_a_pending_discard_reserve_their_pages() {
+    let (disk, mut store) = create_used_store(500);
+    disk.set_full(true);
+    assert!(commit_durably(
+        &mut store,
+        OTHER_REPLICA,
+        Operation::Zero { first_block: 0, block_count: 26 << 20 }
+    ));
+    assert!(!(0..6000).all(|index| commit_durably(
+        &mut store,
+        OTHER_REPLICA,
+        build_write(index * 4001, 1, 9)
+    )));
+    assert_deletion_frees_all_space(store, Timestamp::ZERO);
+}
+
+#[test]
+fn holes_are_not_free_space_after_a_crash() {
+    let (disk, mut store) = create_used_store(200);
+    store.delete_replica(REPLICA);
+    run_for(&mut store, &mut Timestamp::default(), Duration::from_secs(3600));
+    drop(store);
+    disk.set_full(true);
+    let mut store = try_open_with(&disk, StoreConfig::default()).unwrap();
+    assert!(store.get_statistics().space.free_bytes <= disk.get_allocated_bytes("container"));
+    assert!(!(0..100).all(|index| commit_durably(&mut store, OTHER_REPLICA, build_write(index * 60, 60, 9))));
+    assert_deletion_frees_all_space(store, Timestamp::ZERO);
+}
+
+#[test]
+fn discard_of_scattered_blocks_on_a_full_disk_fits_in_the_catalog() {
+    let (disk, mut store) = create_store_with(1, StoreConfig::default());
+    for index in 0..400 * 256 {
+        commit_write(&mut store, REPLICA, index * 7919 % (400 * 256), 7);
+        if index % 32 == 0 {
+            run_until_idle(&mut store);
+        }
+    }
+    write_checkpoint(&mut store);
+    disk.set_full(true);
+    for region in 0..400 {
+        commit_operation(
+            &mut store,
+            REPLICA,
+            Operation::Zero { first_block: region * 256 + 1, block_count: 254 },
+        );
+    }
+    assert_deletion_frees_all_space(store, Timestamp::ZERO);
+}
