@@ -45,6 +45,9 @@ pub struct Counters {
     pub failover_count: u64,
     /// Full replicas added to existing volumes.
     pub rebuild_count: u64,
+    /// Replica moves started.
+    #[serde(default)]
+    pub replica_move_count: u64,
     /// Delta replicas added.
     pub delta_count: u64,
     /// The sum over the nodes' current processes.
@@ -148,6 +151,11 @@ pub enum Condition {
     VolumeMoved { volume: String, node: String },
     /// The volume has no planned move: it has either moved, or its move was abandoned.
     MoveEnded { volume: String },
+    /// No move of one of the volume's replicas, and no change of their number, is in progress.
+    ReplicaChangeEnded { volume: String },
+    /// No replica is moving, and a request to even out allocation has finished.
+    #[serde(deserialize_with = "refuse_fields")]
+    ReplicasBalanced,
     /// Each node is `retired`, or `drained` unless `retire` is set.
     NodesDrained { nodes: Vec<String>, retire: bool },
     /// Each node is online and all its replicas are in sync.

@@ -53,6 +53,7 @@ mod error;
 pub mod limits;
 mod listing;
 mod node;
+mod placement;
 mod rollout;
 mod volume;
 
@@ -66,6 +67,7 @@ pub use drain::*;
 pub use error::*;
 pub use listing::*;
 pub use node::*;
+pub use placement::*;
 pub use rollout::*;
 pub use voldrain_types::Role;
 pub use voldrain_types::control::HostSecret;

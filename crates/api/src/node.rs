@@ -51,6 +51,14 @@ pub struct Node {
     pub capacity_bytes: u64,
     /// The sum of the sizes of its full replicas.
     pub allocated_bytes: u64,
+    /// What new replicas can still be given. Zero unless the node is schedulable.
+    #[serde(default)]
+    pub placeable_bytes: u64,
+    /// What its files take, and what its file system has left.
+    #[serde(default)]
+    pub used_bytes: Option<u64>,
+    #[serde(default)]
+    pub free_bytes: Option<u64>,
     /// Host requests a second on its targets.
     pub load_iops: u64,
     /// Its replicas are being rebuilt elsewhere.

@@ -157,6 +157,12 @@ pub struct GrowRequest {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SetVolumeRequest {
+    /// The number of full replicas. The volume's `replica_count` follows once that many are in sync.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replicas: Option<u8>,
+    /// Default: its current value, at most `replicas`. For a volume that had one replica, 2.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_copies: Option<u8>,
     /// `false` is `unsafe` while several hosts are attached.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shared: Option<bool>,

@@ -60,9 +60,14 @@ pub struct NodeArgs {
     #[arg(long, value_name = "NAME")]
     pub failure_domain: Option<String>,
 
-    /// The total size of the replicas that may be placed here [default: the file system's size]
+    /// The total size of the replicas that may be placed here [default: what the file system can store,
+    /// less 5% for delta replicas, times the overcommit ratio]
     #[arg(long, value_name = "SIZE")]
     pub capacity: Option<ByteSize>,
+
+    /// Multiplies the default capacity. Above 1, writes to new blocks wait when the disk is full [default: 1]
+    #[arg(long, value_name = "RATIO")]
+    pub overcommit: Option<f64>,
 
     /// The number of data-path event loops, fixed when the data directory is formatted
     /// [default: one for every 8 cores, from 1 to 8]
@@ -158,6 +163,7 @@ pub(crate) struct NodeConfig {
     pub controllers: Vec<Endpoint>,
     pub failure_domain: String,
     pub capacity_bytes: Option<u64>,
+    pub overcommit_ratio: Option<f64>,
     pub shard_count: Option<u16>,
     pub replication: ListenerConfig,
     pub nvme: ListenerConfig,
@@ -245,6 +251,7 @@ impl NodeConfig {
             failure_domain: get_setting!(failure_domain).unwrap_or_else(|| name.clone()),
             name,
             capacity_bytes: get_setting!(capacity).map(|size| size.as_u64()),
+            overcommit_ratio: get_setting!(overcommit),
             shard_count: get_setting!(shards),
             replication: ListenerConfig::new(
                 "replication",
@@ -283,6 +290,10 @@ impl NodeConfig {
         check_name_characters("node name", &self.name).map_err(anyhow::Error::msg)?;
         ensure!(!self.controllers.is_empty(), "controllers is not set: pass --controllers HOST:PORT");
         ensure!(self.capacity_bytes != Some(0), "capacity is 0");
+        if let Some(ratio) = self.overcommit_ratio {
+            ensure!((1.0..=100.0).contains(&ratio), "overcommit is {ratio}, expected 1 to 100");
+            ensure!(self.capacity_bytes.is_none(), "set either capacity or overcommit, not both");
+        }
         if let Some(count) = self.shard_count {
             ensure!((1..=MAX_SHARD_COUNT).contains(&count), "shards is {count}, not 1 to {MAX_SHARD_COUNT}");
         }

@@ -28,7 +28,7 @@ pub(crate) struct OpenStore {
 }
 
 impl DiskConfig {
-    fn build_store_config(&self, store_count: usize) -> StoreConfig {
+    pub fn build_store_config(&self, store_count: usize) -> StoreConfig {
         StoreConfig {
             max_log_bytes: self.max_log_bytes,
             cache_bytes: self.cache_bytes / store_count.max(1) as u64,

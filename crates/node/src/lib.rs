@@ -8,6 +8,7 @@ mod config;
 mod control;
 mod data_directory;
 mod disk;
+mod disk_space;
 mod latency_histogram;
 mod metrics;
 mod secret_keys;

@@ -26,6 +26,9 @@ pub struct Config {
     /// The replicas of a node that is offline for this long are rebuilt elsewhere.
     #[serde(skip)]
     pub rebuild_after: Duration,
+    /// Each volume's replicas are compared this often. Zero turns that off.
+    #[serde(with = "humantime_serde")]
+    pub verify_interval: Duration,
     /// Drain commands less than this far apart are planned as one wave.
     #[serde(with = "humantime_serde")]
     pub wave_window: Duration,
@@ -63,6 +66,7 @@ impl Default for Config {
             mass_loss_timeout: Duration::from_secs(30),
             election_grace: Duration::from_secs(3),
             rebuild_after: Duration::from_secs(30 * 60),
+            verify_interval: Duration::from_secs(14 * 24 * 60 * 60),
             wave_window: Duration::from_millis(150),
             prepare_timeout: Duration::from_secs(2),
             batch_interval: Duration::from_millis(25),

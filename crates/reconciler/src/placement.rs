@@ -14,8 +14,9 @@ const SAMPLE_SIZE: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Placement {
-    /// Zero for a delta, which reserves no capacity.
     pub size_bytes: u64,
+    /// A delta may also take the space that the file system has beyond the node's capacity.
+    pub is_delta: bool,
     /// Nodes that hold a member already.
     pub excluded_nodes: SmallVec<[NodeId; 8]>,
     /// Nodes whose failure domains should be avoided.
@@ -28,6 +29,7 @@ pub(crate) struct Placement {
 #[derive(Default)]
 pub(crate) struct Reservations {
     bytes: FxHashMap<NodeId, u64>,
+    released_bytes: FxHashMap<NodeId, u64>,
     target_counts: FxHashMap<NodeId, u64>,
 }
 
@@ -36,16 +38,30 @@ impl Reservations {
         *self.bytes.entry(node).or_default() += size_bytes;
     }
 
+    /// Lowers the node's fill. The space is not free until the replica is deleted.
+    pub fn release_bytes(&mut self, node: NodeId, size_bytes: u64) {
+        *self.released_bytes.entry(node).or_default() += size_bytes;
+    }
+
     pub fn reserve_target(&mut self, node: NodeId) {
         *self.target_counts.entry(node).or_default() += 1;
     }
 
     fn get_allocated_bytes(&self, node: &Node) -> u64 {
-        node.index.allocated_bytes + self.bytes.get(&node.record.id).unwrap_or(&0)
+        node.index.allocated_bytes + node.index.delta_bytes + self.bytes.get(&node.record.id).unwrap_or(&0)
     }
 
     pub fn get_free_bytes(&self, node: &Node) -> u64 {
-        node.record.capacity_bytes.saturating_sub(self.get_allocated_bytes(node))
+        let space = node.observed.statistics.disk_space.filter(|space| !space.is_overcommitted());
+        let limit = node.record.capacity_bytes.min(space.map_or(u64::MAX, |space| space.storable_bytes));
+        limit.saturating_sub(self.get_allocated_bytes(node))
+    }
+
+    /// Returns the share of the node's capacity that is allocated with `added_bytes` more.
+    pub fn get_fill(&self, node: &Node, added_bytes: u64) -> f64 {
+        let released_bytes = self.released_bytes.get(&node.record.id).unwrap_or(&0);
+        (self.get_allocated_bytes(node) + added_bytes - released_bytes) as f64
+            / node.record.capacity_bytes as f64
     }
 
     pub fn get_target_count(&self, node: &Node) -> u64 {
@@ -56,6 +72,26 @@ impl Reservations {
     pub fn is_eligible(&self, node: &Node, size_bytes: u64) -> bool {
         node.is_schedulable() && self.get_free_bytes(node) >= size_bytes
     }
+
+    fn can_place(&self, node: &Node, placement: &Placement) -> bool {
+        let storable_bytes = node.observed.statistics.disk_space.map_or(0, |space| space.storable_bytes);
+        let fits_in_headroom = self.get_allocated_bytes(node) + placement.size_bytes <= storable_bytes;
+        self.is_eligible(node, if placement.is_delta && fits_in_headroom { 0 } else { placement.size_bytes })
+    }
+}
+
+pub fn get_placeable_bytes(node: &Node) -> u64 {
+    if node.is_schedulable() { Reservations::default().get_free_bytes(node) } else { 0 }
+}
+
+/// Counts the other nodes of `peer_nodes` that are in the failure domain of `node`.
+pub fn count_shared_domains(cluster: &ClusterState, peer_nodes: &[NodeId], node: NodeId) -> usize {
+    let get_domain = |id: &NodeId| &cluster.nodes[id].record.failure_domain;
+    let domain = get_domain(&node);
+    peer_nodes
+        .iter()
+        .filter(|&peer| *peer != node && !domain.is_empty() && get_domain(peer) == domain)
+        .count()
 }
 
 pub fn choose_node(
@@ -84,25 +120,30 @@ pub fn find_best_node(
     reservations: &Reservations,
     ids: impl Iterator<Item = NodeId>,
 ) -> Option<(NodeId, usize)> {
-    let domains: SmallVec<[&str; 8]> =
-        placement.peer_nodes.iter().map(|id| cluster.nodes[id].record.failure_domain.as_str()).collect();
+    let peer_count = placement.peer_nodes.len();
     let get_penalty = |node: &Node| {
-        let domain = &node.record.failure_domain;
-        let shared_count = domains.iter().filter(|other| !domain.is_empty() && *other == domain).count();
-        shared_count + domains.len() * usize::from(placement.avoided_nodes.contains(&node.record.id))
+        // Only an overcommitted node is eligible without the space. Any node that has it is better.
+        let lacks_space = (node.observed.statistics.disk_space)
+            .is_some_and(|space| space.is_overcommitted() && space.free_bytes < placement.size_bytes);
+        count_shared_domains(cluster, &placement.peer_nodes, node.record.id)
+            + peer_count * usize::from(placement.avoided_nodes.contains(&node.record.id))
+            + (2 * peer_count + 1) * usize::from(lacks_space)
     };
-    let get_usage = |node: &Node| match placement.size_bytes {
-        0 => u128::from(node.index.delta_count),
-        size_bytes => {
-            (u128::from(reservations.get_allocated_bytes(node) + size_bytes) << 64)
-                / u128::from(node.record.capacity_bytes)
-        }
+    let get_cost = |node: &Node| {
+        let space = node.observed.statistics.disk_space;
+        let allocated_bytes = reservations.get_allocated_bytes(node) + placement.size_bytes;
+        let fill = reservations.get_fill(node, placement.size_bytes);
+        let is_overfull = fill > 1.0 || space.is_some_and(|space| allocated_bytes > space.storable_bytes);
+        let delta_count = if placement.is_delta { node.index.delta_count } else { 0 };
+        // Positive floats are ordered like their bits.
+        (is_overfull, delta_count, fill.to_bits(), node.index.load_iops)
     };
     ids.filter_map(|id| cluster.nodes.get(&id))
-        .filter(|node| reservations.is_eligible(node, placement.size_bytes))
-        .filter(|node| !placement.excluded_nodes.contains(&node.record.id))
-        .map(|node| (node.record.id, get_penalty(node), get_usage(node)))
-        .min_by_key(|&(_, penalty, usage)| (penalty, usage))
+        .filter(|node| {
+            !placement.excluded_nodes.contains(&node.record.id) && reservations.can_place(node, placement)
+        })
+        .map(|node| (node.record.id, get_penalty(node), get_cost(node)))
+        .min_by_key(|&(_, penalty, cost)| (penalty, cost))
         .map(|(id, penalty, _)| (id, penalty))
 }
 
@@ -129,7 +170,12 @@ pub fn build_placement(
         .iter()
         .filter(|(_, failures)| failures.count_failures(cluster.now) > 0);
     Placement {
-        size_bytes: if is_full { volume.get_record().size_bytes } else { 0 },
+        size_bytes: volume
+            .stored
+            .pending_size_bytes
+            .filter(|_| is_full)
+            .unwrap_or(volume.get_record().size_bytes),
+        is_delta: !is_full,
         // A member that this change removes still has its files on its node.
         excluded_nodes: members
             .iter()

@@ -57,6 +57,8 @@ pub(crate) struct Plan {
     /// The demands on each node.
     assigned: Vec<Vec<usize>>,
     hot_threshold: u64,
+    /// The highest load after the greedy placement. No shift of a hot volume takes a node above it.
+    max_load_iops: u64,
     /// No shift is made between two nodes whose counts are in this range.
     accepted_counts: Option<RangeInclusive<u64>>,
     /// The current round is the last.
@@ -75,6 +77,7 @@ impl Plan {
             assigned: vec![Vec::new(); nodes.len()],
             hot_threshold: HOT_LOAD_FACTOR * total_load / demands.len().max(1) as u64,
             accepted_counts: None,
+            max_load_iops: 0,
             rounds: Vec::new(),
             busiest: BinaryHeap::new(),
             is_final: vec![false; nodes.len()],
@@ -110,6 +113,7 @@ impl Plan {
     /// With `tolerance_percent`, counts that close to the mean are left as they are.
     pub fn start_balancing(&mut self, tolerance_percent: Option<u64>) {
         let total_count: u64 = self.nodes.iter().map(|node| node.target_count).sum();
+        self.max_load_iops = self.nodes.iter().map(|node| node.load_iops).max().unwrap_or_default();
         let divisor = 100 * self.nodes.len().max(1) as u64;
         self.accepted_counts = tolerance_percent.map(|percent| {
             (total_count * (100 - percent)).div_ceil(divisor)..=total_count * (100 + percent) / divisor
@@ -202,6 +206,11 @@ impl Plan {
                 for &next in
                     candidates.filter(|&&next| next != source && next != node && !self.is_final[next])
                 {
+                    if demand.load_iops > self.hot_threshold
+                        && self.nodes[next].load_iops + demand.load_iops > self.max_load_iops
+                    {
+                        continue;
+                    }
                     let count = self.nodes[next].target_count;
                     if self.is_improvement(source_count, count, round) {
                         // Redirecting a volume that moves anyway adds no switchover.

@@ -130,8 +130,22 @@ impl Reconciler {
         self.cluster.work.changed_nodes.extend(stopping.map(|node| node.record.id));
         self.outputs.extend(self.commands.verifications.expire(self.cluster.now));
         self.host_access.advance_initiators(&mut self.cluster);
+        self.start_background_work();
         self.host_access.finish_rotations(&mut self.cluster);
         self.rollouts.mark_dirty();
+    }
+
+    fn start_background_work(&mut self) {
+        self.background_moves.advance(&mut self.cluster);
+        for id in self
+            .verification_schedule
+            .list_due_volumes(&self.cluster, self.commands.verifications.iter_volumes())
+        {
+            // A volume that cannot be compared now stays due.
+            if let Ok((node, message)) = self.commands.verifications.start(&mut self.cluster, None, id) {
+                self.send_message(node, message);
+            }
+        }
     }
 
     /// Returns false if some are left for the next call.
@@ -176,6 +190,8 @@ impl Reconciler {
     /// Every decision about one volume, the most urgent first.
     fn reconcile_volume(&mut self, id: VolumeId) {
         let cluster = &mut self.cluster;
+        self.background_moves.index_volume(cluster, id);
+        self.verification_schedule.index_volume(cluster, id);
         if !cluster.volumes.contains_key(&id) {
             return self.membership.resyncs.forget_volume(id);
         }
@@ -187,6 +203,7 @@ impl Reconciler {
             apply_verdicts(cluster, verdicts);
             reconcile_target(cluster, id);
             self.moves.reconcile_volume(cluster, id);
+            crate::replica_moves::reconcile_volume(cluster, id);
             self.membership.reconcile_volume(cluster, id);
         }
         cluster.refresh_volume(id);

@@ -42,6 +42,10 @@ pub struct ClusterRecord {
     pub last_volume: VolumeId,
     pub last_replica: ReplicaId,
     pub last_rollout: u64,
+    /// An operator has paused repair, balancing and scheduled verification.
+    pub is_background_paused: bool,
+    /// An operator has asked for even allocation, which is not reached yet.
+    pub is_balancing_replicas: bool,
     pub history: StoreHistory,
 }
 
@@ -153,6 +157,15 @@ pub struct StoredVolume {
     pub record: Arc<VolumeRecord>,
     /// Former targets, which are not drained until the current epoch is observed serving.
     pub previous_targets: Vec<NodeId>,
+    pub replica_move: Option<ReplicaMove>,
+    /// What the record gets once that many replicas are in sync.
+    pub pending_redundancy: Option<Redundancy>,
+    /// What the record gets once the nodes of all replicas have the capacity.
+    pub pending_size_bytes: Option<u64>,
+    /// The Unix time of its creation or of the latest comparison of all its replicas. Zero if it is unknown.
+    pub verified_at_ms: u64,
+    /// What the latest comparison found.
+    pub mismatched_block_count: u64,
     /// The membership version in which each stale member became stale.
     pub stale_since: Vec<(ReplicaId, MembershipVersion)>,
     /// The membership version in which each delta first became required.
@@ -165,11 +178,28 @@ pub struct StoredVolume {
     pub needs_all_nodes: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaMove {
+    pub source: ReplicaId,
+    pub destination: ReplicaId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Redundancy {
+    pub replica_count: u8,
+    pub min_copies: u8,
+}
+
 impl StoredVolume {
-    pub(crate) fn new(record: VolumeRecord) -> Self {
+    pub fn new(record: VolumeRecord) -> Self {
         Self {
             record: Arc::new(record),
             previous_targets: Vec::new(),
+            replica_move: None,
+            pending_redundancy: None,
+            pending_size_bytes: None,
+            verified_at_ms: 0,
+            mismatched_block_count: 0,
             stale_since: Vec::new(),
             required_since: Vec::new(),
             required_until: Vec::new(),
@@ -211,7 +241,28 @@ impl StoredVolume {
         }
         self.unfinished_replicas
             .retain(|&replica| find_role(replica).is_some_and(|role| role != Role::InSync));
+        self.pending_size_bytes.take_if(|size_bytes| *size_bytes <= record.size_bytes);
+        let full_count = record.members.iter().filter(|member| member.is_full()).count();
         self.record = Arc::new(record);
+        // The destination may have replaced another member, which was lost meanwhile.
+        if self.find_moving_members().is_none() || full_count <= self.get_desired_replica_count() {
+            self.replica_move = None;
+        }
+    }
+
+    /// Returns the source and the destination of the replica move.
+    pub(crate) fn find_moving_members(&self) -> Option<[&voldrain_types::Member; 2]> {
+        let find_member = |replica| self.record.members.iter().find(|member| member.replica == replica);
+        let ReplicaMove { source, destination } = self.replica_move?;
+        Some([find_member(source)?, find_member(destination)?])
+    }
+
+    /// Returns the number of full replicas to keep. A lower pending count applies only once the record has it.
+    pub(crate) fn get_desired_replica_count(&self) -> usize {
+        self.pending_redundancy
+            .map_or(0, |pending| pending.replica_count)
+            .max(self.record.replica_count)
+            .into()
     }
 }
 

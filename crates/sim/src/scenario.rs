@@ -91,7 +91,7 @@ pub fn run_patch_cycle(settings: Settings) -> Result<Coverage, Failure> {
     Ok(world.get_coverage())
 }
 
-fn start_loaded_world(settings: Settings) -> Result<World, Failure> {
+pub(crate) fn start_loaded_world(settings: Settings) -> Result<World, Failure> {
     let mut world = World::new(settings);
     let random = &mut world.environment.random;
     let shapes: Vec<VolumeShape> = (0..settings.volume_count)

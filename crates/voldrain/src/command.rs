@@ -103,6 +103,8 @@ enum ClientCommand {
     Top(top::TopCommand),
     #[command(flatten)]
     Volume(volume::VolumeCommand),
+    #[command(flatten)]
+    Placement(crate::placement::PlacementCommand),
     /// Delete a volume, a host or an orphan replica, or remove a node
     #[command(subcommand)]
     Delete(delete::DeleteCommand),
@@ -185,6 +187,7 @@ impl ClientCommand {
             Self::Describe(command) => command.run(context).await,
             Self::Top(command) => command.run(context).await,
             Self::Volume(command) => command.run(context).await,
+            Self::Placement(command) => command.run(context).await,
             Self::Delete(command) => command.run(context).await,
             Self::Replace(command) => command.run(context).await,
             Self::Backup(command) => command.run(context).await,

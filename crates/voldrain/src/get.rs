@@ -95,6 +95,8 @@ pub enum GetCommand {
         #[arg(long, value_name = "COUNT")]
         last: Option<usize>,
     },
+    /// Used, allocated and placeable bytes of the cluster, its failure domains and its nodes
+    Capacity,
     /// Hosts by NQN, with their paths
     #[command(alias = "host")]
     Hosts(ListOptions),
@@ -197,6 +199,7 @@ impl GetCommand {
                 };
                 options.print_listing::<Orphan>(output, list_rows).await
             }
+            Self::Capacity => output.print_rows(&client.list_capacities().await?),
             Self::Controllers => output.print_rows(&list_controllers(&client).await),
         }
     }

@@ -18,6 +18,7 @@ mod manifest;
 mod moves;
 mod node_maintenance;
 mod output;
+mod placement;
 mod recover;
 mod replace;
 mod rollout;

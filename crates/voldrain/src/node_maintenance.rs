@@ -17,6 +17,9 @@ pub enum NodeMaintenanceCommand {
     /// Even out targets by switchovers alone, copying no data. Exits with 3 if a planned move did not happen
     #[command(mut_arg("timeout", |timeout| timeout.default_value("1h")))]
     Rebalance {
+        /// First even out allocation by moving replicas, which copies data in the background
+        #[arg(long)]
+        replicas: bool,
         /// Show the plan and change nothing
         #[arg(long)]
         dry_run: bool,
@@ -50,13 +53,21 @@ impl NodeMaintenanceCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.create_client()?;
         match self {
-            Self::Rebalance { dry_run, wait } => {
+            Self::Rebalance { replicas, dry_run, wait } => {
+                if replicas {
+                    crate::placement::rebalance_replicas(context, &client, &wait, dry_run).await?;
+                    if dry_run || wait.no_wait {
+                        return Ok(());
+                    }
+                }
                 let plan = client.rebalance(&RebalanceRequest { dry_run }).await?;
                 if dry_run {
                     return print_plan(context, &plan);
                 }
                 let result = wait_for_rebalance(&client, &wait, &plan.moves).await;
-                context.output.print(&plan, || format!("planned moves: {}", plan.moves.len()))?;
+                if !replicas {
+                    context.output.print(&plan, || format!("planned moves: {}", plan.moves.len()))?;
+                }
                 result
             }
             Self::Evacuate { nodes, cancel, wait } => {

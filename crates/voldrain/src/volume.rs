@@ -114,10 +114,16 @@ pub enum SetCommand {
     /// Change the settings of a volume while it is in use
     #[command(
         after_help = "Examples:\n  voldrain set volume db-1 --shared\n  voldrain set volume db-1 --max-iops 5000 --max-bandwidth 200MiB",
- group = clap::ArgGroup::new("settings").args(["shared", "max_iops", "max_bandwidth"]).required(true).multiple(true)
+ group = clap::ArgGroup::new("settings").args(["replicas", "min_copies", "shared", "max_iops", "max_bandwidth"]).required(true).multiple(true)
     )]
     Volume {
         name: String,
+        /// The number of full replicas
+        #[arg(long, value_name = "COUNT")]
+        replicas: Option<u8>,
+        /// The fewest copies on which a write is acknowledged [default: unchanged, at most --replicas]
+        #[arg(long, value_name = "COUNT")]
+        min_copies: Option<u8>,
         /// Whether several hosts may be attached at once. They must coordinate their writes
         #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
         shared: Option<bool>,
@@ -216,11 +222,21 @@ impl VolumeCommand {
             }
             Self::Set(SetCommand::Volume {
                 name,
+                replicas,
+                min_copies,
                 shared,
                 limits: LimitArguments { max_iops, max_bandwidth },
                 wait,
             }) => {
-                client.set_volume(&name, &SetVolumeRequest { shared, max_iops, max_bandwidth }).await?;
+                client
+                    .set_volume(
+                        &name,
+                        &SetVolumeRequest { replicas, min_copies, shared, max_iops, max_bandwidth },
+                    )
+                    .await?;
+                if replicas.or(min_copies).is_some() {
+                    crate::placement::wait_for_replica_change(client, &wait, &name).await?;
+                }
                 print_ready_volume(context, client, &wait, &name).await
             }
             Self::Attach { volume, host, wait } => {

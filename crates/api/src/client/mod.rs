@@ -3,6 +3,7 @@
 
 mod calls;
 mod config;
+mod placement;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

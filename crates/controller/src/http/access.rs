@@ -83,6 +83,9 @@ fn classify_request(method: &Method, path: &str) -> Permission {
         ("POST", ["v1", "volumes", _, "verify"]) => Permission::Verify,
         ("POST", ["v1", "cordon" | "uncordon" | "drains" | "evacuate" | "rebalance" | "rollouts"])
         | ("POST", ["v1", "rollouts", _, _] | ["v1", "volumes", _, "move"]) => Permission::Maintenance,
+        ("POST", ["v1", "rebalance-replicas" | "background"] | ["v1", "volumes", _, "move-replica"]) => {
+            Permission::Maintenance
+        }
         ("POST", ["v1", "volumes" | "apply"] | ["v1", "volumes", _, "grow" | "attach" | "detach"])
         | ("DELETE", ["v1", "volumes", _]) => Permission::Volumes,
         _ => Permission::Admin,

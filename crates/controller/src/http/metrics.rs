@@ -106,6 +106,7 @@ impl ClusterMetrics {
             ("switchovers", "Planned moves of a target.", counters.switchover_count),
             ("failovers", "Unplanned changes of epoch.", counters.failover_count),
             ("rebuilds", "Full replicas added to existing volumes.", counters.rebuild_count),
+            ("replica_moves", "Replica moves started.", counters.replica_move_count),
             ("delta_replicas_added", "Delta replicas added.", counters.delta_count),
         ] {
             writer.write_counter(name, help, value)?;

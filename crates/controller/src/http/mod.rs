@@ -8,6 +8,7 @@ mod extract;
 mod metrics;
 mod nodes;
 mod paging;
+mod placement;
 mod volumes;
 mod web;
 
@@ -66,6 +67,7 @@ fn build_api() -> (Router<ServerState>, utoipa::openapi::OpenApi) {
         .merge(nodes::build_router())
         .merge(disks::build_router())
         .merge(volumes::build_router())
+        .merge(placement::build_router())
         .merge(activity::build_router())
         .merge(metrics::build_router())
         .split_for_parts();

@@ -1,6 +1,6 @@
 //! How much a StorageClass can still provision.
 
-use voldrain_api::{Node, NodeState};
+use voldrain_api::Node;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Capacity {
@@ -10,13 +10,7 @@ pub struct Capacity {
 }
 
 pub fn compute_capacity(nodes: &[Node], replica_count: usize) -> Capacity {
-    let usable_nodes = nodes
-        .iter()
-        .filter(|node| node.online && node.state == NodeState::Schedulable && node.disk_fault.is_none());
-    divide_free_space(
-        usable_nodes.map(|node| node.capacity_bytes.saturating_sub(node.allocated_bytes)).collect(),
-        replica_count,
-    )
+    divide_free_space(nodes.iter().map(|node| node.placeable_bytes).collect(), replica_count)
 }
 
 /// A node holds at most one replica of a volume. So without the `n` emptiest nodes, the others must still

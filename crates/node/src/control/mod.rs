@@ -33,6 +33,7 @@ use self::listeners::accept_connections;
 use self::stream::StreamTask;
 use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
+use crate::disk_space::SpaceMeter;
 use crate::secret_keys::SecretKeyFile;
 use crate::shard::{ShardEvent, ShardMessage, ShardSet};
 
@@ -69,6 +70,7 @@ struct Node {
     view: watch::Sender<ClusterView>,
     core: RefCell<NodeCore>,
     core_changed: Notify,
+    disk_space: Cell<voldrain_types::control::DiskSpace>,
     origin: Instant,
 }
 
@@ -90,11 +92,19 @@ pub(crate) async fn serve(
     shards: ShardSet,
     events: mpsc::UnboundedReceiver<ShardEvent>,
 ) -> Result<Exit> {
+    let space_meter = SpaceMeter {
+        data_directory: config.data_directory.clone(),
+        store_config: config.disk.build_store_config(directory.get_shard_count().into()),
+        store_count: directory.get_shard_count(),
+        configured_capacity_bytes: config.capacity_bytes,
+        overcommit_ratio: config.overcommit_ratio.unwrap_or(1.0),
+    };
+    let disk_space = space_meter.measure_space()?;
     let core_config = Config {
         name: config.name.clone(),
         run,
         failure_domain: config.failure_domain.clone(),
-        capacity_bytes: config.capacity_bytes.map_or_else(|| directory.get_file_system_bytes(), Ok)?,
+        capacity_bytes: disk_space.capacity_bytes,
         shard_count: directory.get_shard_count(),
         replication_endpoint: config
             .replication
@@ -112,6 +122,7 @@ pub(crate) async fn serve(
         view: watch::Sender::default(),
         core: RefCell::new(core),
         core_changed: Notify::new(),
+        disk_space: Cell::new(disk_space),
         origin: Instant::now(),
         secret_keys: Arc::new(SecretKeyFile::open(&config.data_directory)?),
         directory,
@@ -125,6 +136,7 @@ pub(crate) async fn serve(
         spawn_local(accept_connections(node.clone(), listener, endpoint::serve_connection));
     }
     spawn_local(report_credentials(node.clone()));
+    spawn_local(measure_disk_space(node.clone(), space_meter));
     service_manager::notify("READY=1\nSTATUS=Waiting for a controller");
     // A signal that has been delivered is handled before an exit, and a later one reaches the next run.
     let is_stop_requested = Cell::new(false);
@@ -183,6 +195,17 @@ async fn report_credentials(node: Rc<Node>) {
     while let Some(credentials) = &node.credentials {
         node.core.borrow_mut().handle_credential_status(credentials.get_status());
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+    }
+}
+
+/// Heartbeats carry the latest result, so they never wait for the file system.
+async fn measure_disk_space(node: Rc<Node>, meter: SpaceMeter) {
+    loop {
+        tokio::time::sleep(crate::disk_space::MEASUREMENT_INTERVAL).await;
+        let meter = meter.clone();
+        if let Ok(Ok(space)) = spawn_blocking(move || meter.measure_space()).await {
+            node.disk_space.set(space);
+        }
     }
 }
 

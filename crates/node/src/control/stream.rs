@@ -65,9 +65,10 @@ async fn run_stream(
         }
     };
     let get_statistics = || {
-        node.shards
-            .is_making_progress()
-            .then(|| node.shards.get_metrics().get_statistics(&node.shards.get_disk_status()))
+        node.shards.is_making_progress().then(|| voldrain_types::control::NodeStatistics {
+            disk_space: Some(node.disk_space.get()),
+            ..node.shards.get_metrics().get_statistics(&node.shards.get_disk_status())
+        })
     };
     let send_messages = async {
         loop {

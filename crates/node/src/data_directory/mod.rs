@@ -31,6 +31,7 @@ pub(crate) struct DataDirectory {
     identity: Mutex<IdentityFiles>,
     /// One save runs at a time, so the lock is never contended.
     inventory: Mutex<InventoryFiles>,
+    #[expect(dead_code, reason = "it holds the lock")]
     locked_directory: File,
 }
 
@@ -67,11 +68,6 @@ impl DataDirectory {
 
     pub fn load_inventory(&self) -> Result<Inventory> {
         self.inventory.lock().load()
-    }
-
-    pub fn get_file_system_bytes(&self) -> Result<u64> {
-        let statistics = rustix::fs::fstatvfs(&self.locked_directory)?;
-        Ok(statistics.f_blocks.saturating_mul(statistics.f_frsize))
     }
 
     pub fn save(&self, save: &Save) -> Result<()> {

@@ -13,10 +13,12 @@ use voldrain_types::{
 
 use super::hosts::{check_host_count, register_host};
 use super::rate_limits::{describe_rate_limits, merge_rate_limits};
+use super::replicas::{DEFAULT_MIN_COPIES, validate_redundancy};
 use super::writers::{check_writers, list_attached_nqns, set_shared};
 use super::{Accepted, PendingReply, Reply};
 use crate::RecordKey;
 use crate::placement::{Placement, Reservations, choose_node};
+use crate::replica_moves::{build_move_placement, list_nodes_without_space};
 use crate::state::{ClusterState, MAX_VOLUMES_PER_HOST, Priority, generate_uuid};
 use crate::validation::{
     check_nodes_decided, check_schedulable, find_node, reject_argument, validate_host_nqn, validate_name,
@@ -24,7 +26,6 @@ use crate::validation::{
 };
 
 const DEFAULT_REPLICA_COUNT: u8 = 3;
-const DEFAULT_MIN_COPIES: u8 = 2;
 
 enum Step {
     Create { nodes: Vec<NodeId>, target: NodeId, min_copies: u8 },
@@ -133,7 +134,7 @@ fn plan_step<'a>(
 }
 
 fn plan_update(
-    cluster: &ClusterState,
+    cluster: &mut ClusterState,
     id: VolumeId,
     spec: &VolumeSpec,
     claims: &mut Claims,
@@ -147,7 +148,9 @@ fn plan_update(
     ];
     for (field, requested, actual) in fixed_fields {
         if let Some(requested) = requested.filter(|&requested| requested != actual) {
-            let message = format!("it exists with {field} {actual}, which cannot change to {requested}");
+            let hint = if field == "logical_block_size" { "" } else { " except by `voldrain set volume`" };
+            let message =
+                format!("it exists with {field} {actual}, which cannot change to {requested}{hint}");
             return Err(ApiError::new(ErrorKind::Conflict, message));
         }
     }
@@ -156,8 +159,16 @@ fn plan_update(
         let message = format!("it exists with size {size}, and cannot shrink to {requested}");
         return Err(ApiError::new(ErrorKind::Conflict, message));
     };
+    let mut destinations = Vec::new();
     for member in record.members.iter().filter(|member| member.is_full() || member.is_backfilling()) {
-        reserve_capacity(cluster, member.node, growth_bytes, claims)?;
+        let Err(error) = reserve_capacity(cluster, member.node, growth_bytes, claims) else { continue };
+        // The replica moves first, so some other node must have the capacity.
+        let mut placement = build_move_placement(cluster, &cluster.volumes[&id], member.node);
+        placement.size_bytes = spec.size.0;
+        placement.excluded_nodes.extend_from_slice(&destinations);
+        let destination = choose_node(cluster, &placement, &claims.nodes).ok_or(error)?;
+        claims.nodes.reserve_bytes(destination, spec.size.0);
+        destinations.push(destination);
     }
     Ok(Step::Update(id))
 }
@@ -173,14 +184,8 @@ fn plan_creation(
     let replica_count = spec.replicas.unwrap_or(default_count);
     let min_copies = spec.min_copies.unwrap_or(DEFAULT_MIN_COPIES.min(replica_count));
     let target = spec.target_node.as_deref().map(|name| find_node(cluster, name)).transpose()?;
-    check_limit("replicas", replica_count.into(), limits::MAX_REPLICA_COUNT.into())?;
-    if replica_count == 0 {
-        return reject_argument("replicas must be at least 1".into());
-    } else if !(1..=replica_count).contains(&min_copies) {
-        return reject_argument(format!(
-            "min_copies is {min_copies}, and must be from 1 to replicas ({replica_count})"
-        ));
-    } else if spec.logical_block_size.is_some_and(|size| size != 512 && size != BLOCK_SIZE as u32) {
+    validate_redundancy(replica_count, min_copies)?;
+    if spec.logical_block_size.is_some_and(|size| size != 512 && size != BLOCK_SIZE as u32) {
         return reject_argument(format!("logical_block_size must be 512 or {BLOCK_SIZE}"));
     } else if BTreeSet::from_iter(&nodes).len() < nodes.len() {
         return reject_argument(format!(
@@ -287,6 +292,8 @@ fn create_volume(
         rate_limits: Default::default(),
     };
     cluster.insert_volume(record, Priority::Command);
+    let time_ms = cluster.get_unix_time_ms();
+    cluster.update_volume_intent(id, Priority::Command, |stored| stored.verified_at_ms = time_ms);
     let message = format!("created with size {} and {} replicas", ByteSize(spec.size.0), nodes.len());
     cluster.log_event("create", Some(actor), None, Some(id), message);
     id
@@ -294,7 +301,15 @@ fn create_volume(
 
 /// Brings the size, settings and attachments of a volume up to `spec`.
 fn extend_volume(cluster: &mut ClusterState, actor: &str, id: VolumeId, spec: &VolumeSpec) {
-    if cluster.volumes[&id].get_record().size_bytes < spec.size.0 {
+    if !list_nodes_without_space(cluster, &cluster.volumes[&id], spec.size.0, &Reservations::default())
+        .is_empty()
+    {
+        cluster.update_volume_intent(id, Priority::Command, |stored| {
+            stored.pending_size_bytes = Some(spec.size.0)
+        });
+        let message = format!("moving replicas in order to grow to {}", ByteSize(spec.size.0));
+        cluster.log_event("grow", Some(actor), None, Some(id), message);
+    } else if cluster.volumes[&id].get_record().size_bytes < spec.size.0 {
         cluster.update_volume(id, Priority::Command, |record| record.size_bytes = spec.size.0);
         cluster.log_event("grow", Some(actor), None, Some(id), format!("grown to {}", ByteSize(spec.size.0)));
     }

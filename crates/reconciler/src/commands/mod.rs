@@ -5,6 +5,7 @@ mod hosts;
 mod nodes;
 mod rate_limits;
 mod recover;
+mod replicas;
 mod verify;
 mod volumes;
 mod writers;
@@ -54,6 +55,12 @@ pub enum Command {
         volume: String,
         request: api::MoveRequest,
     },
+    MoveReplica {
+        volume: String,
+        request: api::MoveReplicaRequest,
+    },
+    RebalanceReplicas(api::RebalanceRequest),
+    SetBackground(api::BackgroundRequest),
     Recover {
         volume: String,
         request: api::RecoverRequest,
@@ -105,6 +112,8 @@ pub enum Reply {
     Nodes(Vec<api::Node>),
     Drains(Vec<api::Drain>),
     Plan(api::DrainPlan),
+    ReplicaPlan(api::ReplicaPlan),
+    Background(api::Background),
     Replaced(api::NodeReplacement),
     Rollout(api::Rollout),
     Done,
@@ -198,9 +207,23 @@ impl Reconciler {
             Command::Move { volume, request } => move_volume(cluster, actor, volume, &request),
             Command::Recover { volume, request } => recover_volume(cluster, actor, volume, &request),
             Command::Verify { volume } => {
-                let (node, message) = self.commands.verifications.start(cluster, id, &volume)?;
+                let (node, message) = self.commands.verifications.start(
+                    cluster,
+                    Some(id),
+                    crate::validation::find_volume(cluster, &volume)?,
+                )?;
                 self.send_message(node, message);
                 return Ok(None);
+            }
+            Command::MoveReplica { volume, request } => {
+                replicas::request_replica_move(cluster, actor, volume, &request)
+            }
+            Command::RebalanceReplicas(request) => {
+                replicas::rebalance_replicas(cluster, &self.background_moves, actor, &request)
+            }
+            Command::SetBackground(request) => {
+                replicas::set_background_paused(cluster, actor, request.paused);
+                Ok(Accepted::with_reply(Reply::Background(self.get_background())))
             }
             Command::SetHostSecret(request) => set_host_secret(cluster, &self.host_access, actor, request),
             Command::DeleteHost { host_nqn, force } => {

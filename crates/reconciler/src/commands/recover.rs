@@ -176,6 +176,7 @@ pub fn check_records_confirmed(
         | Command::Attach { volume, .. }
         | Command::Detach { volume, .. }
         | Command::SetVolume { volume, .. }
+        | Command::MoveReplica { volume, .. }
         | Command::Move { volume, .. } => check_volume(volume),
         _ => Ok(()),
     }

@@ -9,8 +9,7 @@ use voldrain_types::{NodeId, Timestamp, VerifyReport, VolumeId};
 
 use super::Reply;
 use crate::moves::destinations::is_movable;
-use crate::state::ClusterState;
-use crate::validation::find_volume;
+use crate::state::{ClusterState, Priority};
 use crate::views::blockers::describe_volume;
 use crate::{CommandId, Output};
 
@@ -18,28 +17,36 @@ use crate::{CommandId, Output};
 const VERIFY_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
 struct PendingVerification {
+    /// `None` for a scheduled comparison.
+    command: Option<CommandId>,
     node: NodeId,
     volume: VolumeId,
     deadline: Timestamp,
 }
 
 #[derive(Default)]
-pub(crate) struct Verifications(BTreeMap<CommandId, PendingVerification>);
+pub(crate) struct Verifications(BTreeMap<u64, PendingVerification>);
 
 impl Verifications {
     pub fn count_pending(&self) -> usize {
         self.0.len()
     }
 
+    pub fn iter_volumes(&self) -> impl Iterator<Item = VolumeId> {
+        self.0.values().map(|pending| pending.volume)
+    }
+
     /// Returns the request for the node of the volume's target.
     pub fn start(
         &mut self,
-        cluster: &ClusterState,
-        id: CommandId,
-        name: &str,
+        cluster: &mut ClusterState,
+        command: Option<CommandId>,
+        volume_id: VolumeId,
     ) -> Result<(NodeId, ControllerMessage), ApiError> {
-        let volume_id = find_volume(cluster, name)?;
+        // The answer to an earlier leader's request must not match this one.
+        let request_id = rand::Rng::random(&mut cluster.rng);
         let volume = &cluster.volumes[&volume_id];
+        let name = &volume.get_record().name;
         // A target that has not seen the latest roles would skip a replica that is listed as in sync.
         if !is_movable(cluster, volume) || volume.get_current_status().is_none() {
             let cause = describe_volume(cluster, volume)
@@ -50,19 +57,25 @@ impl Verifications {
             ));
         }
         let node = volume.get_record().target_node;
-        let pending = PendingVerification { node, volume: volume_id, deadline: cluster.now + VERIFY_TIMEOUT };
-        self.0.insert(id, pending);
-        Ok((node, ControllerMessage::Verify { request_id: id.0, volume: volume_id }))
+        let pending =
+            PendingVerification { command, node, volume: volume_id, deadline: cluster.now + VERIFY_TIMEOUT };
+        self.0.insert(request_id, pending);
+        Ok((node, ControllerMessage::Verify { request_id, volume: volume_id }))
     }
 
     pub fn finish(
         &mut self,
-        cluster: &ClusterState,
+        cluster: &mut ClusterState,
         node: NodeId,
-        id: CommandId,
+        request_id: u64,
         result: Result<VerifyReport, String>,
     ) -> Option<Output> {
-        let pending = self.0.get(&id).filter(|pending| pending.node == node)?;
+        self.0.get(&request_id).filter(|pending| pending.node == node)?;
+        let pending = self.0.remove(&request_id)?;
+        if let Ok(report) = &result {
+            record_comparison(cluster, pending.volume, report);
+        }
+        let id = pending.command?;
         let result = match (cluster.volumes.get(&pending.volume).map(|volume| volume.get_record()), result) {
             (None, _) => {
                 Err(ApiError::new(ErrorKind::NotFound, "the volume was deleted during its verification"))
@@ -91,7 +104,6 @@ impl Verifications {
                 }))
             }
         };
-        self.0.remove(&id);
         Some(Output::CommandFinished { id, result })
     }
 
@@ -109,10 +121,34 @@ impl Verifications {
         cause: &str,
         predicate: impl Fn(&PendingVerification) -> bool,
     ) -> Vec<Output> {
-        let build_output = |(id, _)| Output::CommandFinished {
+        let build_output = |id| Output::CommandFinished {
             id,
             result: Err(ApiError::new(kind, format!("verification failed: {cause}"))),
         };
-        self.0.extract_if(.., |_, pending| predicate(pending)).map(build_output).collect()
+        self.0
+            .extract_if(.., |_, pending| predicate(pending))
+            .filter_map(|(_, pending)| pending.command)
+            .map(build_output)
+            .collect()
+    }
+}
+
+/// A mismatch stays recorded until a comparison of all replicas finds none.
+fn record_comparison(cluster: &mut ClusterState, id: VolumeId, report: &VerifyReport) {
+    let Some(volume) = cluster.volumes.get(&id).filter(|_| !cluster.is_unconfirmed(id)) else { return };
+    let mut members = volume.get_record().members.iter().filter(|member| member.is_full());
+    let VerifyReport { mismatched_block_count, corrupt_block_count, .. } = *report;
+    if mismatched_block_count > 0 || members.all(|member| report.compared_replicas.contains(&member.replica))
+    {
+        let time_ms = cluster.get_unix_time_ms();
+        cluster.update_volume_intent(id, Priority::Planned, |stored| {
+            (stored.verified_at_ms, stored.mismatched_block_count) = (time_ms, mismatched_block_count);
+        });
+    }
+    if mismatched_block_count + corrupt_block_count > 0 {
+        let message = format!(
+            "{mismatched_block_count} blocks differ, and {corrupt_block_count} failed their checksums"
+        );
+        cluster.log_event("bad-blocks", None, None, Some(id), message);
     }
 }

@@ -70,10 +70,22 @@ pub fn set_volume(
     name: String,
     request: &api::SetVolumeRequest,
 ) -> Result<Accepted, ApiError> {
-    apply_to_existing(cluster, actor, find_volume(cluster, &name)?, |spec| {
+    let id = find_volume(cluster, &name)?;
+    let (record, previous) =
+        (cluster.volumes[&id].get_record(), cluster.volumes[&id].stored.pending_redundancy);
+    let pending = super::replicas::find_requested_redundancy(record, previous, request)?;
+    let accepted = apply_to_existing(cluster, actor, id, |spec| {
         (spec.shared, spec.max_iops, spec.max_bandwidth) =
             (request.shared, request.max_iops, request.max_bandwidth);
-    })
+    })?;
+    if pending != previous {
+        cluster.update_volume_intent(id, Priority::Command, |stored| stored.pending_redundancy = pending);
+        let message = pending.map_or("cancelled the change of the replica count".to_owned(), |pending| {
+            format!("requested {} replicas with min_copies {}", pending.replica_count, pending.min_copies)
+        });
+        cluster.log_event("replicas", Some(actor), None, Some(id), message);
+    }
+    Ok(accepted)
 }
 
 pub fn attach_volume(

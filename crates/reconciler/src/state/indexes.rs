@@ -48,6 +48,8 @@ fn count_member(
 ) {
     if member.is_full() || member.is_backfilling() {
         adjust(&mut index.allocated_bytes, record.size_bytes);
+    } else {
+        adjust(&mut index.delta_bytes, record.size_bytes);
     }
     adjust(&mut index.out_of_sync_count, u64::from(member.is_full() && member.role != Role::InSync));
     adjust(&mut index.delta_count, u64::from(!member.is_full()));
@@ -228,7 +230,9 @@ impl ClusterState {
             .any(|member| volume.is_member_faulty(member) || self.nodes[&member.node].is_offline());
         if !is_serving || is_stalled {
             VolumeHealth::Unavailable
-        } else if volume.count_members(Role::InSync) < usize::from(record.replica_count) {
+        } else if volume.count_members(Role::InSync) < usize::from(record.replica_count)
+            || volume.stored.mismatched_block_count > 0
+        {
             VolumeHealth::Degraded
         } else {
             VolumeHealth::Healthy

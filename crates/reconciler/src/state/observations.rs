@@ -60,6 +60,16 @@ impl ClusterState {
     }
 
     pub fn record_statistics(&mut self, id: NodeId, mut statistics: NodeStatistics) {
+        if let Some(space) = statistics.disk_space {
+            let node = &self.nodes[&id];
+            let previous = node.observed.statistics.disk_space.unwrap_or_default();
+            // Other programs' files change the free space all the time, so only a gain of 1% counts.
+            self.work.has_new_capacity |=
+                space.storable_bytes.saturating_sub(previous.storable_bytes) > space.usable_bytes / 100;
+            if space.capacity_bytes > 0 && space.capacity_bytes != node.record.capacity_bytes {
+                self.update_node(id, |record| record.capacity_bytes = space.capacity_bytes);
+            }
+        }
         for (volume_id, load_iops) in std::mem::take(&mut statistics.volume_loads) {
             if let Some(volume) = self.volumes.0.get_mut(&volume_id)
                 && volume.get_record().target_node == id

@@ -168,6 +168,18 @@ impl ClusterState {
         self.reindex_volume(&before, &record);
     }
 
+    /// Changes the parts of a stored volume that are outside its record.
+    pub fn update_volume_intent(
+        &mut self,
+        id: VolumeId,
+        priority: Priority,
+        change: impl FnOnce(&mut StoredVolume),
+    ) {
+        change(&mut self.get_volume_mut(id).stored);
+        self.writes.enqueue(RecordKey::Volume(id), priority);
+        self.work.mark_dirty(id);
+    }
+
     /// Notes that a new full member has never been in sync. Call it before the update that adds the member.
     pub fn mark_unfinished(&mut self, id: VolumeId, replica: ReplicaId) {
         self.get_volume_mut(id).stored.unfinished_replicas.push(replica);

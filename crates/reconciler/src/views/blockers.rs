@@ -81,7 +81,14 @@ pub fn build_blocker(cluster: &ClusterState, volume: &Volume, cause: BlockerCaus
 /// Returns what a volume that is not healthy waits for.
 pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String> {
     if volume.health == VolumeHealth::Healthy {
-        return None;
+        return super::placement::describe_replica_change(cluster, volume);
+    }
+    if volume.health == VolumeHealth::Degraded && volume.stored.mismatched_block_count > 0 {
+        return Some(format!(
+            "{} blocks differ between its replicas; hosts read those of the target. To keep these, run `voldrain set \
+             volume` with `--replicas 1` and then with the former count, and `voldrain verify`",
+            volume.stored.mismatched_block_count
+        ));
     }
     let record = volume.get_record();
     if cluster.is_unconfirmed(record.id) {

@@ -48,6 +48,17 @@ impl Reconciler {
                 let is_moving = volume.get_move().is_some();
                 build_result(u64::from(is_moving), std::iter::once_with(|| explain_wait(cluster, volume)))
             }
+            Condition::ReplicaChangeEnded { volume } => {
+                let id = find_volume(cluster, volume)?;
+                let volume = &cluster.volumes[&id];
+                let is_changing = super::placement::describe_replica_change(cluster, volume).is_some()
+                    || cluster.writes.is_uncommitted(RecordKey::Volume(id));
+                build_result(u64::from(is_changing), std::iter::once_with(|| explain_wait(cluster, volume)))
+            }
+            Condition::ReplicasBalanced => build_result(
+                self.background_moves.count_moves().max(cluster.record.is_balancing_replicas.into()),
+                std::iter::empty(),
+            ),
             Condition::NodesDrained { nodes, retire } => {
                 let expected = if *retire { NodeState::Retired } else { NodeState::Drained };
                 let waiting = self.list_waiting_nodes(nodes, |node| node.get_state() < expected)?;

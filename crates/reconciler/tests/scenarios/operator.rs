@@ -75,9 +75,14 @@ impl Model {
 
     /// Creates volumes on random nodes, some of which get three times the share of others.
     pub fn create_uneven_fleet(&mut self, count: usize, seed: u64) {
+        self.create_uneven_fleet_on(self.nodes.len(), count, seed);
+    }
+
+    /// Uses the first `node_count` nodes.
+    pub fn create_uneven_fleet_on(&mut self, node_count: usize, count: usize, seed: u64) {
         let mut rng = StdRng::seed_from_u64(seed);
         let weights: Vec<(usize, f64)> =
-            (0..self.nodes.len()).map(|index| (index, rng.random_range(1.0..3.0))).collect();
+            (0..node_count).map(|index| (index, rng.random_range(1.0..3.0))).collect();
         let mut build = |index| {
             let nodes: Vec<usize> = weights
                 .choose_multiple_weighted(&mut rng, 3, |entry| entry.1)

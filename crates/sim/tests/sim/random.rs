@@ -62,3 +62,14 @@ fn a_disk_rollback_does_not_restore_a_volume_deleted_after_a_store_recovery() {
         run_random_faults(Settings::from_seed(seed)).unwrap_or_else(|failure| panic!("{failure}"));
     });
 }
+
+#[test]
+fn every_promise_holds_while_replicas_move_amid_faults_and_drains() {
+    let run = |seed| {
+        voldrain_sim::run_replica_moves(Settings::from_seed(seed))
+            .unwrap_or_else(|failure| panic!("{failure}"))
+            .1
+    };
+    let moved_count: usize = (0..100).into_par_iter().map(run).sum();
+    assert!(moved_count >= 100, "only {moved_count} replicas moved");
+}

@@ -13,6 +13,7 @@ mod listings;
 mod moves;
 mod overload;
 mod packaging;
+mod placement;
 mod rollout;
 mod tls;
 mod upgrade;

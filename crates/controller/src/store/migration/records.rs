@@ -91,6 +91,8 @@ fn date_volume(record: &v1::VolumeRecord, cluster: &v1::ClusterRecord) -> (Store
 fn convert_cluster(cluster: v1::ClusterRecord) -> ClusterRecord {
     let history = convert_history(&cluster);
     ClusterRecord {
+        is_background_paused: false,
+        is_balancing_replicas: false,
         id: cluster.id,
         revision: cluster.revision,
         last_node: cluster.last_node,
@@ -169,6 +171,11 @@ fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> Stor
         revision,
     };
     StoredVolume {
+        replica_move: None,
+        pending_redundancy: None,
+        pending_size_bytes: None,
+        verified_at_ms: 0,
+        mismatched_block_count: 0,
         record: Arc::new(record),
         previous_targets: volume.previous_targets,
         stale_since: volume.stale_since,

@@ -11,6 +11,8 @@ define_schema! {
         5 => last_volume: u64,
         6 => last_replica: u64,
         7 => last_rollout: u64,
+        20 => is_background_paused: bool,
+        40 => is_balancing_replicas: bool,
         8 => history: StoreHistory,
     }
 

@@ -8,10 +8,25 @@ define_schema! {
         1 => record: VolumeRecord,
         2 => previous_targets: Vec<u32>,
         3 => stale_since: Vec<MemberVersion>,
+        20 => replica_move: Option<ReplicaMove>,
+        21 => pending_redundancy: Option<Redundancy>,
+        22 => pending_size_bytes: Option<u64>,
+        23 => verified_at_ms: u64,
+        24 => mismatched_block_count: u64,
         4 => unfinished_replicas: Vec<u64>,
         35 => required_since: Vec<MemberVersion>,
         36 => required_until: Vec<MemberVersion>,
         5 => needs_all_nodes: bool,
+    }
+
+    message ReplicaMove for crate::ReplicaMove {
+        1 => source: u64,
+        2 => destination: u64,
+    }
+
+    message Redundancy for crate::Redundancy {
+        1 => replica_count: u32,
+        2 => min_copies: u32,
     }
 
     entry MemberVersion for (ReplicaId, MembershipVersion) {

@@ -1,0 +1,148 @@
+//! Changes where a volume's replicas are, and how many it has.
+//!
+//! A replica move adds its destination as a syncing member. Once that is in sync the target leaves the source,
+//! and `membership` removes the source as surplus, so redundancy never falls. The intent is stored with the
+//! volume, and ends when either replica stops being a member.
+
+pub(crate) mod background;
+pub(crate) mod balance;
+
+use voldrain_api::VolumeHealth;
+use voldrain_types::{Member, MemberKind, NodeId, Role, VolumeId};
+
+use crate::ReplicaMove;
+use crate::moves::destinations::{is_movable, list_destinations};
+use crate::moves::start_move;
+use crate::placement::{Placement, Reservations, build_placement, choose_node};
+use crate::redundancy::is_member_usable;
+use crate::state::{ClusterState, MoveReason, Priority, Volume};
+
+/// Whether the volume has exactly its replicas, all in sync, and no change of them in progress.
+pub fn can_move_replica(volume: &Volume) -> bool {
+    let record = volume.get_record();
+    volume.health == VolumeHealth::Healthy
+        && volume.stored.replica_move.is_none()
+        && volume.stored.pending_redundancy.is_none()
+        && volume.get_current_status().is_some()
+        && record.members.len() == usize::from(record.replica_count)
+}
+
+/// Returns the constraints on the replica that replaces the one on `source`.
+pub fn build_move_placement(cluster: &ClusterState, volume: &Volume, source: NodeId) -> Placement {
+    let mut placement = build_placement(cluster, volume, &volume.get_record().members, MemberKind::Full);
+    placement.peer_nodes.retain(|node| *node != source);
+    placement
+}
+
+/// Moves the replica on `source` to the best node outside `excluded_nodes`, and returns that node.
+pub fn start_replica_move(
+    cluster: &mut ClusterState,
+    id: VolumeId,
+    source: NodeId,
+    excluded_nodes: &[NodeId],
+    reason: &str,
+) -> Option<NodeId> {
+    let volume = Some(&*cluster.volumes[&id]).filter(|volume| can_move_replica(volume))?;
+    let mut placement = build_move_placement(cluster, volume, source);
+    placement.excluded_nodes.extend_from_slice(excluded_nodes);
+    let destination = choose_node(cluster, &placement, &Reservations::default())?;
+    move_replica(cluster, id, source, destination, None, reason);
+    Some(destination)
+}
+
+pub fn move_replica(
+    cluster: &mut ClusterState,
+    id: VolumeId,
+    source: NodeId,
+    destination: NodeId,
+    actor: Option<&str>,
+    reason: &str,
+) {
+    let source_member =
+        *cluster.volumes[&id].get_record().find_member(source).expect("the source is a member");
+    let replica = cluster.allocate_replica_id();
+    let priority = if actor.is_some() { Priority::Command } else { Priority::Planned };
+    cluster.mark_unfinished(id, replica);
+    cluster.update_volume(id, priority, |record| {
+        record.members.push(Member {
+            replica,
+            node: destination,
+            role: Role::Syncing,
+            kind: MemberKind::Full,
+        });
+    });
+    cluster.update_volume_intent(id, priority, |stored| {
+        stored.replica_move = Some(ReplicaMove { source: source_member.replica, destination: replica });
+    });
+    cluster.counters.replica_move_count += 1;
+    let [from, to] = [source, destination].map(|node| cluster.get_node_name(node));
+    let message = format!("moving a replica from {from} to {to}: {reason}");
+    cluster.log_event("replica-move", actor, Some(destination), Some(id), message);
+}
+
+/// Returns the nodes of `volume` that lack the capacity for `size_bytes`.
+pub fn list_nodes_without_space(
+    cluster: &ClusterState,
+    volume: &Volume,
+    size_bytes: u64,
+    reservations: &Reservations,
+) -> Vec<NodeId> {
+    let record = volume.get_record();
+    let members = record.members.iter().filter(|member| member.is_full() || member.is_backfilling());
+    members
+        .map(|member| member.node)
+        .filter(|node| record.size_bytes + reservations.get_free_bytes(&cluster.nodes[node]) < size_bytes)
+        .collect()
+}
+
+pub fn reconcile_volume(cluster: &mut ClusterState, id: VolumeId) {
+    move_target_from_source(cluster, id);
+    apply_pending_redundancy(cluster, id);
+    apply_pending_size(cluster, id);
+}
+
+fn move_target_from_source(cluster: &mut ClusterState, id: VolumeId) {
+    let volume = &cluster.volumes[&id];
+    let Some([source, destination]) = volume.stored.find_moving_members() else { return };
+    if source.node == volume.get_record().target_node
+        && destination.role == Role::InSync
+        && !volume.is_move_in_progress()
+        && is_movable(cluster, volume)
+        && let Some(node) = (list_destinations(cluster, volume).into_iter())
+            .min_by_key(|node| cluster.nodes[node].get_projected_target_count())
+    {
+        start_move(cluster, id, node, MoveReason::Rebalance);
+    }
+}
+
+/// The record gets a higher replica count only when the replicas exist, so the volume never waits for them.
+fn apply_pending_redundancy(cluster: &mut ClusterState, id: VolumeId) {
+    let volume = &cluster.volumes[&id];
+    let Some(pending) = volume.stored.pending_redundancy else { return };
+    let is_in_sync =
+        |member: &&Member| member.role == Role::InSync && is_member_usable(cluster, volume, member);
+    let in_sync_count = volume.get_record().members.iter().filter(is_in_sync).count();
+    if volume.get_current_status().is_some()
+        && is_movable(cluster, volume)
+        && in_sync_count >= pending.replica_count.into()
+    {
+        cluster.update_volume(id, Priority::Command, |record| {
+            (record.replica_count, record.min_copies) = (pending.replica_count, pending.min_copies);
+            // No member is dropped before the target has reported the new `min_copies`.
+            record.membership_version = record.membership_version.next();
+        });
+        cluster.update_volume_intent(id, Priority::Command, |stored| stored.pending_redundancy = None);
+    }
+}
+
+fn apply_pending_size(cluster: &mut ClusterState, id: VolumeId) {
+    let volume = &cluster.volumes[&id];
+    let Some(size_bytes) = volume.stored.pending_size_bytes else { return };
+    match list_nodes_without_space(cluster, volume, size_bytes, &Reservations::default()).first() {
+        None => cluster.update_volume(id, Priority::Command, |record| record.size_bytes = size_bytes),
+        Some(&source) => {
+            start_replica_move(cluster, id, source, &[], "the volume grows beyond the node's free capacity");
+            cluster.work.set_timer(id, cluster.now + background::RETRY_INTERVAL);
+        }
+    }
+}

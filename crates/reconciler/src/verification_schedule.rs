@@ -1,0 +1,81 @@
+//! Has every volume's replicas compared once in each `verify_interval`, with one comparison on a node at a time.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use voldrain_types::{Role, Timestamp, VolumeId};
+
+use crate::replica_moves::background::is_background_work_suspended;
+use crate::state::{ClusterState, Volume};
+
+/// A new leader first repairs what failed with its predecessor.
+const START_DELAY: Duration = Duration::from_secs(60);
+const STEP_INTERVAL: Duration = Duration::from_secs(1);
+const VOLUMES_PER_STEP: usize = 512;
+
+pub(crate) struct VerificationSchedule {
+    next_step_at: Timestamp,
+    last_visited_name: String,
+    mismatched_volumes: BTreeSet<VolumeId>,
+}
+
+impl VerificationSchedule {
+    pub fn new(cluster: &ClusterState) -> Self {
+        Self {
+            next_step_at: cluster.now + START_DELAY.min(cluster.config.verify_interval),
+            last_visited_name: String::new(),
+            mismatched_volumes: BTreeSet::new(),
+        }
+    }
+
+    /// Call it whenever the volume was reconciled or deleted.
+    pub fn index_volume(&mut self, cluster: &ClusterState, id: VolumeId) {
+        match cluster.volumes.get(&id).is_some_and(|volume| volume.stored.mismatched_block_count > 0) {
+            true => self.mismatched_volumes.insert(id),
+            false => self.mismatched_volumes.remove(&id),
+        };
+    }
+
+    pub fn iter_mismatched_volumes<'a>(&self, cluster: &'a ClusterState) -> impl Iterator<Item = &'a Volume> {
+        self.mismatched_volumes.iter().filter_map(|id| cluster.volumes.get(id).map(|volume| &**volume))
+    }
+
+    /// Returns the volumes to compare now, beside those in `running_volumes`.
+    pub fn list_due_volumes(
+        &mut self,
+        cluster: &ClusterState,
+        running_volumes: impl Iterator<Item = VolumeId>,
+    ) -> Vec<VolumeId> {
+        let interval = cluster.config.verify_interval;
+        if interval.is_zero() || cluster.now < self.next_step_at || is_background_work_suspended(cluster) {
+            return Vec::new();
+        }
+        self.next_step_at = cluster.now + STEP_INTERVAL;
+        let running = running_volumes.filter_map(|id| cluster.volumes.get(&id));
+        let mut busy_nodes: FxHashSet<_> =
+            running.flat_map(|volume| &volume.get_record().members).map(|member| member.node).collect();
+        let range = (Bound::Excluded(std::mem::take(&mut self.last_visited_name)), Bound::Unbounded);
+        let mut due_volumes = Vec::new();
+        for (index, (name, id)) in cluster.index.volume_names.range(range).take(VOLUMES_PER_STEP).enumerate()
+        {
+            let stored = &cluster.volumes[id].stored;
+            let age = Duration::from_millis(cluster.get_unix_time_ms().abs_diff(stored.verified_at_ms));
+            let members = &stored.record.members;
+            let can_start = members.iter().all(|member| {
+                member.role == Role::InSync
+                    && !busy_nodes.contains(&member.node)
+                    && cluster.nodes[&member.node].is_healthy()
+            });
+            if age >= interval && can_start {
+                busy_nodes.extend(members.iter().map(|member| member.node));
+                due_volumes.push(*id);
+            }
+            if index + 1 == VOLUMES_PER_STEP {
+                self.last_visited_name = name.clone();
+            }
+        }
+        due_volumes
+    }
+}

@@ -1,0 +1,130 @@
+//! Views of capacity, replica moves and background work.
+
+use std::collections::BTreeMap;
+
+use bytesize::ByteSize;
+use voldrain_api as api;
+use voldrain_types::{NodeId, VolumeId};
+
+use crate::Reconciler;
+use crate::placement::get_placeable_bytes;
+use crate::replica_moves::background::is_background_work_suspended;
+use crate::state::{ClusterState, Node, Volume};
+
+const SPACE_WARNING_PERCENT: u128 = 85;
+const MAX_NAMED_VOLUMES: usize = 5;
+
+impl Reconciler {
+    pub fn get_background(&self) -> api::Background {
+        let cluster = &self.cluster;
+        api::Background {
+            paused: cluster.record.is_background_paused,
+            suspended: is_background_work_suspended(cluster),
+            balancing: cluster.record.is_balancing_replicas,
+            replica_move_count: self.background_moves.count_moves(),
+            shared_domain_volume_count: self.iter_repairable_volumes().count() as u64,
+            verification_count: self.commands.verifications.count_pending() as u64,
+        }
+    }
+
+    fn iter_repairable_volumes(&self) -> impl Iterator<Item = &Volume> {
+        self.background_moves.iter_repairable_volumes(&self.cluster, VolumeId::default(), usize::MAX)
+    }
+
+    /// Returns the cluster, then its failure domains, then its nodes.
+    pub fn list_capacities(&self) -> Vec<api::Capacity> {
+        let mut rows = BTreeMap::from([(("cluster", ""), api::Capacity::default())]);
+        for node in self.cluster.iter_nodes() {
+            let record = &node.record;
+            let domain =
+                (!record.failure_domain.is_empty()).then_some(("failure-domain", &*record.failure_domain));
+            for key in [("cluster", ""), ("node", &record.name)].into_iter().chain(domain) {
+                let row = rows.entry(key).or_default();
+                row.capacity_bytes = row.capacity_bytes.saturating_add(record.capacity_bytes);
+                row.placeable_bytes = row.placeable_bytes.saturating_add(get_placeable_bytes(node));
+                row.used_bytes += node.observed.statistics.disk_space.map_or(0, |space| space.used_bytes);
+                row.allocated_bytes += node.index.allocated_bytes;
+            }
+        }
+        let rows = rows.into_iter();
+        rows.map(|((scope, name), row)| api::Capacity { scope: scope.into(), name: name.into(), ..row })
+            .collect()
+    }
+
+    pub(super) fn list_placement_warnings(&self) -> Vec<String> {
+        let cluster = &self.cluster;
+        let mut warnings = Vec::from_iter(cluster.iter_nodes().filter_map(describe_disk_space));
+        let sum =
+            |get_bytes: fn(&Node) -> u64| cluster.nodes.values().map(get_bytes).map(u128::from).sum::<u128>();
+        let percent =
+            100 * sum(|node| node.index.allocated_bytes) / sum(|node| node.record.capacity_bytes).max(1);
+        if percent >= SPACE_WARNING_PERCENT {
+            warnings.push(format!(
+                "{percent}% of the cluster's capacity is allocated; add nodes or delete volumes"
+            ));
+        }
+        warnings.extend(describe_volumes(
+            self.iter_repairable_volumes(),
+            "two replicas in one failure domain; they are moved when another domain has a schedulable node with space",
+        ));
+        warnings.extend(describe_volumes(
+            self.verification_schedule.iter_mismatched_volumes(cluster),
+            "replicas that differ; see `voldrain describe volume`",
+        ));
+        warnings
+    }
+}
+
+fn describe_volumes<'a>(mut volumes: impl Iterator<Item = &'a Volume>, condition: &str) -> Option<String> {
+    let names =
+        Vec::from_iter(volumes.by_ref().take(MAX_NAMED_VOLUMES).map(|volume| &*volume.get_record().name));
+    let count = names.len() + volumes.count();
+    (count > 0).then(|| format!("{count} volumes, such as {}, have {condition}", names.join(", ")))
+}
+
+fn describe_disk_space(node: &Node) -> Option<String> {
+    let space = node.observed.statistics.disk_space?;
+    let used_bytes = u128::from(space.used_bytes);
+    let percent = 100 * used_bytes / (used_bytes + u128::from(space.free_bytes)).max(1);
+    let condition = if percent >= SPACE_WARNING_PERCENT {
+        format!("is {percent}% full, with {} free", ByteSize(space.free_bytes))
+    } else if !space.is_overcommitted() && node.index.allocated_bytes > space.storable_bytes {
+        format!("cannot store all {} of its replicas", ByteSize(node.index.allocated_bytes))
+    } else {
+        return None;
+    };
+    Some(format!(
+        "the disk of node {} {condition}; remove other files from it, enlarge it, or run `voldrain move-replica`",
+        node.record.name
+    ))
+}
+
+pub fn build_replica_move(
+    cluster: &ClusterState,
+    volume: &Volume,
+    from: NodeId,
+    to: NodeId,
+) -> api::ReplicaMove {
+    let record = volume.get_record();
+    let [from, to] = [from, to].map(|node| cluster.get_node_name(node).to_owned());
+    api::ReplicaMove { volume: record.name.clone(), from, to, size_bytes: record.size_bytes }
+}
+
+/// Describes a change of the volume's replicas or size that is in progress.
+pub fn describe_replica_change(cluster: &ClusterState, volume: &Volume) -> Option<String> {
+    let (stored, record) = (&volume.stored, volume.get_record());
+    Some(if let Some(members) = stored.find_moving_members() {
+        let [from, to] = members.map(|member| cluster.get_node_name(member.node));
+        format!("a replica is moving from {from} to {to}")
+    } else if let Some(size_bytes) = stored.pending_size_bytes {
+        format!("it grows to {} once each replica is on a node with that much capacity", ByteSize(size_bytes))
+    } else if let Some(pending) = stored.pending_redundancy {
+        let cause =
+            if volume.placement_failure.for_replica { ", and no node is eligible for one" } else { "" };
+        format!("it waits until {} replicas are in sync{cause}", pending.replica_count)
+    } else if record.members.iter().filter(|member| member.is_full()).count() > record.replica_count.into() {
+        "a surplus replica is removed once no host depends on its path".to_owned()
+    } else {
+        return None;
+    })
+}
