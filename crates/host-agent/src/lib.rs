@@ -10,7 +10,6 @@ mod path_monitor;
 mod plan;
 mod settings;
 mod socket_diag;
-mod source_addresses;
 mod sysfs;
 
 pub use agent::Agent;

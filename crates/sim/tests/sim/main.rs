@@ -2,7 +2,6 @@
 
 mod backfill;
 mod disk_loss;
-mod host_clones;
 mod low_redundancy;
 mod overload;
 mod random;
