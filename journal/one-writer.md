@@ -17,11 +17,23 @@ A manifest could have moved the volume by itself. It is refused instead, since t
 
 ## Two machines with one NQN
 
-| Signal | Result |
-|---|---|
-| A different Host Identifier | Misses the usual case: a cloned image has the same `hostid`, and the client library derives it from the NQN |
-| A different source address | Misses two programs on one machine and NAT, and a reboot with DHCP raises it |
-| A new association evicts one that has I/O queues | A reboot does that once |
-| Four such evictions in a row, at most 30 s apart | Chosen. A single host closes its connections before it reconnects, and any such end resets the count. 30 s covers Linux's default reconnect delay of 10 s |
+Release 0.2.0 only reported such machines, after four evictions in a row, and both kept writing.
 
-Refusing the newcomer while the older association is alive would stop the corruption, but the node cannot tell that from a reconnect after a one-way partition, where it would add the Keep Alive timeout to the pause. The conflict is therefore only reported.
+| What identifies a machine | Result |
+|---|---|
+| The Host Identifier | Misses the usual case: a cloned image has the same `hostid` |
+| The source address | Misses two programs on one machine, and splits a host with two networks |
+| An identifier generated for each boot or process | Exact. The client library uses one, and so does the agent for an NQN of its own. Not for nvme-cli's NQN: newer kernels refuse a second identifier under one NQN, which would break the machine's other storage |
+| Otherwise, identifier and address together | Chosen. The agent declares further addresses through an admitted connection |
+
+| Who decides | Result |
+|---|---|
+| Each node, by probing its own association | Two nodes can choose differently, and a restart forgets. Kept only for clones that share identifier and address, which nothing else tells apart |
+| A lease that the host renews | Healthy I/O would need the controller |
+| The host's record | Chosen. Nodes admit the incumbent from their copy, and only a newcomer waits |
+
+**The probe** is an ANA notice. Every supported host answers it with its next Asynchronous Event Request, so it needs no agent. A node without an association first allows the time for a reconnection, or a restart of all nodes would be a race that a clone can win.
+
+**The fence takes no epoch.** A volume has one target at a time, and the newcomer reaches it only through a node that has applied the new record, ended the old association and finished its writes. A target that cannot be told is replaced by the usual failover. Admitting nobody in between keeps the two machines from writing to different volumes at once.
+
+**A fenced boot or process never returns,** because its cache and queued writes predate the newcomer's. An identifier from a file survives a reboot, so it cannot be barred.

@@ -18,8 +18,8 @@ const MAX_DISCOVERY_CONNECTION_COUNT: usize = 16;
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct HostConfig {
-    /// The NQN that volumes are attached to. Only one [`Host`](crate::Host) may use it at a time,
-    /// because a node ends the older association when the same NQN connects again.
+    /// The NQN that volumes are attached to. One [`Host`](crate::Host) uses it at a time: another
+    /// is refused while the first one answers.
     pub host_nqn: String,
     /// NVMe/TCP endpoints at which discovery starts. At least one must hold a path for this host.
     pub discovery_endpoints: Vec<Endpoint>,
@@ -78,7 +78,7 @@ impl HostConfig {
 pub(crate) struct Settings {
     pub config: HostConfig,
     pub secret: Option<Secret>,
-    /// Derived from the NQN, so that it is the same after a restart.
+    /// Tells this `Host` from every other one with its NQN.
     pub host_id: Uuid,
 }
 
@@ -87,7 +87,7 @@ fn require(is_valid: bool, describe_problem: impl FnOnce() -> String) -> Result<
 }
 
 impl Settings {
-    pub fn new(config: HostConfig) -> Result<Self, Error> {
+    pub fn new(config: HostConfig, host_id: Uuid) -> Result<Self, Error> {
         for (name, nqn) in
             [("host_nqn", Some(&config.host_nqn)), ("subsystem_nqn", config.subsystem_nqn.as_ref())]
         {
@@ -118,7 +118,6 @@ impl Settings {
         }
         let secret = (config.secret.as_ref().map(|text| Secret::parse(&text.0)).transpose())
             .map_err(|error| Error::InvalidConfig(error.to_string()))?;
-        let host_id = Uuid::new_v5(&Uuid::NAMESPACE_URL, config.host_nqn.as_bytes());
         Ok(Self { config, secret, host_id })
     }
 }

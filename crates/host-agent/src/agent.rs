@@ -22,6 +22,7 @@ use voldrain_nvme::codec::{ConnectionParameters, Decoder, Pdu, Sender, TransmitQ
 
 use crate::path_monitor::PathMonitor;
 use crate::plan::{find_dependent_device, has_stalled_namespace};
+use crate::source_addresses::SourceAddresses;
 use crate::sysfs::NvmeController;
 use crate::{Kernel, Settings, Sysfs};
 
@@ -45,6 +46,7 @@ pub struct Agent<K> {
     connecting: BTreeSet<SocketAddr>,
     /// Since when each controller has been unlisted, hung or without a secret.
     removable_since: BTreeMap<SocketAddr, Instant>,
+    source_addresses: SourceAddresses,
     warned_at: BTreeMap<String, Instant>,
     /// The controllers of an earlier run that still have another secret. `None` before the first pass.
     outdated_controllers: Option<BTreeSet<String>>,
@@ -94,10 +96,12 @@ async fn resolve_endpoint(endpoint: &Endpoint) -> anyhow::Result<SocketAddr> {
 
 impl<K: Kernel> Agent<K> {
     /// Starts discovery, at the configured endpoints and at the nodes that are already connected.
-    pub fn new(settings: Settings, sysfs: Sysfs, kernel: K) -> anyhow::Result<Self> {
+    pub fn new(mut settings: Settings, sysfs: Sysfs, kernel: K) -> anyhow::Result<Self> {
         let mut endpoints = settings.args.discovery.clone();
         for controller in sysfs.read_controllers()? {
+            // Nodes would take connections with another host ID for those of another machine.
             if controller.host_nqn == settings.host_nqn && controller.is_voldrain() {
+                settings.host_id = controller.host_id.unwrap_or(settings.host_id);
                 let address = controller.address;
                 endpoints.push(Endpoint { address: address.ip().to_string(), port: address.port() });
             }
@@ -112,6 +116,7 @@ impl<K: Kernel> Agent<K> {
             connect_tasks: JoinSet::new(),
             connecting: BTreeSet::new(),
             removable_since: BTreeMap::new(),
+            source_addresses: SourceAddresses::default(),
             warned_at: BTreeMap::new(),
             outdated_controllers: None,
         })
@@ -161,6 +166,7 @@ impl<K: Kernel> Agent<K> {
         self.collect_connect_results()?;
         let controllers = self.read_own_controllers(&nodes.subsystem_nqn)?;
         self.monitored_controllers.send_replace(controllers.as_slice().into());
+        self.source_addresses.declare_addresses(&self.kernel, &controllers, &listed);
         for &address in &listed {
             if !controllers.iter().any(|controller| controller.address == address)
                 && !self.connecting.contains(&address)

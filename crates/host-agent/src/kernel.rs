@@ -12,6 +12,7 @@ const FABRICS_DEVICE: &str = "/dev/nvme-fabrics";
 /// `_IOWR('N', 0x41, struct nvme_admin_cmd)`
 const NVME_IOCTL_ADMIN_CMD: u32 = 0xC048_4E41;
 const IDENTIFY_OPCODE: u8 = 0x06;
+const SET_FEATURES_OPCODE: u8 = 0x09;
 const KEEP_ALIVE_OPCODE: u8 = 0x18;
 
 /// The kernel's NVMe host. Every call blocks.
@@ -24,6 +25,9 @@ pub trait Kernel: Send + Sync + 'static {
 
     /// Sends a Keep Alive on `controller`, and waits until it is answered or the kernel resets the controller.
     fn send_keep_alive(&self, controller: &str) -> io::Result<()>;
+
+    /// Sends Set Features with command dwords 10 to 15 on `controller`, and waits like `send_keep_alive`.
+    fn set_feature(&self, controller: &str, dwords: [u32; 6]) -> io::Result<()>;
 
     /// Aborts the kernel's TCP connections to `address`, and returns their number.
     fn abort_connections(&self, address: SocketAddr) -> io::Result<usize>;
@@ -58,12 +62,19 @@ fn open_fabrics_device() -> io::Result<File> {
 }
 
 #[allow(unsafe_code, reason = "the kernel offers admin commands only as an ioctl")]
-fn execute_admin_command(controller: &str, opcode: u8, nsid: u32, data: &mut [u8]) -> io::Result<()> {
+fn execute_admin_command(
+    controller: &str,
+    opcode: u8,
+    nsid: u32,
+    dwords_10_to_15: [u32; 6],
+    data: &mut [u8],
+) -> io::Result<()> {
     let device = File::open(format!("/dev/{controller}"))?;
     // The timeout keeps its default, because its expiry resets the whole controller.
     let mut command = AdminCommand {
         opcode,
         nsid,
+        dwords_10_to_15,
         data_address: if data.is_empty() { 0 } else { data.as_mut_ptr() as u64 },
         data_length: data.len() as u32,
         ..AdminCommand::default()
@@ -94,12 +105,16 @@ impl Kernel for LinuxKernel {
 
     fn read_volume_name(&self, controller: &str, nsid: u32) -> io::Result<String> {
         let mut data = vec![0_u8; IDENTIFY_BYTES];
-        execute_admin_command(controller, IDENTIFY_OPCODE, nsid, &mut data)?;
+        execute_admin_command(controller, IDENTIFY_OPCODE, nsid, [0; 6], &mut data)?;
         Ok(IdentifyNamespace::decode(&data).map_err(io::Error::other)?.volume_name)
     }
 
     fn send_keep_alive(&self, controller: &str) -> io::Result<()> {
-        execute_admin_command(controller, KEEP_ALIVE_OPCODE, 0, &mut [])
+        execute_admin_command(controller, KEEP_ALIVE_OPCODE, 0, [0; 6], &mut [])
+    }
+
+    fn set_feature(&self, controller: &str, dwords: [u32; 6]) -> io::Result<()> {
+        execute_admin_command(controller, SET_FEATURES_OPCODE, 0, dwords, &mut [])
     }
 
     fn abort_connections(&self, address: SocketAddr) -> io::Result<usize> {

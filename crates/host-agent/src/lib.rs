@@ -10,6 +10,7 @@ mod path_monitor;
 mod plan;
 mod settings;
 mod socket_diag;
+mod source_addresses;
 mod sysfs;
 
 pub use agent::Agent;

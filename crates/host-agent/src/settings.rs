@@ -83,7 +83,8 @@ fn check_option_value(name: &str, value: &str) -> anyhow::Result<()> {
 pub struct Settings {
     pub(crate) args: RunArgs,
     pub(crate) host_nqn: String,
-    host_id: Uuid,
+    /// For the first connection. Later ones use that of the existing connections.
+    pub(crate) host_id: Uuid,
     pub(crate) secret: Option<Secret>,
 }
 
@@ -102,7 +103,7 @@ impl Settings {
         let host_id = if is_default_nqn && id_path.exists() {
             read_trimmed(&id_path)?.parse().with_context(|| format!("{} is not a UUID", id_path.display()))?
         } else {
-            Uuid::new_v5(&Uuid::NAMESPACE_URL, host_nqn.as_bytes())
+            voldrain_types::create_instance_id(Uuid::new_v4().into_bytes())
         };
         let load_secret = |path: &Path| {
             Secret::parse(&read_trimmed(path)?)

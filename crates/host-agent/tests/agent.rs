@@ -35,6 +35,8 @@ struct FakeNetwork {
     silent_ports: HashSet<u16>,
     keep_alive_counts: HashMap<u16, usize>,
     aborted_ports: Vec<u16>,
+    /// The controller and the dwords of each Set Features command.
+    features: Vec<(String, [u32; 6])>,
 }
 
 fn write_attributes(directory: &Path, attributes: &[(&str, &str)]) {
@@ -166,6 +168,11 @@ impl Kernel for FakeKernel {
         drop(self.network.1.wait_timeout_while(network, Duration::from_secs(60), |network| {
             network.silent_ports.contains(&port)
         }));
+        Ok(())
+    }
+
+    fn set_feature(&self, controller: &str, dwords: [u32; 6]) -> io::Result<()> {
+        self.update_network(|network| network.features.push((controller.into(), dwords)));
         Ok(())
     }
 

@@ -67,11 +67,19 @@ pub(crate) fn open_stores(
 /// The stores of one disk that release 0.1.0 wrote.
 pub(crate) struct Migrations(Vec<(Arc<RealDirectory>, Migration)>);
 
-/// Changes nothing, and fails if the file system of `paths` lacks the space to convert their stores.
+impl Migrations {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+/// Changes nothing, and fails if the file system of `paths` lacks `fallocate` or the space to convert them.
 pub(crate) fn plan_migrations(paths: &[PathBuf], config: &DiskConfig) -> Result<Migrations> {
     let store_config = config.build_store_config(paths.len());
     let plans = map_in_parallel(config.open_directories(paths)?, "open", |directory, ()| {
-        Ok(Migration::plan(directory.clone(), &store_config)?.map(|migration| (directory.clone(), migration)))
+        let migration = Migration::plan(directory.clone(), &store_config)?;
+        migration.iter().try_for_each(Migration::probe_allocation)?;
+        Ok(migration.map(|migration| (directory.clone(), migration)))
     })?;
     let plans: Vec<_> = plans.into_iter().flatten().collect();
     if let Some(path) = paths.first().and_then(|path| path.parent()) {
@@ -82,7 +90,7 @@ pub(crate) fn plan_migrations(paths: &[PathBuf], config: &DiskConfig) -> Result<
 }
 
 pub(crate) fn run_migrations(migrations: Migrations, config: &DiskConfig) -> Result<()> {
-    if migrations.0.is_empty() {
+    if migrations.is_empty() {
         return Ok(());
     }
     let run_migration = |directory: &Arc<RealDirectory>, migration: Migration| {

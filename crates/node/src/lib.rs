@@ -48,6 +48,9 @@ fn run_once(config: &NodeConfig) -> Result<Exit> {
     // Opening the data directory converts its identity, after which release 0.1.0 cannot start again.
     let migrations =
         disk::plan_migrations(&data_directory::list_shard_paths(&config.data_directory), &config.disk)?;
+    if !migrations.is_empty() {
+        control::controller_probe::wait_for_controller(&config.controllers, credentials.as_ref())?;
+    }
     let directory =
         DataDirectory::open(&config.data_directory, &config.name, config.shard_count, endpoint)
             .with_context(|| format!("cannot use data directory {}", config.data_directory.display()))?;

@@ -57,6 +57,8 @@ impl MemoryCluster {
                 subsystem_nqn: SUBSYSTEM_NQN.into(),
                 secret: None,
                 secret_revision: Default::default(),
+                admission: Default::default(),
+                probe_number: None,
                 path_nodes: Vec::new(),
             },
             volumes: BTreeMap::new(),

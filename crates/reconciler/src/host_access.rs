@@ -8,6 +8,7 @@ use voldrain_types::control::{AcceptedSecrets, HostSecret};
 use voldrain_types::{HostId, HostStatus, NodeId};
 
 use crate::HostRecord;
+use crate::host_initiators::{HostInitiators, record_declared_addresses};
 use crate::state::ClusterState;
 
 /// The summary names this many hosts for each kind of warning.
@@ -17,8 +18,9 @@ const MAX_LISTED_HOSTS: usize = 10;
 pub(crate) struct HostAccess {
     /// The latest reports, without the empty ones.
     statuses: BTreeMap<HostId, BTreeMap<NodeId, HostStatus>>,
-    /// The hosts in whose `statuses` some node reports a conflict.
+    /// The hosts of which a node or `initiators` has refused an initiator.
     conflicting_hosts: BTreeSet<HostId>,
+    initiators: HostInitiators,
 }
 
 fn get_fingerprint(secret: &HostSecret) -> Option<u64> {
@@ -28,11 +30,11 @@ fn get_fingerprint(secret: &HostSecret) -> Option<u64> {
 impl HostAccess {
     pub fn forget_host(&mut self, host: HostId) {
         self.statuses.remove(&host);
+        self.initiators.forget_host(host);
         self.conflicting_hosts.remove(&host);
     }
 
-    /// Returns whether `status` is the first that reports the host's present conflict.
-    fn replace_status(&mut self, cluster: &mut ClusterState, node: NodeId, status: HostStatus) -> bool {
+    fn replace_status(&mut self, cluster: &mut ClusterState, node: NodeId, status: HostStatus) {
         let host = status.host;
         let statuses = self.statuses.entry(host).or_default();
         match status.is_empty() {
@@ -42,11 +44,26 @@ impl HostAccess {
         if cluster.index.rotating_hosts.contains(&host) {
             cluster.work.changed_hosts.insert(host);
         }
-        if statuses.values().any(|status| !status.conflicting_addresses.is_empty()) {
-            return self.conflicting_hosts.insert(host);
+    }
+
+    fn advance_initiator(&mut self, cluster: &mut ClusterState, host: HostId) {
+        if !cluster.hosts.contains_key(&host) {
+            return self.forget_host(host);
         }
-        self.conflicting_hosts.remove(&host);
-        false
+        self.initiators.advance(cluster, host, self.statuses.entry(host).or_default());
+        if self.list_conflicting_addresses(cluster, host).is_empty() {
+            self.conflicting_hosts.remove(&host);
+        } else if self.conflicting_hosts.insert(host) {
+            let message = self.describe_conflict(cluster, host);
+            tracing::warn!("{message}");
+            cluster.log_event("host-conflict", None, None, None, message);
+        }
+    }
+
+    pub fn advance_initiators(&mut self, cluster: &mut ClusterState) {
+        for host in &self.initiators.list_active_hosts() | &self.conflicting_hosts {
+            self.advance_initiator(cluster, host);
+        }
     }
 
     /// Discards the reports of a node, which repeats them on its next stream.
@@ -66,8 +83,11 @@ impl HostAccess {
             .is_some_and(|used| self.iter_statuses(host).any(|status| status.used_secrets.contains(&used)))
     }
 
-    pub fn list_conflicting_addresses(&self, host: HostId) -> Vec<String> {
-        let addresses = self.iter_statuses(host).flat_map(|status| &status.conflicting_addresses);
+    pub fn list_conflicting_addresses(&self, cluster: &ClusterState, host: HostId) -> Vec<String> {
+        let refused = self.initiators.find_refused_initiator(host);
+        let incumbent = refused.and(cluster.hosts[&host].record.initiator.as_ref());
+        let addresses = (self.iter_statuses(host).flat_map(|status| &status.conflicting_addresses))
+            .chain(refused.into_iter().chain(incumbent).flat_map(|initiator| &initiator.addresses));
         BTreeSet::from_iter(addresses).into_iter().cloned().collect()
     }
 
@@ -86,10 +106,12 @@ impl HostAccess {
 
     pub fn record_status(&mut self, cluster: &mut ClusterState, node: NodeId, status: HostStatus) {
         let host = status.host;
-        if cluster.hosts.contains_key(&host) && self.replace_status(cluster, node, status) {
-            let message = self.describe_conflict(cluster, host);
-            tracing::warn!("{message}");
-            cluster.log_event("host-conflict", None, Some(node), None, message);
+        if cluster.hosts.contains_key(&host) {
+            if let Some(declared) = &status.declared_initiator {
+                record_declared_addresses(cluster, host, declared);
+            }
+            self.replace_status(cluster, node, status);
+            self.advance_initiator(cluster, host);
         }
     }
 
@@ -118,11 +140,18 @@ impl HostAccess {
     }
 
     fn describe_conflict(&self, cluster: &ClusterState, host: HostId) -> String {
+        let record = &cluster.hosts[&host].record;
+        let refusal = match self.initiators.find_refused_initiator(host) {
+            Some(refused) if record.fenced_initiators.contains(&refused.id) => {
+                format!("{refused} was fenced, and is refused until it reboots or its program restarts")
+            }
+            Some(refused) => format!("{refused} is refused while the first one answers"),
+            None => "they also share a host ID and an address, so each node refuses the later one".to_owned(),
+        };
         format!(
-            "several machines or programs use the host NQN {} (from {}) and can corrupt its volumes; stop all \
-             but one, and give each its own NQN",
-            cluster.hosts[&host].record.host_nqn,
-            self.list_conflicting_addresses(host).join(", ")
+            "several machines or programs use the host NQN {} (from {}): {refusal}; give each its own NQN",
+            record.host_nqn,
+            self.list_conflicting_addresses(cluster, host).join(", ")
         )
     }
 

@@ -119,6 +119,10 @@ pub struct HostRecord {
     pub is_secret_lost: bool,
     /// Namespace identifiers are assigned round-robin after this one, to delay their reuse.
     pub last_nsid: u32,
+    /// The one machine or program that may connect. `None` until the first one has.
+    pub initiator: Option<voldrain_types::Initiator>,
+    /// The instance identifiers of its latest predecessors, which are never admitted again.
+    pub fenced_initiators: Vec<Uuid>,
 }
 
 impl HostRecord {
@@ -132,6 +136,8 @@ impl HostRecord {
             secret_revision,
             is_secret_lost: false,
             last_nsid: 0,
+            initiator: None,
+            fenced_initiators: Vec::new(),
         }
     }
 

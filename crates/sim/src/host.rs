@@ -59,7 +59,7 @@ pub struct HostProcess {
 impl HostProcess {
     pub fn start(environment: &mut Environment, index: usize) -> Self {
         let endpoints = (0..environment.settings.node_count).map(get_node_endpoint).collect();
-        let config = HostConfig::new(get_host_nqn(index), endpoints);
+        let config = HostConfig::new(get_host_nqn(index % environment.settings.host_count), endpoints);
         Self {
             index,
             machine: HostMachine::new(config, environment.random.random(), environment.now)

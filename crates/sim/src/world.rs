@@ -216,6 +216,25 @@ impl World {
         }
     }
 
+    /// Starts a machine with the NQN of host `index % host_count`.
+    pub fn start_host(&mut self, index: usize) {
+        self.environment.network.silent_machines.remove(&Machine::Host(index));
+        self.hosts.insert(index, HostProcess::start(&mut self.environment, index));
+        self.wake_machine(Machine::Host(index));
+    }
+
+    /// The host must have no request in flight.
+    pub fn cut_host_power(&mut self, index: usize) {
+        assert_eq!(self.hosts.remove(&index).map(|host| host.count_requests()), Some(0));
+        self.schedules.remove(&Machine::Host(index));
+        self.environment.network.close_all(Machine::Host(index), false);
+    }
+
+    /// Whether the host has seen a volume since it started.
+    pub fn was_host_admitted(&self, index: usize) -> bool {
+        !self.hosts[&index].volumes.is_empty()
+    }
+
     pub fn start_controller(&mut self, index: usize) {
         if !self.controllers.contains_key(&index) {
             self.controllers.insert(index, ControllerProcess::start(&mut self.environment, index));

@@ -165,14 +165,19 @@ pub struct HostStatus {
     pub host: HostId,
     /// The fingerprints of the secrets that the queues of its association have proved, in ascending order.
     pub used_secrets: Vec<u64>,
-    /// The source addresses of initiators that share the host's NQN and keep ending each other's
-    /// associations. Empty if there is no such conflict.
+    /// The source addresses of initiators that the host's entry does not tell apart, and of which this node
+    /// has refused one. Empty if there is no such conflict.
     pub conflicting_addresses: Vec<String>,
+    /// The authenticated initiators that wait to be admitted.
+    pub candidates: Vec<crate::Initiator>,
+    pub probe_result: Option<crate::HostProbeResult>,
+    /// The connected initiator, if it has declared further source addresses.
+    pub declared_initiator: Option<crate::Initiator>,
 }
 
 impl HostStatus {
     pub fn is_empty(&self) -> bool {
-        self.used_secrets.is_empty() && self.conflicting_addresses.is_empty()
+        *self == Self { host: self.host, ..Self::default() }
     }
 }
 

@@ -119,10 +119,11 @@ pub struct HostMachine {
 }
 
 impl HostMachine {
-    /// Starts discovery. `seed` feeds the jitter, and should differ between hosts.
+    /// Starts discovery. `seed` feeds the jitter and the Host Identifier. It must differ between hosts, and
+    /// between the runs of one.
     pub fn new(config: HostConfig, seed: u64, now: Timestamp) -> Result<Self, Error> {
-        let settings = Settings::new(config)?;
         let mut random = SmallRng::seed_from_u64(seed);
+        let settings = Settings::new(config, voldrain_types::create_instance_id(random.random()))?;
         let keep_alive_phase = settings.config.keep_alive_interval.mul_f64(random.random());
         let mut machine = Self {
             discovery: Discovery::new(&settings.config, random.random()),

@@ -228,6 +228,8 @@ mod tests {
         }
         let secrets = AcceptedSecrets { current: HostSecret("secret".to_owned()), previous: None };
         let mut host = HostRecord {
+            initiator: None,
+            fenced_initiators: Vec::new(),
             secret_revision: Default::default(),
             is_secret_lost: false,
             id: HostId(1),

@@ -21,6 +21,7 @@ use self::conversion::{Conversion, ProgressReporter};
 use self::destination::Destination;
 use crate::{Store, StoreConfig, StoreError, estimate_disk_bytes};
 
+const PROBE_FILE_NAME: &str = "allocation-probe";
 const MAX_BATCH_BYTES: u64 = 256 << 20;
 
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +35,8 @@ pub enum MigrationError {
     InsufficientSpace { required_bytes: u64, available_bytes: u64 },
     #[error("{0}; nothing is lost, and the conversion continues at the next start")]
     WriteFailed(String),
+    #[error("{0}; the file system must support fallocate; the replicas of release 0.1.0 were not changed")]
+    AllocationFailed(io::Error),
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -127,6 +130,14 @@ impl Migration {
             }
         };
         Ok(Some(Self { directory, config: config.clone(), stage, data_bytes }))
+    }
+
+    /// Fails if the file system cannot allocate space ahead of writes, as the new store does.
+    pub fn probe_allocation(&self) -> Result<(), MigrationError> {
+        let file = self.directory.open_file(PROBE_FILE_NAME, OpenMode::CreateIfMissing)?;
+        let result = file.allocate(0..crate::format::BLOCK_BYTES);
+        self.directory.remove_file(PROBE_FILE_NAME)?;
+        result.map_err(MigrationError::AllocationFailed)
     }
 
     /// Converts the store, and removes the old files. The queues must be idle and belong to its disk.

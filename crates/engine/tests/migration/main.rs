@@ -167,6 +167,18 @@ fn a_disk_that_fails_every_read_converts_no_block_as_corrupt() {
 }
 
 #[test]
+fn a_file_system_without_fallocate_is_detected_and_keeps_its_files() {
+    let disk = find_largest_fixture().create_disk(0);
+    let names = disk.open_root().list_files().unwrap();
+    let migration =
+        voldrain_engine::migration::Migration::plan(disk.open_root(), &Default::default()).unwrap().unwrap();
+    migration.probe_allocation().unwrap();
+    disk.set_fault_rule(|access| (access.kind == AccessKind::Allocate).then_some(Fault::Fail));
+    assert!(migration.probe_allocation().unwrap_err().to_string().contains("must support fallocate"));
+    assert_eq!(disk.open_root().list_files().unwrap(), names);
+}
+
+#[test]
 fn a_missing_log_segment_marks_the_replicas() {
     let disk = find_largest_fixture().create_disk(0);
     disk.open_root().remove_file("log-0").unwrap();

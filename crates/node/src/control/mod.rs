@@ -3,6 +3,7 @@
 //! It drives the `NodeCore`, accepts and sets up connections (DNS, TLS, handshakes) before
 //! it hands them to shards, and runs the shutdown. Shards never wait for it.
 
+pub(crate) mod controller_probe;
 mod endpoint;
 mod hosts;
 mod links;

@@ -29,10 +29,28 @@ pub mod property {
 
 /// Feature identifiers.
 pub mod feature {
+    use std::net::{IpAddr, Ipv6Addr};
+
     /// The value holds the I/O queue count minus 1 in both halves.
     pub const QUEUE_COUNT: u8 = 0x07;
     pub const EVENT_CONFIGURATION: u8 = 0x0B;
     pub const KEEP_ALIVE_TIMER: u8 = 0x0F;
+    /// Vendor specific. The host also connects from the IPv6 or IPv4-mapped address in dwords 12 to 15.
+    pub const SOURCE_ADDRESS: u8 = 0xC1;
+
+    /// Returns dwords 10 to 15 of the Set Features command that declares `address`.
+    pub fn encode_source_address(address: IpAddr) -> [u32; 6] {
+        let bits = match address {
+            IpAddr::V4(address) => address.to_ipv6_mapped().to_bits(),
+            IpAddr::V6(address) => address.to_bits(),
+        };
+        [SOURCE_ADDRESS.into(), 0, (bits >> 96) as u32, (bits >> 64) as u32, (bits >> 32) as u32, bits as u32]
+    }
+
+    pub fn decode_source_address(dwords: [u32; 6]) -> IpAddr {
+        Ipv6Addr::from_bits(dwords[2..].iter().fold(0, |bits, dword| bits << 32 | u128::from(*dword)))
+            .to_canonical()
+    }
 }
 
 /// Values of the CNS field of Identify.

@@ -57,7 +57,7 @@ impl Host {
 
 impl NvmeServer {
     /// Returns the admin queue and the I/O queues of the host's association.
-    fn iter_queues(&self, host: &Host) -> impl Iterator<Item = &Connection> {
+    pub(super) fn iter_queues(&self, host: &Host) -> impl Iterator<Item = &Connection> {
         let association = host.association.and_then(|key| self.associations.get(&key));
         let io_queues = association.into_iter().flat_map(|current| &current.io_queues).map(|(_, key)| *key);
         host.association.into_iter().chain(io_queues).filter_map(|key| self.connections.get(&key))
@@ -73,6 +73,11 @@ impl NvmeServer {
                 "ending an association that has not proved a secret that the host still has"
             );
             self.end_association(now, key);
+        } else if let Some(key) = host.association
+            && !self.iter_queues(host).all(|queue| host.entry.admission.admits(&queue.get_initiator()))
+        {
+            tracing::warn!(host_nqn = host.entry.host_nqn, "ending the association of a fenced initiator");
+            self.end_association(now, key);
         }
     }
 
@@ -82,30 +87,12 @@ impl NvmeServer {
         let used_secrets =
             BTreeSet::from_iter(self.iter_queues(host).filter_map(|queue| queue.proven_secret));
         let status = HostStatus {
-            host: host_id,
             used_secrets: used_secrets.into_iter().collect(),
-            conflicting_addresses: host.evictions.list_conflicting_addresses(),
+            ..host.initiators.build_status(host_id, &host.entry.admission)
         };
-        if !host.evictions.is_conflict() {
-            self.conflicting_hosts.remove(&host_id);
-        } else if self.conflicting_hosts.insert(host_id) {
-            tracing::warn!(
-                host_nqn = host.entry.host_nqn,
-                addresses = status.conflicting_addresses.join(", "),
-                "several machines or programs use one host NQN, and end each other's associations"
-            );
-        }
         if let Some(host) = self.hosts.get_mut(&host_id).filter(|host| host.reported_status != status) {
             host.reported_status = status.clone();
             self.outputs.push_back(Output::HostStatus(status));
-        }
-    }
-
-    pub(super) fn expire_conflicts(&mut self, now: Timestamp) {
-        for host_id in self.conflicting_hosts.clone() {
-            self.hosts.entry(host_id).and_modify(|host| host.evictions.expire_series(now));
-            self.report_host_status(host_id);
-            self.remove_host_if_unused(host_id);
         }
     }
 }

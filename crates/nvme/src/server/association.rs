@@ -147,9 +147,10 @@ impl NvmeServer {
             return Err(Status::EVENT_REQUEST_LIMIT_EXCEEDED);
         }
         association.event_request_id = Some(id);
-        let started_at = association.notice_sent_at;
+        let (started_at, host) = (association.notice_sent_at, association.get_host());
         self.notified_associations.push(key);
         self.complete_round_trip(now, key, started_at);
+        self.advance_contested_host(now, host);
         Ok(())
     }
 
@@ -177,7 +178,7 @@ impl NvmeServer {
         if let Some(host) = self.hosts.get_mut(&host).filter(|host| host.association == Some(key))
             && !association.io_queues.is_empty()
         {
-            host.evictions.record_ordinary_end();
+            host.initiators.disconnected_at = Some(now);
         }
         for (_, queue_key) in std::mem::take(&mut association.io_queues) {
             self.close_connection(now, queue_key);
@@ -202,6 +203,7 @@ impl NvmeServer {
             Some(Subsystem::Host(host_id)) => {
                 if let Some(host) = self.hosts.get_mut(&host_id) {
                     host.association.take_if(|current_key| *current_key == key);
+                    host.initiators.declared_initiator = None;
                 }
                 self.report_host_status(host_id);
                 self.remove_host_if_unused(host_id);

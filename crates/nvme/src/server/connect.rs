@@ -5,6 +5,7 @@ use voldrain_types::{HostId, MAX_TRANSFER_BYTES, NodeId, Timestamp};
 
 use super::association::{Association, Subsystem};
 use super::connection::Phase;
+use super::initiators::HeldConnect;
 use super::{ConnectionKey, HOLD_TIMEOUT, MAX_DISCOVERY_ASSOCIATION_COUNT, NvmeServer};
 use crate::auth::{self, AuthenticationError};
 use crate::codec::{
@@ -50,6 +51,7 @@ impl NvmeServer {
             return Err(Status::CONNECT_CONTROLLER_BUSY);
         }
         let Some(connection) = self.connections.get_mut(&key) else { return Ok(()) };
+        connection.host_identifier = request.host_id;
         connection.queue_id = queue_id;
         connection.queue_size = queue_size;
         connection.is_flow_control_disabled = disable_flow_control;
@@ -94,6 +96,8 @@ impl NvmeServer {
                 command.id,
                 u64::from(controller_id) | CONNECT_AUTHENTICATION_REQUIRED,
             );
+        } else if association.is_none() {
+            self.request_association(now, key, command, None)?;
         } else {
             self.bind_queue(now, key, association)?;
             self.complete_command(key, command.id, controller_id.into());
@@ -161,6 +165,9 @@ impl NvmeServer {
         if !host.admits_queue(connection) {
             return Err(Status::CONNECT_INVALID_HOST);
         }
+        if !host.entry.admission.admits(&connection.get_initiator()) {
+            return Err(Status::CONNECT_CONTROLLER_BUSY);
+        }
         let host_id = host.entry.id;
         if let Some(association_key) = association {
             let association =
@@ -175,19 +182,20 @@ impl NvmeServer {
             let older_association = host.association.replace(key);
             self.create_association(key, Subsystem::Host(host_id), namespace_count);
             if let Some(older_key) = older_association {
-                self.record_eviction(now, host_id, older_key);
                 self.end_association(now, older_key);
             }
         }
         Ok(())
     }
 
-    fn record_eviction(&mut self, now: Timestamp, host_id: HostId, evicted_key: ConnectionKey) {
-        if let Some(host) = self.hosts.get_mut(&host_id).filter(|host| host.is_connected)
-            && let Some(admin_queue) = self.connections.get(&evicted_key)
-        {
-            host.evictions.record_eviction(now, admin_queue.options.source_address);
+    /// Makes a held admin queue the host's association.
+    pub(super) fn finish_connect(&mut self, now: Timestamp, held: &HeldConnect) -> Result<(), Status> {
+        self.bind_queue(now, held.key, None)?;
+        match &held.authentication_outcome {
+            Some(message) => self.complete_with_page(held.key, &held.command, message.clone(), 0)?,
+            None => self.complete_command(held.key, held.command.id, get_controller_id(self.node).into()),
         }
+        Ok(())
     }
 
     /// Also serves a host that authenticates again on a working queue, after a change of its secret.
@@ -240,8 +248,12 @@ impl NvmeServer {
                 let message = message.clone();
                 connection.authentication = Authentication::Idle;
                 let host = connection.host.ok_or(Status::INTERNAL_ERROR)?;
-                if let Phase::Authenticating { association } = connection.phase {
-                    self.bind_queue(now, key, association)?;
+                match connection.phase {
+                    Phase::Authenticating { association: None } => {
+                        return self.request_association(now, key, command, Some(message));
+                    }
+                    Phase::Authenticating { association } => self.bind_queue(now, key, association)?,
+                    _ => {}
                 }
                 self.report_host_status(host);
                 message

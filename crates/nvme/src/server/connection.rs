@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes, BytesMut};
 use slab::Slab;
-use voldrain_types::{HostId, MAX_TRANSFER_BYTES, Timestamp};
+use uuid::Uuid;
+use voldrain_types::{HostId, Initiator, MAX_TRANSFER_BYTES, Timestamp};
 
 use super::connect::Authentication;
 use super::{CAPSULE_DATA_BYTES, ConnectionKey, ConnectionOptions, Output, TRANSFER_TIMEOUT};
@@ -81,7 +82,8 @@ pub(super) fn answer_initialization(transmit_queue: &mut TransmitQueue, request:
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
     Unconnected,
-    /// The Connect of an I/O queue waits for the writes of the host's older association.
+    /// The Connect of an I/O queue waits for the writes of the host's older association, or that of an
+    /// admin queue for the admission of its initiator.
     Waiting,
     /// Connected, but without any effect on the host's associations yet. `association` is the one
     /// that an I/O queue will join.
@@ -110,6 +112,7 @@ pub(super) struct Connection {
     pub phase_deadline: Option<Timestamp>,
     /// Set by the Connect of a queue that is not for discovery.
     pub host: Option<HostId>,
+    pub host_identifier: Uuid,
     pub authentication: Authentication,
     /// The fingerprint of the secret of the latest successful authentication.
     pub proven_secret: Option<u64>,
@@ -141,6 +144,7 @@ impl Connection {
             phase: Phase::Unconnected,
             phase_deadline: Some(now + TRANSFER_TIMEOUT),
             host: None,
+            host_identifier: Uuid::nil(),
             authentication: Authentication::Idle,
             proven_secret: None,
             queue_id: 0,
@@ -154,6 +158,10 @@ impl Connection {
             outstanding_command_count: 0,
         };
         (connection, handshake.connect)
+    }
+
+    pub fn get_initiator(&self) -> Initiator {
+        Initiator { id: self.host_identifier, addresses: vec![self.options.source_address.to_string()] }
     }
 
     pub fn record_reception(&mut self, now: Timestamp, has_decoded: bool, has_incomplete_pdu: bool) {

@@ -9,7 +9,7 @@ use voldrain_types::{Attachment, HostId, HostStatus, PathState, Timestamp, Volum
 
 use super::access::parse_secrets;
 use super::association::Association;
-use super::conflict::Evictions;
+use super::initiators::Initiators;
 use super::{ChangeCount, ConnectionKey, MAX_NAMESPACE_COUNT, MAX_NSID, NvmeServer, Output};
 use crate::auth::Secret;
 use crate::codec::{AnaState, Command, Notice};
@@ -26,7 +26,7 @@ pub(super) struct Host {
     pub is_connected: bool,
     pub namespaces: BTreeMap<u32, VolumeId>,
     pub association: Option<ConnectionKey>,
-    pub evictions: Evictions,
+    pub initiators: Initiators,
     pub reported_status: HostStatus,
     pub discovery_generation: u64,
     /// Submitted and unanswered writes of associations that have ended.
@@ -98,6 +98,7 @@ impl NvmeServer {
                 host.is_assigned = false;
                 self.notify_discovery_change(*host_id);
                 self.report_host_connection(*host_id);
+                self.advance_admission(now, *host_id);
                 self.remove_host_if_unused(*host_id);
             }
         }
@@ -217,20 +218,26 @@ impl NvmeServer {
             is_connected: false,
             namespaces: BTreeMap::new(),
             association: None,
-            evictions: Evictions::default(),
+            initiators: Initiators::new(now),
             reported_status: HostStatus { host: entry.id, ..HostStatus::default() },
             discovery_generation: 0,
             abandoned_write_count: 0,
             waiting_connects: Vec::new(),
         });
         let has_changed = !host.is_assigned || host.entry != *entry;
+        let HostEntry { admission, probe_number, .. } = entry.clone();
+        let has_new_log =
+            !host.is_assigned || *entry != HostEntry { admission, probe_number, ..host.entry.clone() };
         host.entry = entry.clone();
         host.secrets = parse_secrets(entry);
         host.is_assigned = true;
         if has_changed {
             self.end_association_if_revoked(now, entry.id);
-            self.notify_discovery_change(entry.id);
+            if has_new_log {
+                self.notify_discovery_change(entry.id);
+            }
             self.report_host_connection(entry.id);
+            self.advance_admission(now, entry.id);
         }
     }
 

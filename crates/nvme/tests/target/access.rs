@@ -244,14 +244,17 @@ fn previous_secret_admits_a_host_until_it_is_dropped() {
 }
 
 #[test]
-fn machines_that_keep_evicting_each_other_are_reported_until_one_stops() {
+fn clone_with_the_same_identifier_is_refused_and_reported_until_it_stops() {
     let mut fixture = Fixture::new();
-    for index in 0..5 {
-        assert!(fixture.get_host_status().is_empty());
-        fixture.source_address = [192, 0, 2, 1 + index % 2].into();
-        fixture.connect_host();
-        fixture.advance_time(Duration::from_secs(10));
-    }
+    fixture.source_address = [192, 0, 2, 1].into();
+    let Queues { admin, io } = fixture.connect_host();
+    fixture.send_event_request(admin);
+    fixture.source_address = [192, 0, 2, 2].into();
+    let clone = fixture.open_queue(HOST_NQN, SUBSYSTEM_NQN, 0);
+    fixture.receive_notice(admin);
+    fixture.send_event_request(admin);
+    assert_eq!(fixture.receive_completion(clone).status, Status::CONNECT_CONTROLLER_BUSY);
+    assert!(!fixture.is_closed(io));
     assert_eq!(fixture.get_host_status().conflicting_addresses, ["192.0.2.1", "192.0.2.2"]);
 
     // A new leader must hear of it too.
@@ -262,7 +265,7 @@ fn machines_that_keep_evicting_each_other_are_reported_until_one_stops() {
     fixture.process();
     assert_eq!(fixture.get_host_status().conflicting_addresses.len(), 2);
 
-    fixture.advance_time(MAX_EVICTION_INTERVAL);
+    fixture.advance_time(CONFLICT_LIFETIME);
     assert!(fixture.get_host_status().is_empty());
 }
 
@@ -272,8 +275,10 @@ fn reboots_and_reconnects_are_no_conflict() {
     // A reboot closes no connection, and may change the address.
     for index in 0..10 {
         fixture.source_address = [192, 0, 2, index].into();
+        let admin = fixture.open_queue(HOST_NQN, SUBSYSTEM_NQN, 0);
+        fixture.advance_time(REPLACEMENT_PROBE_TIMEOUT);
+        assert_eq!(fixture.receive_completion(admin).status, Status::SUCCESS);
         fixture.connect_host();
-        fixture.advance_time(MAX_EVICTION_INTERVAL + Duration::from_secs(1));
     }
     // Rapid reconnects, of which every second one overtakes the closing of its predecessor.
     for _ in 0..10 {
@@ -311,4 +316,24 @@ fn discovery_associations_of_unknown_hosts_are_limited() {
         fixture.target.handle_connection_closed(fixture.now, key);
     }
     fixture.connect_admin("nqn.test:unknown", DISCOVERY_NQN);
+}
+
+#[test]
+fn identifier_from_a_file_is_admitted_only_from_a_recorded_address() {
+    use voldrain_types::{HostAdmission, Initiator};
+
+    let mut fixture = Fixture::new();
+    let id = uuid::Uuid::from_u128(7);
+    let create_initiator = |address: &str| Initiator { id, addresses: vec![address.into()] };
+    let host =
+        HostEntry { admission: HostAdmission::Only(create_initiator("192.0.2.1")), ..create_host(HOST) };
+    fixture.target.handle_update(fixture.now, &Update { hosts: vec![host], ..Update::default() });
+    (fixture.host_identifier, fixture.source_address) = (id, [192, 0, 2, 2].into());
+    let clone = fixture.open_queue(HOST_NQN, SUBSYSTEM_NQN, 0);
+    assert_eq!(fixture.get_host_status().candidates, [create_initiator("192.0.2.2")]);
+    fixture.source_address = [192, 0, 2, 1].into();
+    fixture.connect_host();
+    fixture.advance_time(ADMISSION_TIMEOUT + Duration::from_millis(1));
+    assert_eq!(fixture.receive_completion(clone).status, Status::CONNECT_CONTROLLER_BUSY);
+    assert!(fixture.get_host_status().is_empty());
 }

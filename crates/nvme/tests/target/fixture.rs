@@ -30,6 +30,8 @@ pub fn create_host(id: HostId) -> HostEntry {
         subsystem_nqn: format!("nqn.test:subsystem-{id}"),
         secret: None,
         secret_revision: Default::default(),
+        admission: Default::default(),
+        probe_number: None,
         path_nodes: vec![NODE],
     }
 }
@@ -101,6 +103,7 @@ struct HostSocket {
 pub struct Fixture {
     pub target: NvmeServer,
     pub now: Timestamp,
+    pub host_identifier: uuid::Uuid,
     pub source_address: IpAddr,
     pub allows_unauthenticated_host: bool,
     /// While false, the hosts leave the transmit queues unread.
@@ -120,6 +123,7 @@ impl Fixture {
                 buffer_bytes: BUFFER_BYTES,
             }),
             now: Timestamp::ZERO,
+            host_identifier: voldrain_types::create_instance_id([1; 16]),
             source_address: [192, 0, 2, 1].into(),
             allows_unauthenticated_host: true,
             is_reading: true,
@@ -327,7 +331,7 @@ impl Fixture {
             controller_id: if queue_id == 0 { ANY_CONTROLLER_ID } else { CONTROLLER_ID },
             host_nqn: host_nqn.into(),
             subsystem_nqn: subsystem_nqn.into(),
-            ..Default::default()
+            host_id: self.host_identifier,
         };
         let command = Command::new(0, connect, DataTransfer::InCapsule(1024));
         let mut handshake = Handshake::new();

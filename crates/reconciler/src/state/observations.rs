@@ -236,6 +236,10 @@ impl ClusterState {
         self.publisher.0.unsubscribe(id);
     }
 
+    pub fn publish_host_probe(&mut self, host: HostId, probe: Option<super::HostProbe>) {
+        self.publisher.0.set_host_probe(host, probe);
+    }
+
     pub fn flush_updates(&mut self, outputs: &mut VecDeque<Output>) {
         self.publisher.0.flush(outputs);
     }

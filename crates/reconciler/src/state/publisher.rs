@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use uuid::Uuid;
 use voldrain_types::control::{Assignment, ControllerMessage, DeletionOrder, HostEntry, Peer, Update};
-use voldrain_types::{HostId, NodeId, ReplicaId, StoreRevision, VolumeId, VolumeRecord};
+use voldrain_types::{HostAdmission, HostId, NodeId, ReplicaId, StoreRevision, VolumeId, VolumeRecord};
 
 use crate::{HostRecord, NodeRecord, Output, Record, RecordKey, StreamId};
 
@@ -19,8 +19,17 @@ struct Selection {
     deletions: BTreeSet<DeletionOrder>,
 }
 
+/// Asks the nodes of a host's paths whether its initiator answers. Needs no commit, because it grants nothing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct HostProbe {
+    pub number: u64,
+    /// The nodes admit nobody meanwhile, and answer once the initiator's writes have ended.
+    pub is_fence: bool,
+}
+
 #[derive(Default)]
 struct PublishedHost {
+    probe: Option<HostProbe>,
     record: Option<HostRecord>,
     /// The revision of the update with its latest secrets. `None` until that update is built.
     secret_revision: Option<StoreRevision>,
@@ -114,6 +123,10 @@ impl Publisher {
             Record::Host(host) => {
                 let published = self.hosts.entry(host.id).or_default();
                 let previous = published.record.replace(host.clone());
+                if previous.as_ref().is_some_and(|previous| previous.initiator != host.initiator) {
+                    published.probe = None;
+                    self.changed_hosts.insert(host.id);
+                }
                 if previous.is_none_or(|previous| {
                     (previous.secret, previous.secret_revision) != (host.secret.clone(), host.secret_revision)
                 }) {
@@ -187,6 +200,17 @@ impl Publisher {
             peer.is_online = is_online;
             self.changed_peers.insert(node);
         }
+    }
+
+    pub fn set_host_probe(&mut self, id: HostId, probe: Option<HostProbe>) {
+        if let Some(host) = self.hosts.get_mut(&id).filter(|host| host.probe != probe) {
+            host.probe = probe;
+            self.changed_hosts.insert(id);
+        }
+    }
+
+    pub fn get_host_probe(&self, id: HostId) -> Option<HostProbe> {
+        self.hosts.get(&id)?.probe
     }
 
     pub fn set_preparation(&mut self, volume: VolumeId, destination: Option<NodeId>) {
@@ -306,6 +330,10 @@ impl Publisher {
                     secret: record.secret.clone(),
                     secret_revision: record.secret_revision,
                     path_nodes: host.path_nodes.clone(),
+                    admission: (record.initiator.clone())
+                        .filter(|_| host.probe.is_none_or(|probe| !probe.is_fence))
+                        .map_or(HostAdmission::Nobody, HostAdmission::Only),
+                    probe_number: host.probe.map(|probe| probe.number),
                 }),
                 None => update.removed_hosts.push(*id),
             }

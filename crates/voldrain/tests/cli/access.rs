@@ -183,25 +183,33 @@ async fn attach_and_detach_with_the_uuid_of_a_deleted_volume_leave_its_successor
 }
 
 #[tokio::test]
-async fn two_hosts_with_one_nqn_are_reported_and_restarts_of_one_are_not() {
+async fn second_host_with_one_nqn_is_refused_and_restarts_of_one_are_not() {
     let workspace = start_cluster("").await;
     for _ in 0..10 {
         connect_host(&workspace, HOST_NQN, None).await;
     }
-    let _first = connect_host(&workspace, HOST_NQN, None).await;
+    let (first, volume) = connect_host(&workspace, HOST_NQN, None).await;
     assert_eq!(workspace.get_json("get events --kind host-conflict").await, json!([]));
     assert_eq!(get_warnings(&workspace).await, "[]");
 
-    let _second = start_host(&workspace, HOST_NQN, None).await;
+    let second = start_host(&workspace, HOST_NQN, None).await;
     wait_until("status names the NQN", async || get_warnings(&workspace).await.contains(HOST_NQN)).await;
     wait_until("an event names the NQN", async || {
         workspace.get_json("get events --kind host-conflict").await.to_string().contains(HOST_NQN)
     })
     .await;
     assert_eq!(workspace.get_json("get hosts").await[0]["conflicting_addresses"], json!(["127.0.0.1"]));
-    let node_logs =
-        ["node-0", "node-1", "node-2"].map(|node| workspace.read_file(&format!("cluster/{node}/log")));
-    assert!(node_logs.concat().contains("use one host NQN"));
+    for verb in ["kill", "start"] {
+        workspace.run_ok(&format!("cluster {verb} --dir cluster controller-0 node-0 node-1 node-2")).await;
+    }
+    wait_until("status names the NQN again", async || get_warnings(&workspace).await.contains(HOST_NQN))
+        .await;
+    volume.write(0, create_block(7)).await.unwrap();
+    assert!(tokio::time::timeout(STALL_DURATION, second.open_volume(1)).await.is_err());
+
+    drop((first, volume));
+    let volume = second.open_volume(1).await.unwrap();
+    assert_eq!(volume.read(0, 4096).await.unwrap(), create_block(7));
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Unmodified Debian kernels as hosts. See "Testing with Linux guests" in docs/hosts.md.
 
 mod authentication;
+mod clones;
 mod features;
 mod fixture;
 mod ghost_writes;

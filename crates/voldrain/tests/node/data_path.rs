@@ -93,6 +93,8 @@ impl ScriptedCluster {
                 subsystem_nqn: "nqn.2027-01.example:subsystem".into(),
                 secret: None,
                 secret_revision: Default::default(),
+                admission: Default::default(),
+                probe_number: None,
                 path_nodes: node_ids.clone(),
             }],
             assignments: vec![Assignment { record: Arc::new(record.clone()), should_prepare: false }],

@@ -138,6 +138,8 @@ fn convert_host(host: v1::HostRecord) -> HostRecord {
         subsystem_nqn: host.subsystem_nqn,
         secret: host.secret.map(|text| HostSecret(text).into()),
         last_nsid: host.last_nsid,
+        initiator: None,
+        fenced_initiators: Vec::new(),
     }
 }
 

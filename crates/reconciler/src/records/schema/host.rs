@@ -11,6 +11,13 @@ define_schema! {
         5 => last_nsid: u32,
         6 => secret_revision: u64,
         7 => is_secret_lost: bool,
+        20 => initiator: Option<Initiator>,
+        21 => fenced_initiators: Vec<Bytes>,
+    }
+
+    message Initiator for voldrain_types::Initiator {
+        1 => id: Bytes,
+        2 => addresses: Vec<String>,
     }
 
     message AcceptedSecrets for voldrain_types::control::AcceptedSecrets {

@@ -14,6 +14,24 @@ define_schema! {
         4 => secret: Option<AcceptedSecrets>,
         5 => path_nodes: Vec<u32>,
         9 => secret_revision: u64,
+        20 => admission: OrDefault<HostAdmission>,
+        21 => probe_number: Option<u64>,
+    }
+
+    oneof HostAdmission for crate::HostAdmission {
+        1 => Any,
+        2 => Nobody,
+        3 => Only(Initiator),
+    }
+
+    message Initiator for crate::Initiator {
+        1 => id: Bytes,
+        2 => addresses: Vec<String>,
+    }
+
+    message HostProbeResult for crate::HostProbeResult {
+        1 => number: u64,
+        2 => is_answered: bool,
     }
 
     message AcceptedSecrets for control::AcceptedSecrets {
@@ -25,6 +43,9 @@ define_schema! {
         1 => host: u32,
         2 => used_secrets: Vec<u64>,
         3 => conflicting_addresses: Vec<String>,
+        4 => candidates: Vec<Initiator>,
+        5 => probe_result: Option<HostProbeResult>,
+        6 => declared_initiator: Option<Initiator>,
     }
 
     entry HostConnection for (HostId, bool) {

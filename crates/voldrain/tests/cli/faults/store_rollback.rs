@@ -307,9 +307,10 @@ async fn restored_store_waits_for_the_newer_members_and_for_no_other_node_if_tho
     fixture.control("kill", "node-0 node-1 node-2").await;
     fixture.control("thaw", "node-3 node-4 node-5").await;
     wait_until("the volume serves", async || get_volume(&fixture.workspace).await["ready"] == true).await;
-    // Every discovery endpoint of the first host is down.
+    // Every discovery endpoint of the first host is down. Its successor is refused until it has stopped.
+    let TestHost { expected_bytes, .. } = { fixture.host };
     let host = TestHost::connect(&fixture.workspace, HOST_NQN).await;
-    fixture.host = TestHost { expected_bytes: fixture.host.expected_bytes, ..host };
+    fixture.host = TestHost { expected_bytes, ..host };
     fixture.check_recovery().await;
 }
 

@@ -1,0 +1,320 @@
+//! Admits one initiator for each host NQN.
+//!
+//! The controller chooses it, and `HostEntry::admission` names it. Its Connects need nothing else. The Connect
+//! of any other initiator is held and reported as a candidate, after it has authenticated.
+//!
+//! Invariant: a host's association belongs to an initiator that its present entry admits.
+//!
+//! Clones that share both a Host Identifier and a source address look like one initiator. So a Connect that
+//! may come from a clone replaces a working association only after that one has failed a probe.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use voldrain_types::{
+    HostAdmission, HostId, HostProbeResult, HostStatus, Initiator, MAX_INITIATOR_ADDRESS_COUNT, Timestamp,
+};
+
+use super::connection::Phase;
+use super::{ChangeCount, ConnectionKey, NvmeServer};
+use crate::codec::{Command, Notice, Status};
+
+/// A Connect that is not admitted in this time is refused. It covers a probe and a fence.
+pub const ADMISSION_TIMEOUT: Duration = Duration::from_secs(4);
+/// The time in which the incumbent must answer the controller's probe.
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time in which an association must answer before a Connect of the same initiator replaces it.
+pub const REPLACEMENT_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The agent and the client library reconnect within this time.
+const RECONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The same after this node's start, when an attempt may first have to time out.
+const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for an initiator without an instance identifier. Linux reconnects after 10 s by default.
+const STOCK_FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(12);
+/// A conflict is reported for this long after the last refusal.
+pub const CONFLICT_LIFETIME: Duration = Duration::from_secs(30);
+const MAX_HELD_CONNECT_COUNT: usize = 8;
+
+/// An authenticated admin queue that is not an association yet.
+pub(super) struct HeldConnect {
+    pub key: ConnectionKey,
+    /// The Connect, or the Authentication Receive that `authentication_outcome` answers.
+    pub command: Command,
+    pub authentication_outcome: Option<Vec<u8>>,
+    initiator: Initiator,
+    deadline: Timestamp,
+    replacement_probe: Option<Probe>,
+}
+
+#[derive(Clone, Copy)]
+struct Probe {
+    started_at: ChangeCount,
+    /// A PDU from this time on also answers it, which serves hosts that request no notices.
+    traffic_counts_from: Timestamp,
+    deadline: Timestamp,
+}
+
+#[derive(Clone, Copy, Default)]
+enum ControllerProbe {
+    #[default]
+    Idle,
+    Running {
+        number: u64,
+        probe: Probe,
+    },
+    Finished(HostProbeResult),
+}
+
+enum Decision {
+    Wait,
+    Admit,
+    Refuse,
+}
+
+#[derive(Default)]
+pub(super) struct Initiators {
+    held_connects: Vec<HeldConnect>,
+    controller_probe: ControllerProbe,
+    /// When this process learned of the host.
+    known_since: Timestamp,
+    /// When the latest association lost its I/O queues.
+    pub disconnected_at: Option<Timestamp>,
+    /// The initiator of the association, if it has declared further addresses.
+    pub declared_initiator: Option<Initiator>,
+    /// The addresses of initiators that the entry does not tell apart, and when that report expires.
+    conflict: Option<(BTreeSet<String>, Timestamp)>,
+}
+
+impl Initiators {
+    pub fn new(now: Timestamp) -> Self {
+        Self { known_since: now, ..Self::default() }
+    }
+
+    pub fn build_status(&self, host: HostId, admission: &HostAdmission) -> HostStatus {
+        let initiators = self.held_connects.iter().map(|held| &held.initiator);
+        HostStatus {
+            host,
+            conflicting_addresses: self
+                .conflict
+                .iter()
+                .flat_map(|(addresses, _)| addresses)
+                .cloned()
+                .collect(),
+            candidates: initiators.filter(|initiator| !admission.admits(initiator)).cloned().collect(),
+            probe_result: match self.controller_probe {
+                ControllerProbe::Finished(result) => Some(result),
+                _ => None,
+            },
+            declared_initiator: self.declared_initiator.clone(),
+            ..HostStatus::default()
+        }
+    }
+
+    fn has_deadline(&self) -> bool {
+        !self.held_connects.is_empty()
+            || self.conflict.is_some()
+            || matches!(self.controller_probe, ControllerProbe::Running { .. })
+    }
+}
+
+impl NvmeServer {
+    /// Answers `command` once the initiator of the authenticated admin queue `key` is admitted or refused.
+    pub(super) fn request_association(
+        &mut self,
+        now: Timestamp,
+        key: ConnectionKey,
+        command: &Command,
+        authentication_outcome: Option<Vec<u8>>,
+    ) -> Result<(), Status> {
+        let connection = self.connections.get_mut(&key).ok_or(Status::INTERNAL_ERROR)?;
+        let host =
+            connection.host.and_then(|id| self.hosts.get_mut(&id)).ok_or(Status::CONNECT_INVALID_HOST)?;
+        let initiator = connection.get_initiator();
+        // Candidates have a limit of their own, so that they cannot keep the incumbent out.
+        let admission = &host.entry.admission;
+        let is_same_kind =
+            |held: &&HeldConnect| admission.admits(&held.initiator) == admission.admits(&initiator);
+        if host.initiators.held_connects.iter().filter(is_same_kind).count() >= MAX_HELD_CONNECT_COUNT {
+            return Err(Status::CONNECT_CONTROLLER_BUSY);
+        }
+        connection.phase = Phase::Waiting;
+        host.initiators.held_connects.push(HeldConnect {
+            key,
+            command: *command,
+            authentication_outcome,
+            initiator,
+            deadline: now + ADMISSION_TIMEOUT,
+            replacement_probe: None,
+        });
+        let host_id = host.entry.id;
+        self.advance_admission(now, host_id);
+        Ok(())
+    }
+
+    /// Records another source address of the initiator of the association `key`.
+    pub(super) fn declare_address(&mut self, key: ConnectionKey, address: IpAddr) -> Result<(), Status> {
+        let connection = self.connections.get(&key).ok_or(Status::INTERNAL_ERROR)?;
+        let host = connection.host.and_then(|id| self.hosts.get_mut(&id)).ok_or(Status::INVALID_FIELD)?;
+        let initiator = host.initiators.declared_initiator.get_or_insert_with(|| connection.get_initiator());
+        let address = address.to_string();
+        if !initiator.addresses.contains(&address) {
+            if initiator.addresses.len() >= MAX_INITIATOR_ADDRESS_COUNT {
+                return Err(Status::INVALID_FIELD);
+            }
+            initiator.addresses.push(address);
+        }
+        let host_id = host.entry.id;
+        self.report_host_status(host_id);
+        Ok(())
+    }
+
+    pub(super) fn advance_admissions(&mut self, now: Timestamp) {
+        for host_id in self.contested_hosts.clone() {
+            self.advance_admission(now, host_id);
+            self.remove_host_if_unused(host_id);
+        }
+    }
+
+    pub(super) fn advance_contested_host(&mut self, now: Timestamp, host: Option<HostId>) {
+        if let Some(host_id) = host.filter(|id| self.contested_hosts.contains(id)) {
+            self.advance_admission(now, host_id);
+        }
+    }
+
+    /// Continues the controller's probe and the held Connects of a host, and reports the result.
+    pub(super) fn advance_admission(&mut self, now: Timestamp, host_id: HostId) {
+        self.contested_hosts.remove(&host_id);
+        let Some(host) = self.hosts.get_mut(&host_id) else { return };
+        host.initiators.conflict.take_if(|(_, expires_at)| now >= *expires_at);
+        let mut remaining_connects = Vec::new();
+        for mut held in std::mem::take(&mut host.initiators.held_connects) {
+            if self.connections.get(&held.key).is_none_or(|connection| connection.phase != Phase::Waiting) {
+                continue;
+            }
+            let result = match self.decide_admission(now, host_id, &mut held) {
+                Decision::Wait if now < held.deadline => {
+                    self.next_sweep = self.next_sweep.min(held.deadline);
+                    remaining_connects.push(held);
+                    continue;
+                }
+                Decision::Wait | Decision::Refuse => Err(Status::CONNECT_CONTROLLER_BUSY),
+                Decision::Admit => self.finish_connect(now, &held),
+            };
+            if let Err(status) = result {
+                self.fail_command(held.key, held.command.id, status);
+            }
+        }
+        let controller_probe = self.advance_controller_probe(now, host_id);
+        let Some(host) = self.hosts.get_mut(&host_id) else { return };
+        (host.initiators.held_connects, host.initiators.controller_probe) =
+            (remaining_connects, controller_probe);
+        if host.initiators.has_deadline() {
+            self.contested_hosts.insert(host_id);
+        }
+        self.report_host_status(host_id);
+    }
+
+    fn decide_admission(&mut self, now: Timestamp, host_id: HostId, held: &mut HeldConnect) -> Decision {
+        let Some(host) = self.hosts.get(&host_id).filter(|host| host.is_assigned) else {
+            return Decision::Refuse;
+        };
+        if !host.entry.admission.admits(&held.initiator) {
+            return Decision::Wait;
+        }
+        let admin_queue =
+            host.association.filter(|_| host.is_connected).and_then(|key| self.connections.get(&key));
+        let Some(incumbent) = admin_queue.map(|queue| queue.get_initiator()) else { return Decision::Admit };
+        if incumbent.has_instance_id() && incumbent == held.initiator {
+            return Decision::Admit;
+        }
+        let probe = *held
+            .replacement_probe
+            .get_or_insert_with(|| self.start_probe(now, host_id, REPLACEMENT_PROBE_TIMEOUT));
+        match self.poll_probe(now, host_id, probe) {
+            None => Decision::Wait,
+            Some(false) => Decision::Admit,
+            Some(true) => {
+                let addresses =
+                    BTreeSet::from_iter([incumbent.addresses, held.initiator.addresses.clone()].concat());
+                if let Some(host) = self.hosts.get_mut(&host_id)
+                    && host
+                        .initiators
+                        .conflict
+                        .replace((addresses.clone(), now + CONFLICT_LIFETIME))
+                        .is_none()
+                {
+                    tracing::warn!(
+                        host_nqn = host.entry.host_nqn,
+                        ?addresses,
+                        "several machines or programs use one host NQN; refused the later one"
+                    );
+                }
+                Decision::Refuse
+            }
+        }
+    }
+
+    fn advance_controller_probe(&mut self, now: Timestamp, host_id: HostId) -> ControllerProbe {
+        let Some(host) = self.hosts.get(&host_id).filter(|host| host.is_assigned) else {
+            return ControllerProbe::Idle;
+        };
+        let Some(number) = host.entry.probe_number else { return ControllerProbe::Idle };
+        // An incumbent without an association is silent only once it has had the time to connect.
+        let Initiators { known_since, disconnected_at, controller_probe, .. } = host.initiators;
+        let connect_deadline = match (&host.entry.admission, disconnected_at) {
+            (HostAdmission::Only(_), Some(time)) => time + RECONNECT_TIMEOUT,
+            (HostAdmission::Only(incumbent), None) if incumbent.has_instance_id() => {
+                known_since + FIRST_CONNECT_TIMEOUT
+            }
+            (HostAdmission::Only(_), None) => known_since + STOCK_FIRST_CONNECT_TIMEOUT,
+            _ => now,
+        };
+        let is_fence_incomplete =
+            host.entry.admission == HostAdmission::Nobody && host.abandoned_write_count > 0;
+        let probe = match controller_probe {
+            ControllerProbe::Finished(result) if result.number == number => return controller_probe,
+            ControllerProbe::Running { number: running_number, probe } if running_number == number => probe,
+            _ => self.start_probe(now, host_id, PROBE_TIMEOUT),
+        };
+        match self.poll_probe(now, host_id, probe) {
+            Some(is_answered) if is_answered || (now >= connect_deadline && !is_fence_incomplete) => {
+                ControllerProbe::Finished(HostProbeResult { number, is_answered })
+            }
+            _ => {
+                if connect_deadline > now {
+                    self.next_sweep = self.next_sweep.min(connect_deadline);
+                }
+                ControllerProbe::Running { number, probe }
+            }
+        }
+    }
+
+    /// Sends a notice, which a running host answers with its next Asynchronous Event Request.
+    fn start_probe(&mut self, now: Timestamp, host_id: HostId, timeout: Duration) -> Probe {
+        let started_at = self.change_count.increment();
+        if let Some(key) = self.hosts.get(&host_id).and_then(|host| host.association) {
+            self.associations
+                .entry(key)
+                .and_modify(|association| association.required_confirmation = started_at);
+            self.raise_notice(key, Notice::AnaChanged);
+        }
+        Probe { started_at, traffic_counts_from: now + timeout / 2, deadline: now + timeout }
+    }
+
+    /// Returns whether the host's association has answered, or `None` while it still may.
+    fn poll_probe(&mut self, now: Timestamp, host_id: HostId, probe: Probe) -> Option<bool> {
+        let host = self.hosts.get(&host_id)?;
+        let association = host.association.and_then(|key| self.associations.get(&key));
+        let Some(association) = association.filter(|current| current.shutdown_deadline.is_none()) else {
+            return Some(false);
+        };
+        let is_answered = association.confirmed_at >= probe.started_at
+            || self.iter_queues(host).any(|queue| queue.last_received_time >= probe.traffic_counts_from);
+        if is_answered || now >= probe.deadline {
+            return Some(is_answered);
+        }
+        self.next_sweep = self.next_sweep.min(probe.deadline);
+        None
+    }
+}
