@@ -1,8 +1,8 @@
 //! The command line's behaviour, on local clusters of real processes.
 
 mod access;
-mod backup;
 mod activity;
+mod backup;
 mod bad_input;
 mod certificate_expiry;
 mod cluster;
