@@ -35,3 +35,14 @@ eighth and the sum is within 2%. A new target always reports its first rate: bef
 
 A heartbeat is due the moment a stopped process wakes, when its disk requests look 300 ms old. So the age of a disk request counts only from 1 s,
 and the disk's means are medians over the window.
+
+## Cost in release 0.2.0
+
+Both figures are from a test build on a 32-core AMD EPYC virtual machine that was also compiling.
+
+| | Method | Result |
+|---|---|---|
+| Share of the shards' CPU | `perf` over `voldrain bench io --nodes 3 --shards 1 --volumes 450 --volume-size 1MiB --shapes mixed`, at 56,000 IOPS | 0.24% in the meters, and 0.94% with their callers and every hash table's `entry` |
+| `top` at 45,000 active volumes | 300 emulated nodes: `cargo test -p voldrain-controller --test controller activity -- --show-output` | 52 to 61 ms for volumes and 30 to 42 ms for nodes, none of it on the thread that decides failovers |
+
+`load_iops` is within 1 IOPS or an eighth for a volume, and rounded so that the sum for a node is within 2%, or 1 IOPS for each shard.

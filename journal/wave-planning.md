@@ -93,3 +93,17 @@ Another order can reach it. 1,500 random swaps between waves, each judged by the
 10% to 1.473, 1.485 and 1.486 on three layouts. That took over 25 minutes each, ignores the number of delta replicas, and
 leaves a real planner a margin of about 0.02. It was not built: `rebalance` gives an exact balance for about 0.1 more
 moves a volume.
+
+## Figures of release 0.2.0
+
+From a model of the nodes on simulated time, with 150 targets a node:
+`cargo run --release -p voldrain-reconciler --example measure_core`.
+
+| Case | Result |
+|---|---|
+| Drain of 1,500 targets, 15 ms a transaction, pauses of 2 or 50 ms | 1.16 s, 42 transactions |
+| The same with 300 ms a transaction | 6.1 s, 21 transactions |
+| Busiest receiving node | at the optimum in 60 of 60 waves |
+| Rollout of 30 nodes in waves of 3, 10 uneven layouts | 1.47 to 1.49 moves a volume, the rebalance included |
+| Rollout of 100 nodes in waves of 5 | 1.49 |
+| Rollout of 30 nodes in waves of 10 | 1.69 |

@@ -1,4 +1,4 @@
-//! Each blocker reason of docs/draining.md is reported for its cause, and ends with its documented action.
+//! Each blocker reason of docs/runbook.md is reported for its cause, and ends with its documented action.
 
 use std::pin::pin;
 

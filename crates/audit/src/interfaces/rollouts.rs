@@ -1,4 +1,4 @@
-//! The control of a rollout, as docs/runbook.md describes it.
+//! The control of a rollout, as docs/rollouts.md describes it.
 
 use anyhow::Result;
 use serde_json::json;
