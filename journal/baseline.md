@@ -6,7 +6,7 @@ Its first run (`--dir /dev/shm/b --volume-size 512KiB`, all processes on one 8-c
 
 ## Data-path figures that were not measured again
 
-docs/data-path.md compares 2edb926 with the baseline. These figures are from its version for d2cb3b6, on Linux 7.3:
+journal/data-path-measurements.md compares 2edb926 with the baseline. These figures are from its version for d2cb3b6, on Linux 7.3:
 
 - The profile of saturated 4 KiB writes was flat. Flushes to the replica files took about 40% of the CPU time, and the rest was spread over copies, wake-ups and bookkeeping.
 - The generator and checker of `bench io` were about 30% of the client's CPU time.

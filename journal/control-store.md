@@ -55,3 +55,25 @@ The event log is a ring of 314 chunks that are overwritten. One record for each 
 With compaction every 5 s and 48,000 moves of 1,620 volumes, etcd's database grew from 12 MB to 16 MB over the first 32,000 moves and then stayed there. With 1,350 volumes under the same drains, the redb file stayed at 6.4 MiB from the second sample on.
 
 With commits in the log, 900 waves on 60 emulated nodes with 9,000 volumes ran at about one a second. The leader stayed at 47 to 50 MiB and the standby at 25 to 28 MiB. etcd's database was 122 MiB in every sample from wave 340 on. etcd's own memory grew steadily to 1.4 GiB, because its default keeps 100,000 Raft entries; docs/install.md sets 5,000.
+
+## The control plane in release 0.1.0
+
+```sh
+cargo bench -p voldrain-controller -- --nodes 300     # 150 volumes a node, 30 a host, waves of a thirtieth
+```
+
+This runs two controllers and three etcd members as processes, or one controller with `--backend embedded`. The nodes are emulated and answer at once, so the figures are the control plane's share alone.
+
+| Nodes and volumes | 30 and 4,500 | 300 and 45,000 | 1,000 and 150,000 |
+|---|---|---|---|
+| Create all volumes | 0.4 to 0.5 s | 3.7 to 3.9 s | 10.6 to 10.9 s |
+| List all volumes | 0.05 to 0.06 s | 0.51 to 0.52 s | 1.8 to 2.0 s |
+| Idle leader, cores | 0.015 | 0.06 to 0.07 | 0.14 to 0.15 |
+| Targets in a wave | 150 to 160 | 1,500 to 1,600 | 5,100 to 5,300 |
+| Drain them | 0.32 s, 8 transactions | 1.2 s, 41 to 42 | 1.2 s, 40 to 41 |
+| Retire their nodes | 0.2 s, 5 transactions | 0.28 to 0.34 s, 17 | 0.48 to 0.64 s, 18 |
+| Leader killed, until the drain resumes | 2.3 to 2.4 s | 2.8 to 2.9 s | 5.0 to 5.1 s |
+| Cold start, until every volume is reported healthy | 0.13 to 0.14 s | 0.8 to 1.0 s | 3.6 to 6.1 s |
+| Peak memory | 41 MiB | 142 MiB | 356 MiB |
+
+The range of three runs at 2edb926, with etcd 3.4 on one virtual disk of an otherwise idle 32-core AMD EPYC machine.

@@ -82,3 +82,93 @@ system. The check now requires half, and that another volume reuses nine tenths.
 
 Holding a node for `replace node` whenever its address changes after a crash would catch a block-level image on another
 machine. It was rejected: it would also hold every crashed node that gets a new address, and miss an image that is restored in place.
+
+## Results up to release 0.2.0
+
+The figures are for release builds, not the `dist` profile of the packages. A request is one NVMe command.
+
+### One machine
+
+A 32-core AMD EPYC virtual machine under unrelated load, with load averages of 80 to 140. The data was in memory, on tmpfs
+or on ext4 images in tmpfs, so the times say nothing about a real disk.
+
+| Options | Faults | Checked requests | Violations in the clusters | Longest request in planned work | Longest time to full redundancy |
+|---|---|---|---|---|---|
+| `--clusters 6 --seed 612 --duration 10m`, near `9005513` | 486 | 25.2 million | 0 | 580 ms | 37.4 s |
+| `--clusters 4 --seed 620 --duration 9m`, at `5a57bfd` | 349 | 26.9 million | 0 | 127 ms | 10.5 s |
+| `--clusters 4 --seed 636 --duration 7m`, near `daba173` | 348 | 38.8 million | 0 | 140 ms | 16.5 s |
+| `--clusters 4 --seed 650 --duration 3m`, at `2b747c5` | 93 | 12.1 million | **1** | 55 ms | Not reached once |
+
+The first two include 131 directed procedures, 48 rollouts, 9 restores of the control store, 27 starts on a damaged file and
+50 power losses, 18 of them to all daemons. In the first run one interface scenario failed, because five metrics were not
+yet documented. In the others all passed.
+
+The violation is open, and lost no data. In seed 651 a node started on a full disk with one catalog file missing. That store
+stayed failed after space was freed, and one volume kept two copies. `status` asked for a restart, which the check does not allow.
+
+### Upgrade from 0.1.0
+
+`8422b84` runs six nodes on the machine's ext4 disk. Its rollout completes one wave of three and stops the second, and the load
+writes to the delta replicas. The cluster is then stopped as the changelog says, and started by the new `cluster up`. One load
+runs throughout, so every later read is checked against the earlier writes. The rollout must finish without restarting a node
+twice, and a second one must pass.
+
+| Store | Volumes with a delta | Checked requests | From `cluster up` until every block was read | Violations |
+|---|---|---|---|---|
+| Embedded | 4 of 18 | 411,000 | 6.2 s | 0 |
+| etcd, three controllers | 14 of 18 | 452,000 | 7.7 s | 0 |
+
+### Separate machines
+
+Six two-core AMD EPYC virtual machines with ext4 on loop devices and TLS. Three also ran etcd and a controller, and
+`observe` ran on a seventh. It drained, moved and grew volumes throughout. A power loss discards the page cache but keeps direct
+writes, so three nodes had `buffered_log = true`. The builds were successive ones up to `5a57bfd`.
+
+| | 330 s | 290 s | 240 s |
+|---|---|---|---|
+| Power losses on one machine | 17 | 2 | 18 |
+| Power losses on all six | 7 | 8 | 15 |
+| Partitions | 13 | 9, one-way | 0 |
+| A disk limited to 100 IOPS for 5 s | 0 | 9 | 0 |
+| Checked requests | 6.0 million | 3.9 million | 2.8 million |
+| Violations | 0 | 0 | 0 |
+
+### Soak
+
+This was measured on `2edb926`, before release 0.1.0, and has not been repeated on the current storage engine.
+
+Three concurrent one-hour runs, each on a three-core virtual machine with eight nodes, 120 volumes and one controller,
+on tmpfs. Six nodes restart in every rollout, and two are drained but never restart. Each load checked 2.5 million
+requests, with no I/O error or violation, and no pause over 58 ms. Figures are the medians of the third and the last
+quarter, for one daemon of each kind unless numbered. `MIMALLOC_PURGE_DELAY=0` makes the allocator return free pages
+at once.
+
+| | Embedded store | etcd | etcd, `MIMALLOC_PURGE_DELAY=0` |
+|---|---|---|---|
+| Rollouts | 809 | 795 | 808 |
+| Controller memory, MiB | 25.2, 25.1 | 14.1, 14.2 | 13.5, 13.3 |
+| Controller descriptors | 29, 29 | 31, 31 | 31, 31 |
+| Store on disk, MiB (for etcd, a member) | 7.1, 7.3 | 397, 397 | 397, 397 |
+| etcd memory, MiB | | 181, 172 | 175, 178 |
+| Log of a restarting node, MiB | 265, 265 | 260, 260 | 262, 262 |
+| Descriptors of a node that never restarts | 113, 113 | 110, 109 | 114, 114 |
+| Memory of the first such node, MiB | 16.0, 15.2 | 15.7, 15.0 | 7.5, 7.4 |
+| Memory of the second, MiB | **14.6, 16.4** | 16.5, 16.7 | 7.3, 7.4 |
+| `check-soak` | **1 of 35 series fails** | All 44 pass | All 44 pass |
+
+One node's memory rose by 13%, which exceeds the limit of 10%. About half of a node's memory is free pages that the
+allocator retains, and that share moves up and down in steps of 1 to 2 MiB. With an immediate purge the last two
+quarters are flat, and [a heap profile](node-memory.md) shows no steady growth.
+
+## Sensitivity
+
+Each of these builds of `2edb926` lacks one safeguard. The check failed on all five with each of three seeds, all of
+which the unmodified build passed. The table gives the first violation, and the faults injected until the run ended.
+
+| Removed | Seed 401 | Seed 402 | Seed 403 |
+|---|---|---|---|
+| Waiting for all required members | A drain did not complete, 3 | A block on one disk, 5 | A deposed target served, 1 |
+| Catch-up of a returning replica | Stale read, 3 | Stale read, 5 | Replicas differ, 1 |
+| Read confirmation | A deposed target served, 14 | A deposed target served, 10 | Stale read, 1 |
+| Distrust of a restarted replica | A lone restarted replica served, 63 | Stale read, 64 | A volume stalled after an old disk returned, 13 |
+| Epoch fencing | A deposed target served, 14 | A deposed target served, 10 | A deposed target served, 1 |

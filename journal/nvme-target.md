@@ -35,3 +35,7 @@ Discovery is not authenticated, as on the kernel's target. The log gives address
 | Debug build, load about 40 (6.1) and 160 (6.12) | 7 : 4, 10 : 7 | 29 : 18, 46 : 29 |
 | Release build, load about 110 | 13 : 10, 23 : 17 | 21 : 16, 31 : 30 |
 | Release build, load about 100 | 11 : 9, 12 : 12 | 21 : 16, 15 : 10 |
+
+## Cost of a command
+
+`cargo run --release -p voldrain-nvme --example command_cost` measures the target's protocol work alone: 0.25 to 0.36 µs for a 4 KiB read or write on an idle 8-core AMD EPYC virtual machine.

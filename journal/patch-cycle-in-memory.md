@@ -1,6 +1,6 @@
 # The patch cycle of release 0.1.0, on small volumes in memory
 
-[benchmarking.md](../docs/benchmarking.md) defines the pause, the phases, the groups and the control. [data-path.md](../docs/data-path.md) has throughput and CPU cost. Every run below had a new seed, 0 I/O errors, 0 checker violations and 0 writes acknowledged on one copy. A list of values is one run each, in order. The runs are of commit 2edb926.
+[benchmarks.md](../docs/benchmarks.md) defines the pause, the phases, the groups and the control. [data-path-measurements.md](data-path-measurements.md) has throughput and CPU cost. Every run below had a new seed, 0 I/O errors, 0 checker violations and 0 writes acknowledged on one copy. A list of values is one run each, in order. The runs are of commit 2edb926.
 
 | Setup | Hardware | Medium and synced 4 KiB write |
 |---|---|---|
@@ -30,7 +30,7 @@ Waves of 10 on an uneven layout, 1,500 hosts, 3-member etcd. The groups are `fle
 | Controller memory | 500 MiB | 110 to 119 MiB | | Met |
 | Memory of a node with 450 replicas of 100 GiB | 256 MiB | 46 MiB, with the replicas sparsely written | | Met |
 
-The controller's [cold start and idle CPU](../docs/benchmarking.md#control-plane) meet their goals of 3 s and 0.25 core at this size.
+The controller's [cold start and idle CPU](../docs/benchmarks.md#control-plane) meet their goals of 3 s and 0.25 core at this size.
 
 A volume whose last full replica outside the wave is on the killed node waits until one of its nodes returns. The benchmark avoids such a node, but cannot foresee the new replica of a volume that is wholly inside the wave.
 

@@ -46,3 +46,25 @@ an idle standby path never notices that its node has rebooted. Not tried.
 
 **What remains.** Nearly all of the 1.6 s is the controller's heartbeat timeout. If a failover takes more than 2 s, 6.1 may have a Keep Alive in flight, and then waits
 its 10 s. Aborting every node that is silent for 2 s would prevent that, but would make all its hosts reconnect to a node that is merely overloaded.
+
+## Pauses of Linux guests in releases 0.1.0 and 0.2.0
+
+fio, 4 KiB random direct writes, in a guest with 2 emulated CPUs; three replicas on tmpfs (no sync latency); release build of 2edb926; the guest and the cluster on 8 cores of one 32-core AMD EPYC virtual machine. Each control window has the length of the window before it and no event. Values are in ms: the range of the medians of three runs / the worst window of all.
+
+| Longest gap between completions | Windows a run | 6.1 | 6.1 control | 6.12 | 6.12 control |
+|---|---|---|---|---|---|
+| Switchover, queue depth 1 | 12 | 7 to 22 / 74 | 3 to 14 / 21 | 6 to 27 / 35 | 4 to 12 / 23 |
+| Switchover, queue depth 16 | 12 | 8 to 24 / 39 | 4 to 18 / 29 | 6 to 27 / 38 | 3 to 23 / 32 |
+| Drain of 1 of 5 nodes, 150 volumes on the host, queue depth 16 over all | 5 | 8 to 48 / 55 | 5 to 27 / 51 | 12 to 45 / 72 | 6 to 25 / 30 |
+| The same, longest latency of any volume | 5 | 35 to 129 / 169 | 23 to 74 / 86 | 57 to 110 / 308 | 40 to 63 / 539 |
+
+The machine was busy with other work (load average 112 to 124 at the start of each run), which for about two thirds of the time slowed the guest up to fourfold and raised the controls and the events alike. The low ends are from the quieter periods, in which a switchover added 2 to 5 ms to the control's median. Emulation inflates the kernel's share too.
+
+A failed target, in the same setting but on ext4 with a test build of 0.2.0, at a load average of 42 to 140 on all 32 cores. A run has three failures of each kind. Values are in ms, as above; for the idle volume they are the range of all trials.
+
+| Longest gap between completions | 6.1, agent | 6.12, agent | 6.1, nvme-cli alone | 6.12, nvme-cli alone |
+|---|---|---|---|---|
+| Runs | 4 | 4 | 3 | 3 |
+| Killed target, queue depth 1 | 96 to 180 / 244 | 145 to 240 / 272 | 113 to 165 / 178 | 123 to 135 / 179 |
+| Silent target (SIGSTOP), queue depth 1 | 1,429 to 1,691 / 1,717 | 1,449 to 1,630 / 1,753 | 13,002 to 13,176 / 13,900 | 7,809 to 8,178 / 8,795 |
+| Silent target of an idle volume, until one write has ended | 1,438 to 1,632 | 1,425 to 1,713 | 10,433 to 11,350 | 5,339 to 6,969 |

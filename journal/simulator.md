@@ -101,3 +101,7 @@ seeds had not found it.
 The independent check removed a replica file while both nodes of a two-replica volume were down. The volume waited,
 although an empty disk would have healed. The wait stays. Recreating the replica as empty would discard its log and its
 state, which may be the last copy of some writes, when the file has only been moved or is not mounted yet.
+
+## The campaign of release 0.2.0
+
+At commit 0422dcd, 86,750 random seeds and 18,250 with `--store-rollbacks` had no lost write and no stale read. Seed 110963 failed, because a deleted volume reappeared.

@@ -41,3 +41,44 @@ Three alternating runs on an 8-core machine, with steps of 8 s.
 
 In the first of the new runs the disk was half as fast as in the others, and one request took 10.6 s, which is over the
 bound of 10 s. That is not fixed.
+
+## The patch cycle on real disks, at 1792ec7
+
+Sixteen virtual machines each ran a node and a load worker, on 8 AMD EPYC cores and an ext4 disk (synced write: up to
+0.9 ms under the load). A node had two shards, mutual TLS, a cache of 256 MiB and on average 1.5 GiB of data, scattered
+over 21 TiB of replicas. The network is a user-space tunnel on the same cores, with a round trip of at least 2 ms. Two
+nodes were away for 3 minutes and returned with an empty cache. The three runs were simultaneous, on separate machines.
+
+```sh
+voldrain --config client.toml bench patch-cycle --layout uneven --volumes 2400 --hosts 80 --volume-size 48GiB \
+    --working-set 8GiB --wave-size 2 --iops 40000 --away 180s --external-restart --listen ADDRESS --workers 16
+```
+
+With the probes that is 46,000 IOPS, or 2,900 a node, at which the busiest disk is about 60% busy.
+
+| Measure | Result | Control | Goal |
+|---|---|---|---|
+| Worst pause | 171, 169, 287 ms | 209, 203, 233 ms | 50 ms: missed, in the control too |
+| Worst pause during the moves | 68, 54, 75 ms | 66, 27, 49 ms | |
+| Write p99 | 45, 27, 35 ms | 38, 28, 27 ms | |
+| p99.9 ÷ control in the worst group: moves | 1.2, 2.0, 1.5 | | 1.25: missed |
+| The same: shutdown | 0.8, 2.0, 1.5 | | 1.25: missed |
+| The same: away | 1.2, 0.9, 1.5 | | 1.25: missed in one run |
+| The same: catch-up | 2.0, 1.4, 4.3 | | 1.25: missed |
+| Drain of about 285 targets | 0.6, 0.5, 0.6 s | | |
+| Catch-up of 1.5 to 1.8 GiB | 8.6, 9.8, 10.2 s | | 90 s: met |
+| Busiest machine: CPU, steal, disk | 41 to 47%, 5 to 12%, 57 to 61% | 41 to 45%, 5 to 8%, 57 to 59% | |
+
+The machines cause about half of the worst pause. Beside the load, a separate program's slowest TCP round trip between
+neighbouring machines took 105, 128 and 113 ms, and its slowest synced write 20, 26 and 20 ms. A request needs two round
+trips. Catch-up is still noticeable in the tail.
+
+## Disks limited to 150 MiB/s
+
+The same layout at 26,000 IOPS, probes included, with 60 s away. One run each.
+
+| | Write p99 | Worst pause |
+|---|---|---|
+| Unlimited disks, no maintenance | 19 ms | 156 ms |
+| Limited, no maintenance | 20 ms | 149 ms |
+| Limited, patch cycle | 28 ms | 177 ms |

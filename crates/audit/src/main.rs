@@ -1,5 +1,5 @@
 //! A black-box check of voldrain's promises. It uses only the executable, NVMe/TCP and the HTTP API.
-//! docs/promises.md lists what it checks.
+//! The crate's README.md lists what it checks.
 
 mod api;
 mod cluster;

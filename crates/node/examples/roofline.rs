@@ -1,4 +1,4 @@
-//! Measures the primitive costs from which `docs/data-path.md` derives the roofline.
+//! Measures the primitive costs from which `journal/data-path-measurements.md` derives the roofline.
 //!
 //! Usage: `cargo run --release -p voldrain-node --example roofline -- DIRECTORY`
 

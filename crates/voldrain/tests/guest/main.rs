@@ -1,4 +1,4 @@
-//! Unmodified Debian kernels as hosts. See "Testing with Linux guests" in docs/hosts.md.
+//! Unmodified Debian kernels as hosts. See "Linux guests" in docs/testing.md.
 
 mod authentication;
 mod clones;

@@ -1,8 +1,6 @@
-# The data path
+# Measurements of the data path in releases 0.1.0 and 0.2.0
 
-A node runs one event loop for each **shard**. A volume belongs to one shard, and so do all connections of one host. Each iteration reads every ready socket once, runs the state machines over the batch and writes the sockets. It then submits the batch's direct disk I/O with one system call, and never waits for the disk.
-
-[Flow control](flow-control.md) shares links and disks among volumes.
+The roofline, the goals and every run. [The benchmarks](../docs/benchmarks.md) have the current figures.
 
 ## Data that is not cached
 
@@ -20,7 +18,7 @@ voldrain bench io --volumes 48 --hosts 4 --volume-size 256MiB --working-set 2GiB
 | Worst request | 16 and 8 ms | 55 ms | 20 ms |
 | Saturation | 43,900 and 43,100 IOPS | 25,500 | 25,000 |
 
-[The journal](../journal/storage-rival.md) compares these with the engine of release 0.1.0.
+[The journal](storage-rival.md) compares these with the engine of release 0.1.0.
 
 ## Against release 0.1.0
 
@@ -114,7 +112,7 @@ Requests are skewed, 70% reads, on tmpfs, and the nodes are not pinned. Few requ
 
 ### Against the baseline
 
-Medians and ranges of five runs that alternated with [the baseline](../journal/baseline.md), e3e9869.
+Medians and ranges of five runs that alternated with [the baseline](baseline.md), e3e9869.
 
 | Measure | e3e9869 | 2edb926 |
 |---|---|---|
@@ -143,4 +141,16 @@ Medians and ranges of five runs that alternated with [the baseline](../journal/b
 
 `time_slice` is for cores that are shared with other programs, which these runs do not have. The `dist` build profile, which the Debian package uses, took between 5% less and 2% more CPU time with many peers, which is within the variation.
 
-The journal has the decisions on [threads and tuning](../journal/shard-threads.md), [io_uring](../journal/io-uring.md), [read leases](../journal/read-lease.md), [fairness](../journal/fairness.md) and [the log](../journal/storage-write-path.md).
+The journal has the decisions on [threads and tuning](shard-threads.md), [io_uring](io-uring.md), [read leases](read-lease.md), [fairness](fairness.md) and [the log](storage-write-path.md).
+
+## Cost of the replication codec
+
+Encoding and then decoding one message, as the median of 20,000 batches in each of three runs, on a 32-core machine
+that was compiling (`cargo run --release -p voldrain-replication --example codec_cost`):
+
+| Message | Header | Encode | Decode |
+|---|---|---|---|
+| Write of 4 KiB | 73 bytes | 28 to 30 ns | 40 to 45 ns |
+| Commit | 49 bytes | 17 to 19 ns | 19 to 21 ns |
+| Acknowledgement | 33 bytes | 17 to 18 ns | 16 to 18 ns |
+| Barrier | 17 bytes | 13 to 15 ns | 18 to 22 ns |
