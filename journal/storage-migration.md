@@ -27,3 +27,9 @@ The progress replaces the old `checkpoint`, with version 2 in its header. So one
 - The first order checked the space after the data directory was opened. That rewrites the identity, so "nothing was changed" would have been false.
 - A damaged replica file was first converted to a gap over all blocks. It now stays damaged, as in 0.1.0, so that the tested recovery applies.
 - systemd would have killed a long conversion every 90 s. The node now extends the timeout.
+
+## The procedure
+
+Blocks move in batches of at most 256 MiB: the new store takes a batch, the file `checkpoint` records the progress, and the old space is freed. After a crash, at most one batch is repeated. Stamps, tails, gaps, deltas and corrupt blocks carry over, and a log that was not closed cleanly is replayed, in memory.
+
+A replica whose old file is missing, truncated or swapped is damaged and is rebuilt. After a hole in the old log, the replicas that may have lost writes catch up. A corrupt or missing `checkpoint` stops the start.

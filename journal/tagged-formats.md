@@ -52,3 +52,10 @@ etcd allows 128 operations in a transaction, so the conversion cannot be one.
 | Copy to other keys, switch, delete | Chosen. The store holds both copies for a moment |
 
 If the migration claimed the store at once, one upgraded standby would depose a running leader of 0.1.0 for good. So it waits until that leader's heartbeat has stopped. 3,233 records on etcd 3.4.23 took 2.9 s from the controller's start, 2 s of it that wait (debug build, loaded machine).
+
+## Conversion of the control store
+
+The first controller of a later release that finds a store of release 0.1.0 converts it. It first converts every record in
+memory, and leaves the store untouched if one is invalid. It then writes the new records beside the old ones, switches
+to them in one transaction, and deletes the old ones. After a crash any controller continues. It waits while a
+controller of release 0.1.0 leads. That release cannot read the store afterwards.

@@ -25,7 +25,7 @@ pub const INITIAL_BLOCK_COUNT: usize = 2048;
 const VOLUME_COUNT: usize = 18;
 const HOT_VOLUME_COUNT: usize = 4;
 const HOT_BLOCK_COUNT: usize = 8;
-/// The blocks of a group in a replica file, as docs/storage.md lays it out.
+/// The blocks of a group in a replica file, as the engine's README lays it out.
 const GROUP_BLOCK_COUNT: usize = 32_768;
 
 /// One sequential stream of requests from one host to one volume.

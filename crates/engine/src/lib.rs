@@ -1,4 +1,4 @@
-//! The storage engine of a node. docs/storage.md describes its design.
+//! The storage engine of a node. The crate's README.md describes its design.
 //!
 //! [`Store`] implements [`voldrain_storage::ReplicaStore`] as a state machine: it emits disk requests, and
 //! takes their completions and the time. The stores of one device share a [`Disk`].

@@ -12,7 +12,7 @@ use crate::payload::find_blocks;
 use crate::scenario::Fixture;
 use crate::volume::WriteKind;
 
-/// A tenth of this exceeds the headroom that the shared files keep, as docs/storage.md describes it.
+/// A tenth of this exceeds the headroom that the shared files keep, as the engine's README describes it.
 const VOLUME_BYTES: u64 = 256 << 20;
 
 fn get_allocated_bytes(node: &Daemon) -> Result<u64> {
