@@ -22,3 +22,7 @@ member covers a range of versions, and `count_write_copies` returns the minimum 
 **Open.** A disk that is swapped during a salvage is not recognized. Two old disks that form a quorum, or that
 `replace node --accept-data-loss` accepts, start no history unless `recover volume` follows. Closing both needs each replica to
 keep the start of every epoch in its log. Nodes of release 0.2.0 neither check the history nor report an orphan's epoch.
+
+**A wrong guess.** The adoption rule assumed that a record's epoch is below those of all later records. Release 0.1.0 raised the
+epoch of a quarantined record, so after the upgrade the newer orphans were rejected and old data was served. Such a record,
+which names no run, adopts as before.

@@ -152,7 +152,9 @@ impl VolumeRecord {
     /// Whether an orphan whose last log entry has `last_epoch` can be a member of a later record than this one.
     /// With an older entry it was removed earlier, or belongs to an abandoned history.
     pub fn may_adopt(&self, last_epoch: Option<Epoch>) -> bool {
-        last_epoch.is_none_or(|last_epoch| last_epoch >= self.epoch)
+        // Release 0.1.0 raised the epoch of a quarantined record above those of all later records.
+        let is_quarantined = self.requires_full_comparison && self.target_run == RunId(0);
+        last_epoch.is_none_or(|last_epoch| last_epoch >= self.epoch || is_quarantined)
     }
 
     pub fn find_member(&self, node: NodeId) -> Option<&Member> {
