@@ -22,7 +22,7 @@ pub async fn accept_connections<F>(
     let mut is_full = false;
     loop {
         let socket = listener.accept().await.and_then(|(socket, _)| {
-            socket.set_nodelay(true)?;
+            voldrain_tcp::set_latency_options(&socket)?;
             rustix::net::sockopt::set_tcp_user_timeout(&socket, SEND_TIMEOUT_MS)?;
             Ok(socket)
         });

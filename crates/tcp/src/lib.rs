@@ -1,0 +1,33 @@
+//! Latency options of data and control connections.
+//!
+//! A lost segment with nothing behind it waits for the retransmission timeout (RTO), which is at least
+//! 200 ms by default. With a lower minimum, the RTO still follows the measured round-trip time.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+
+/// From `linux/tcp.h`, since Linux 6.15.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+/// In order of preference. Linux refuses a value that rounds up to less than two timer ticks.
+const MINIMUM_RTOS_US: [libc::c_int; 2] = [5_000, 20_000];
+
+/// Sets `TCP_NODELAY`, and lowers the minimum RTO if the kernel has `TCP_RTO_MIN_US`.
+pub fn set_latency_options(socket: &impl AsFd) -> io::Result<()> {
+    for timeout_us in MINIMUM_RTOS_US {
+        if set_minimum_rto(socket.as_fd(), timeout_us).is_ok() {
+            break;
+        }
+    }
+    socket2::SockRef::from(socket).set_tcp_nodelay(true)
+}
+
+#[allow(unsafe_code)]
+fn set_minimum_rto(socket: BorrowedFd, timeout_us: libc::c_int) -> io::Result<()> {
+    let (value, length) =
+        (std::ptr::from_ref(&timeout_us).cast(), size_of_val(&timeout_us) as libc::socklen_t);
+    // SAFETY: `socket` is open, and `value` points to `length` readable bytes during the call.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
