@@ -20,6 +20,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
+use voldrain_nvme::codec::feature;
 
 use crate::sysfs::NvmeController;
 use crate::{Kernel, Sysfs};
@@ -45,11 +46,20 @@ pub(crate) struct PathMonitor<K> {
     keep_alives: BTreeMap<String, KeepAlive>,
     /// The controllers that met both conditions in the last check.
     superseded_names: BTreeSet<String>,
+    /// The time and the task of the latest report through each controller.
+    reports: BTreeMap<String, (Instant, JoinHandle<()>)>,
 }
 
 impl<K: Kernel> PathMonitor<K> {
     pub fn new(sysfs: Sysfs, kernel: Arc<K>, controllers: watch::Receiver<Arc<[NvmeController]>>) -> Self {
-        Self { sysfs, kernel, controllers, keep_alives: BTreeMap::new(), superseded_names: BTreeSet::new() }
+        Self {
+            sysfs,
+            kernel,
+            controllers,
+            keep_alives: BTreeMap::new(),
+            superseded_names: BTreeSet::new(),
+            reports: BTreeMap::new(),
+        }
     }
 
     /// Runs until the future is dropped.
@@ -59,6 +69,7 @@ impl<K: Kernel> PathMonitor<K> {
             let controllers = self.controllers.borrow().clone();
             self.keep_alives.retain(|_, keep_alive| !keep_alive.task.is_finished());
             self.abort_superseded_controllers(&controllers);
+            self.report_silent_paths(&controllers);
             let now = Instant::now();
             if now >= next_send_at {
                 next_send_at = now + KEEP_ALIVE_INTERVAL;
@@ -93,6 +104,35 @@ impl<K: Kernel> PathMonitor<K> {
         self.keep_alives.get(&controller.name).is_some_and(|keep_alive| {
             keep_alive.sent_at.elapsed() >= SILENCE_THRESHOLD && !keep_alive.task.is_finished()
         })
+    }
+
+    /// Names each silent node to the other nodes of the volumes that it serves, so that these switch over.
+    fn report_silent_paths(&mut self, controllers: &[NvmeController]) {
+        self.reports
+            .retain(|_, (sent_at, task)| sent_at.elapsed() < KEEP_ALIVE_INTERVAL || !task.is_finished());
+        let (silent_controllers, others): (Vec<_>, Vec<_>) =
+            controllers.iter().partition(|controller| self.is_silent(controller));
+        for other in others.into_iter().filter(|other| other.is_live()) {
+            let has_device = |device: &str| other.paths.iter().any(|path| path.device == device);
+            let silent_ids: Vec<_> = (silent_controllers.iter())
+                .filter(|silent| silent.iter_served_paths().any(|path| has_device(&path.device)))
+                .filter_map(|silent| silent.controller_id)
+                .collect();
+            if silent_ids.is_empty() || self.reports.contains_key(&other.name) {
+                continue;
+            }
+            let (kernel, name) = (self.kernel.clone(), other.name.clone());
+            let task = spawn_blocking(move || {
+                for id in silent_ids {
+                    if let Err(error) =
+                        kernel.set_feature(&name, [feature::SILENT_PATH.into(), id.into(), 0, 0, 0, 0])
+                    {
+                        tracing::debug!("cannot report a silent path on {name}: {error}");
+                    }
+                }
+            });
+            self.reports.insert(other.name.clone(), (Instant::now(), task));
+        }
     }
 
     /// Returns a device of `silent` that another of `controllers` serves too, and that controller.

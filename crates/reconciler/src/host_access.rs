@@ -9,6 +9,7 @@ use voldrain_types::{HostId, HostStatus, NodeId};
 
 use crate::HostRecord;
 use crate::host_initiators::{HostInitiators, record_declared_addresses};
+use crate::moves::silent_paths::record_silent_path;
 use crate::state::ClusterState;
 
 /// The summary names this many hosts for each kind of warning.
@@ -107,6 +108,9 @@ impl HostAccess {
     pub fn record_status(&mut self, cluster: &mut ClusterState, node: NodeId, status: HostStatus) {
         let host = status.host;
         if cluster.hosts.contains_key(&host) {
+            for &silent_node in &status.silent_nodes {
+                record_silent_path(cluster, host, silent_node);
+            }
             if let Some(declared) = &status.declared_initiator {
                 record_declared_addresses(cluster, host, declared);
             }

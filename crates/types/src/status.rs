@@ -173,6 +173,8 @@ pub struct HostStatus {
     pub probe_result: Option<crate::HostProbeResult>,
     /// The connected initiator, if it has declared further source addresses.
     pub declared_initiator: Option<crate::Initiator>,
+    /// The other nodes from which the host has just reported that it gets no answer.
+    pub silent_nodes: Vec<crate::NodeId>,
 }
 
 impl HostStatus {

@@ -26,6 +26,7 @@ pub(super) enum Purpose {
     Scan(ScanStep),
     EventRequest,
     KeepAlive,
+    SilentPathReport,
     AnaLog { serial: u64 },
     DiscoveryLog,
 }
@@ -97,6 +98,15 @@ impl Association {
         if !self.has_admin_command(Purpose::KeepAlive) {
             self.last_keep_alive_at = shared.now;
             self.send_admin(shared, Purpose::KeepAlive, Operation::KeepAlive);
+        }
+    }
+
+    /// Names the silent NVMe controller `controller_id`, unless this node also owes an answer.
+    pub fn report_silent_path(&mut self, shared: &mut Shared, controller_id: u16) {
+        if self.controller.is_voldrain && self.get_oldest_admin_time().is_none() {
+            let operation =
+                Operation::SetFeature { feature: codec::feature::SILENT_PATH, value: controller_id.into() };
+            self.send_admin(shared, Purpose::SilentPathReport, operation);
         }
     }
 

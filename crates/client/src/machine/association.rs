@@ -52,6 +52,7 @@ pub(super) enum Notice {
 #[derive(Default)]
 pub(super) struct NvmeController {
     pub id: u16,
+    pub is_voldrain: bool,
     pub io_queue_depth: u16,
     pub max_transfer_bytes: u32,
     pub max_capsule_data_bytes: usize,
@@ -179,6 +180,8 @@ impl Association {
             Purpose::Setup(SetupStep::AuthenticationOutcome) if status == Status::CONNECT_INVALID_HOST => {
                 Err(AuthenticationError::Failed.into())
             }
+            // Nodes of release 0.2.0 refuse it.
+            Purpose::SilentPathReport => Ok(()),
             _ if !status.is_success() => Err(Failure::Broken(format!("{purpose} failed: {status}"))),
             Purpose::Setup(step) => self.continue_setup(shared, is_io_queue, step, result, &data),
             Purpose::EventRequest => {

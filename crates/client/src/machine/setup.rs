@@ -224,6 +224,7 @@ impl Association {
             identity.get_max_transfer_bytes().unwrap_or(u64::MAX).min(MAX_RECEIVE_BYTES as u64);
         controller.max_transfer_bytes = max_transfer_bytes as u32;
         controller.max_capsule_data_bytes = identity.get_capsule_data_bytes().min(MAX_DATA_PDU_BYTES);
+        controller.is_voldrain = identity.model_number.starts_with("voldrain");
         controller.supported_notices = identity.supported_notices;
         controller.has_write_cache = identity.volatile_write_cache & 1 != 0;
         controller.max_ana_log_bytes = (identity.multipath_capabilities & MULTIPATH_ANA != 0)

@@ -35,6 +35,8 @@ pub mod feature {
     pub const QUEUE_COUNT: u8 = 0x07;
     pub const EVENT_CONFIGURATION: u8 = 0x0B;
     pub const KEEP_ALIVE_TIMER: u8 = 0x0F;
+    /// Vendor specific. The NVMe controller whose identifier is the value does not answer this host.
+    pub const SILENT_PATH: u8 = 0xC0;
     /// Vendor specific. The host also connects from the IPv6 or IPv4-mapped address in dwords 12 to 15.
     pub const SOURCE_ADDRESS: u8 = 0xC1;
 

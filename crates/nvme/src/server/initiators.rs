@@ -8,14 +8,16 @@
 //! Clones that share both a Host Identifier and a source address look like one initiator. So a Connect that
 //! may come from a clone replaces a working association only after that one has failed a probe.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
 use voldrain_types::{
-    HostAdmission, HostId, HostProbeResult, HostStatus, Initiator, MAX_INITIATOR_ADDRESS_COUNT, Timestamp,
+    HostAdmission, HostId, HostProbeResult, HostStatus, Initiator, MAX_INITIATOR_ADDRESS_COUNT, NodeId,
+    Timestamp,
 };
 
+use super::connect::get_controller_id;
 use super::connection::Phase;
 use super::{ChangeCount, ConnectionKey, NvmeServer};
 use crate::codec::{Command, Notice, Status};
@@ -34,6 +36,7 @@ const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const STOCK_FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(12);
 /// A conflict is reported for this long after the last refusal.
 pub const CONFLICT_LIFETIME: Duration = Duration::from_secs(30);
+const SILENT_PATH_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_HELD_CONNECT_COUNT: usize = 8;
 
 /// An authenticated admin queue that is not an association yet.
@@ -76,6 +79,8 @@ enum Decision {
 pub(super) struct Initiators {
     held_connects: Vec<HeldConnect>,
     controller_probe: ControllerProbe,
+    /// The nodes that the initiator has reported silent, and when each report expires.
+    silent_nodes: BTreeMap<NodeId, Timestamp>,
     /// When this process learned of the host.
     known_since: Timestamp,
     /// When the latest association lost its I/O queues.
@@ -107,6 +112,7 @@ impl Initiators {
                 _ => None,
             },
             declared_initiator: self.declared_initiator.clone(),
+            silent_nodes: self.silent_nodes.keys().copied().collect(),
             ..HostStatus::default()
         }
     }
@@ -114,6 +120,7 @@ impl Initiators {
     fn has_deadline(&self) -> bool {
         !self.held_connects.is_empty()
             || self.conflict.is_some()
+            || !self.silent_nodes.is_empty()
             || matches!(self.controller_probe, ControllerProbe::Running { .. })
     }
 }
@@ -169,6 +176,23 @@ impl NvmeServer {
         Ok(())
     }
 
+    /// Records that the host of the association `key` gets no answer from another of its NVMe controllers.
+    pub(super) fn record_silent_path(
+        &mut self,
+        now: Timestamp,
+        key: ConnectionKey,
+        controller_id: u32,
+    ) -> Result<(), Status> {
+        let host_id = self.connections.get(&key).and_then(|queue| queue.host).ok_or(Status::INVALID_FIELD)?;
+        let host = self.hosts.get_mut(&host_id).ok_or(Status::INVALID_FIELD)?;
+        let is_named =
+            |node: &&NodeId| **node != self.node && u32::from(get_controller_id(**node)) == controller_id;
+        let node = host.entry.path_nodes.iter().find(is_named).ok_or(Status::INVALID_FIELD)?;
+        host.initiators.silent_nodes.entry(*node).or_insert(now + SILENT_PATH_LIFETIME);
+        self.advance_admission(now, host_id);
+        Ok(())
+    }
+
     pub(super) fn advance_admissions(&mut self, now: Timestamp) {
         for host_id in self.contested_hosts.clone() {
             self.advance_admission(now, host_id);
@@ -187,6 +211,7 @@ impl NvmeServer {
         self.contested_hosts.remove(&host_id);
         let Some(host) = self.hosts.get_mut(&host_id) else { return };
         host.initiators.conflict.take_if(|(_, expires_at)| now >= *expires_at);
+        host.initiators.silent_nodes.retain(|_, expires_at| now < *expires_at);
         let mut remaining_connects = Vec::new();
         for mut held in std::mem::take(&mut host.initiators.held_connects) {
             if self.connections.get(&held.key).is_none_or(|connection| connection.phase != Phase::Waiting) {

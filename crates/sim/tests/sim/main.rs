@@ -9,5 +9,6 @@ mod random;
 mod safeguards;
 mod scenarios;
 mod script;
+mod silent_paths;
 mod store_rollback;
 mod wrong_disks;

@@ -3,7 +3,10 @@
 use crate::fixture::{Fixture, describe_volume, get_standby_node};
 use crate::guest::Kernel;
 
-crate::test_on_both_kernels!(agent_aborts_a_silent_target_and_nothing_in_switchovers);
+crate::test_on_both_kernels!(
+    agent_aborts_a_silent_target_and_nothing_in_switchovers,
+    agent_reports_a_silent_path
+);
 
 const VOLUME_COUNT: usize = 8;
 const SWITCHOVER_ROUND_COUNT: usize = 8;
@@ -38,5 +41,24 @@ fn agent_aborts_a_silent_target_and_nothing_in_switchovers(kernel: Kernel) {
     // The old target wakes up with the aborted commands in its socket buffers.
     fixture.cluster.thaw(&[&volume.target_node]).unwrap();
     fixture.guest.run("wait_until are_controllers_live; wait_for_new_iteration; stop_loops");
+    fixture.assert_consistent();
+}
+
+fn agent_reports_a_silent_path(kernel: Kernel) {
+    let mut fixture = Fixture::start(kernel, 3, &[describe_volume("volume", "4MiB")]);
+    // BusyBox has no routing rules by port.
+    let share = fixture.guest.get_share_path("");
+    fixture.run(&format!("ip=$(command -v ip); cp $ip $(ldd $ip | grep -o '/[^ ]*') '{}'", share.display()));
+    fixture.start_agent("");
+    let (device, volume) = (fixture.find_device("volume"), fixture.get_volume("volume"));
+    fixture.guest.run(&format!("start_loop fio verify_device {device}; wait_for_loops; stop_loops"));
+    let port = crate::fixture::get_port(&volume, &volume.target_node);
+    let format_rule = |verb| format!("LD_LIBRARY_PATH=/share /share/ip rule {verb} dport {port} blackhole");
+    let duration = fixture.guest.run(&format!("{}; time write_block {device} A", format_rule("add")));
+    println!("{kernel:?}, a write after the cut: {duration}");
+    assert_ne!(fixture.get_volume("volume").target_node, volume.target_node);
+    assert!(fixture.run("voldrain get events --kind silent-path").contains("gets no answer"));
+    fixture.guest.run(&format!("{}; wait_until are_controllers_live", format_rule("delete")));
+    assert_eq!(fixture.guest.run(&format!("read_block {device}")), "A");
     fixture.assert_consistent();
 }

@@ -46,6 +46,7 @@ define_schema! {
         4 => candidates: Vec<Initiator>,
         5 => probe_result: Option<HostProbeResult>,
         6 => declared_initiator: Option<Initiator>,
+        7 => silent_nodes: Vec<u32>,
     }
 
     entry HostConnection for (HostId, bool) {

@@ -1,0 +1,46 @@
+//! Hosts' reports of nodes that do not answer them. See journal/silent-path-reports.md.
+
+use std::time::Duration;
+
+use voldrain_types::{HostId, NodeId};
+
+use crate::state::{ClusterState, Volume};
+
+/// For this long a reported node gets no target for that host's sake, which bounds the moves that it causes.
+const REPORT_LIFETIME: Duration = Duration::from_secs(10);
+
+pub fn record_silent_path(cluster: &mut ClusterState, host: HostId, node: NodeId) {
+    if !cluster.nodes.get(&node).is_some_and(|node| node.is_reachable()) || is_reported(cluster, host, node) {
+        return;
+    }
+    let now = cluster.now;
+    let reports = &mut cluster.observe_node(node).silence_reports;
+    reports.retain(|_, reported_at| now < *reported_at + REPORT_LIFETIME);
+    reports.insert(host, now);
+    cluster.mark_path_dirty(host, node);
+    let message = format!("host {} gets no answer from it", cluster.hosts[&host].record.host_nqn);
+    cluster.log_node_event("silent-path", node, message);
+}
+
+fn is_reported(cluster: &ClusterState, host: HostId, node: NodeId) -> bool {
+    let reported_at = cluster.nodes[&node].observed.silence_reports.get(&host);
+    reported_at.is_some_and(|time| cluster.now < *time + REPORT_LIFETIME)
+}
+
+/// Whether a host has reported the volume's target, whose node is otherwise healthy. Any other fails over.
+pub fn is_target_reported(cluster: &ClusterState, volume: &Volume) -> bool {
+    let record = volume.get_record();
+    cluster.nodes[&record.target_node].is_healthy()
+        && record
+            .attachments
+            .iter()
+            .any(|attachment| is_reported(cluster, attachment.host, record.target_node))
+}
+
+/// Whether some host of `volume` is connected to `node` and has not reported it.
+pub fn has_working_path(cluster: &ClusterState, volume: &Volume, node: NodeId) -> bool {
+    let mut hosts = volume.get_record().attachments.iter().map(|attachment| attachment.host);
+    hosts.any(|host| {
+        cluster.nodes[&node].observed.connected_hosts.contains(&host) && !is_reported(cluster, host, node)
+    })
+}

@@ -1,0 +1,33 @@
+//! Hosts that are cut off from a healthy target.
+
+use std::time::Duration;
+
+use voldrain_history::Operation;
+use voldrain_sim::Machine;
+
+use crate::script::*;
+
+#[test]
+fn target_follows_hosts_that_report_it_silent() {
+    check_script(|world| {
+        let started_at = world.get_time();
+        for host in 0..2 {
+            world.block_traffic(Machine::Node(0), Machine::Host(host));
+            world.submit_request(host, 0, Operation::Write, 0);
+        }
+        world.wait_for_idle_hosts()?;
+        let pause = world.get_time() - started_at;
+        assert!(pause < Duration::from_millis(1200), "{pause:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn report_moves_no_target_that_another_host_uses() {
+    check_script(|world| {
+        world.block_traffic(Machine::Host(0), Machine::Node(0));
+        check_stall(world, 0, Operation::Write)?;
+        assert_eq!(world.get_volume(0).unwrap().target_node, "node-0");
+        Ok(())
+    });
+}
