@@ -38,6 +38,9 @@ pub struct DrainRequest {
     pub label: String,
     #[serde(default)]
     pub retire: bool,
+    /// Why the label is added. Shown to other operators.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
 }
 
 /// `POST /v1/drain-status`, which changes nothing. Answered with the drains of these nodes.

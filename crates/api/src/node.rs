@@ -41,6 +41,9 @@ pub struct Node {
     /// The drain labels that ask for retirement. The node catches up once none is left.
     #[serde(default)]
     pub retire_labels: Vec<String>,
+    /// Who added each cordon and drain label, why and when.
+    #[serde(default)]
+    pub labels: Vec<NodeLabel>,
     pub target_count: u64,
     pub replica_count: u64,
     /// Resync and rebuild bytes received since the process started.
@@ -91,12 +94,24 @@ pub struct Node {
     pub orphan_count: u64,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeLabel {
+    pub name: String,
+    /// The identity that added it. `null`, like the time, for a label from release 0.2.0.
+    pub owner: Option<String>,
+    pub reason: Option<String>,
+    pub created_at_ms: Option<u64>,
+}
+
 /// `POST /v1/cordon` and `POST /v1/uncordon`. Answered with the nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct LabelRequest {
     pub nodes: Vec<String>,
     pub label: String,
+    /// Why the label is added. Shown to other operators.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
 }
 
 /// `POST /v1/evacuate`: rebuild all replicas of the nodes elsewhere. Answered with the nodes.

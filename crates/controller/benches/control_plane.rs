@@ -209,7 +209,8 @@ async fn run_wave(fleet: &mut Fleet, rng: &mut StdRng) -> anyhow::Result<()> {
         .into_vec();
     let nodes: Vec<_> = wave.iter().copied().map(format_node_name).collect();
     let client = fleet.client.clone();
-    let mut request = DrainRequest { nodes: nodes.clone(), label: "patch".to_owned(), retire: false };
+    let mut request =
+        DrainRequest { nodes: nodes.clone(), label: "patch".to_owned(), retire: false, reason: None };
     let plan = measure_duration("wave: dry run", client.plan_drain(&request)).await?;
     for step in ["drain", "retire"] {
         let transaction_count = client.get_cluster().await?.counters.store_transaction_count;
@@ -239,7 +240,10 @@ async fn run_wave(fleet: &mut Fleet, rng: &mut StdRng) -> anyhow::Result<()> {
                 Some(EmulatedNode::start(&format_node_name(index), &fleet.node_addresses, None));
         }
         wait_for_online_nodes(&client, fleet.nodes.len()).await;
-        client.uncordon(&LabelRequest { nodes: nodes.clone(), label: request.label }).await.unwrap();
+        client
+            .uncordon(&LabelRequest { nodes: nodes.clone(), label: request.label, reason: None })
+            .await
+            .unwrap();
         assert_condition(&client, Condition::NodesInSync { nodes }).await;
         assert_condition(&client, Condition::VolumesHealthy).await;
     })
@@ -252,7 +256,7 @@ async fn kill_leader_in_drain(fleet: &mut Fleet) -> anyhow::Result<()> {
     let nodes: Vec<_> = (0..fleet.nodes.len().div_ceil(WAVES_PER_FLEET)).map(format_node_name).collect();
     fleet
         .client
-        .drain(&DrainRequest { nodes: nodes.clone(), label: "kill".to_owned(), retire: false })
+        .drain(&DrainRequest { nodes: nodes.clone(), label: "kill".to_owned(), retire: false, reason: None })
         .await?;
     fleet.controllers[leader] = None;
     let has_resumed =

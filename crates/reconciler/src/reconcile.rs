@@ -7,7 +7,7 @@ use voldrain_types::{Timestamp, VolumeId};
 
 use crate::commands::Accepted;
 use crate::drain::{
-    add_drain_label, find_shutdown_reason, is_awaiting_shutdown, release_retirement, remove_label,
+    LabelKind, add_label, find_shutdown_reason, is_awaiting_shutdown, release_retirement, remove_label,
 };
 use crate::failover::reconcile_target;
 use crate::failure_detector::{FailureDetector, apply_verdicts};
@@ -243,8 +243,8 @@ impl Reconciler {
         for action in actions {
             let cluster = &mut self.cluster;
             match action {
-                rollout::Action::Retire { node, label } => {
-                    add_drain_label(cluster, rollout::ACTOR, node, &label, true)
+                rollout::Action::Retire { node, label, details } => {
+                    add_label(cluster, rollout::ACTOR, node, &label, LabelKind::Retire, details)
                 }
                 rollout::Action::ReleaseRetirement { node, label } => {
                     release_retirement(cluster, rollout::ACTOR, node, &label)

@@ -68,6 +68,8 @@ pub struct NodeRecord {
     pub software_version: String,
     pub cordon_labels: BTreeSet<String>,
     pub drain_labels: BTreeMap<String, DrainLabel>,
+    /// By cordon or drain label. A label may have none.
+    pub label_details: BTreeMap<String, LabelDetails>,
     /// `run` received SIGTERM.
     pub is_shutdown_requested: bool,
     pub is_evacuating: bool,
@@ -84,7 +86,26 @@ pub struct DrainLabel {
     pub is_retiring: bool,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LabelDetails {
+    pub owner: String,
+    pub reason: Option<String>,
+    pub created_at_ms: u64,
+}
+
 impl NodeRecord {
+    /// Returns the cordon and drain labels.
+    pub(crate) fn list_labels(&self) -> BTreeSet<&String> {
+        self.cordon_labels.iter().chain(self.drain_labels.keys()).collect()
+    }
+
+    /// Keeps the owner and the time of an existing label, and its reason unless `details` has one.
+    pub(crate) fn merge_label_details(&mut self, label: &str, details: LabelDetails) {
+        let reason = details.reason.clone();
+        let existing = self.label_details.entry(label.to_owned()).or_insert(details);
+        existing.reason = reason.or(existing.reason.take());
+    }
+
     pub(crate) fn iter_retire_labels(&self) -> impl Iterator<Item = &str> {
         self.drain_labels.iter().filter(|(_, label)| label.is_retiring).map(|(name, _)| name.as_str())
     }

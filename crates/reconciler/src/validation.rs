@@ -1,7 +1,5 @@
 //! Checks of names, labels and sizes, and lookups by name.
 
-use std::collections::BTreeSet;
-
 use bytesize::ByteSize;
 use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ErrorKind, limits};
@@ -39,6 +37,10 @@ pub fn validate_name(subject: &str, name: &str) -> Result<(), ApiError> {
 
 pub fn validate_label(label: &str) -> Result<(), ApiError> {
     validate_label_text("label", label)
+}
+
+pub fn validate_reason(reason: Option<&str>) -> Result<(), ApiError> {
+    reason.map_or(Ok(()), |reason| validate_text("reason", reason, limits::MAX_REASON_BYTES))
 }
 
 /// Checks free text under the limits of a label.
@@ -115,8 +117,7 @@ pub fn find_nodes_to_label(
     validate_label(label)?;
     let ids = find_nodes(cluster, names)?;
     for record in ids.iter().map(|id| &cluster.nodes[id].record) {
-        let labels = BTreeSet::from_iter(record.cordon_labels.iter().chain(record.drain_labels.keys()));
-        let other_count = labels.into_iter().filter(|other| *other != label).count();
+        let other_count = record.list_labels().into_iter().filter(|other| *other != label).count();
         check_limit(
             &format!("the number of labels on node {}", record.name),
             other_count + 1,

@@ -227,12 +227,14 @@ impl World {
     }
 
     pub fn submit_drain(&mut self, nodes: &[usize], retire: bool) -> Option<CommandId> {
-        let request = api::DrainRequest { nodes: get_node_names(nodes), label: LABEL.to_owned(), retire };
+        let request =
+            api::DrainRequest { nodes: get_node_names(nodes), label: LABEL.to_owned(), retire, reason: None };
         self.submit_label_command(nodes, true, Command::Drain(request))
     }
 
     pub fn submit_uncordon(&mut self, nodes: &[usize]) -> Option<CommandId> {
-        let request = api::LabelRequest { nodes: get_node_names(nodes), label: LABEL.to_owned() };
+        let request =
+            api::LabelRequest { nodes: get_node_names(nodes), label: LABEL.to_owned(), reason: None };
         self.submit_label_command(nodes, false, Command::Uncordon(request))
     }
 

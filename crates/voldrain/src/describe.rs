@@ -63,7 +63,8 @@ async fn describe_node(context: &Context, name: String) -> Result<()> {
             ("NVMe endpoint", node.nvme_endpoint),
             ("Version", node.software_version),
             ("Certificate expires", format_list(node.certificate_expires_at_ms.map(format_time))),
-        ]) + &format_section("Blockers", &drain.map(|drain| drain.blockers).unwrap_or_default())
+        ]) + &format_section("Labels", &node.labels)
+            + &format_section("Blockers", &drain.map(|drain| drain.blockers).unwrap_or_default())
             + &format_section("Events", &events)
     })
 }

@@ -14,7 +14,11 @@ use voldrain_api::{
 
 use crate::Incomplete;
 use crate::context::{Context, WaitOptions};
-use crate::output::{format_fields, format_list, format_section, print_blockers, print_message};
+use crate::node_selection::NodeSelection;
+use crate::output::{
+    format_fields, format_list, format_section, format_short_list, format_short_section, print_blockers,
+    print_message,
+};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// Most blockers clear by themselves within moments, so only those that last this long are announced.
@@ -30,9 +34,9 @@ Examples:
 
 #[derive(clap::Args)]
 pub struct LabelledNodes {
-    #[arg(value_name = "NODE", required = true)]
-    nodes: Vec<String>,
-    /// Names the reason. A node is released when its last label is removed
+    #[command(flatten)]
+    nodes: NodeSelection,
+    /// Names the task. A node is released when its last label is removed
     #[arg(long)]
     label: String,
 }
@@ -41,12 +45,21 @@ pub struct LabelledNodes {
 pub enum DrainCommand {
     /// Keep new targets and replicas off nodes
     #[command(after_help = "Example:\n  voldrain cordon node-3 --label failing-disk")]
-    Cordon(LabelledNodes),
+    Cordon {
+        #[command(flatten)]
+        selection: LabelledNodes,
+        /// Tells other operators why the label is there
+        #[arg(long, value_name = "TEXT")]
+        reason: Option<String>,
+    },
     /// Move all targets off nodes. Exits with 3 and names the blockers if that does not finish
     #[command(after_help = DRAIN_EXAMPLES, mut_arg("timeout", |timeout| timeout.default_value("1h")))]
     Drain {
         #[command(flatten)]
         selection: LabelledNodes,
+        /// Tells other operators why the label is there
+        #[arg(long, value_name = "TEXT")]
+        reason: Option<String>,
         /// Also retire the nodes' replicas, so that the nodes can lose power without a pause until the label is removed
         #[arg(long)]
         retire: bool,
@@ -71,8 +84,8 @@ pub enum DrainCommand {
     /// Exit with 0 if stopping all these nodes together leaves every volume available and each could rejoin, or else with 3
     #[command(after_help = "Example:\n  voldrain ok-to-stop node-0 && ssh node-0 systemctl reboot")]
     OkToStop {
-        #[arg(value_name = "NODE", required = true)]
-        nodes: Vec<String>,
+        #[command(flatten)]
+        nodes: NodeSelection,
     },
 }
 
@@ -80,11 +93,13 @@ impl DrainCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.create_client()?;
         match self {
-            Self::Cordon(LabelledNodes { nodes, label }) => {
-                context.output.print_rows(&client.cordon(&LabelRequest { nodes, label }).await?)
+            Self::Cordon { selection: LabelledNodes { nodes, label }, reason } => {
+                let nodes = nodes.resolve_names(&client).await?;
+                context.output.print_rows(&client.cordon(&LabelRequest { nodes, label, reason }).await?)
             }
             Self::Uncordon { selection: LabelledNodes { nodes, label }, wait, timeout } => {
-                let request = LabelRequest { nodes, label };
+                let request =
+                    LabelRequest { nodes: nodes.resolve_names(&client).await?, label, reason: None };
                 let mut nodes = client.uncordon(&request).await?;
                 nodes.iter().for_each(print_remaining_labels);
                 if wait {
@@ -98,8 +113,9 @@ impl DrainCommand {
                 }
                 context.output.print_rows(&nodes)
             }
-            Self::Drain { selection: LabelledNodes { nodes, label }, retire, dry_run, wait } => {
-                let request = DrainRequest { nodes, label, retire };
+            Self::Drain { selection: LabelledNodes { nodes, label }, reason, retire, dry_run, wait } => {
+                let request =
+                    DrainRequest { nodes: nodes.resolve_names(&client).await?, label, retire, reason };
                 if dry_run {
                     return print_plan(context, &client.plan_drain(&request).await?);
                 }
@@ -115,7 +131,9 @@ impl DrainCommand {
                 }
                 result
             }
-            Self::OkToStop { nodes } => check_ok_to_stop(context, &client, nodes).await,
+            Self::OkToStop { nodes } => {
+                check_ok_to_stop(context, &client, nodes.resolve_names(&client).await?).await
+            }
         }
     }
 }
@@ -233,13 +251,15 @@ impl DrainProgress {
 /// Prints the plan of a drain or a rebalance, and fails with exit code 3 if it has blockers.
 pub fn print_plan(context: &Context, plan: &DrainPlan) -> Result<()> {
     context.output.print(plan, || {
+        let mut destinations = plan.destinations.clone();
+        destinations.sort_by_key(|destination| std::cmp::Reverse(destination.target_count_after));
         format_fields([
             ("Move count", plan.moves.len().to_string()),
-            ("Need a full copy", format_list(&plan.copy_volumes)),
-            ("Need a delta replica", format_list(&plan.delta_volumes)),
-        ]) + &format_section("Moves", &plan.moves)
-            + &format_section("Destinations", &plan.destinations)
-            + &format_section("Blockers", &plan.blockers)
+            ("Need a full copy", format_short_list(&plan.copy_volumes)),
+            ("Need a delta replica", format_short_list(&plan.delta_volumes)),
+        ]) + &format_short_section("Moves", &plan.moves)
+            + &format_short_section("Destinations", &destinations)
+            + &format_short_section("Blockers", &plan.blockers)
     })?;
     ensure!(plan.blockers.is_empty(), Incomplete(format!("the plan has blockers: {}", plan.blockers.len())));
     Ok(())

@@ -17,6 +17,7 @@ mod host_secret;
 mod manifest;
 mod moves;
 mod node_maintenance;
+mod node_selection;
 mod output;
 mod placement;
 mod recover;

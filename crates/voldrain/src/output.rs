@@ -9,6 +9,9 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use voldrain_api::Blocker;
 
+const MAX_SHORT_SECTION_ROWS: usize = 20;
+const MAX_SHORT_LIST_NAMES: usize = 10;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum OutputFormat {
     #[default]
@@ -86,6 +89,24 @@ pub fn format_rows<Row: TableRow>(rows: &[Row]) -> String {
 /// Formats a titled table after an empty line, or nothing if there are no rows.
 pub fn format_section(title: &str, rows: &[impl TableRow]) -> String {
     if rows.is_empty() { String::new() } else { format!("\n{title}:\n{}", format_rows(rows)) }
+}
+
+/// Like `format_section`, for rows whose number grows with the fleet.
+pub fn format_short_section(title: &str, rows: &[impl TableRow]) -> String {
+    let section = format_section(title, &rows[..rows.len().min(MAX_SHORT_SECTION_ROWS)]);
+    match rows.len().saturating_sub(MAX_SHORT_SECTION_ROWS) {
+        0 => section,
+        omitted_count => format!("{section}and {omitted_count} more, which `-o json` lists\n"),
+    }
+}
+
+/// Like `format_list`, for names whose number grows with the fleet.
+pub fn format_short_list(names: &[String]) -> String {
+    let list = format_list(names.iter().take(MAX_SHORT_LIST_NAMES));
+    match names.len().saturating_sub(MAX_SHORT_LIST_NAMES) {
+        0 => list,
+        omitted_count => format!("{list} and {omitted_count} more"),
+    }
 }
 
 pub fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) -> String {

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use clap::builder::NonEmptyStringValueParser;
+use clap::builder::{NonEmptyStringValueParser, Resettable};
 use voldrain_api::{
     CLAIM_TIMEOUT_RANGE, Rollout, RolloutAction, RolloutNodePhase, RolloutRequest, RolloutState,
 };
 
 use crate::Incomplete;
 use crate::context::{Context, parse_duration};
+use crate::node_selection::NodeSelection;
 use crate::output::{format_list, format_rows, format_section};
 use crate::rollout_runner::RolloutRunner;
 use crate::shell_template::ShellTemplate;
@@ -42,6 +43,7 @@ pub struct RolloutSelection {
 pub enum RolloutCommand {
     /// Start or resume a rollout, and run a command for each node once its wave is retired
     #[command(after_help = RUN_HELP)]
+    #[command(mut_arg("nodes", |nodes| nodes.required_unless_present(Resettable::Reset).help("[default: all nodes]")))]
     Run {
         /// Identifies the rollout, and is the drain label of its waves
         #[arg(long)]
@@ -66,9 +68,8 @@ pub enum RolloutCommand {
         /// Another runner may take over after this one has been silent for this long
         #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_claim_timeout)]
         claim_timeout: Duration,
-        /// [default: all nodes]
-        #[arg(value_name = "NODE")]
-        nodes: Vec<String>,
+        #[command(flatten)]
+        nodes: NodeSelection,
     },
     /// List rollouts, or show the nodes and blockers of one
     Status {
@@ -111,6 +112,7 @@ impl RolloutCommand {
                 nodes,
             } => {
                 let late_node_timeout_ms = late_node_timeout.map(|timeout| timeout.as_millis() as u64);
+                let nodes = nodes.resolve_names(&client).await?;
                 let request = RolloutRequest { label, wave_size, nodes, late_node_timeout_ms, runner: None };
                 let template = ShellTemplate::new(&exec);
                 let mut runner = RolloutRunner::claim_rollout(

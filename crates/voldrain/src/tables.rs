@@ -129,6 +129,13 @@ define_table!(Verification, |verification| {
     "CORRUPT" => verification.corrupt_block_count,
 });
 
+define_table!(voldrain_api::NodeLabel, |label| {
+    "LABEL" => label.name,
+    "OWNER" => format_list(&label.owner),
+    "SINCE" => format_list(label.created_at_ms.map(format_time)),
+    "REASON" => format_list(&label.reason),
+});
+
 define_table!(Rollout, |rollout| {
     "LABEL" => rollout.label,
     "STATE" => rollout.state,

@@ -77,7 +77,12 @@ impl Run<'_> {
             log_step("retiring their replicas");
             testbed
                 .client
-                .drain(&DrainRequest { nodes: nodes.to_vec(), label: label.clone(), retire: true })
+                .drain(&DrainRequest {
+                    nodes: nodes.to_vec(),
+                    label: label.clone(),
+                    retire: true,
+                    reason: None,
+                })
                 .await?;
             testbed.wait_until(Condition::NodesDrained { nodes: nodes.to_vec(), retire: true }).await?;
             report.retire_s = Some(start_time.elapsed().as_secs_f64());
@@ -103,7 +108,7 @@ impl Run<'_> {
         )
         .await?;
         let start_time = Instant::now();
-        testbed.client.uncordon(&LabelRequest { nodes: nodes.to_vec(), label }).await?;
+        testbed.client.uncordon(&LabelRequest { nodes: nodes.to_vec(), label, reason: None }).await?;
         testbed.wait_until(Condition::NodesInSync { nodes: absent_nodes }).await?;
         report.catch_up_s = start_time.elapsed().as_secs_f64();
         report.counts = self.sample_settled_counts().await?.get_increase_since(initial_counts);
@@ -124,7 +129,12 @@ impl Run<'_> {
         let start_time = Instant::now();
         for label in [label, &other_label] {
             client
-                .drain(&DrainRequest { nodes: nodes.to_vec(), label: label.to_owned(), retire: false })
+                .drain(&DrainRequest {
+                    nodes: nodes.to_vec(),
+                    label: label.to_owned(),
+                    retire: false,
+                    reason: None,
+                })
                 .await?;
         }
         let mut leader_recovery_s = None;
@@ -137,7 +147,9 @@ impl Run<'_> {
         testbed.wait_until(Condition::NodesDrained { nodes: nodes.to_vec(), retire: false }).await?;
         let duration_s = start_time.elapsed().as_secs_f64();
         let counts = self.sample_settled_counts().await?.get_increase_since(initial_counts);
-        let remaining = client.uncordon(&LabelRequest { nodes: nodes.to_vec(), label: other_label }).await?;
+        let remaining = client
+            .uncordon(&LabelRequest { nodes: nodes.to_vec(), label: other_label, reason: None })
+            .await?;
         for name in nodes {
             let node = remaining.iter().find(|node| node.name == *name).context("uncordon omitted a node")?;
             ensure!(

@@ -261,7 +261,9 @@ impl Testbed {
         }
         for node in client.list_nodes(&NodeQuery::default()).await? {
             for label in node.drain_labels.into_iter().filter(|label| label.starts_with(&self.prefix)) {
-                client.uncordon(&LabelRequest { nodes: vec![node.name.clone()], label }).await?;
+                client
+                    .uncordon(&LabelRequest { nodes: vec![node.name.clone()], label, reason: None })
+                    .await?;
             }
         }
         let query = VolumeQuery { search: Some(self.prefix.clone()), ..VolumeQuery::default() };

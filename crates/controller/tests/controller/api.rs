@@ -10,11 +10,11 @@ use crate::support::*;
 pub const JSON_TYPE: &str = "Content-Type: application/json";
 
 pub fn build_drain_request(node: &str) -> DrainRequest {
-    DrainRequest { nodes: vec![node.to_owned()], label: "patch".to_owned(), retire: false }
+    DrainRequest { nodes: vec![node.to_owned()], label: "patch".to_owned(), retire: false, reason: None }
 }
 
 pub fn build_label_request(node: &str, label: &str) -> LabelRequest {
-    LabelRequest { nodes: vec![node.to_owned()], label: label.to_owned() }
+    LabelRequest { nodes: vec![node.to_owned()], label: label.to_owned(), reason: None }
 }
 
 pub fn build_drained_condition(node: &str) -> Condition {

@@ -5,10 +5,10 @@ use voldrain_types::control::UnassignedReplica;
 use voldrain_types::{NodeId, ReplicaId, Role};
 
 use super::{Accepted, PendingReply, Reply, accept_deletion};
-use crate::RecordKey;
-use crate::drain::{add_drain_label, remove_label};
+use crate::drain::{LabelKind, add_label, remove_label};
 use crate::state::{ClusterState, Priority, Volume};
-use crate::validation::{find_node, find_nodes, find_nodes_to_label, validate_label};
+use crate::validation::{find_node, find_nodes, find_nodes_to_label, validate_label, validate_reason};
+use crate::{LabelDetails, RecordKey};
 
 fn accept_nodes(
     ids: Vec<NodeId>,
@@ -17,24 +17,33 @@ fn accept_nodes(
     Ok(Accepted { keys: ids.iter().copied().map(RecordKey::Node).collect(), reply: build_reply(ids) })
 }
 
+fn label_nodes(
+    cluster: &mut ClusterState,
+    actor: &str,
+    names: &[String],
+    label: &str,
+    kind: LabelKind,
+    reason: Option<String>,
+) -> Result<Vec<NodeId>, ApiError> {
+    validate_reason(reason.as_deref())?;
+    let ids = find_nodes_to_label(cluster, names, label)?;
+    let details = LabelDetails { owner: actor.to_owned(), reason, created_at_ms: cluster.get_unix_time_ms() };
+    for &id in &ids {
+        add_label(cluster, actor, id, label, kind, details.clone());
+    }
+    Ok(ids)
+}
+
 pub fn cordon_nodes(
     cluster: &mut ClusterState,
     actor: &str,
     request: &api::LabelRequest,
 ) -> Result<Accepted, ApiError> {
-    let ids = find_nodes_to_label(cluster, &request.nodes, &request.label)?;
-    for &id in &ids {
-        if cluster.update_node(id, |record| record.cordon_labels.extend([request.label.clone()])) {
-            cluster.log_event(
-                "cordon",
-                Some(actor),
-                Some(id),
-                None,
-                format!("cordoned with label {}", request.label),
-            );
-        }
-    }
-    accept_nodes(ids, PendingReply::Nodes)
+    let api::LabelRequest { nodes, label, reason } = request;
+    accept_nodes(
+        label_nodes(cluster, actor, nodes, label, LabelKind::Cordon, reason.clone())?,
+        PendingReply::Nodes,
+    )
 }
 
 pub fn drain_nodes(
@@ -42,11 +51,9 @@ pub fn drain_nodes(
     actor: &str,
     request: &api::DrainRequest,
 ) -> Result<Accepted, ApiError> {
-    let ids = find_nodes_to_label(cluster, &request.nodes, &request.label)?;
-    for &id in &ids {
-        add_drain_label(cluster, actor, id, &request.label, request.retire);
-    }
-    accept_nodes(ids, PendingReply::Drains)
+    let api::DrainRequest { nodes, label, retire, reason } = request;
+    let kind = if *retire { LabelKind::Retire } else { LabelKind::Drain };
+    accept_nodes(label_nodes(cluster, actor, nodes, label, kind, reason.clone())?, PendingReply::Drains)
 }
 
 pub fn uncordon_nodes(

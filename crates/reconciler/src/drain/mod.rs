@@ -25,22 +25,42 @@ use voldrain_api::NodeState;
 use voldrain_types::NodeId;
 
 use self::blockers::is_drain_blocked;
-use crate::RecordKey;
 use crate::state::{ClusterState, Node};
+use crate::{LabelDetails, RecordKey};
 
-pub fn add_drain_label(
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LabelKind {
+    Cordon,
+    Drain,
+    Retire,
+}
+
+/// `actor` is logged, and differs from the label's owner when a rollout acts for its runner.
+pub fn add_label(
     cluster: &mut ClusterState,
     actor: &str,
     id: NodeId,
     label: &str,
-    should_retire: bool,
+    kind: LabelKind,
+    details: LabelDetails,
 ) {
+    let reason = details.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
     let is_changed = cluster.update_node(id, |record| {
-        record.drain_labels.entry(label.to_owned()).or_default().is_retiring |= should_retire;
+        if kind == LabelKind::Cordon {
+            record.cordon_labels.insert(label.to_owned());
+        } else {
+            record.drain_labels.entry(label.to_owned()).or_default().is_retiring |= kind == LabelKind::Retire;
+        }
+        record.merge_label_details(label, details);
     });
+    let (event_kind, action) = match kind {
+        LabelKind::Cordon => ("cordon", "cordoned"),
+        LabelKind::Drain => ("drain", "draining"),
+        LabelKind::Retire => ("drain", "draining and retiring"),
+    };
     if is_changed {
-        let action = if should_retire { "draining and retiring" } else { "draining" };
-        cluster.log_event("drain", Some(actor), Some(id), None, format!("{action} with label {label}"));
+        let message = format!("{action} with label {label}{reason}");
+        cluster.log_event(event_kind, Some(actor), Some(id), None, message);
     }
 }
 
@@ -48,6 +68,7 @@ pub fn remove_label(cluster: &mut ClusterState, actor: &str, id: NodeId, label: 
     let is_changed = cluster.update_node(id, |record| {
         record.cordon_labels.remove(label);
         record.drain_labels.remove(label);
+        record.label_details.remove(label);
     });
     if is_changed {
         cluster.log_event("uncordon", Some(actor), Some(id), None, format!("removed label {label}"));

@@ -29,7 +29,7 @@ use crate::moves::rebalance::Rebalancer;
 use crate::rollback::RollbackRecovery;
 use crate::state::{ClusterState, Node};
 use crate::validation::quote_text;
-use crate::{RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
+use crate::{LabelDetails, RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
 
 /// How long a node that has caught up waits for its hosts to reconnect, so that it is a destination
 /// in the next wave.
@@ -64,7 +64,7 @@ impl Rollouts {
 
 /// What a rollout asks the reconciler to do, in order.
 pub(crate) enum Action {
-    Retire { node: NodeId, label: String },
+    Retire { node: NodeId, label: String, details: LabelDetails },
     ReleaseRetirement { node: NodeId, label: String },
     RemoveLabel { actor: String, node: NodeId, label: String },
     Log { actor: Option<String>, node: Option<NodeId>, message: String },
@@ -100,7 +100,13 @@ impl Pass<'_> {
     }
 
     fn retire(&mut self, node: NodeId, label: &str) {
-        self.actions.push(Action::Retire { node, label: label.to_owned() });
+        let claim = find_rollout(self.cluster, label).ok().and_then(|rollout| rollout.claim.as_ref());
+        let details = LabelDetails {
+            owner: claim.map_or(ACTOR, |claim| &claim.actor).to_owned(),
+            reason: Some("a rollout restarts the node".into()),
+            created_at_ms: self.cluster.get_unix_time_ms(),
+        };
+        self.actions.push(Action::Retire { node, label: label.to_owned(), details });
     }
 
     fn remove_label(&mut self, actor: &str, node: NodeId, label: &str) {

@@ -270,7 +270,12 @@ fn dry_run_predicts_the_drain_and_changes_nothing() {
     model.create_uneven_fleet(600, 1);
     model.run_for(Duration::from_secs(1));
     let store = model.store.clone();
-    let request = api::DrainRequest { nodes: get_names(&[0, 1, 2, 3]), label: "patch".into(), retire: true };
+    let request = api::DrainRequest {
+        nodes: get_names(&[0, 1, 2, 3]),
+        label: "patch".into(),
+        retire: true,
+        reason: None,
+    };
     let plan = model.core.plan_drain(&request).unwrap();
     model.run_for(Duration::from_secs(1));
     assert_eq!(model.store, store);

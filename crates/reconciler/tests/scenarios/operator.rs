@@ -103,6 +103,7 @@ impl Model {
             nodes: get_names(nodes),
             label: label.into(),
             retire,
+            reason: None,
         }))
         .unwrap();
     }
@@ -118,13 +119,21 @@ impl Model {
     }
 
     pub fn cordon(&mut self, nodes: &[usize], label: &str) {
-        self.execute(Command::Cordon(api::LabelRequest { nodes: get_names(nodes), label: label.into() }))
-            .unwrap();
+        self.execute(Command::Cordon(api::LabelRequest {
+            nodes: get_names(nodes),
+            label: label.into(),
+            reason: None,
+        }))
+        .unwrap();
     }
 
     pub fn uncordon(&mut self, nodes: &[usize], label: &str) {
-        self.execute(Command::Uncordon(api::LabelRequest { nodes: get_names(nodes), label: label.into() }))
-            .unwrap();
+        self.execute(Command::Uncordon(api::LabelRequest {
+            nodes: get_names(nodes),
+            label: label.into(),
+            reason: None,
+        }))
+        .unwrap();
     }
 
     pub fn check_ok_to_stop(&self, nodes: &[usize]) -> api::OkToStop {

@@ -43,8 +43,8 @@ fn generate_command(rng: &mut StdRng) -> Command {
             request: api::RecoverRequest { from_node: node, accept_data_loss: true },
         },
         12 => Command::Move { volume, request: api::MoveRequest { to: node } },
-        13 => Command::Drain(api::DrainRequest { nodes, label, retire: force }),
-        14 => Command::Uncordon(api::LabelRequest { nodes, label }),
+        13 => Command::Drain(api::DrainRequest { nodes, label, retire: force, reason: None }),
+        14 => Command::Uncordon(api::LabelRequest { nodes, label, reason: None }),
         15 => Command::Evacuate(api::EvacuateRequest { nodes, cancel: force }),
         16 => Command::Rebalance(api::RebalanceRequest { dry_run: false }),
         17 => {
@@ -103,7 +103,8 @@ fn assert_views_are_consistent(model: &Model) {
     let blocker_count: usize = model.core.list_drains().iter().map(|drain| drain.blockers.len()).sum();
     assert_eq!(blocker_count as u64, summary.blocker_count);
     for node in nodes {
-        let request = api::DrainRequest { nodes: vec![node.name], label: "plan".into(), retire: true };
+        let request =
+            api::DrainRequest { nodes: vec![node.name], label: "plan".into(), retire: true, reason: None };
         assert!(model.core.plan_drain(&request).unwrap().moves.len() as u64 <= node.target_count);
     }
 }

@@ -37,8 +37,8 @@ fn run_seed(seed: u64) -> Model {
             (get_names(&[index]), "patch".to_owned(), format!("volume-{}", rng.random_range(0..25)));
         let is_set = rng.random_bool(0.3);
         let command = match rng.random_range(0..16) {
-            0 | 1 => Command::Drain(api::DrainRequest { nodes, label, retire: !is_set }),
-            2..=4 => Command::Uncordon(api::LabelRequest { nodes, label }),
+            0 | 1 => Command::Drain(api::DrainRequest { nodes, label, retire: !is_set, reason: None }),
+            2..=4 => Command::Uncordon(api::LabelRequest { nodes, label, reason: None }),
             5 => Command::Move { volume, request: api::MoveRequest { to: get_name(index) } },
             6 => Command::DeleteVolume { volume, force: true },
             7 => {

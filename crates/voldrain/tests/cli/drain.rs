@@ -179,7 +179,8 @@ async fn kill_leader_throughout_drains(cluster_options: &str) {
         let statuses = client.get_statuses().await.into_iter();
         let leader: ControllerStatus =
             statuses.filter_map(|(_, status)| status.ok()).find(|status| status.is_leader).unwrap();
-        let request = DrainRequest { nodes: vec![node.clone()], label: "patch".to_owned(), retire: true };
+        let request =
+            DrainRequest { nodes: vec![node.clone()], label: "patch".to_owned(), retire: true, reason: None };
         let initial_count = client.drain(&request).await.unwrap()[0].remaining_count;
         let threshold = initial_count * (NODE_COUNT - 1 - round) / (NODE_COUNT - 1);
         let start = std::time::Instant::now();
@@ -208,4 +209,38 @@ async fn drain_finishes_after_the_controller_is_killed_at_any_point() {
 #[ignore = "needs etcd"]
 async fn drain_finishes_after_the_leader_is_killed_at_any_point_on_etcd() {
     kill_leader_throughout_drains("--store etcd --controllers 3").await;
+}
+
+#[tokio::test]
+async fn label_keeps_its_owner_reason_and_time_until_it_is_removed() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    workspace.run_ok("cordon node-0 --label firmware --reason 'ticket <42>'").await;
+    let labels = workspace.get_node("node-0").await["labels"].take();
+    assert_eq!(
+        [&labels[0]["name"], &labels[0]["owner"], &labels[0]["reason"]],
+        ["firmware", "local", "ticket <42>"]
+    );
+    assert!(labels[0]["created_at_ms"].as_u64().unwrap() > 0);
+    workspace.run_ok("drain node-0 --label firmware").await;
+    workspace.run_ok("cluster kill --dir cluster controller-0").await;
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    assert_eq!(workspace.get_node("node-0").await["labels"], labels);
+    assert!(workspace.run_ok("describe node node-0").await.stdout.contains("ticket <42>"));
+    workspace.run("cordon node-1 --label firmware --reason ''").await.expect_error("the reason is empty");
+    workspace.run_ok("uncordon node-0 --label firmware").await;
+    workspace.run_ok("cordon node-0 --label firmware").await;
+    assert_eq!(workspace.get_node("node-0").await["labels"][0]["reason"], json!(null));
+}
+
+#[tokio::test]
+async fn failure_domain_selects_its_nodes_and_a_long_plan_is_summarized() {
+    let workspace = Workspace::with_cluster("--nodes 4").await;
+    workspace.create_volumes(400).await;
+    let domain = workspace.get_node("node-1").await["failure_domain"].take();
+    let selector = format!("--failure-domain {domain} --label patch");
+    let table = workspace.run_ok(&format!("drain {selector} --dry-run")).await.stdout;
+    assert!(table.lines().count() < 40 && table.contains("more, which `-o json` lists"), "{table}");
+    let nodes = workspace.get_json(&format!("cordon node-0 {selector}")).await;
+    assert_eq!(select_field(&nodes, "name"), json!(["node-0", "node-1"]));
+    workspace.run("drain --failure-domain rack-x --label patch").await.expect_error("rack-x");
 }

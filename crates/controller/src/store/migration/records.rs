@@ -121,6 +121,7 @@ fn convert_node(node: v1::NodeRecord) -> NodeRecord {
         drain_labels: (node.drain_labels.into_iter())
             .map(|name| (name, DrainLabel { is_retiring: node.is_retire_requested }))
             .collect(),
+        label_details: Default::default(),
         is_shutdown_requested: node.is_shutdown_requested,
         is_evacuating: node.is_evacuating,
         disks: Default::default(),

@@ -89,7 +89,8 @@ impl Guard {
             return Ok(());
         };
         let is_leaving = self.is_leaving(&node);
-        let label_request = LabelRequest { nodes: vec![name.clone()], label: CORDON_LABEL.to_owned() };
+        let label_request =
+            LabelRequest { nodes: vec![name.clone()], label: CORDON_LABEL.to_owned(), reason: None };
         let evacuate_request = EvacuateRequest { nodes: vec![name.clone()], cancel: !is_leaving };
         if is_leaving && !storage_node.evacuating {
             voldrain.cordon(&label_request).await?;

@@ -220,6 +220,7 @@ impl Guard {
                     let request = LabelRequest {
                         nodes: vec![node.name_any()],
                         label: format!("{DRAIN_LABEL_PREFIX}{id}"),
+                        reason: None,
                     };
                     self.operator.voldrain.uncordon(&request).await?;
                     tracing::info!(

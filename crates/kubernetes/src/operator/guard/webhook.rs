@@ -55,8 +55,12 @@ impl Guard {
             )));
         }
         let (voldrain, nodes) = (&self.operator.voldrain, vec![name.to_owned()]);
-        let request =
-            DrainRequest { nodes: nodes.clone(), label: format!("{DRAIN_LABEL_PREFIX}{id}"), retire: true };
+        let request = DrainRequest {
+            nodes: nodes.clone(),
+            label: format!("{DRAIN_LABEL_PREFIX}{id}"),
+            retire: true,
+            reason: None,
+        };
         match voldrain.get_node(name).await {
             // It never joined, so it has no data.
             Err(error) if error.get_kind() == Some(ErrorKind::NotFound) => {}

@@ -22,6 +22,7 @@ define_schema! {
         14 => is_evacuating: bool,
         15 => disks: NodeDisks,
         16 => has_unverified_disk: bool,
+        17 => label_details: Vec<LabelDetailsEntry>,
         35 => has_ephemeral_disks: bool,
     }
 
@@ -32,6 +33,17 @@ define_schema! {
 
     message DrainLabel for crate::DrainLabel {
         1 => is_retiring: bool,
+    }
+
+    entry LabelDetailsEntry for (String, crate::LabelDetails) {
+        1 => name: String,
+        2 => details: LabelDetails,
+    }
+
+    message LabelDetails for crate::LabelDetails {
+        1 => owner: String,
+        2 => reason: Option<String>,
+        3 => created_at_ms: u64,
     }
 
     message Endpoint for control::Endpoint {
