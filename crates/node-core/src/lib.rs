@@ -138,6 +138,7 @@ impl NodeCore {
             replication_endpoint,
             nvme_endpoint,
             software_version,
+            feature_level: voldrain_types::FEATURE_LEVEL,
             // The driver adds them.
             secret_keys: Vec::new(),
             cluster: self.identity.get_cluster(),

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use voldrain_nvme::server::CONFLICT_LIFETIME;
-use voldrain_types::{HostId, HostStatus, Initiator, MAX_INITIATOR_ADDRESS_COUNT, NodeId, Timestamp};
+use voldrain_types::{
+    Feature, HostId, HostStatus, Initiator, MAX_INITIATOR_ADDRESS_COUNT, NodeId, Timestamp,
+};
 
 use crate::RecordKey;
 use crate::state::{ClusterState, HostProbe, Priority};
@@ -58,7 +60,9 @@ fn collect_probe_results(
     }
     let is_awaited = |id: &NodeId| {
         cluster.nodes.get(id).is_some_and(|node| {
-            !node.is_offline() && !node.observed.statistics.is_inventory_stalled && node.can_probe_hosts()
+            !node.is_offline()
+                && !node.observed.statistics.is_inventory_stalled
+                && node.has_feature(Feature::HostProbes)
         })
     };
     let path_nodes = cluster.publisher.list_path_nodes(host);

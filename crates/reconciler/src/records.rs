@@ -66,6 +66,7 @@ pub struct NodeRecord {
     pub replication_endpoint: Endpoint,
     pub nvme_endpoint: Endpoint,
     pub software_version: String,
+    pub feature_level: u32,
     pub cordon_labels: BTreeSet<String>,
     pub drain_labels: BTreeMap<String, DrainLabel>,
     /// By cordon or drain label. A label may have none.
@@ -125,6 +126,7 @@ impl NodeRecord {
         self.replication_endpoint = hello.replication_endpoint;
         self.nvme_endpoint = hello.nvme_endpoint;
         self.software_version = hello.software_version;
+        self.feature_level = hello.feature_level;
     }
 }
 

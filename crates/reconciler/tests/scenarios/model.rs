@@ -28,6 +28,8 @@ pub struct ModelNode {
     pub name: String,
     pub failure_domain: String,
     pub is_running: bool,
+    /// It runs release 0.2.0.
+    pub is_old_release: bool,
     pub frozen_since: Option<Timestamp>,
     /// Cannot reach the controller.
     pub is_cut_off: bool,
@@ -455,6 +457,7 @@ impl Model {
                 replication_endpoint: node.replication_endpoint.clone(),
                 nvme_endpoint: Endpoint::default(),
                 software_version: "model".into(),
+                feature_level: if node.is_old_release { 0 } else { FEATURE_LEVEL },
                 disks: vec![node.disk.clone().unwrap_or_else(|| build_disk(index, node.cluster))],
                 has_ephemeral_disks: node.has_ephemeral_disks,
                 inventory: node.refusal.is_some().then(|| node.inventory.clone().into()),

@@ -116,6 +116,7 @@ fn convert_node(node: v1::NodeRecord) -> NodeRecord {
         replication_endpoint: convert_endpoint(node.replication_endpoint),
         nvme_endpoint: convert_endpoint(node.nvme_endpoint),
         software_version: node.software_version,
+        feature_level: 0,
         cordon_labels: node.cordon_labels,
         // Format 1 does not say which label asked for the retirement, so the owner of each may rely on it.
         drain_labels: (node.drain_labels.into_iter())

@@ -1,0 +1,21 @@
+//! What a node's release can do. A controller asks for a `Feature`, and never compares versions.
+
+/// Each has the feature level that introduced it. A release has all features up to its level.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {
+    /// It admits one initiator for each host, and answers probes.
+    HostProbes,
+    /// It saves `Update::records`.
+    SavedRecords,
+}
+
+/// The level of this release. Release 0.2.0 sends none, which is 0.
+pub const FEATURE_LEVEL: u32 = 1;
+
+impl Feature {
+    pub const fn get_level(self) -> u32 {
+        match self {
+            Self::HostProbes | Self::SavedRecords => 1,
+        }
+    }
+}
