@@ -48,3 +48,10 @@ needs it.
 
 Standby links were spread over 1 s, which is 5,800 handshakes a second for a wave of 10 among 300 nodes. The period is now 20 ms
 for each peer. The effect on bystanders has not been measured.
+
+## The rules in release 0.2.0
+
+The receiver paces itself. Each shard requests 32 copies of 256 KiB ahead, or 16 of 1 MiB when it has no host I/O, and
+writes them as its [disk's budget](../docs/storage.md) allows, which follows the latency of host I/O. Sources read on the same
+budget. Repairs go first, then the volumes with the fewest in-sync replicas. A gap that takes more than one copy is
+divided into ranges that all in-sync members serve at once. A backfill, a salvage and a repair have one copy in flight.

@@ -55,3 +55,7 @@ Small and large commands first shared one pool, of which large ones could use th
 **Many links to one disk.** The floor is for each link, so a disk with n busy links has up to n times 256 KiB queued, and more in the first round. With 12 nodes on one disk, 150 hosts and 1 MiB writes, on a machine with a load average above 100, a light volume's p99 was 0.65 and 3.0 s in two runs, and the second dropped two replicas. Once the windows had shrunk it was 61 and 105 ms. A grant that follows the receiver's own disk latency would bound that queue, and is not built.
 
 **CPU with many peers** is unchanged: 209 µs a request against 194 to 210 µs, on 20 nodes at 40,000 requests a second, both with overflow checks. In the two runs on a contended host that shape fell behind, with a p99 of 1.0 and 1.7 s against 74 ms for a54e47b in its one such run, whose CPUs waited less. A profile has 61% in the kernel, for sockets and wake-ups, and no function of ours above 2%. I5 needs a barrier to each other member for nearly every read there, so 150 µs was not reached.
+
+## Summary for release 0.2.0
+
+On three nodes, the p99 of a quiet volume beside ten times their capacity was 2 to 4 times its value alone, and up to 11 times beside 150 hosts of small writes. It rises further when many nodes overload one disk.
