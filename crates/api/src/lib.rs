@@ -56,6 +56,7 @@ mod node;
 mod placement;
 mod rollout;
 mod volume;
+mod waits;
 
 pub use activity::*;
 pub use certificate::*;
@@ -72,3 +73,4 @@ pub use rollout::*;
 pub use voldrain_types::Role;
 pub use voldrain_types::control::HostSecret;
 pub use volume::*;
+pub use waits::*;

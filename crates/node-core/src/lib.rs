@@ -240,6 +240,7 @@ impl NodeCore {
             messages.push(NodeMessage::Heartbeat(NodeStatistics {
                 volume_loads,
                 shard_activities: self.outbox.take_shard_activities(),
+                long_waits: self.outbox.take_long_waits(),
                 is_inventory_stalled,
                 ..statistics
             }));

@@ -2,7 +2,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_types::control::{NodeMessage, Report, Update};
-use voldrain_types::{HostId, PathState, StoreRevision, TargetActivity, VolumeId};
+use voldrain_types::{HostId, LongWait, PathState, StoreRevision, TargetActivity, VolumeId};
 
 #[derive(Default)]
 pub struct ShardReport {
@@ -13,6 +13,7 @@ pub struct ShardReport {
     pub volume_loads: Vec<(VolumeId, u32)>,
     /// Set at the end of a sample.
     pub activity: Option<Vec<TargetActivity>>,
+    pub long_waits: Vec<LongWait>,
     pub verify_results: Vec<NodeMessage>,
 }
 

@@ -12,6 +12,7 @@ use crate::disk_monitor::DiskMonitor;
 use crate::flow::{Charge, Credits, Grants};
 use crate::links::Links;
 use crate::message::{Address, ScanRequest};
+use crate::wait_log::WaitLog;
 use crate::{ConnectionId, EngineConfig, EngineStatistics, LinkClass, LinkKey, Output, Reply, Request};
 
 /// A scan that this shard runs for another replica.
@@ -44,6 +45,7 @@ pub(crate) struct Context<S: ?Sized = dyn ReplicaStore> {
     pub credits: Credits,
     pub grants: Grants,
     pub links: Links,
+    pub waits: WaitLog,
     pub disk_monitor: DiskMonitor,
     pub outputs: VecDeque<Output>,
     /// Requests and replies between this shard's own targets and replicas.
@@ -68,6 +70,7 @@ impl<S> Context<S> {
             links: Links::new(config.run),
             credits: Credits::new(&config),
             grants: Grants::default(),
+            waits: WaitLog::default(),
             disk_monitor: DiskMonitor::default(),
             config,
             node: NodeId::default(),

@@ -18,10 +18,11 @@ mod replica;
 mod target;
 mod verify;
 mod volume;
+mod wait_log;
 mod wire;
 
 pub use config::{EngineConfig, Safeguard};
-pub use engine::Engine;
+pub use engine::{Engine, ExplainedWait, FinishedRequest};
 pub use message::{Reply, Request};
 pub use output::{ConnectionId, EngineStatistics, LinkClass, LinkKey, Output};
 pub use wire::{CodecError, MAX_FRAME_BYTES, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, WireMessage};

@@ -59,6 +59,11 @@ pub enum Output {
         volume: VolumeId,
         hold_time: std::time::Duration,
     },
+    /// This shard of `node` did not run for the last `duration`.
+    Paused {
+        node: NodeId,
+        duration: std::time::Duration,
+    },
     VerifyFinished {
         request_id: u64,
         result: Result<VerifyReport, String>,

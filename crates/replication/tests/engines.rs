@@ -2,6 +2,8 @@
 
 #[path = "engines/flow_control.rs"]
 mod flow_control;
+#[path = "engines/waits.rs"]
+mod waits;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -219,15 +221,20 @@ impl Cluster {
         }
     }
 
-    fn submit_request(&mut self, node: usize, epoch: u64, volume: u64, operation: HostOperation) {
-        let request = HostRequest {
+    fn build_request(&self, epoch: u64, volume: u64, operation: HostOperation) -> HostRequest {
+        HostRequest {
+            delay_cause: Default::default(),
             tag: volume,
             host: HostId(1),
             volume: VolumeId(volume),
             epoch: Epoch(epoch),
             received_at: self.now,
             operation,
-        };
+        }
+    }
+
+    fn submit_request(&mut self, node: usize, epoch: u64, volume: u64, operation: HostOperation) {
+        let request = self.build_request(epoch, volume, operation);
         self.engines[node].handle_host_request(self.now, request);
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Epoch, HostId, Timestamp, VolumeId};
+use crate::{Epoch, HostId, Timestamp, VolumeId, WaitCause};
 
 /// What a node tells hosts about its path to a volume.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,6 +44,8 @@ pub struct HostRequest {
     pub epoch: Epoch,
     /// When the command reached this node. The host's timeout has been running since then.
     pub received_at: Timestamp,
+    /// What the command mostly waited for between `received_at` and its submission.
+    pub delay_cause: WaitCause,
     pub operation: HostOperation,
 }
 

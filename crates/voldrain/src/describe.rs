@@ -102,6 +102,7 @@ async fn describe_volume(context: &Context, name: String) -> Result<()> {
         format_fields(fields.into_iter().chain(slowness).chain(moving_to).chain(message))
             + &format_section("Replicas", &volume.replicas)
             + &format_section("Replica latency", &activity.replicas)
+            + &format_section("Long waits", &activity.long_waits)
             + &format_section("Attachments", &volume.attachments)
             + &format_section("Events", &events)
     })

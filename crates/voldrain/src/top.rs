@@ -1,18 +1,19 @@
 //! `top`, and the latency part of `describe`.
 
 use std::io::IsTerminal;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use voldrain_api::{
-    ActivityOrder, ClientError, NodeActivity, ReplicaLatency, RequestActivity, TopQuery, VolumeActivity,
-    limits,
+    ActivityOrder, ClientError, LongWait, LongWaitQuery, NodeActivity, ReplicaLatency, RequestActivity,
+    TopQuery, VolumeActivity, limits,
 };
 use voldrain_types::ACTIVITY_INTERVAL;
 
 use crate::context::Context;
 use crate::output::{
-    OutputFormat, TableRow, format_list, format_rows, format_size, print_message, write_stdout,
+    OutputFormat, TableRow, format_list, format_rows, format_size, format_time, print_message, write_stdout,
 };
 use crate::tables::define_table;
 
@@ -26,6 +27,19 @@ pub enum TopCommand {
     /// The nodes, with the latency of their targets, their replicas and their disks
     #[command(after_help = "Example:\n  voldrain top nodes --sort latency")]
     Nodes(TopOptions),
+    /// The longest requests of the last day, and what they waited for
+    #[command(after_help = "Example:\n  voldrain top waits --since 10m --node node-3")]
+    Waits {
+        /// Only the waits that ended within this time, such as 10m
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        since: Option<Duration>,
+        /// Only the waits that name this node as their cause
+        #[arg(long, value_name = "NODE")]
+        node: Option<String>,
+        /// The number of rows
+        #[arg(long, value_name = "COUNT", default_value_t = limits::DEFAULT_RANKING_SIZE)]
+        limit: usize,
+    },
 }
 
 #[derive(clap::Args)]
@@ -55,6 +69,12 @@ impl TopCommand {
             }
             Self::Nodes(options) => {
                 options.show_ranking(context, async |query| client.rank_nodes(query).await).await
+            }
+            Self::Waits { since, node, limit } => {
+                let now = SystemTime::UNIX_EPOCH.elapsed()?;
+                let since_ms = since.map(|duration| now.saturating_sub(duration).as_millis() as u64);
+                let query = LongWaitQuery { node, since_ms, limit: Some(limit), ..Default::default() };
+                context.output.print_rows(&client.list_long_waits(&query).await?)
             }
         }
     }
@@ -113,6 +133,15 @@ define_table!(VolumeActivity, |volume| {
     "WRITE" => format_latency(volume.requests.write_latency_us),
     "LONGEST" => format_latency(volume.requests.longest_wait_us),
     "SLOWED-BY" => format_list(volume.slowness.as_ref().map(|slow| format!("{}({})", slow.cause, slow.node))),
+});
+
+define_table!(LongWait, |wait| {
+    "ENDED" => format_time(wait.ended_at_ms),
+    "VOLUME" => wait.volume,
+    "REQUEST" => if wait.is_read { "read" } else { "write" },
+    "LONGEST" => format_latency(wait.duration_us),
+    "COUNT" => wait.request_count,
+    "WAITED-FOR" => wait.message,
 });
 
 define_table!(NodeActivity, |node| {

@@ -67,6 +67,10 @@ impl Client {
         self.get_json(&["top", "volumes"], query).await
     }
 
+    pub async fn list_long_waits(&self, query: &LongWaitQuery) -> Result<Vec<LongWait>> {
+        self.get_json(&["top", "waits"], query).await
+    }
+
     pub async fn rank_nodes(&self, query: &TopQuery) -> Result<Vec<NodeActivity>> {
         self.get_json(&["top", "nodes"], query).await
     }

@@ -187,6 +187,7 @@ impl FleetActivity {
                 .map(|(id, writes)| self.describe_replica(*id, writes.into()))
                 .collect(),
             slowness: diagnose_volume(self, node, target),
+            long_waits: Vec::new(),
         }
     }
 

@@ -7,16 +7,19 @@ mod diagnosis;
 mod fleet;
 #[cfg(test)]
 mod tests;
+mod waits;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use voldrain_api::LongWaitQuery;
 use voldrain_types::{
-    ACTIVITY_INTERVAL, ACTIVITY_WINDOW, DiskLatency, NodeId, ShardActivity, TargetActivity,
+    ACTIVITY_INTERVAL, ACTIVITY_WINDOW, DiskLatency, LongWait, NodeId, ShardActivity, TargetActivity,
 };
 
 pub use self::fleet::{FleetActivity, SlowVolumeCounts};
+use self::waits::WaitHistory;
 
 /// A shard's report is ignored at this age, because its node hangs or is cut off.
 const REPORT_LIFETIME: Duration = ACTIVITY_INTERVAL.saturating_mul(3);
@@ -44,6 +47,7 @@ impl NodeReports {
 #[derive(Default)]
 pub struct ActivityStore {
     nodes: Mutex<BTreeMap<NodeId, NodeReports>>,
+    waits: Mutex<WaitHistory>,
 }
 
 impl ActivityStore {
@@ -75,6 +79,26 @@ impl ActivityStore {
             reports.disk_samples.pop_front();
         }
         reports.disk_samples.push_back((now, disk));
+    }
+
+    pub fn record_long_waits(&self, now: Instant, node: NodeId, waits: Vec<LongWait>) {
+        if !waits.is_empty() {
+            self.waits.lock().expect("no holder of the lock panics").add_waits(now, node, waits);
+        }
+    }
+
+    /// Returns the `limit` longest waits that match `query`. Those behind a rate limit come last.
+    pub async fn list_long_waits(
+        self: Arc<Self>,
+        query: LongWaitQuery,
+        limit: usize,
+    ) -> Vec<voldrain_api::LongWait> {
+        let task = tokio::task::spawn_blocking(move || {
+            let names =
+                self.lock_nodes().iter().map(|(node, reports)| (*node, reports.name.clone())).collect();
+            self.waits.lock().expect("no holder of the lock panics").list_waits(&query, limit, &names)
+        });
+        task.await.expect("listing the waits does not panic")
     }
 
     /// Takes time in proportion to the number of active volumes, of which little is under the lock.

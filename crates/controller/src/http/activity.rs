@@ -14,6 +14,7 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
     OpenApiRouter::new()
         .routes(routes!(rank_volumes))
         .routes(routes!(rank_nodes))
+        .routes(routes!(list_long_waits))
         .routes(routes!(get_volume_activity))
 }
 
@@ -59,5 +60,26 @@ async fn rank_nodes(
 async fn get_volume_activity(access: LeaderAccess, Name(name): Name) -> HttpResult<VolumeActivity> {
     let volume = access.leader.read_state(move |state| state.reconciler.get_volume(&name)).await?;
     let activity = access.leader.get_activity();
-    Ok(Json(activity.read_fleet(|fleet| fleet.describe_volume(volume.name, volume.target_node)).await))
+    let query = LongWaitQuery { volume: Some(volume.name.clone()), ..Default::default() };
+    let long_waits = activity.clone().list_long_waits(query, limits::DEFAULT_RANKING_SIZE).await;
+    let current = activity.read_fleet(|fleet| fleet.describe_volume(volume.name, volume.target_node)).await;
+    Ok(Json(VolumeActivity { long_waits, ..current }))
+}
+
+/// List the longest requests of the last day, and what they waited for
+#[utoipa::path(get, path = "/v1/top/waits", tag = "volumes", params(LongWaitQuery),
+    responses((status = OK, body = Vec<LongWait>)))]
+async fn list_long_waits(
+    access: LeaderAccess,
+    Parameters(query): Parameters<LongWaitQuery>,
+) -> HttpResult<Vec<LongWait>> {
+    let limit = validate_page_size(query.limit.or(Some(limits::DEFAULT_RANKING_SIZE)))?;
+    let LongWaitQuery { node, volume, .. } = query.clone();
+    (access.leader)
+        .read_state(move |state| {
+            node.map(|name| state.reconciler.get_node(&name)).transpose()?;
+            volume.map(|name| state.reconciler.get_volume(&name)).transpose()
+        })
+        .await?;
+    Ok(Json(access.leader.get_activity().list_long_waits(query, limit).await))
 }

@@ -11,6 +11,7 @@ mod replica_side;
 mod store_driver;
 mod threads;
 mod time_slice;
+mod wait_recorder;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

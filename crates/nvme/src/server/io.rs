@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use voldrain_types::{
     Epoch, HostError, HostId, HostOperation, HostRequest, HostResponse, MAX_TRANSFER_BYTES, PathState,
-    Timestamp, VolumeId, VolumeRecord,
+    Timestamp, VolumeId, VolumeRecord, WaitCause,
 };
 
 use super::buffers::{LaneKey, RetryReservation};
@@ -36,6 +36,9 @@ pub(super) struct IoCommand {
     length_bytes: u32,
     lane: LaneKey,
     received_at: Timestamp,
+    /// When `state` was entered, and the longest stay in an earlier one.
+    state_changed_at: Timestamp,
+    longest_delay: (Duration, WaitCause),
     data: Bytes,
     state: State,
 }
@@ -68,6 +71,21 @@ enum HoldReason {
 }
 
 impl IoCommand {
+    /// Returns the previous state.
+    fn replace_state(&mut self, now: Timestamp, state: State) -> State {
+        let cause = match self.state {
+            State::Waiting { .. } => WaitCause::Memory,
+            State::Receiving { .. } | State::Held { reason: HoldReason::RoundTrip, .. } => WaitCause::Host,
+            State::Held { .. } => WaitCause::Activation,
+            State::Reserved | State::Submitted { .. } => WaitCause::Unknown,
+        };
+        let duration = now.saturating_sub(std::mem::replace(&mut self.state_changed_at, now));
+        if duration > self.longest_delay.0 {
+            self.longest_delay = (duration, cause);
+        }
+        std::mem::replace(&mut self.state, state)
+    }
+
     fn get_reserved_bytes(&self) -> usize {
         if matches!(self.state, State::Waiting { .. }) { 0 } else { self.length_bytes as usize }
     }
@@ -163,6 +181,8 @@ impl NvmeServer {
             length_bytes,
             lane,
             received_at: now,
+            state_changed_at: now,
+            longest_delay: Default::default(),
             data: if is_reserved { data } else { Bytes::new() },
             state: if is_reserved {
                 State::Reserved
@@ -204,7 +224,7 @@ impl NvmeServer {
         }
         for index in self.buffers.take_granted_commands() {
             let command = &mut self.commands[index];
-            let previous_state = std::mem::replace(&mut command.state, State::Reserved);
+            let previous_state = command.replace_state(now, State::Reserved);
             let (host, nsid) = (command.host, command.nsid);
             if self
                 .find_namespace(host, nsid)
@@ -245,7 +265,10 @@ impl NvmeServer {
         if command.is_read() {
             self.admit_command(now, index);
         } else if let Some(connection) = self.connections.get_mut(&command.connection) {
-            command.state = State::Receiving { requested_at: self.change_count, buffer: BytesMut::new() };
+            command.replace_state(
+                now,
+                State::Receiving { requested_at: self.change_count, buffer: BytesMut::new() },
+            );
             let transfer_tag = connection.transfers.insert((index, now + TRANSFER_TIMEOUT)) as u16;
             let range =
                 DataRange { command_id: command.id, transfer_tag, offset: 0, length: command.length_bytes };
@@ -309,7 +332,7 @@ impl NvmeServer {
         let is_confirmed = is_confirmed || self.skips_round_trip;
         let reason = match path_state {
             PathState::Optimized { epoch } if is_confirmed => {
-                if let Err(status) = self.submit_command(index, volume_id, epoch) {
+                if let Err(status) = self.submit_command(now, index, volume_id, epoch) {
                     self.finish_command(index, Err(status));
                 }
                 return;
@@ -322,15 +345,23 @@ impl NvmeServer {
         let command = &mut self.commands[index];
         if !matches!(command.state, State::Held { reason: old_reason, .. } if old_reason == reason) {
             let deadline = now + HOLD_TIMEOUT;
-            command.state = State::Held { volume: volume_id, reason, deadline };
+            command.replace_state(now, State::Held { volume: volume_id, reason, deadline });
             self.next_sweep = self.next_sweep.min(deadline);
         }
     }
 
-    fn submit_command(&mut self, index: usize, volume: VolumeId, epoch: Epoch) -> Result<(), Status> {
+    fn submit_command(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        volume: VolumeId,
+        epoch: Epoch,
+    ) -> Result<(), Status> {
         let record = self.volumes.get(&volume).and_then(|entry| entry.record.as_deref());
         let record = record.ok_or(Status::ANA_INACCESSIBLE)?;
         let command = &mut self.commands[index];
+        command.replace_state(now, State::Reserved);
+        let (_, delay_cause) = command.longest_delay;
         let (host, received_at, data) =
             (command.host, command.received_at, std::mem::take(&mut command.data));
         assert!(
@@ -347,6 +378,7 @@ impl NvmeServer {
                 volume,
                 epoch,
                 received_at,
+                delay_cause,
                 operation,
             }));
         };

@@ -6,12 +6,14 @@ mod deletions;
 mod process;
 mod routing;
 mod schedule;
+mod waits;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_storage::{LogIndex, ReplicaStore};
 use voldrain_types::control::DeletionOrder;
 use voldrain_types::{LatencySummary, NodeId, ReplicaId, Role, Timestamp, VolumeId, VolumeRecord};
 
+pub use self::waits::{ExplainedWait, FinishedRequest};
 use crate::context::Context;
 use crate::copy_scheduler::CopyScheduler;
 use crate::volume::Volume;

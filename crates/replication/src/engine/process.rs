@@ -40,6 +40,12 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         self.process_store_events();
         self.process_local_messages();
         if let Some(due_at) = self.next_tick.take_if(|due_at| *due_at <= now) {
+            if now - due_at > TICK_INTERVAL {
+                self.context.waits.add_pause(self.context.node, due_at..now);
+                self.context
+                    .outputs
+                    .push_back(Output::Paused { node: self.context.node, duration: now - due_at });
+            }
             if now - due_at > PAUSE_THRESHOLD {
                 tracing::warn!(delay_ms = (now - due_at).as_millis(), "the shard did not run");
                 self.context.resumed_at = now;
@@ -181,6 +187,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             self.next_probe = now + PROBE_INTERVAL;
             self.context.links.probe_links();
             self.confirm_pending_scans();
+            self.context.waits.remove_expired(now);
         }
         let timeout = self.context.config.link_timeout;
         let is_overdue = |sent_at: Timestamp, timeout| now > sent_at.max(resumed_at) + timeout;

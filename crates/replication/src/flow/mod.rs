@@ -36,7 +36,7 @@ pub(crate) enum Resource {
     LocalReads,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Direction {
     Read,
     Write,

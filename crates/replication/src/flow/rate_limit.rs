@@ -56,6 +56,10 @@ impl RateLimiter {
         older
     }
 
+    pub fn get_oldest_arrival(&self) -> Option<Timestamp> {
+        Some(self.delayed_requests.front()?.received_at)
+    }
+
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
         self.delayed_requests.front()?;
         let nanoseconds = self.get_ready_time().as_nanos().next_multiple_of(RELEASE_INTERVAL.as_nanos());

@@ -46,7 +46,7 @@ pub(crate) enum Turn {
 pub(crate) struct Charge {
     pub class: Class,
     pub cost_bytes: usize,
-    sent_at: Timestamp,
+    pub sent_at: Timestamp,
 }
 
 impl Charge {

@@ -18,8 +18,19 @@ pub(super) struct Flow {
     pub intensity: Intensity,
     /// Set while the scheduler lists the volume.
     pub waiting_since: Option<Timestamp>,
+    /// The window that last refused it.
+    pub blocking_resource: Option<Resource>,
     /// When a request last finished, or got the credit that it had waited for.
     pub progress_at: Timestamp,
+}
+
+impl Flow {
+    /// Every window refuses a heavy request that is out of turn, so that refusal does not show a full one.
+    pub fn record_refusal(&mut self, turn: Turn, resource: Resource) {
+        if turn != Turn::Unscheduled {
+            self.blocking_resource = Some(resource);
+        }
+    }
 }
 
 impl Target {

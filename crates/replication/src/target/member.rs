@@ -225,6 +225,11 @@ impl MemberState {
         }
     }
 
+    /// Returns when the oldest entry that is not durable yet was sent.
+    pub fn get_oldest_send_time(&self) -> Option<Timestamp> {
+        Some(self.charges.front()?.1.sent_at)
+    }
+
     /// Whether the member is streaming and has not been sent all of `log`.
     pub fn has_unsent_entries(&self, log: &Log) -> bool {
         self.is_streaming() && self.sent < log.get_last_position().sequence

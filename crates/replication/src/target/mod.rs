@@ -13,6 +13,7 @@ mod log;
 mod member;
 mod membership;
 mod salvage;
+mod wait_sources;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -369,6 +370,7 @@ impl Target {
     /// Applies all timeouts. Returns whether any is still running.
     pub fn handle_tick(&mut self, env: &mut TargetEnv) -> bool {
         self.members.iter_mut().for_each(|member| member.record_current_wait(env.context.now));
+        self.sample_wait_sources(env);
         let now = env.context.now;
         match self.stage {
             Stage::Stopped => return false,

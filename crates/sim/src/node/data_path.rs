@@ -105,7 +105,7 @@ impl NodeProcess {
                 Output::ReplicaDeleted(order) => {
                     self.reporter.get_pending().report.deleted_replicas.push(order)
                 }
-                Output::SwitchoverFinished { .. } => {}
+                Output::SwitchoverFinished { .. } | Output::Paused { .. } => {}
                 Output::VerifyFinished { request_id, result } => {
                     let message = NodeMessage::VerifyFinished { request_id, result };
                     self.reporter.get_pending().verify_results.push(message);

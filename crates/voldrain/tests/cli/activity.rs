@@ -1,5 +1,6 @@
 //! Load and latency: `top`, `describe volume`, and the dashboard's queries.
 
+use std::collections::BTreeSet;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -111,6 +112,36 @@ async fn node_that_stalls_is_named_as_the_cause() {
     run_with_stalling_node(&workspace, "node-2", wait_until("node-2 is named", is_node_named)).await;
 }
 
+/// Returns how many volumes have a long wait for `cause` on `node`.
+async fn count_waiting_volumes(workspace: &Workspace, cause: &str, node: &str) -> usize {
+    let waits = workspace.get_json(&format!("top waits --since 1h --limit 1000 --node {node}")).await;
+    let waits = waits.as_array().unwrap().iter().filter(|wait| wait["cause"] == cause);
+    BTreeSet::from_iter(waits.map(|wait| wait["volume"].to_string())).len()
+}
+
+#[tokio::test]
+async fn one_pause_of_a_node_is_recorded_for_its_targets_and_its_replicas() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    workspace.create_volumes(6).await;
+    let _load = start_writers(&list_volumes(&workspace).await, Duration::from_millis(10)).await;
+    let cluster = workspace.open_cluster();
+    wait_until("the load has started", async || {
+        workspace.get_json("top volumes").await.as_array().unwrap().len() == 6
+    })
+    .await;
+    cluster.freeze(&["node-2"]).unwrap();
+    tokio::time::sleep(Duration::from_millis(400)).await;
+    cluster.thaw(&["node-2"]).unwrap();
+    wait_until("every volume names the pause", async || {
+        count_waiting_volumes(&workspace, "process", "node-2").await == 6
+    })
+    .await;
+    let description = workspace.run_ok("describe volume volume-0").await.stdout;
+    assert!(description.contains("the process of node-2, which did not run"), "{description}");
+    workspace.run("top waits --node unknown").await.expect_error("unknown");
+    workspace.run("top waits --since soon").await.expect_exit_code(2);
+}
+
 #[tokio::test]
 #[ignore = "needs strace"]
 async fn slow_disk_is_named_as_the_cause() {
@@ -143,6 +174,12 @@ async fn rate_limit_is_named_as_the_cause() {
     wait_until("the limit is named, and no node", async || {
         workspace.get_json("top volumes").await[0]["slowness"]["cause"] == "rate-limit"
             && sum_field(&workspace.get_json("top nodes").await, "slowed_volume_count") == 0.0
+    })
+    .await;
+    workspace.run_ok("set volume volume-0 --max-iops 2").await;
+    let node = list_volumes(&workspace).await.remove(0).target_node;
+    wait_until("a long wait names the limit", async || {
+        count_waiting_volumes(&workspace, "rate-limit", &node).await == 1
     })
     .await;
 }

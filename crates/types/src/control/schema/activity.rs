@@ -31,6 +31,33 @@ define_schema! {
         2 => targets: Vec<TargetActivity>,
     }
 
+    enum WaitCause for crate::WaitCause {
+        1 => Unknown,
+        2 => RateLimit,
+        3 => Memory,
+        4 => Host,
+        5 => Activation,
+        6 => Queue,
+        7 => Disk,
+        8 => Link,
+        9 => Peer,
+        10 => Process,
+    } => Unknown
+
+    message WaitSource for crate::WaitSource {
+        1 => cause: enum WaitCause,
+        2 => node: u32,
+    }
+
+    message LongWait for crate::LongWait {
+        1 => volume_name: Option<String>,
+        2 => ended_at_ms: u64,
+        3 => duration: u64,
+        4 => is_read: bool,
+        5 => source: WaitSource,
+        6 => request_count: u64,
+    }
+
     message DiskLatency for crate::DiskLatency {
         1 => mean_read: Option<u64>,
         2 => mean_write: Option<u64>,
