@@ -140,6 +140,28 @@ pub struct Event {
     pub node: Option<String>,
     pub volume: Option<String>,
     pub message: String,
+    /// The volume's epoch after the event.
+    #[serde(default)]
+    pub epoch: Option<u64>,
+    /// How long a switchover or failover held I/O. `null` until the new target serves.
+    #[serde(default)]
+    pub pause_us: Option<u64>,
+}
+
+/// The actor of the controller's own decisions.
+pub const CONTROLLER_ACTOR: &str = "controller";
+/// The actor of the labels that a rollout adds and removes.
+pub const ROLLOUT_ACTOR: &str = "rollout";
+
+impl Event {
+    pub fn is_by_operator(&self) -> bool {
+        ![CONTROLLER_ACTOR, ROLLOUT_ACTOR].contains(&self.actor.as_str())
+    }
+
+    /// Whether it gives the volume a new target.
+    pub fn is_move(&self) -> bool {
+        matches!(self.kind.as_str(), "switchover" | "failover" | "restore")
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -28,6 +28,8 @@ pub const MAX_PAGE_SIZE: usize = 10_000;
 pub const MAX_WAIT: Duration = Duration::from_secs(60);
 /// The event log drops its oldest entries beyond this count.
 pub const MAX_EVENT_COUNT: usize = 20_000;
+/// It also keeps this many of the operators' actions on volumes, of their other actions, and of the nodes' events.
+pub const MAX_RETAINED_EVENT_COUNT: usize = 4096;
 
 /// Refuses `actual` above `limit`. `subject` completes the sentence "... is 5".
 pub fn check_limit(subject: &str, actual: usize, limit: usize) -> Result<(), ApiError> {

@@ -61,6 +61,10 @@ pub struct EventQuery {
     pub node: Option<String>,
     pub volume: Option<String>,
     pub kind: Option<String>,
+    /// Only events at or after this Unix time.
+    pub since_ms: Option<u64>,
+    /// Only the events that name a volume, or only those that do not.
+    pub has_volume: Option<bool>,
     /// Starts after this sequence number.
     pub after: Option<u64>,
     /// Only this many of the newest matching events, in one page.

@@ -96,7 +96,7 @@ impl Identity {
     ) -> bool {
         let result = match self.membership.filter(|(_, previous)| *previous != node) {
             Some((_, previous)) => Err(format!(
-                "node {previous} was removed from the cluster and is now node {node}: restart it"
+                "this node was removed from the cluster, and its identifier changes from {previous} to {node}: restart it"
             )),
             None => self.check_cluster(cluster),
         };

@@ -46,6 +46,7 @@ struct Link {
 }
 
 struct PeerState {
+    name: String,
     run: RunId,
     is_online: bool,
     is_disk_lost: bool,
@@ -100,10 +101,15 @@ impl Links {
         !self.watched.is_empty()
     }
 
+    pub fn get_node_name(&self, node: NodeId) -> &str {
+        self.peers.get(&node).map_or("(unknown node)", |peer| &peer.name)
+    }
+
     /// Records `peer`, and returns the links to close: all of an earlier run, and those that are
     /// backing off from a peer that has come online.
     pub fn update_peer(&mut self, peer: &Peer) -> Vec<LinkKey> {
         let state = PeerState {
+            name: peer.name.clone(),
             run: peer.run,
             is_online: peer.is_online,
             is_disk_lost: peer.disks.is_lost(),
@@ -357,7 +363,13 @@ mod tests {
             class: LinkClass::Live,
         }));
         for key in &keys {
-            let peer = PeerState { run: RunId(2), is_online: true, is_disk_lost: false, shard_count: 1 };
+            let peer = PeerState {
+                name: String::new(),
+                run: RunId(2),
+                is_online: true,
+                is_disk_lost: false,
+                shard_count: 1,
+            };
             links.peers.insert(key.node, peer);
         }
         links.set_standing_links(Timestamp::ZERO, &keys);

@@ -37,7 +37,7 @@ pub struct CommandLine {
     /// The format of the result on stdout
     #[arg(short, long, global = true, value_enum, default_value_t, value_name = "FORMAT")]
     #[arg(help_heading = "Global options")]
-    output: OutputFormat,
+    pub output: OutputFormat,
 
     /// The format of a daemon's log on stderr. VOLDRAIN_LOG sets its level
     #[arg(long, global = true, value_enum, default_value_t, value_name = "FORMAT")]

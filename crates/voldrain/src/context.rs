@@ -7,6 +7,7 @@ use anyhow::{Context as _, Result, bail};
 use bytesize::ByteSize;
 use humantime::format_duration;
 use voldrain_api::{Client, ClientConfig, Condition, Size};
+use voldrain_transport::get_unix_time_ms;
 
 use crate::Incomplete;
 use crate::output::{OutputFormat, print_blockers};
@@ -49,6 +50,16 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
         Ok(duration) if duration <= MAX_DURATION => Ok(duration),
         _ => Err("expected a duration such as 30s, 5m or 2h, of at most 365d".to_owned()),
     }
+}
+
+/// Returns the Unix time in milliseconds of an RFC 3339 time, or of a duration before now.
+pub fn parse_past_time(text: &str) -> Result<u64, String> {
+    let parse_age =
+        || parse_duration(text).ok().map(|age| get_unix_time_ms().saturating_sub(age.as_millis() as u64));
+    let parse_time = || humantime::parse_rfc3339(text).ok()?.duration_since(std::time::UNIX_EPOCH).ok();
+    parse_age().or_else(|| parse_time().map(|time| time.as_millis() as u64)).ok_or_else(|| {
+        "expected a duration such as 30m, or a UTC time such as 2027-01-09T22:00:00Z".to_owned()
+    })
 }
 
 #[derive(clap::Args)]

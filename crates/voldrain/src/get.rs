@@ -11,7 +11,7 @@ use voldrain_api::{
     VolumeHealth, VolumeQuery,
 };
 
-use crate::context::Context;
+use crate::context::{Context, parse_past_time};
 use crate::output::{
     OutputFormat, TableRow, format_boolean, format_list, format_rows, format_section, print_message,
     write_stdout,
@@ -91,6 +91,9 @@ pub enum GetCommand {
         /// Such as drain, switchover or failover
         #[arg(long)]
         kind: Option<String>,
+        /// Only events since this time, such as 2027-01-09T22:00:00Z, or of the last 30m
+        #[arg(long, value_name = "TIME|DURATION", value_parser = parse_past_time)]
+        since: Option<u64>,
         /// Only this many of the newest events
         #[arg(long, value_name = "COUNT")]
         last: Option<usize>,
@@ -170,8 +173,8 @@ impl GetCommand {
                     format_rows(&drains) + &sections.collect::<String>()
                 })
             }
-            Self::Events { options, kind, last } => {
-                let mut query = EventQuery { kind, last, ..EventQuery::default() };
+            Self::Events { options, kind, since, last } => {
+                let mut query = EventQuery { kind, since_ms: since, last, ..EventQuery::default() };
                 options
                     .print_listing(output, async || list_events(&client, &options.names, &mut query).await)
                     .await

@@ -11,6 +11,7 @@ mod context;
 mod delete;
 mod describe;
 mod drain;
+mod failure;
 mod get;
 mod host;
 mod host_secret;
@@ -35,12 +36,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use voldrain_api::{ClientError, ErrorKind};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const EXIT_INCOMPLETE: u8 = 3;
 const MEMORY_RELEASE_INTERVAL: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// An outcome with exit code 3: the operation is not complete, or not safe.
@@ -49,18 +48,13 @@ const MEMORY_RELEASE_INTERVAL: std::time::Duration = std::time::Duration::from_s
 struct Incomplete(String);
 
 fn main() -> ExitCode {
-    let command_line = command::CommandLine::parse();
+    let command_line = match command::CommandLine::try_parse() {
+        Ok(command_line) => command_line,
+        Err(error) => return failure::report_usage_error(&error),
+    };
     raise_open_file_limit();
-    command_line.run().unwrap_or_else(|error| {
-        output::print_message(format!("error: {error:#}"));
-        let api_error_kind = error.downcast_ref::<ClientError>().and_then(ClientError::get_kind);
-        if error.is::<Incomplete>() || matches!(api_error_kind, Some(ErrorKind::Unsafe | ErrorKind::Timeout))
-        {
-            ExitCode::from(EXIT_INCOMPLETE)
-        } else {
-            ExitCode::FAILURE
-        }
-    })
+    let output = command_line.output;
+    command_line.run().unwrap_or_else(|error| failure::report_error(&error, output))
 }
 
 /// mimalloc returns freed memory to the system only when more is freed, so without this a node would keep

@@ -91,6 +91,7 @@ define_table!(Event, |event| {
     "ACTOR" => event.actor,
     "NODE" => format_list(&event.node),
     "VOLUME" => format_list(&event.volume),
+    "PAUSE" => crate::top::format_latency(event.pause_us),
     "MESSAGE" => event.message,
 });
 

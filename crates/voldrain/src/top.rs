@@ -106,7 +106,7 @@ impl TopOptions {
     }
 }
 
-fn format_latency(latency_us: impl Into<Option<u64>>) -> String {
+pub fn format_latency(latency_us: impl Into<Option<u64>>) -> String {
     format_list(latency_us.into().map(|latency_us| format!("{:.1}ms", latency_us as f64 / 1e3)))
 }
 

@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use voldrain_api::{ApiError, ClusterSummary, ErrorKind};
 use voldrain_reconciler::{
-    ClusterRecord, Command, CommandId, Output, Reconciler, Record, StreamId, Transaction,
+    ClusterRecord, Command, CommandId, Output, PauseKind, Reconciler, Record, StreamId, Transaction,
 };
 use voldrain_transport::get_unix_time_ms;
 use voldrain_types::Timestamp;
@@ -283,19 +283,19 @@ impl Leader {
         }
         self.state.keyring.queue_clear_text_hosts(&mut self.state.reconciler);
         self.state.reconciler.process(now);
+        for pause in self.state.reconciler.take_pauses() {
+            match pause.kind {
+                PauseKind::Switchover => self.state.switchover_pauses.record(pause.duration),
+                PauseKind::Failover => self.state.failover_pauses.record(pause.duration),
+                PauseKind::Inherited => {}
+            }
+            self.state.events.record_pause(&pause);
+        }
         if let Some(transaction) = self.state.reconciler.poll_transaction(now) {
             self.start_commit(transaction);
         }
         while let Some(output) = self.state.reconciler.poll_output() {
             self.handle_output(output);
-        }
-        for pause in self.state.reconciler.take_pauses() {
-            let recorder = if pause.is_switchover {
-                &mut self.state.switchover_pauses
-            } else {
-                &mut self.state.failover_pauses
-            };
-            recorder.record(pause.duration);
         }
         let change_count = self.state.reconciler.get_change_count() + self.state.events.get_last_sequence();
         self.changes.send_if_modified(|count| std::mem::replace(count, change_count) != change_count);
@@ -328,7 +328,7 @@ impl Leader {
 
     fn start_commit(&mut self, mut transaction: Transaction) {
         self.state.keyring.encrypt_transaction(&mut transaction);
-        let mut writes = self.state.events.stage_events(transaction.events, get_unix_time_ms());
+        let mut writes = self.state.events.stage_events(&mut transaction.events, get_unix_time_ms());
         let (leadership, detector) = (self.leadership.clone(), self.detector.clone());
         self.commits.spawn(async move {
             let start_time = Instant::now();

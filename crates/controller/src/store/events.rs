@@ -23,6 +23,8 @@ define_schema! {
         5 => node: Option<String>,
         6 => volume: Option<String>,
         7 => message: String,
+        8 => epoch: Option<u64>,
+        9 => pause_us: Option<u64>,
     }
 }
 

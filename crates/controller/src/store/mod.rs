@@ -15,6 +15,7 @@ mod backend;
 mod backlog;
 mod checksum;
 mod embedded;
+pub(crate) mod envelope;
 mod etcd;
 pub(crate) mod events;
 mod layout;

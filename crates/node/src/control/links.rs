@@ -69,8 +69,14 @@ pub(super) async fn connect_link(node: Rc<Node>, request: ConnectRequest) {
     let ConnectRequest { shard_index, key, attempt_number } = request;
     let result = timeout(HANDSHAKE_TIMEOUT, open_link(&node, key)).await;
     let result = result.unwrap_or_else(|elapsed| Err(std::io::Error::from(elapsed).into()));
-    let socket = result.inspect_err(|error| log_connection_error(error, &format!("node {}", key.node))).ok();
+    let socket = result
+        .inspect_err(|error| log_connection_error(error, &describe_node(&node.view.borrow(), key.node)))
+        .ok();
     node.shards.get_shard(shard_index).send(ShardMessage::OutboundLink { key, attempt_number, socket });
+}
+
+fn describe_node(view: &ClusterView, id: NodeId) -> String {
+    view.peers.get(&id).map_or_else(|| format!("the unknown node #{id}"), |peer| peer.name.clone())
 }
 
 async fn open_link(node: &Node, key: LinkKey) -> Result<Box<Socket>> {
@@ -134,20 +140,23 @@ fn check_hello(
         "the source is in cluster {}, the destination in another",
         hello.cluster
     );
-    ensure!(*destination == node, "the link is for node {destination} and reached node {node}");
+    ensure!(
+        *destination == node,
+        "the link is for {} and reached {}",
+        describe_node(view, *destination),
+        describe_node(view, node)
+    );
     ensure!(
         hello.shard_count == shard_count && hello.shard_index < shard_count,
         "the link is for shard {} of {}, and the destination has {shard_count}",
         hello.shard_index,
         hello.shard_count
     );
-    let peer = view
-        .peers
-        .get(source)
-        .with_context(|| format!("source node {source} ({source_name:?}) is unknown"))?;
+    let peer =
+        view.peers.get(source).with_context(|| format!("the source node {source_name:?} is unknown"))?;
     match identity {
         Some(identity) if identity != Identity::Node(peer.name.clone()) => {
-            bail!("the certificate identifies {identity}, and source node {source} is {}", peer.name)
+            bail!("the certificate identifies {identity}, and the source node is {}", peer.name)
         }
         _ => Ok(()),
     }

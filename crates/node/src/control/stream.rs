@@ -48,9 +48,11 @@ async fn run_stream(
     has_messages: &Notify,
 ) -> Result<Infallible> {
     let (address, credentials) = ((endpoint.address.as_str(), endpoint.port), node.credentials.as_ref());
-    let stream = voldrain_transport::connect(address, credentials, Identity::Controller).await?;
+    let stream = voldrain_transport::connect(address, credentials, Identity::Controller).await;
+    let stream = voldrain_transport::open_control_stream(stream.map_err(explain_early_close)?).await;
+    // After a TLS handshake the controller leads, and a reset may hide its alert about this node's certificate.
     let mut stream: MessageStream<ControllerMessage, NodeMessage> =
-        voldrain_transport::open_control_stream(stream).await?;
+        if credentials.is_some() { stream? } else { stream.map_err(explain_early_close)? };
     let mut hello = node.update_core(|core, _| core.handle_connected(id));
     if let NodeMessage::Hello(hello) = &mut hello {
         hello.secret_keys = node.secret_keys.list_keys();
@@ -81,6 +83,17 @@ async fn run_stream(
         biased;
         result = receive_messages => result,
         result = send_messages => result,
+    }
+}
+
+/// A controller that does not lead closes a connection without reading from it.
+fn explain_early_close(error: std::io::Error) -> anyhow::Error {
+    use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    match error.kind() {
+        BrokenPipe | ConnectionReset | UnexpectedEof => {
+            anyhow::anyhow!("it is not the leader: a standby closes the connection before the handshake")
+        }
+        _ => error.into(),
     }
 }
 

@@ -40,7 +40,7 @@ const LONG_ROLLOUT_TOLERANCE_PERCENT: u64 = 10;
 const SHORT_ROLLOUT_TOLERANCE_PERCENT: u64 = 20;
 const MIN_LONG_ROLLOUT_WAVE_COUNT: u32 = 20;
 pub(crate) const MAX_ROLLOUT_COUNT: usize = 16;
-pub(crate) const ACTOR: &str = "rollout";
+pub(crate) const ACTOR: &str = voldrain_api::ROLLOUT_ACTOR;
 
 /// The part of a rollout's progress that a new leader starts again.
 #[derive(Default)]

@@ -14,10 +14,34 @@ use super::volume::{PlacementFailure, VolumeObservation};
 use crate::{Output, StreamId};
 
 /// The time for which a new target held I/O before it served.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Pause {
-    pub is_switchover: bool,
+    pub volume: VolumeId,
+    pub volume_name: String,
+    pub epoch: voldrain_types::Epoch,
+    pub kind: PauseKind,
     pub duration: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PauseKind {
+    Switchover,
+    Failover,
+    /// An earlier leader started the epoch, and may have counted the pause.
+    Inherited,
+}
+
+impl Pause {
+    /// Returns false, and changes nothing, unless `event` is that of this pause's move.
+    pub fn add_to_event(&self, event: &mut voldrain_api::Event) -> bool {
+        let is_match = event.epoch == Some(self.epoch.0)
+            && event.volume.as_ref() == Some(&self.volume_name)
+            && event.is_move();
+        if is_match {
+            event.pause_us = Some(self.duration.as_micros() as u64);
+        }
+        is_match
+    }
 }
 
 /// What the leader's process knows from its own TLS files and handshakes.
@@ -165,14 +189,26 @@ impl ClusterState {
         let mut pause = None;
         if status.phase == TargetPhase::Serving && !volume.has_served() {
             volume.observed.served_epoch = Some(status.epoch);
-            // Without a move or a failover, an earlier leader started this epoch.
-            let is_switchover = volume.get_move().is_some();
-            if is_switchover || volume.observed.target_failures.count_failures(self.now) > 0 {
-                pause = status.activation_time.map(|duration| Pause { is_switchover, duration });
-            }
+            let kind = if volume.get_move().is_some() {
+                PauseKind::Switchover
+            } else if volume.observed.target_failures.count_failures(self.now) > 0 {
+                PauseKind::Failover
+            } else {
+                PauseKind::Inherited
+            };
+            pause = status.activation_time.map(|duration| Pause {
+                volume: status.volume,
+                volume_name: volume.get_record().name.clone(),
+                epoch: status.epoch,
+                kind,
+                duration,
+            });
         }
         self.work.mark_dirty(status.volume);
         volume.observed.status = Some(status);
+        if let Some(pause) = pause.as_ref().filter(|pause| pause.kind != PauseKind::Inherited) {
+            self.amend_queued_event(pause);
+        }
         pause
     }
 

@@ -336,17 +336,26 @@ impl ClusterState {
     ) {
         let event = api::Event {
             kind: kind.to_owned(),
-            actor: actor.unwrap_or("controller").to_owned(),
+            actor: actor.unwrap_or(api::CONTROLLER_ACTOR).to_owned(),
             node: node.map(|id| self.get_node_name(id).to_owned()),
             volume: volume.map(|id| self.volumes[&id].get_record().name.clone()),
+            epoch: volume.map(|id| self.volumes[&id].get_record().epoch.0),
             message,
             ..api::Event::default()
         };
         tracing::debug!(kind, node = event.node, volume = event.volume, "{}", event.message);
-        if self.writes.events.len() == limits::MAX_EVENT_COUNT {
-            self.writes.events.pop_front();
+        let events = &mut self.writes.events;
+        if events.len() == limits::MAX_EVENT_COUNT {
+            let mut oldest = events.iter().take(limits::MAX_RETAINED_EVENT_COUNT);
+            let index = oldest.position(|event| event.volume.is_some() && !event.is_by_operator());
+            events.remove(index.unwrap_or(0));
         }
-        self.writes.events.push_back(event);
+        events.push_back(event);
+    }
+
+    /// Adds `pause` to the event of its move, if that is still queued.
+    pub(super) fn amend_queued_event(&mut self, pause: &super::Pause) {
+        self.writes.events.iter_mut().any(|event| pause.add_to_event(event));
     }
 
     pub fn log_node_event(&mut self, kind: &str, node: NodeId, message: String) {

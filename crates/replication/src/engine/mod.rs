@@ -74,6 +74,10 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         &mut self.context.store
     }
 
+    pub fn get_node_name(&self, node: NodeId) -> &str {
+        self.context.links.get_node_name(node)
+    }
+
     pub fn get_statistics(&self) -> EngineStatistics {
         self.context.statistics
     }

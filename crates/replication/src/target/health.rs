@@ -156,7 +156,7 @@ impl Target {
             let previous_failure = member.failure;
             if let (Some(reason), None) = (verdict, previous_failure) {
                 let stall_ms = stall.map_or(0, |stall| stall.duration.as_millis());
-                tracing::warn!(volume = %self.record.name, node = %member.record.node, ?reason, stall_ms, "a member failed");
+                tracing::warn!(volume = %self.record.name, node = env.context.links.get_node_name(member.record.node), ?reason, stall_ms, "a member failed");
             }
             if verdict.is_some() && member.is_streaming() && !member.is_awaited() {
                 member.close(env, self.log.committed.sequence);

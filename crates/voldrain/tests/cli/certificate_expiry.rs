@@ -111,8 +111,13 @@ async fn node_with_an_expired_certificate_is_not_rebooted() {
     assert_eq!(workspace.get_json("get drains").await, serde_json::json!([]));
 
     renew_certificates(&workspace, "node/node-1", "365d").await;
-    wait_for_no_warning(&workspace).await;
+    wait_until("status warns only of the stopped rollout", async || {
+        let status = workspace.get_json("status").await;
+        matches!(&status["warnings"].as_array().unwrap()[..], [warning] if warning.to_string().contains("has failed"))
+    })
+    .await;
     workspace.run_ok(ROLLOUT).await;
+    wait_for_no_warning(&workspace).await;
     assert_eq!(workspace.read_file("started").lines().count(), 4);
 }
 

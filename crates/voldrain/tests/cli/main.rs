@@ -6,6 +6,7 @@ mod backup;
 mod bad_input;
 mod certificate_expiry;
 mod cluster;
+mod diagnostics;
 mod drain;
 mod faults;
 mod harness;

@@ -47,7 +47,7 @@ fn convert_record(record: v1::Record, cluster: &v1::ClusterRecord) -> Record {
 
 fn convert_event(event: v1::Event) -> api::Event {
     let v1::Event { sequence, time_ms, kind, actor, node, volume, message } = event;
-    api::Event { sequence, time_ms, kind, actor, node, volume, message }
+    api::Event { sequence, time_ms, kind, actor, node, volume, message, epoch: None, pause_us: None }
 }
 
 /// Format 1 derived the end of `preserved_replicas` from the revision at which its recovery continued.

@@ -16,9 +16,10 @@ const NODES: [&str; 4] = ["node-0", "node-1", "node-2", "node-3"];
 /// Field 1000, with an empty message: a new field, or at the top of a message a new kind.
 const NEW_FIELD: [u8; 3] = [0xc2, 0x3e, 0];
 
-/// Adds a field to the variant that `message` holds, whose tag has one byte.
+/// Adds a field to the variant that `message` holds, whose tag has one or two bytes.
 fn add_field(message: &[u8]) -> Vec<u8> {
-    let (mut extended, mut variant) = (vec![message[0]], &message[1..]);
+    let (tag, mut variant) = message.split_at(1 + usize::from(message[0] >= 0x80));
+    let mut extended = tag.to_vec();
     let length = decode_length_delimiter(&mut variant).unwrap();
     assert_eq!(length, variant.len());
     encode_length_delimiter(length + NEW_FIELD.len(), &mut extended).unwrap();
