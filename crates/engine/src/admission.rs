@@ -34,6 +34,7 @@ const BYPASS_DISCOUNT: u64 = 8;
 const MIN_BYPASS_RUN: u64 = 16;
 /// An upper bound of the descriptor of a record or an extent, without its checksums.
 const DESCRIPTOR_BYTES: u64 = 96;
+const POSITION_BYTES: u64 = 24;
 
 /// The way that a record's data takes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,11 +84,15 @@ fn get_cost(action: &Action, is_bypassed: bool) -> Cost {
         }
         _ => (0, 0),
     };
+    let position_count = match action {
+        Action::Apply(Record::Skip { lineage, .. }) => lineage.epoch_ends.len() as u64,
+        _ => 0,
+    };
     let data_bytes = block_count * BLOCK_BYTES;
     let (logged_bytes, unlogged_bytes) =
         if is_bypassed { (0, data_bytes / BYPASS_DISCOUNT) } else { (data_bytes, 0) };
     Cost {
-        log_bytes: logged_bytes + (part_count + 1) * DESCRIPTOR_BYTES + block_count * 8,
+        log_bytes: logged_bytes + (part_count + 1) * DESCRIPTOR_BYTES + block_count * 8 + position_count * POSITION_BYTES,
         // A part without data still changes a leaf.
         unlogged_bytes: unlogged_bytes + part_count.saturating_sub(block_count) * BLOCK_BYTES,
         reserved_block_count,

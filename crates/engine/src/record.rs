@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use voldrain_disk_io::BufferPool;
-use voldrain_storage::{Entry, Extent, ExtentContent, Gap, Operation, Record, ReplicaState};
+use voldrain_storage::{Entry, Extent, ExtentContent, Gap, Lineage, Operation, Record, ReplicaState};
 use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
 
 use crate::changes::{Change, Content, get_checksum};
@@ -254,9 +254,10 @@ impl Action {
             }
             Self::Apply(Record::Commit(sequence)) => Stored::Commit(sequence.0),
             Self::Apply(Record::Truncate(sequence)) => Stored::Truncate(sequence.0),
-            Self::Apply(Record::Skip { to, delta_start }) => Stored::Skip(messages::Skip {
+            Self::Apply(Record::Skip { to, delta_start, lineage }) => Stored::Skip(messages::Skip {
                 to: encode_position(*to),
                 delta_start: delta_start.map(encode_position),
+                epoch_ends: encode_lineage(lineage),
             }),
             Self::Apply(Record::Install { extents, progress }) => Stored::Install(messages::Install {
                 extents: extents.iter().filter_map(encode_extent).collect(),
@@ -287,6 +288,7 @@ impl Action {
             Stored::Skip(skip) => Record::Skip {
                 to: decode_position(skip.to),
                 delta_start: skip.delta_start.map(decode_position),
+                lineage: decode_lineage(&skip.epoch_ends),
             },
             Stored::Install(install) => Record::Install {
                 extents: install
@@ -309,6 +311,14 @@ fn encode_position(position: Position) -> messages::Position {
 
 fn decode_position(position: messages::Position) -> Position {
     Position { epoch: Epoch(position.epoch), sequence: SequenceNumber(position.sequence) }
+}
+
+fn encode_lineage(lineage: &Lineage) -> Vec<messages::Position> {
+    lineage.epoch_ends.iter().copied().map(encode_position).collect()
+}
+
+fn decode_lineage(epoch_ends: &[messages::Position]) -> Lineage {
+    Lineage { epoch_ends: epoch_ends.iter().copied().map(decode_position).collect() }
 }
 
 fn encode_gap(gap: &Gap) -> messages::Gap {
@@ -373,6 +383,7 @@ pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>)
         gaps,
         gap_end,
         has_lost_records,
+        lineage,
     } = state;
     messages::Replica {
         id: id.0,
@@ -385,6 +396,7 @@ pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>)
         gap_end: encode_position(*gap_end),
         has_lost_records: *has_lost_records,
         damage,
+        epoch_ends: encode_lineage(lineage),
     }
 }
 
@@ -399,5 +411,6 @@ pub fn decode_state(replica: &messages::Replica) -> ReplicaState {
         gaps: replica.gaps.iter().map(decode_gap).collect(),
         gap_end: decode_position(replica.gap_end),
         has_lost_records: replica.has_lost_records,
+        lineage: decode_lineage(&replica.epoch_ends),
     }
 }

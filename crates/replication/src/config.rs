@@ -35,6 +35,8 @@ pub enum Safeguard {
     SourceCoverage,
     /// A returning member copies everything after its own committed position.
     CatchUp,
+    /// A member whose committed entries are not in the chosen log never catches up.
+    Lineage,
 }
 
 #[derive(Clone, Debug)]

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use voldrain_storage::{Entry, ScanMode, ScanResult};
+use voldrain_storage::{Entry, Lineage, ScanMode, ScanResult};
 use voldrain_types::{Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
 
 /// Increases with each session that an engine opens.
@@ -66,13 +66,15 @@ pub enum SessionRequest {
         keep_through: SequenceNumber,
         complete_at: SequenceNumber,
     },
-    /// Starts accepting entries after the committed position `to`, and copies what lies before it.
+    /// Starts accepting entries after the committed position `to`, and copies what lies before it. A
+    /// replica whose committed position `lineage` excludes becomes diverged instead.
     Skip {
         to: Position,
         delta_start: Option<Position>,
         /// Committed positions that may prove part of the replica's tail committed.
         known_committed: Vec<Position>,
         complete_at: SequenceNumber,
+        lineage: Lineage,
     },
     Append {
         entry: Entry,
@@ -175,6 +177,8 @@ pub struct LogSummary {
     pub is_trusted: bool,
     /// The position of `OpenMode::ResumeAt` matched.
     pub is_resumed: bool,
+    /// Empty if `is_resumed`.
+    pub lineage: Lineage,
 }
 
 impl LogSummary {
@@ -189,4 +193,6 @@ pub struct ScanReply {
     pub result: ScanResult,
     /// The source holds the latest write of every block up to this number.
     pub covered_through: SequenceNumber,
+    /// The source's committed position. Release 0.2.0 sends none.
+    pub committed: Option<Position>,
 }

@@ -40,6 +40,8 @@ enum Condition {
     /// Its log is not in the volume's history. It changes nothing, and describes its log as empty.
     Diverged {
         has_storage_failed: bool,
+        /// A target's lineage has shown it, and the record does not.
+        is_forked: bool,
     },
 }
 
@@ -113,13 +115,23 @@ impl Replica {
             replica.submit(context, Record::Fence(epoch));
         }
         if !replica.is_in_history(context, record) {
-            tracing::warn!(volume = %record.name, replica = %id, "the replica belongs to an abandoned history");
-            replica.condition = Condition::Diverged { has_storage_failed: replica.is_failed() };
+            replica.mark_diverged(false);
         }
         replica
     }
 
+    fn mark_diverged(&mut self, is_forked: bool) {
+        tracing::warn!(volume = %self.volume, replica = %self.id, "the replica belongs to an abandoned history");
+        self.condition = Condition::Diverged { has_storage_failed: self.is_failed(), is_forked };
+        self.has_status_change = true;
+    }
+
     pub fn is_in_history(&self, context: &Context, record: &VolumeRecord) -> bool {
+        // Only `recover volume --from-node` returns to the history of a forked replica.
+        let is_chosen = record.is_salvaging && record.target_node == context.node && record.members.len() == 1;
+        if matches!(self.condition, Condition::Diverged { is_forked: true, .. }) && !is_chosen {
+            return false;
+        }
         context
             .store
             .get_state(self.id)
@@ -131,7 +143,7 @@ impl Replica {
     }
 
     pub fn has_storage_failed(&self) -> bool {
-        matches!(self.condition, Condition::Failed | Condition::Diverged { has_storage_failed: true })
+        matches!(self.condition, Condition::Failed | Condition::Diverged { has_storage_failed: true, .. })
     }
 
     pub fn is_trusted(&self) -> bool {
@@ -150,10 +162,9 @@ impl Replica {
     }
 
     pub fn mark_failed(&mut self) {
-        self.condition = if self.is_diverged() {
-            Condition::Diverged { has_storage_failed: true }
-        } else {
-            Condition::Failed
+        self.condition = match self.condition {
+            Condition::Diverged { is_forked, .. } => Condition::Diverged { has_storage_failed: true, is_forked },
+            _ => Condition::Failed,
         };
         self.has_status_change = true;
     }
@@ -222,6 +233,7 @@ impl Replica {
         }
         let Some(state) = self.get_state(context) else { return };
         let (committed, last) = (state.committed.sequence, state.get_last_position().sequence);
+        let committed_position = state.committed;
         let is_current = |session: &&mut Session| {
             (session.connection, session.epoch, session.id) == (connection, epoch, id)
         };
@@ -273,7 +285,14 @@ impl Replica {
                 self.submit(context, Record::Truncate(if has_truncation { keep_through } else { last }));
                 self.start_accepting(context, keep_through, complete_at);
             }
-            SessionRequest::Skip { to, delta_start, known_committed, complete_at }
+            SessionRequest::Skip { to, lineage, .. }
+                if lineage.excludes_position(to, committed_position)
+                    && context.config.has_safeguard(Safeguard::Lineage) =>
+            {
+                self.mark_diverged(true);
+                self.revoke_session(context, Revocation::StorageFailed);
+            }
+            SessionRequest::Skip { to, delta_start, known_committed, complete_at, lineage }
                 if committed <= to.sequence =>
             {
                 for known in
@@ -281,7 +300,8 @@ impl Replica {
                 {
                     self.commit_known(context, known);
                 }
-                self.submit(context, Record::Skip { to, delta_start: delta_start.filter(|_| !self.is_full) });
+                let delta_start = delta_start.filter(|_| !self.is_full);
+                self.submit(context, Record::Skip { to, delta_start, lineage });
                 // The members of a salvage may have used the same stamps for different writes, so all blocks are copied.
                 if self.is_full && to.sequence.0 - committed.0 >= SEQUENCE_JUMP {
                     self.submit(context, Record::ConvertDelta { is_backfilled: false });
@@ -355,13 +375,15 @@ impl Replica {
     }
 
     fn build_summary(&self, state: &ReplicaState, mode: OpenMode) -> LogSummary {
+        let is_resumed = mode == OpenMode::ResumeAt(state.get_last_position());
         LogSummary {
             committed: state.committed,
             tail_positions: state.tail.iter().map(|entry| entry.position).collect(),
             tail_entries: state.tail.iter().filter(|_| mode == OpenMode::ReturnTail).cloned().collect(),
             has_gaps: !state.is_complete(),
             is_trusted: self.is_trusted(),
-            is_resumed: mode == OpenMode::ResumeAt(state.get_last_position()),
+            is_resumed,
+ lineage: if is_resumed { Default::default() } else { state.lineage.clone() },
         }
     }
 
@@ -501,7 +523,10 @@ impl Replica {
                 covered_after.0 == 0 && self.is_trusted() && covered_through >= scan.known_committed.sequence
             }
         };
-        if epoch < state.fenced_epoch || scan.blocks.is_empty() {
+        let (committed, known) = (state.committed, scan.known_committed);
+        let precedes_salvage = known.sequence.0.saturating_sub(committed.sequence.0) >= SEQUENCE_JUMP;
+        let is_other_history = precedes_salvage || state.lineage.excludes_position(committed, known);
+        if epoch < state.fenced_epoch || scan.blocks.is_empty() || is_other_history {
             return false;
         }
         if !is_covered {
@@ -515,6 +540,7 @@ impl Replica {
                 let reply = ScanReply {
                     result: ScanResult { extents: Vec::new(), next_block },
                     covered_through: after,
+ committed: Some(committed),
                 };
                 context.send_reply(connection, Reply::Scan { tag: request_tag, result: Some(reply) });
             }
@@ -523,7 +549,7 @@ impl Replica {
         let tag = context.allocate_tag();
         context.served_scans.insert(
             tag,
-            ServedScan { volume: self.volume, connection, request_tag, covered_through, mode: scan.mode },
+            ServedScan { volume: self.volume, connection, request_tag, covered_through, committed, mode: scan.mode },
         );
         let max_bytes = context.config.copy_bytes.min(scan.max_bytes as usize);
         context.store.start_scan(tag, self.id, scan.blocks, scan.mode, max_bytes);

@@ -194,7 +194,8 @@ impl Process for ControllerProcess {
                         environment.network.close(Socket(stream.0));
                     }
                     Output::CommandFinished { id, result } => {
-                        _ = environment.command_results.insert(id, result)
+                        tracing::info!(error = ?result.as_ref().err(), ?id, "the command ended");
+ environment.command_results.insert(id, result);
                     }
                 }
             }

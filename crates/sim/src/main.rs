@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use rayon::prelude::*;
 use voldrain_sim::{
-    Coverage, Settings, init_logging, run_disk_loss, run_patch_cycle, run_random_faults, run_store_rollbacks,
+    Coverage, Settings, init_logging, run_disk_loss, run_patch_cycle, run_random_faults, run_recovery_commands, run_replica_moves, run_store_rollbacks,
 };
 
 const MAX_PRINTED_FAILURES: usize = 40;
@@ -17,6 +17,7 @@ thread_local! {
 
 /// Simulates clusters under random faults and checks every promise and invariant.
 #[derive(Parser)]
+#[command(group = clap::ArgGroup::new("scenario"))]
 struct Arguments {
     /// The lowest seed to run.
     #[arg(long, default_value_t = 0)]
@@ -25,14 +26,20 @@ struct Arguments {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     seed_count: u64,
     /// Run patch cycles without faults instead, and check the pauses.
-    #[arg(long)]
+    #[arg(long, group = "scenario")]
     patch_cycle: bool,
     /// Lose one disk for good amid the faults, and require every volume to heal without loss.
-    #[arg(long, conflicts_with_all = ["patch_cycle", "store_rollbacks"])]
+    #[arg(long, group = "scenario")]
     disk_loss: bool,
     /// Restore the control store from a backup in every phase, not in a quarter of them.
-    #[arg(long, conflicts_with = "patch_cycle")]
+    #[arg(long, group = "scenario")]
     store_rollbacks: bool,
+    /// Swap disks and issue recovery commands at random. Odd seeds accept the loss of data.
+    #[arg(long, group = "scenario")]
+    recovery_commands: bool,
+    /// Move replicas and change replica counts amid the faults.
+    #[arg(long, group = "scenario")]
+    replica_moves: bool,
 }
 
 fn main() -> ExitCode {
@@ -43,6 +50,8 @@ fn main() -> ExitCode {
         Arguments { patch_cycle: true, .. } => run_patch_cycle,
         Arguments { store_rollbacks: true, .. } => run_store_rollbacks,
         Arguments { disk_loss: true, .. } => run_disk_loss,
+        Arguments { recovery_commands: true, .. } => run_recovery_commands,
+        Arguments { replica_moves: true, .. } => |settings| run_replica_moves(settings).map(|(coverage, _)| coverage),
         _ => run_random_faults,
     };
     let run_seed = |index| {

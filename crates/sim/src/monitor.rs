@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use uuid::Uuid;
-use voldrain_history::Checker;
+use voldrain_history::{Checker, ViolationKind};
 use voldrain_storage::ReplicaState;
 use voldrain_types::{
     Epoch, MembershipVersion, NodeId, Position, ReplicaId, Role, RunId, SequenceNumber, VolumeId,
@@ -35,6 +35,8 @@ pub struct Coverage {
     /// Volumes that waited until a disk was declared lost.
     pub awaited_declaration_count: u64,
     pub converted_delta_count: u64,
+    pub compared_replica_count: u64,
+    pub diverged_replica_count: u64,
 }
 
 impl std::ops::AddAssign for Coverage {
@@ -58,6 +60,8 @@ impl std::ops::AddAssign for Coverage {
         self.salvage_count += other.salvage_count;
         self.awaited_declaration_count += other.awaited_declaration_count;
         self.converted_delta_count += other.converted_delta_count;
+ self.compared_replica_count += other.compared_replica_count;
+ self.diverged_replica_count += other.diverged_replica_count;
     }
 }
 
@@ -73,6 +77,8 @@ pub struct Monitor {
     /// Volumes without a commit since a rollback in place. If no node received their lost records, nothing shows
     /// the rollback, and an epoch that never served may be committed again.
     pub rolled_back_volumes: BTreeSet<VolumeId>,
+    /// The operator has accepted a loss, or several disks of a volume were rolled back.
+    pub allows_data_loss: bool,
     pub max_latency: Duration,
     pub failed_request_count: u64,
     violation: Option<String>,
@@ -95,7 +101,10 @@ impl Monitor {
     }
 
     pub fn get_violation(&self) -> Option<String> {
-        let history_violation = self.checker.get_summary().violations.first();
+        let history_violation = self.checker.get_summary().violations.iter().find(|violation| {
+            use ViolationKind::{GhostWrite, LostWrite, ReadRegression, StaleRead};
+            !(self.allows_data_loss && matches!(violation.kind, LostWrite | StaleRead | ReadRegression | GhostWrite))
+        });
         self.violation
             .clone()
             .or_else(|| history_violation.map(|violation| format!("history: {violation:?}")))
@@ -110,7 +119,8 @@ impl Monitor {
         self.latest_epochs.insert(record.id, record.epoch);
         for member in &record.members {
             let owner = *self.replica_owners.entry(member.replica).or_insert((record.uuid, member.node));
-            self.require(owner == (record.uuid, member.node), || {
+            // The disk of a deleted node can be accepted under a new identifier.
+            self.require(owner.0 == record.uuid && (owner.1 == member.node || self.allows_data_loss), || {
                 format!("replica {} was handed out again", member.replica)
             });
         }
@@ -200,7 +210,7 @@ impl Monitor {
         *last = state.get_last_position().sequence.max(*last);
         let Position { epoch, sequence } = state.committed;
         let first_epoch = *self.committed_epochs.entry((state.volume, sequence)).or_insert(epoch);
-        self.require(first_epoch == epoch, || {
+        self.require(first_epoch == epoch || self.allows_data_loss, || {
             format!(
                 "I7: entry {sequence} of volume {} was committed from epochs {first_epoch} and {epoch}",
                 state.volume

@@ -166,6 +166,7 @@ impl World {
         self.check_drains()?;
         self.uncordon(&Vec::from_iter(0..self.environment.settings.node_count))?;
         self.wait_for_healthy_volumes()?;
+        self.compare_replica_contents()?;
         self.check_identical_replicas()?;
         self.set_loading(false);
         self.wait_for_idle_hosts()?;

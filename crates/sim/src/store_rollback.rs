@@ -72,12 +72,7 @@ impl World {
     /// A disk whose acceptance neither the backup nor another node has recorded is kept out as foreign. The
     /// operator then repeats `voldrain replace node`, as the refusal advises.
     fn approve_forgotten_disks(&mut self) {
-        let mut recorded_ids = Vec::new();
-        for bytes in self.environment.store.records.values() {
-            if let Ok(Record::Node(node)) = Record::decode(bytes) {
-                recorded_ids.extend(node.disks.current.iter().map(|disk| disk.id));
-            }
-        }
+        let mut recorded_ids = self.list_recorded_disks();
         let running_disks = self.nodes.values_mut().map(|node| &mut node.disk);
         let disks = Vec::from_iter(running_disks.chain(self.offline_disks.values_mut()));
         for disk in &disks {

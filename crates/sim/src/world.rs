@@ -54,11 +54,14 @@ pub struct World {
     pub(crate) offline_disks: BTreeMap<usize, NodeDisk>,
     /// A copy of a node's disk from an earlier time.
     pub(crate) disk_copies: BTreeMap<usize, NodeDisk>,
+    pub(crate) unmounted_disks: BTreeMap<usize, Vec<NodeDisk>>,
     pub(crate) next_disk_check: Timestamp,
     schedules: BTreeMap<Machine, Schedule>,
     pub(crate) command_count: u64,
     /// Whether the random commands include `recover volume`.
     pub(crate) allows_recovery: bool,
+    /// Whether the random faults damage the disk of the unreliable node.
+    pub(crate) allows_disk_faults: bool,
     /// For each node, the last command that set (`true`) or removed its label.
     pub(crate) label_commands: BTreeMap<usize, (CommandId, bool)>,
     pub(crate) retirements: RetirementCheck,
@@ -89,10 +92,12 @@ impl World {
             hosts: BTreeMap::new(),
             offline_disks: BTreeMap::new(),
             disk_copies: BTreeMap::new(),
+unmounted_disks: BTreeMap::new(),
             next_disk_check: Timestamp::ZERO,
             schedules: BTreeMap::new(),
             command_count: 0,
             allows_recovery: true,
+allows_disk_faults: true,
             label_commands: BTreeMap::new(),
             retirements: RetirementCheck::default(),
             forced_detaches: Vec::new(),

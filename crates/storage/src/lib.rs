@@ -2,10 +2,12 @@
 //!
 //! Replication depends on this alone. `voldrain-engine` implements [`ReplicaStore`].
 
+mod lineage;
 mod log_damage;
 mod state;
 mod store;
 
+pub use lineage::Lineage;
 pub use log_damage::LogDamage;
 pub use state::*;
 pub use store::*;

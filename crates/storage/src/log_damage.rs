@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use voldrain_types::{Position, ReplicaId, SequenceNumber};
 
-use crate::{Entry, Operation, Record, ReplicaState};
+use crate::{Entry, Lineage, Operation, Record, ReplicaState};
 
 enum Progress {
     /// No entry has followed the hole. `had_lost_records` is the replica's state before the hole.
@@ -99,8 +99,10 @@ impl Progress {
         let later_entries = entries.drain(..).filter(|entry| entry.position > to);
         let appends = later_entries.map(|entry| Record::Append { entry, committed });
         let commit = state.find_proven_sequence(to).map(Record::Commit);
-        let records =
-            commit.into_iter().chain([Record::Skip { to, delta_start: None }]).chain(appends).collect();
+        // The hole may have held whole epochs.
+        let lineage = if to.epoch == state.committed.epoch { state.lineage.clone() } else { Lineage::default() };
+        let skip = Record::Skip { to, delta_start: None, lineage };
+        let records = commit.into_iter().chain([skip]).chain(appends).collect();
         *self = Self::Reconnected;
         records
     }

@@ -13,6 +13,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use voldrain_types::{BLOCK_SIZE, Epoch, Position, SequenceNumber, VolumeId};
 
+use crate::Lineage;
+
 /// Every block index, whatever the size of the volume.
 pub const ALL_BLOCKS: Range<u64> = 0..u64::MAX;
 
@@ -102,8 +104,13 @@ pub enum Record {
     /// Discards the tail's entries above this number.
     Truncate(SequenceNumber),
     /// Discards the tail and continues the log at the committed position `to`, leaving gaps.
-    /// An empty replica becomes a delta if `delta_start` is set.
-    Skip { to: Position, delta_start: Option<Position> },
+    /// An empty replica becomes a delta if `delta_start` is set. `lineage` is that of `to`.
+    Skip {
+        to: Position,
+        delta_start: Option<Position>,
+        #[serde(skip)]
+        lineage: Lineage,
+    },
     /// Stores copied blocks (`Data` and `Zeros`), each only if its stamp is at least the block's
     /// current stamp or that stamp is unreadable. A `Corrupt` extent has one block, replaces only a
     /// lower stamp, and makes the block fail its checksum. Then raises `after` of the gaps within `progress`.
@@ -133,6 +140,9 @@ pub struct ReplicaState {
     /// that it reported durable. The checkpoint stores this in its extension.
     #[serde(skip)]
     pub has_lost_records: bool,
+    /// The epochs before that of `committed`.
+    #[serde(skip)]
+    pub lineage: Lineage,
 }
 
 impl ReplicaState {
@@ -175,7 +185,10 @@ impl ReplicaState {
             }
             Record::Commit(sequence) => self.commit_through(*sequence, on_commit),
             Record::Truncate(sequence) => self.tail.retain(|entry| entry.position.sequence <= *sequence),
-            Record::Skip { to, delta_start } => self.skip_to(*to, *delta_start),
+            Record::Skip { to, delta_start, lineage } => {
+                self.skip_to(*to, *delta_start);
+                self.lineage = lineage.clone();
+            }
             Record::Install { progress: Some(progress), .. } => self.raise_gaps(progress),
             Record::Install { progress: None, .. } => {}
             Record::ClearLostRecords => self.has_lost_records = false,
@@ -191,7 +204,7 @@ impl ReplicaState {
 
     fn commit_through(&mut self, sequence: SequenceNumber, mut on_commit: impl FnMut(Entry)) {
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.position.sequence <= sequence) {
-            self.committed = entry.position;
+            self.lineage.advance_position(&mut self.committed, entry.position);
             on_commit(entry);
         }
     }

@@ -73,12 +73,14 @@ pub struct Append {
     pub committed: u64,
 }
 
-#[derive(Clone, Copy, PartialEq, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub struct Skip {
     #[prost(message, required, tag = "1")]
     pub to: Position,
     #[prost(message, optional, tag = "2")]
     pub delta_start: Option<Position>,
+    #[prost(message, repeated, tag = "3")]
+    pub epoch_ends: Vec<Position>,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -188,6 +190,8 @@ pub struct Replica {
     pub has_lost_records: bool,
     #[prost(string, optional, tag = "10")]
     pub damage: Option<String>,
+    #[prost(message, repeated, tag = "11")]
+    pub epoch_ends: Vec<Position>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -226,8 +226,12 @@ impl CatchUp {
         }
         let copy = self.copies.remove(self.copies.iter().position(|copy| copy.tag == tag)?);
         self.sources.has_session = replica.has_session();
+        let is_in_history = |reply: &ScanReply| {
+            let mut positions = replica.get_state(context).zip(reply.committed).into_iter();
+            !positions.any(|(state, source)| state.lineage.excludes_position(state.committed, source))
+        };
         let Some((result, progress)) =
-            reply.and_then(|reply| copy.accept_reply(&mut self.sources, record, reply))
+            reply.filter(is_in_history).and_then(|reply| copy.accept_reply(&mut self.sources, record, reply))
         else {
             self.sources.note_failure(copy.source);
             self.stride = None;

@@ -63,7 +63,7 @@ impl PendingCopy {
         record: &VolumeRecord,
         reply: ScanReply,
     ) -> Option<(ScanResult, Option<Gap>)> {
-        let ScanReply { mut result, mut covered_through } = reply;
+        let ScanReply { mut result, mut covered_through, .. } = reply;
         let block = self.blocks.start;
         let is_lacking = result.next_block == block && result.extents.is_empty();
         let corrupt_stamp = self.truncate_at_corrupt_block(sources, &mut result);

@@ -40,7 +40,7 @@ impl Target {
             return self.open_sessions(env);
         };
         // The local session opens in this same call, so no older epoch can extend the log just read.
-        self.log = Log::new(state.committed, state.tail.clone());
+        self.log = Log::new(state.committed, state.lineage.clone(), state.tail.clone());
         let mode = OpenMode::ResumeAt(self.log.get_last_position());
         for member in &mut self.members {
             member.try_open(env, mode);
@@ -65,7 +65,8 @@ impl Target {
             if have_all_answered && !logs.is_empty() {
                 let start;
                 (start, self.salvaged_positions) = plan_salvage(&logs);
-                self.adopt_log(env, Log::new(start, Default::default()));
+                self.adopt_log(env, Log::new(start, Default::default(), Default::default()));
+                self.salvaged_replicas = self.record.members.iter().map(|member| member.replica).collect();
             }
             return;
         }
@@ -87,7 +88,7 @@ impl Target {
         else {
             return;
         };
-        let log = Log::new(source.committed, source.tail_entries.iter().cloned().collect());
+        let log = Log::new(source.committed, source.lineage.clone(), source.tail_entries.iter().cloned().collect());
         self.adopt_log(env, log);
     }
 
@@ -111,18 +112,31 @@ impl Target {
 
     /// Starts streaming the chosen log to the member of `self.members[index]`.
     pub(super) fn converge_member(&mut self, env: &mut TargetEnv, index: usize, summary: &LogSummary) {
-        let has_unknown_commit = !summary.is_resumed
-            && summary.committed.sequence >= self.log.committed.sequence
-            && !self.log.contains(summary.committed);
-        if has_unknown_commit {
-            // The chosen log was not the latest after all. The next epoch compares the members.
-            tracing::warn!(volume = %self.record.name, committed = ?summary.committed, "a member has committed beyond this target's log");
-            env.replica.set_trusted(false);
+        if !summary.is_resumed && summary.committed > self.log.committed && !self.log.contains(summary.committed)
+        {
+            return self.abandon_log(env, summary);
+        }
+        let is_salvaged = self.record.is_salvaging && self.salvaged_replicas.contains(&self.members[index].record.replica);
+        if is_salvaged && summary.get_last_position().epoch < self.record.epoch {
+            // It may be on another disk than the one that was merged. The next epoch merges all members again.
             return self.stop(env);
         }
         let known_committed =
             self.record.iter_delta_starts().chain(self.salvaged_positions.iter().copied()).collect();
         self.members[index].start_streaming(env, summary, &self.log, known_committed);
+    }
+
+    /// Stops, because a member has committed beyond the chosen log. The members that took that log skip to the
+    /// position in `summary`: with this epoch's first entry they would otherwise win the next comparison.
+    fn abandon_log(&mut self, env: &mut TargetEnv, summary: &LogSummary) {
+        tracing::warn!(volume = %self.record.name, committed = ?summary.committed, "a member has committed beyond this target's log");
+        let log = Log::new(summary.committed, summary.lineage.clone(), Default::default());
+        let has_taken_log = |member: &&MemberState| matches!(member.state, SessionState::Streaming { .. });
+        for member in self.members.iter().filter(has_taken_log) {
+            member.send(env, member.build_skip(&log, Vec::new()));
+        }
+        env.replica.set_trusted(false);
+        self.stop(env);
     }
 
     /// Returns the members whose logs may be chosen.

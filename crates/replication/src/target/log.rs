@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use voldrain_storage::{Entry, Operation};
+use voldrain_storage::{Entry, Lineage, Operation};
 use voldrain_types::{Epoch, Position, SequenceNumber};
 
 use crate::EngineConfig;
@@ -11,19 +11,20 @@ use crate::EngineConfig;
 pub(super) struct Log {
     /// The last entry known to be on all required members.
     pub committed: Position,
+    pub lineage: Lineage,
     pub entries: VecDeque<Entry>,
     data_bytes: usize,
 }
 
 impl Log {
-    pub fn new(committed: Position, entries: VecDeque<Entry>) -> Self {
+    pub fn new(committed: Position, lineage: Lineage, entries: VecDeque<Entry>) -> Self {
         let sequences = entries.iter().map(|entry| entry.position.sequence.0);
         assert!(
             sequences.zip(committed.sequence.0 + 1..).all(|(actual, expected)| actual == expected),
             "I7: the chosen log has a hole after {committed:?}"
         );
         let data_bytes = entries.iter().map(|entry| entry.operation.get_data_length()).sum();
-        Self { committed, entries, data_bytes }
+        Self { committed, lineage, entries, data_bytes }
     }
 
     pub fn get_last_position(&self) -> Position {
@@ -59,7 +60,7 @@ impl Log {
         let previous_bytes = self.data_bytes;
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.position.sequence <= sequence) {
             self.data_bytes -= entry.operation.get_data_length();
-            self.committed = entry.position;
+            self.lineage.advance_position(&mut self.committed, entry.position);
         }
         previous_bytes - self.data_bytes
     }

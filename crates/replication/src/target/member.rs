@@ -307,11 +307,7 @@ impl MemberState {
             SessionRequest::Resume { keep_through: shared.sequence, complete_at }
         } else {
             self.state = SessionState::Streaming { id, progress: Progress::Behind };
-            let delta_start = match self.record.kind {
-                MemberKind::Full => None,
-                _ => Some(self.record.get_delta_start().unwrap_or(log.committed)),
-            };
-            SessionRequest::Skip { to: log.committed, delta_start, known_committed, complete_at }
+            self.build_skip(log, known_committed)
         };
         self.send(env, request);
         let start = shared.unwrap_or(&log.committed).sequence;
@@ -325,6 +321,16 @@ impl MemberState {
         if self.link.is_none() {
             self.send_commit(env, log.committed.sequence);
         }
+    }
+
+    /// Returns the request that continues the member's log at the committed position of `log`.
+    pub fn build_skip(&self, log: &Log, known_committed: Vec<Position>) -> SessionRequest {
+        let delta_start = match self.record.kind {
+            MemberKind::Full => None,
+            _ => Some(self.record.get_delta_start().unwrap_or(log.committed)),
+        };
+        let (complete_at, lineage) = (log.get_last_position().sequence, log.lineage.clone());
+        SessionRequest::Skip { to: log.committed, delta_start, known_committed, complete_at, lineage }
     }
 
     /// Returns whether this completed a latency measurement.

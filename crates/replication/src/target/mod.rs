@@ -67,6 +67,8 @@ pub(crate) struct Target {
     log: Log,
     /// The positions that a salvage has declared committed.
     salvaged_positions: Vec<Position>,
+    /// The members whose blocks that salvage merges.
+    salvaged_replicas: Vec<ReplicaId>,
     members: Vec<MemberState>,
     queues: HostQueues,
     /// A member that was reported slow, and until when it is not awaited again.
@@ -96,6 +98,7 @@ impl Target {
             activation_time: None,
             log: Log::default(),
             salvaged_positions: Vec::new(),
+ salvaged_replicas: Vec::new(),
             members: Vec::new(),
             queues: HostQueues::default(),
 
@@ -145,7 +148,8 @@ impl Target {
     pub fn get_path_state(&self) -> PathState {
         match self.stage {
             Stage::AwaitingHandoff(_) => PathState::NonOptimized,
-            Stage::Running(Admission::Open) if self.record.is_initialized && !self.is_restoring() => {
+            // A salvage that starts again may merge other blocks, so hosts wait until its history is recorded.
+            Stage::Running(Admission::Open) if self.record.is_initialized && !self.record.is_salvaging && !self.is_restoring() => {
                 PathState::Optimized { epoch: self.record.epoch }
             }
             _ => PathState::Inaccessible,

@@ -1,5 +1,6 @@
 //! Swaps the disks of nodes, and accepts the new ones as an operator would.
 
+mod spares;
 mod wrong;
 
 use std::time::Duration;
@@ -21,6 +22,11 @@ impl World {
 
     fn get_disk(&self, index: usize) -> &NodeDisk {
         self.nodes.get(&index).map_or_else(|| &self.offline_disks[&index], |node| &node.disk)
+    }
+
+    /// The operator accepts the disk of a running node whatever is lost by that.
+    pub fn approve_disk(&mut self, index: usize) {
+        self.nodes.entry(index).and_modify(|node| node.disk.is_approved = true);
     }
 
     /// Gives a node that is not running an empty disk. The operator accepts it whatever is lost by that.

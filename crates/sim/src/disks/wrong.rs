@@ -18,7 +18,7 @@ const FAULTS_PER_MOUNT: usize = 6;
 
 impl World {
     /// Cuts the node's power, gives it `disk` and starts it. Returns the disk that it had.
-    fn swap_disk(&mut self, index: usize, disk: NodeDisk) -> NodeDisk {
+    pub(super) fn swap_disk(&mut self, index: usize, disk: NodeDisk) -> NodeDisk {
         self.cut_power(index);
         let previous = self.offline_disks.insert(index, disk).expect("a stopped node has a disk");
         self.start_node(index);

@@ -95,6 +95,7 @@ impl NodeProcess {
                 }
                 Output::ReplicaStatus(status) => {
                     tracing::debug!(?status);
+                    environment.monitor.coverage.diverged_replica_count += u64::from(status.is_diverged());
                     self.replica_statuses.insert(status.replica, status);
                     self.reporter.get_pending().report.replicas.push(status);
                 }

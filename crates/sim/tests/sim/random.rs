@@ -1,5 +1,5 @@
 use rayon::prelude::*;
-use voldrain_sim::{Coverage, Failure, Settings, run_disk_loss, run_patch_cycle, run_random_faults};
+use voldrain_sim::{Coverage, Failure, Settings, run_disk_loss, run_patch_cycle, run_random_faults, run_recovery_commands};
 
 fn run_seeds(seed_count: u64, run: fn(Settings) -> Result<Coverage, Failure>) -> Coverage {
     let results: Vec<_> =
@@ -38,6 +38,13 @@ fn every_volume_heals_without_loss_after_any_one_disk_is_lost() {
     let coverage = run_seeds(200, run_disk_loss);
     assert!(coverage.awaited_declaration_count >= 10 && coverage.restore_count >= 10, "{coverage:?}");
     assert_eq!(coverage.salvage_count, 0);
+}
+
+#[test]
+fn replicas_stay_identical_and_guards_lose_nothing_under_random_recovery_commands() {
+    let coverage = run_seeds(200, run_recovery_commands);
+    assert!(coverage.salvage_count >= 20 && coverage.diverged_replica_count >= 5, "{coverage:?}");
+    assert!(coverage.compared_replica_count >= 10_000, "{coverage:?}");
 }
 
 #[test]

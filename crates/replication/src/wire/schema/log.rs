@@ -8,6 +8,10 @@ define_schema! {
         2 => sequence: u64,
     }
 
+    message Lineage for voldrain_storage::Lineage {
+        1 => epoch_ends: Vec<Position>,
+    }
+
     message Entry for voldrain_storage::Entry {
         1 => position: Position,
         2 => operation: Operation,

@@ -31,6 +31,7 @@ define_schema! {
     message ScanReply for message::ScanReply {
         1 => result: ScanResult,
         2 => covered_through: u64,
+        3 => committed: Option<Position>,
     }
 
     message ScanResult for voldrain_storage::ScanResult {

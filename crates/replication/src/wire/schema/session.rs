@@ -2,7 +2,7 @@
 
 use voldrain_schema::{DecodeError, Scalar, define_schema};
 
-use super::log::{Entry, Position};
+use super::log::{Entry, Lineage, Position};
 use crate::message::{self, SessionId};
 
 define_schema! {
@@ -17,6 +17,7 @@ define_schema! {
             2 => delta_start: Option<Position>,
             3 => known_committed: Vec<Position>,
             4 => complete_at: u64,
+            5 => lineage: Lineage,
         },
         4 => Append {
             1 => entry: Entry,
@@ -58,6 +59,7 @@ define_schema! {
         4 => has_gaps: bool,
         5 => is_trusted: bool,
         6 => is_resumed: bool,
+        7 => lineage: Lineage,
     }
 }
 

@@ -1,0 +1,203 @@
+//! An operator who issues every recovery command at random times, right or wrong, and swaps disks at will.
+//!
+//! Without `--accept-data-loss` and `--force` no write may be lost. With them, and with any number of disks
+//! rolled back, writes may be lost, but in-sync replicas stay identical and every volume can be recovered.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use voldrain_api::{self as api, VolumeHealth};
+use voldrain_reconciler::Command;
+use voldrain_types::ReplicaId;
+
+use crate::operator::SETTLE_TIMEOUT;
+use crate::process::get_node_name;
+use crate::scenario::start_loaded_world;
+use crate::{Coverage, Failure, Settings, World};
+
+const STEP_COUNT: usize = 40;
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    InjectFaults,
+    MountEmptyDisk,
+    MountEarlierDisk,
+    CopyDisks,
+    RollBackDisks,
+    StartNodes,
+    ReplaceNode,
+    RecoverVolume,
+    DeleteOrphan,
+    DeleteNode,
+    Evacuate,
+    RecoverStore,
+    Verify,
+}
+
+const WEIGHTS: [(Step, u32); 13] = [
+    (Step::InjectFaults, 8),
+    (Step::MountEmptyDisk, 3),
+    (Step::MountEarlierDisk, 5),
+    (Step::CopyDisks, 2),
+    (Step::RollBackDisks, 3),
+    (Step::StartNodes, 4),
+    (Step::ReplaceNode, 10),
+    (Step::RecoverVolume, 8),
+    (Step::DeleteOrphan, 1),
+    (Step::DeleteNode, 1),
+    (Step::Evacuate, 1),
+    (Step::RecoverStore, 1),
+    (Step::Verify, 1),
+];
+
+/// Odd seeds accept the loss of data.
+pub fn run_recovery_commands(settings: Settings) -> Result<Coverage, Failure> {
+    let mut world = start_loaded_world(settings)?;
+    (world.allows_recovery, world.allows_disk_faults) = (false, false);
+    if settings.seed % 2 == 1 {
+        world.allow_data_loss();
+    }
+    for _ in 0..STEP_COUNT {
+        let random = &mut world.environment.random;
+        let (step, _) = *WEIGHTS.choose_weighted(random, |(_, weight)| *weight).expect("a weight is positive");
+        let delay = Duration::from_secs(6).mul_f64(random.random::<f64>().powi(3));
+        world.run_recovery_step(step)?;
+        world.run_for(delay)?;
+        world.compare_replica_contents()?;
+    }
+    world.finish_recovery()?;
+    world.check_recovery()?;
+    Ok(world.get_coverage())
+}
+
+impl World {
+    /// From now on reads may return lost writes, or miss acknowledged ones.
+    pub fn allow_data_loss(&mut self) {
+        self.environment.monitor.allows_data_loss = true;
+    }
+
+    fn run_recovery_step(&mut self, step: Step) -> Result<(), Failure> {
+        let (node_count, allows_loss) =
+            (self.environment.settings.node_count, self.environment.monitor.allows_data_loss);
+        let volumes = self.list_volumes();
+        let random = &mut self.environment.random;
+        let volume = volumes.choose(random);
+        // The members of one volume, so that several of its disks are hit together.
+        let is_member = |index: &usize| {
+            volume.is_some_and(|volume| volume.replicas.iter().any(|replica| replica.node == get_node_name(*index)))
+        };
+        let group_size = random.random_range(1..=2);
+        let group = (0..node_count).filter(is_member).choose_multiple(random, group_size);
+        let index = group.first().copied().unwrap_or_else(|| random.random_range(0..node_count));
+        let (node, force) = (get_node_name(index), allows_loss && random.random_bool(0.8));
+        let is_variant = random.random_bool(0.5);
+        tracing::info!(time = ?self.environment.now, ?step, ?group, index, force, is_variant);
+        let command = match (step, volume.map(|volume| volume.name.clone())) {
+            (Step::InjectFaults, _) => return self.inject_faults(2, index),
+            (Step::MountEmptyDisk | Step::MountEarlierDisk, _) => {
+                for index in group {
+                    match step {
+                        Step::MountEmptyDisk => self.mount_empty_disk(index),
+                        _ => self.mount_earlier_disk(index),
+                    }
+                    if force && is_variant { self.approve_disk(index); }
+                }
+                None
+            }
+            (Step::CopyDisks, _) => {
+                (0..node_count).for_each(|index| self.copy_disk(index));
+                None
+            }
+            (Step::RollBackDisks, _) if allows_loss => {
+                for index in group {
+                    self.cut_power(index);
+                    self.roll_back_disk(index);
+                    self.start_node(index);
+                }
+                None
+            }
+            (Step::StartNodes, _) => {
+                (0..node_count).for_each(|index| self.start_node(index));
+                None
+            }
+            (Step::ReplaceNode, _) => {
+                Some(Command::ReplaceNode { node, request: api::ReplaceNodeRequest { accept_data_loss: force } })
+            }
+            (Step::RecoverVolume, Some(volume)) => {
+                let request = api::RecoverRequest { from_node: node, accept_data_loss: force };
+                Some(Command::Recover { volume, request })
+            }
+            (Step::DeleteOrphan, _) => self.list_orphans().choose(&mut self.environment.random).map(|orphan| {
+                Command::DeleteOrphan { node: orphan.node.clone(), replica: ReplicaId(orphan.replica_id), force }
+            }),
+            (Step::DeleteNode, _) => Some(Command::RemoveNode { node, force }),
+            (Step::Evacuate, _) => {
+                Some(Command::Evacuate(api::EvacuateRequest { nodes: vec![node], cancel: is_variant }))
+            }
+            (Step::RecoverStore, _) => Some(Command::RecoverStore(api::RecoverStoreRequest {
+                accept_rollback: is_variant,
+                assume_current: !is_variant,
+                ..Default::default()
+            })),
+            (Step::Verify, Some(volume)) => Some(Command::Verify { volume }),
+            (Step::RollBackDisks | Step::RecoverVolume | Step::Verify, _) => None,
+        };
+        command.into_iter().for_each(|command| _ = self.submit_command(command));
+        Ok(())
+    }
+
+    pub fn list_orphans(&self) -> Vec<api::Orphan> {
+        let query = api::OrphanQuery::default();
+        let orphans = self.get_reconciler().map(|reconciler| reconciler.iter_orphans(&query));
+        orphans.into_iter().flat_map(|orphans| orphans.expect("the default query is valid")).collect()
+    }
+
+    /// Follows the manual until every node is online and every volume serves.
+    fn finish_recovery(&mut self) -> Result<(), Failure> {
+        let node_count = self.environment.settings.node_count;
+        self.stop_faults();
+        self.run_for(RECOVERY_INTERVAL)?;
+        let mut next_attempt_at = self.get_time();
+        // A disk that `replace node` has not accepted by then is taken out again.
+        let mut remount_at = Some(self.get_time() + RECOVERY_INTERVAL * 3 / 2);
+        self.run_until(SETTLE_TIMEOUT, |world| {
+            if remount_at.take_if(|time| world.get_time() >= *time).is_some() {
+                (0..node_count).for_each(|index| world.mount_recorded_disk(index));
+ world.stop_faults();
+            }
+            let Some(reconciler) = world.get_reconciler() else { return Some("there is no leader".to_owned()) };
+            let is_offline = |name: &String| !reconciler.get_node(name).is_ok_and(|node| node.online);
+            let offline_nodes = Vec::from_iter((0..node_count).map(get_node_name).filter(is_offline));
+            let mut volumes = world.list_volumes();
+            volumes.retain(|volume| volume.health == VolumeHealth::Unavailable);
+            if world.get_time() >= next_attempt_at {
+                next_attempt_at = world.get_time() + RECOVERY_INTERVAL;
+                world.submit_remedies(&offline_nodes, &volumes);
+            }
+            let waiting = Vec::from_iter(volumes.iter().map(|volume| (&volume.name, &volume.message)));
+            (!offline_nodes.is_empty() || !waiting.is_empty())
+                .then(|| format!("no recovery: {offline_nodes:?} are offline, and {waiting:?} wait"))
+        })?;
+        self.cancel_evacuation(&Vec::from_iter(0..node_count))
+    }
+
+    fn submit_remedies(&mut self, offline_nodes: &[String], waiting_volumes: &[api::Volume]) {
+        let accept_data_loss = self.environment.monitor.allows_data_loss;
+        for index in 0..self.environment.settings.node_count {
+            let node = get_node_name(index);
+            self.submit_uncordon(&[index]);
+            self.submit_command(Command::Evacuate(api::EvacuateRequest { nodes: vec![node.clone()], cancel: true }));
+            if offline_nodes.contains(&node) {
+                self.submit_command(Command::ReplaceNode { node, request: api::ReplaceNodeRequest { accept_data_loss } });
+            }
+        }
+        for volume in waiting_volumes.iter().filter(|_| accept_data_loss && offline_nodes.is_empty()) {
+            let full_replicas = volume.replicas.iter().filter(|replica| !replica.is_delta);
+            let Some(replica) = full_replicas.choose(&mut self.environment.random) else { continue };
+            let request = api::RecoverRequest { from_node: replica.node.clone(), accept_data_loss };
+            self.submit_command(Command::Recover { volume: volume.name.clone(), request });
+        }
+    }
+}

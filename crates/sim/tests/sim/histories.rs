@@ -1,0 +1,125 @@
+//! Replicas of an abandoned history never join the current one, and are kept as orphans.
+
+use std::time::Duration;
+
+use voldrain_api::{Role, VolumeHealth};
+use voldrain_replication::Safeguard;
+use voldrain_sim::Machine::Node;
+use voldrain_sim::RestoreKind::{Detected, InPlace};
+use voldrain_sim::World;
+
+use crate::script::*;
+
+fn list_orphans(world: &World) -> Vec<(String, u64)> {
+    world.list_orphans().into_iter().map(|orphan| (orphan.node, orphan.replica_id)).collect()
+}
+
+fn wait_for_orphan(world: &mut World, node: usize) -> Outcome {
+    world.wait_for_healthy_volumes()?;
+    world.compare_replica_contents()?;
+    world.run_until(seconds(30), |world| {
+        let orphans = list_orphans(world);
+        let has_orphan = orphans.iter().any(|(name, _)| *name == format!("node-{node}"));
+        (!has_orphan).then(|| format!("node {node} has none of the orphans {orphans:?}"))
+    })
+}
+
+/// Leaves all members without power, and only node 2 with the last writes.
+fn roll_back_two_disks(world: &mut World) -> Outcome {
+    (0..2).for_each(|node| world.copy_disk(node));
+    write_blocks(world, 0..8)?;
+    world.run_for(seconds(2))?;
+    (0..3).for_each(|node| world.cut_power(node));
+    (0..2).for_each(|node| world.roll_back_disk(node));
+    Ok(())
+}
+
+#[test]
+fn member_that_returns_after_two_old_disks_have_served_is_kept_as_an_orphan() {
+    check_counterexample(Safeguard::Lineage, |world| {
+        world.allow_data_loss();
+        roll_back_two_disks(world)?;
+        (0..2).for_each(|node| world.start_node(node));
+        wait_for_role(world, 2, Role::Stale)?;
+        write_blocks(world, 8..BLOCK_COUNT)?;
+        world.start_node(2);
+        wait_for_orphan(world, 2)
+    });
+}
+
+#[test]
+fn two_old_disks_lose_no_write_that_a_slower_member_still_has() {
+    check_script(|world| {
+        roll_back_two_disks(world)?;
+        world.run_for(seconds(5))?;
+        (0..3).for_each(|node| world.start_node(node));
+        world.set_disk_delay(2, Duration::from_millis(50)..Duration::from_millis(51));
+        world.wait_for_volume(|volume| volume.ready)
+    });
+}
+
+#[test]
+fn recovery_after_two_old_disks_loses_no_write_that_a_reachable_member_has() {
+    check_script(|world| {
+        roll_back_two_disks(world)?;
+        world.run_for(seconds(5))?;
+        (0..3).for_each(|node| world.start_node(node));
+        world.wait_for_volume(|volume| volume.health == VolumeHealth::Unavailable)?;
+        world.recover_volume(0)?;
+        assert_eq!(world.get_coverage().salvage_count, 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn disk_that_returns_during_a_salvage_is_merged_or_kept_as_an_orphan() {
+    for delay_ms in [0, 50, 100, 200, 400, 800] {
+        check_script(|world| {
+            world.allow_data_loss();
+            world.kill_node(0);
+            write_blocks(world, 0..BLOCK_COUNT)?;
+            world.run_for(seconds(2))?;
+            for node in [1, 2] {
+                world.mount_empty_disk(node);
+                world.approve_disk(node);
+            }
+            world.start_node(0);
+            world.run_for(seconds(10))?;
+            world.set_disk_delay(0, Duration::from_millis(20)..Duration::from_millis(21));
+            world.recover_volume(0)?;
+            world.run_for(Duration::from_millis(delay_ms))?;
+            world.mount_earlier_disk(1);
+            world.approve_disk(1);
+            world.run_for(seconds(10))
+        });
+    }
+}
+
+#[test]
+fn later_restore_neither_adopts_nor_deletes_the_orphan_of_a_rollback_in_place() {
+    check_script(|world| {
+        world.allow_data_loss();
+        world.run_for(seconds(2))?;
+        world.back_up_store();
+        world.isolate_machines(&[Node(1), Node(2)]);
+        write_blocks(world, 0..8)?;
+        world.run_for(seconds(15))?;
+        [0, 3, 4, 5].into_iter().for_each(|node| world.cut_power(node));
+        world.restore_store(InPlace);
+        world.heal_network();
+        world.run_for(seconds(40))?;
+        world.wait_for_volume(|volume| volume.ready)?;
+        write_blocks(world, 8..BLOCK_COUNT)?;
+        world.stop_faults();
+        wait_for_orphan(world, 0)?;
+        world.run_for(seconds(10))?;
+        let orphans = list_orphans(world);
+        world.back_up_store();
+        (0..6).for_each(|node| world.cut_power(node));
+        world.restore_store(Detected);
+        world.check_recovery()?;
+        world.run_for(seconds(10))?;
+        assert_eq!(list_orphans(world), orphans);
+        Ok(())
+    });
+}
