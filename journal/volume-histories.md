@@ -19,10 +19,19 @@ an orphan's last epoch to be at least the record's, which holds for any required
 **Copies of each write.** The controller does not know log positions, but membership versions order the same events. Each
 member covers a range of versions, and `count_write_copies` returns the minimum overlap.
 
-**Open.** A disk that is swapped during a salvage is not recognized. Two old disks that form a quorum, or that
-`replace node --accept-data-loss` accepts, start no history unless `recover volume` follows. Closing both needs each replica to
-keep the start of every epoch in its log. Nodes of release 0.2.0 neither check the history nor report an orphan's epoch.
+**Lineage.** The record's epoch misses every fork that no `recover volume` announces: two old disks that form a quorum, or
+that `replace node --accept-data-loss` accepts. Starting a history in each such command was rejected, because the quorum needs
+no command. Each replica now keeps the last committed position of its 32 latest epochs, and a `Skip` carries the target's list.
+A member whose position the list excludes is diverged. Scans check the same at both ends.
 
-**A wrong guess.** The adoption rule assumed that a record's epoch is below those of all later records. Release 0.1.0 raised the
-epoch of a quarantined record, so after the upgrade the newer orphans were rejected and old data was served. Such a record,
-which names no run, adopts as before.
+- A target that met a member with later commits used to stop and compare again. That was wrong: its own first entry had made the
+  old disks the most advanced. They now skip to that member's position first.
+- A salvage starts again if a member reopens without its first entry, because that may be another disk. So hosts wait until the
+  salvage is recorded. A member that has not skipped is no source for one that has: it could raise a gap over merged blocks.
+
+**The simulator** compares in-sync replicas on copies of their disks. Its first version failed on a correct run: a catch-up omits
+a block that a later entry overwrites, so blocks in a tail are not compared. `--recovery-commands` swaps disks and issues the
+commands at random. Of its first 1,200 runs, 8 failed, all through faults of its own operator or checks.
+
+**Open.** A replica of 0.2.0, or one that has missed 32 epochs, is compared by its sequence number and by the background
+verification only. The mark of a forked replica is in memory, and the target sets it again after a restart.

@@ -92,7 +92,10 @@ fn get_cost(action: &Action, is_bypassed: bool) -> Cost {
     let (logged_bytes, unlogged_bytes) =
         if is_bypassed { (0, data_bytes / BYPASS_DISCOUNT) } else { (data_bytes, 0) };
     Cost {
-        log_bytes: logged_bytes + (part_count + 1) * DESCRIPTOR_BYTES + block_count * 8 + position_count * POSITION_BYTES,
+        log_bytes: logged_bytes
+            + (part_count + 1) * DESCRIPTOR_BYTES
+            + block_count * 8
+            + position_count * POSITION_BYTES,
         // A part without data still changes a leaf.
         unlogged_bytes: unlogged_bytes + part_count.saturating_sub(block_count) * BLOCK_BYTES,
         reserved_block_count,

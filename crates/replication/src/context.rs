@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use voldrain_storage::{ReplicaStore, ScanMode};
-use voldrain_types::{Epoch, HostError, HostResponse, Member, NodeId, Position, SequenceNumber, Timestamp, VolumeId};
+use voldrain_types::{
+    Epoch, HostError, HostResponse, Member, NodeId, Position, SequenceNumber, Timestamp, VolumeId,
+};
 
 use crate::disk_monitor::DiskMonitor;
 use crate::flow::{Charge, Credits, Grants};

@@ -128,7 +128,8 @@ impl Replica {
 
     pub fn is_in_history(&self, context: &Context, record: &VolumeRecord) -> bool {
         // Only `recover volume --from-node` returns to the history of a forked replica.
-        let is_chosen = record.is_salvaging && record.target_node == context.node && record.members.len() == 1;
+        let is_chosen =
+            record.is_salvaging && record.target_node == context.node && record.members.len() == 1;
         if matches!(self.condition, Condition::Diverged { is_forked: true, .. }) && !is_chosen {
             return false;
         }
@@ -163,7 +164,9 @@ impl Replica {
 
     pub fn mark_failed(&mut self) {
         self.condition = match self.condition {
-            Condition::Diverged { is_forked, .. } => Condition::Diverged { has_storage_failed: true, is_forked },
+            Condition::Diverged { is_forked, .. } => {
+                Condition::Diverged { has_storage_failed: true, is_forked }
+            }
             _ => Condition::Failed,
         };
         self.has_status_change = true;
@@ -383,7 +386,7 @@ impl Replica {
             has_gaps: !state.is_complete(),
             is_trusted: self.is_trusted(),
             is_resumed,
- lineage: if is_resumed { Default::default() } else { state.lineage.clone() },
+            lineage: if is_resumed { Default::default() } else { state.lineage.clone() },
         }
     }
 
@@ -540,7 +543,7 @@ impl Replica {
                 let reply = ScanReply {
                     result: ScanResult { extents: Vec::new(), next_block },
                     covered_through: after,
- committed: Some(committed),
+                    committed: Some(committed),
                 };
                 context.send_reply(connection, Reply::Scan { tag: request_tag, result: Some(reply) });
             }
@@ -549,7 +552,14 @@ impl Replica {
         let tag = context.allocate_tag();
         context.served_scans.insert(
             tag,
-            ServedScan { volume: self.volume, connection, request_tag, covered_through, committed, mode: scan.mode },
+            ServedScan {
+                volume: self.volume,
+                connection,
+                request_tag,
+                covered_through,
+                committed,
+                mode: scan.mode,
+            },
         );
         let max_bytes = context.config.copy_bytes.min(scan.max_bytes as usize);
         context.store.start_scan(tag, self.id, scan.blocks, scan.mode, max_bytes);

@@ -23,7 +23,7 @@ fn create_append(length: usize) -> Request {
 
 fn create_requests() -> Vec<Request> {
     let skip = SessionRequest::Skip {
- lineage: voldrain_storage::Lineage { epoch_ends: vec![POSITION] },
+        lineage: voldrain_storage::Lineage { epoch_ends: vec![POSITION] },
         to: POSITION,
         delta_start: Some(POSITION),
         known_committed: vec![POSITION; 2],
@@ -46,7 +46,7 @@ fn create_requests() -> Vec<Request> {
 
 fn create_replies() -> Vec<Reply> {
     let summary = LogSummary {
- lineage: voldrain_storage::Lineage { epoch_ends: vec![POSITION] },
+        lineage: voldrain_storage::Lineage { epoch_ends: vec![POSITION] },
         committed: POSITION,
         tail_positions: vec![POSITION],
         tail_entries: vec![create_entry(BLOCK_SIZE)],
@@ -63,7 +63,10 @@ fn create_replies() -> Vec<Reply> {
             session: SessionId(2),
             body: SessionReply::Opened(Box::new(summary)),
         },
-        Reply::Scan { tag: 1, result: Some(ScanReply { result, covered_through: SequenceNumber(1), committed: None }) },
+        Reply::Scan {
+            tag: 1,
+            result: Some(ScanReply { result, covered_through: SequenceNumber(1), committed: None }),
+        },
     ]
 }
 

@@ -37,7 +37,7 @@ fn build_requests() -> Vec<Request> {
             delta_start: Some(build_position(14)),
             known_committed: vec![build_position(15)],
             complete_at: SequenceNumber(16),
- lineage: Default::default(),
+            lineage: Default::default(),
         },
         SessionRequest::Commit(SequenceNumber(17)),
         SessionRequest::Close,
@@ -70,7 +70,7 @@ fn build_replies() -> Vec<Reply> {
         has_gaps: flag_index == 0,
         is_trusted: flag_index == 1,
         is_resumed: flag_index == 2,
- lineage: Default::default(),
+        lineage: Default::default(),
     });
     let revocations =
         [Revocation::Fenced, Revocation::UnknownReplica, Revocation::StorageFailed, Revocation::Superseded];
@@ -89,8 +89,11 @@ fn build_replies() -> Vec<Reply> {
     ];
     let extents =
         contents.map(|content| Extent { blocks: 15..16, stamp: SequenceNumber(17), content }).into();
-    let scan =
-        ScanReply { result: ScanResult { extents, next_block: 18 }, covered_through: SequenceNumber(19), committed: None };
+    let scan = ScanReply {
+        result: ScanResult { extents, next_block: 18 },
+        covered_through: SequenceNumber(19),
+        committed: None,
+    };
     (bodies.into_iter().map(|body| Reply::Session { volume: VolumeId(20), session: SessionId(21), body }))
         .chain([Some(scan), None].map(|result| Reply::Scan { tag: 22, result }))
         .chain([Reply::Barrier(23)])

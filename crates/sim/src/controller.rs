@@ -195,7 +195,7 @@ impl Process for ControllerProcess {
                     }
                     Output::CommandFinished { id, result } => {
                         tracing::info!(error = ?result.as_ref().err(), ?id, "the command ended");
- environment.command_results.insert(id, result);
+                        environment.command_results.insert(id, result);
                     }
                 }
             }

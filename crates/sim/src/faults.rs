@@ -159,7 +159,8 @@ impl World {
                 (0..settings.controller_count).for_each(|index| self.start_controller(index))
             }
             Fault::StoreOutage => self.cut_off_store(controller, duration),
-            Fault::RollBackDisk | Fault::EraseDisk | Fault::CorruptBlock | Fault::DamageFile if !self.allows_disk_faults => {}
+            Fault::RollBackDisk | Fault::EraseDisk | Fault::CorruptBlock | Fault::DamageFile
+                if !self.allows_disk_faults => {}
             Fault::CopyDisk | Fault::RollBackDisk | Fault::EraseDisk
                 if self.is_disk_lost(unreliable_node) => {}
             Fault::CopyDisk => self.copy_disk(unreliable_node),

@@ -6,7 +6,8 @@ use std::process::ExitCode;
 use clap::Parser;
 use rayon::prelude::*;
 use voldrain_sim::{
-    Coverage, Settings, init_logging, run_disk_loss, run_patch_cycle, run_random_faults, run_recovery_commands, run_replica_moves, run_store_rollbacks,
+    Coverage, Settings, init_logging, run_disk_loss, run_patch_cycle, run_random_faults,
+    run_recovery_commands, run_replica_moves, run_store_rollbacks,
 };
 
 const MAX_PRINTED_FAILURES: usize = 40;
@@ -51,7 +52,9 @@ fn main() -> ExitCode {
         Arguments { store_rollbacks: true, .. } => run_store_rollbacks,
         Arguments { disk_loss: true, .. } => run_disk_loss,
         Arguments { recovery_commands: true, .. } => run_recovery_commands,
-        Arguments { replica_moves: true, .. } => |settings| run_replica_moves(settings).map(|(coverage, _)| coverage),
+        Arguments { replica_moves: true, .. } => {
+            |settings| run_replica_moves(settings).map(|(coverage, _)| coverage)
+        }
         _ => run_random_faults,
     };
     let run_seed = |index| {

@@ -60,8 +60,8 @@ impl std::ops::AddAssign for Coverage {
         self.salvage_count += other.salvage_count;
         self.awaited_declaration_count += other.awaited_declaration_count;
         self.converted_delta_count += other.converted_delta_count;
- self.compared_replica_count += other.compared_replica_count;
- self.diverged_replica_count += other.diverged_replica_count;
+        self.compared_replica_count += other.compared_replica_count;
+        self.diverged_replica_count += other.diverged_replica_count;
     }
 }
 
@@ -103,7 +103,8 @@ impl Monitor {
     pub fn get_violation(&self) -> Option<String> {
         let history_violation = self.checker.get_summary().violations.iter().find(|violation| {
             use ViolationKind::{GhostWrite, LostWrite, ReadRegression, StaleRead};
-            !(self.allows_data_loss && matches!(violation.kind, LostWrite | StaleRead | ReadRegression | GhostWrite))
+            !(self.allows_data_loss
+                && matches!(violation.kind, LostWrite | StaleRead | ReadRegression | GhostWrite))
         });
         self.violation
             .clone()

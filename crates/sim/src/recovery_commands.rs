@@ -61,7 +61,8 @@ pub fn run_recovery_commands(settings: Settings) -> Result<Coverage, Failure> {
     }
     for _ in 0..STEP_COUNT {
         let random = &mut world.environment.random;
-        let (step, _) = *WEIGHTS.choose_weighted(random, |(_, weight)| *weight).expect("a weight is positive");
+        let (step, _) =
+            *WEIGHTS.choose_weighted(random, |(_, weight)| *weight).expect("a weight is positive");
         let delay = Duration::from_secs(6).mul_f64(random.random::<f64>().powi(3));
         world.run_recovery_step(step)?;
         world.run_for(delay)?;
@@ -86,7 +87,9 @@ impl World {
         let volume = volumes.choose(random);
         // The members of one volume, so that several of its disks are hit together.
         let is_member = |index: &usize| {
-            volume.is_some_and(|volume| volume.replicas.iter().any(|replica| replica.node == get_node_name(*index)))
+            volume.is_some_and(|volume| {
+                volume.replicas.iter().any(|replica| replica.node == get_node_name(*index))
+            })
         };
         let group_size = random.random_range(1..=2);
         let group = (0..node_count).filter(is_member).choose_multiple(random, group_size);
@@ -102,7 +105,9 @@ impl World {
                         Step::MountEmptyDisk => self.mount_empty_disk(index),
                         _ => self.mount_earlier_disk(index),
                     }
-                    if force && is_variant { self.approve_disk(index); }
+                    if force && is_variant {
+                        self.approve_disk(index);
+                    }
                 }
                 None
             }
@@ -122,16 +127,21 @@ impl World {
                 (0..node_count).for_each(|index| self.start_node(index));
                 None
             }
-            (Step::ReplaceNode, _) => {
-                Some(Command::ReplaceNode { node, request: api::ReplaceNodeRequest { accept_data_loss: force } })
-            }
+            (Step::ReplaceNode, _) => Some(Command::ReplaceNode {
+                node,
+                request: api::ReplaceNodeRequest { accept_data_loss: force },
+            }),
             (Step::RecoverVolume, Some(volume)) => {
                 let request = api::RecoverRequest { from_node: node, accept_data_loss: force };
                 Some(Command::Recover { volume, request })
             }
-            (Step::DeleteOrphan, _) => self.list_orphans().choose(&mut self.environment.random).map(|orphan| {
-                Command::DeleteOrphan { node: orphan.node.clone(), replica: ReplicaId(orphan.replica_id), force }
-            }),
+            (Step::DeleteOrphan, _) => {
+                self.list_orphans().choose(&mut self.environment.random).map(|orphan| Command::DeleteOrphan {
+                    node: orphan.node.clone(),
+                    replica: ReplicaId(orphan.replica_id),
+                    force,
+                })
+            }
             (Step::DeleteNode, _) => Some(Command::RemoveNode { node, force }),
             (Step::Evacuate, _) => {
                 Some(Command::Evacuate(api::EvacuateRequest { nodes: vec![node], cancel: is_variant }))
@@ -165,9 +175,11 @@ impl World {
         self.run_until(SETTLE_TIMEOUT, |world| {
             if remount_at.take_if(|time| world.get_time() >= *time).is_some() {
                 (0..node_count).for_each(|index| world.mount_recorded_disk(index));
- world.stop_faults();
+                world.stop_faults();
             }
-            let Some(reconciler) = world.get_reconciler() else { return Some("there is no leader".to_owned()) };
+            let Some(reconciler) = world.get_reconciler() else {
+                return Some("there is no leader".to_owned());
+            };
             let is_offline = |name: &String| !reconciler.get_node(name).is_ok_and(|node| node.online);
             let offline_nodes = Vec::from_iter((0..node_count).map(get_node_name).filter(is_offline));
             let mut volumes = world.list_volumes();
@@ -188,9 +200,15 @@ impl World {
         for index in 0..self.environment.settings.node_count {
             let node = get_node_name(index);
             self.submit_uncordon(&[index]);
-            self.submit_command(Command::Evacuate(api::EvacuateRequest { nodes: vec![node.clone()], cancel: true }));
+            self.submit_command(Command::Evacuate(api::EvacuateRequest {
+                nodes: vec![node.clone()],
+                cancel: true,
+            }));
             if offline_nodes.contains(&node) {
-                self.submit_command(Command::ReplaceNode { node, request: api::ReplaceNodeRequest { accept_data_loss } });
+                self.submit_command(Command::ReplaceNode {
+                    node,
+                    request: api::ReplaceNodeRequest { accept_data_loss },
+                });
             }
         }
         for volume in waiting_volumes.iter().filter(|_| accept_data_loss && offline_nodes.is_empty()) {

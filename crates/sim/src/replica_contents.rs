@@ -18,7 +18,8 @@ struct Contents {
 
 /// Returns `None` unless the replica is complete and has committed an entry of the record's epoch.
 fn read_contents(store: &mut Store, record: &VolumeRecord, replica: ReplicaId) -> Option<Contents> {
-    let state = store.get_state(replica).filter(|state| state.is_complete() && state.delta_start.is_none())?;
+    let state =
+        store.get_state(replica).filter(|state| state.is_complete() && state.delta_start.is_none())?;
     if state.committed.epoch != record.epoch || record.is_salvaging || store.is_damaged(replica) {
         return None;
     }
@@ -37,7 +38,9 @@ fn read_contents(store: &mut Store, record: &VolumeRecord, replica: ReplicaId) -
         for extent in result.extents {
             for (index, block) in extent.blocks.enumerate() {
                 let data = match &extent.content {
-                    ExtentContent::Data(data) => Some(data.slice(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE)),
+                    ExtentContent::Data(data) => {
+                        Some(data.slice(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE))
+                    }
                     ExtentContent::Zeros => None,
                     ExtentContent::Corrupt | ExtentContent::Checksums(_) => continue,
                 };
@@ -75,7 +78,9 @@ impl World {
         for record in self.environment.monitor.records.clone().into_values() {
             let mut replicas = Vec::new();
             for member in record.members.iter().filter(|member| member.role == Role::InSync) {
-                replicas.extend(stores.iter_mut().find_map(|store| read_contents(store, &record, member.replica)));
+                replicas.extend(
+                    stores.iter_mut().find_map(|store| read_contents(store, &record, member.replica)),
+                );
             }
             for (index, first) in replicas.iter().enumerate() {
                 for second in &replicas[index + 1..] {

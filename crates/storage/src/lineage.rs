@@ -58,8 +58,12 @@ mod tests {
         for next in [(5, 11), (5, 12), (8, 13)] {
             lineage.advance_position(&mut committed, build_position(next));
         }
-        let positions = [(0, 0), (2, 9), (2, 11), (3, 10), (3, 11), (4, 11), (5, 12), (5, 13), (7, 12), (8, 20)];
-        assert_eq!(list_excluded(&lineage, committed, &positions), [(2, 11), (3, 11), (4, 11), (5, 13), (7, 12)]);
+        let positions =
+            [(0, 0), (2, 9), (2, 11), (3, 10), (3, 11), (4, 11), (5, 12), (5, 13), (7, 12), (8, 20)];
+        assert_eq!(
+            list_excluded(&lineage, committed, &positions),
+            [(2, 11), (3, 11), (4, 11), (5, 13), (7, 12)]
+        );
     }
 
     #[test]

@@ -100,7 +100,8 @@ impl Progress {
         let appends = later_entries.map(|entry| Record::Append { entry, committed });
         let commit = state.find_proven_sequence(to).map(Record::Commit);
         // The hole may have held whole epochs.
-        let lineage = if to.epoch == state.committed.epoch { state.lineage.clone() } else { Lineage::default() };
+        let lineage =
+            if to.epoch == state.committed.epoch { state.lineage.clone() } else { Lineage::default() };
         let skip = Record::Skip { to, delta_start: None, lineage };
         let records = commit.into_iter().chain([skip]).chain(appends).collect();
         *self = Self::Reconnected;

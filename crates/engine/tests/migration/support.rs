@@ -137,7 +137,8 @@ impl ExpectedReplica {
             ));
         }
         let Some(expected_extents) = &self.extents else { return Ok(()) };
-        if state != self.state {
+        // Release 0.1.0 kept no lineage, and the replay of its log adds one.
+        if (ReplicaState { lineage: Default::default(), ..state.clone() }) != self.state {
             return Err(format!("the state of replica {id} differs"));
         }
         let extents = normalize_extents(&scan_all_blocks(store, id, ScanMode::Contents)?);

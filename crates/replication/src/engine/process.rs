@@ -135,7 +135,11 @@ impl<S: ReplicaStore + 'static> Engine<S> {
                     self.with_volume(scan.volume, |volume, context| {
                         volume.handle_corrupt_blocks(context.now, scan.mode, &mut result)
                     });
-                    let reply = ScanReply { result, covered_through: scan.covered_through, committed: Some(scan.committed) };
+                    let reply = ScanReply {
+                        result,
+                        covered_through: scan.covered_through,
+                        committed: Some(scan.committed),
+                    };
                     self.context.send_reply(
                         scan.connection,
                         Reply::Scan { tag: scan.request_tag, result: Some(reply) },

@@ -88,7 +88,8 @@ impl Target {
         else {
             return;
         };
-        let log = Log::new(source.committed, source.lineage.clone(), source.tail_entries.iter().cloned().collect());
+        let log =
+            Log::new(source.committed, source.lineage.clone(), source.tail_entries.iter().cloned().collect());
         self.adopt_log(env, log);
     }
 
@@ -112,11 +113,14 @@ impl Target {
 
     /// Starts streaming the chosen log to the member of `self.members[index]`.
     pub(super) fn converge_member(&mut self, env: &mut TargetEnv, index: usize, summary: &LogSummary) {
-        if !summary.is_resumed && summary.committed > self.log.committed && !self.log.contains(summary.committed)
+        if !summary.is_resumed
+            && summary.committed > self.log.committed
+            && !self.log.contains(summary.committed)
         {
             return self.abandon_log(env, summary);
         }
-        let is_salvaged = self.record.is_salvaging && self.salvaged_replicas.contains(&self.members[index].record.replica);
+        let is_salvaged =
+            self.record.is_salvaging && self.salvaged_replicas.contains(&self.members[index].record.replica);
         if is_salvaged && summary.get_last_position().epoch < self.record.epoch {
             // It may be on another disk than the one that was merged. The next epoch merges all members again.
             return self.stop(env);

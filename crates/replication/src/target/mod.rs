@@ -98,7 +98,7 @@ impl Target {
             activation_time: None,
             log: Log::default(),
             salvaged_positions: Vec::new(),
- salvaged_replicas: Vec::new(),
+            salvaged_replicas: Vec::new(),
             members: Vec::new(),
             queues: HostQueues::default(),
 
@@ -149,7 +149,9 @@ impl Target {
         match self.stage {
             Stage::AwaitingHandoff(_) => PathState::NonOptimized,
             // A salvage that starts again may merge other blocks, so hosts wait until its history is recorded.
-            Stage::Running(Admission::Open) if self.record.is_initialized && !self.record.is_salvaging && !self.is_restoring() => {
+            Stage::Running(Admission::Open)
+                if self.record.is_initialized && !self.record.is_salvaging && !self.is_restoring() =>
+            {
                 PathState::Optimized { epoch: self.record.epoch }
             }
             _ => PathState::Inaccessible,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use voldrain_api::{Role, VolumeHealth};
+use voldrain_api::Role;
 use voldrain_replication::Safeguard;
 use voldrain_sim::Machine::Node;
 use voldrain_sim::RestoreKind::{Detected, InPlace};
@@ -16,6 +16,7 @@ fn list_orphans(world: &World) -> Vec<(String, u64)> {
 
 fn wait_for_orphan(world: &mut World, node: usize) -> Outcome {
     world.wait_for_healthy_volumes()?;
+    world.run_for(seconds(2))?;
     world.compare_replica_contents()?;
     world.run_until(seconds(30), |world| {
         let orphans = list_orphans(world);
@@ -52,8 +53,14 @@ fn two_old_disks_lose_no_write_that_a_slower_member_still_has() {
     check_script(|world| {
         roll_back_two_disks(world)?;
         world.run_for(seconds(5))?;
-        (0..3).for_each(|node| world.start_node(node));
-        world.set_disk_delay(2, Duration::from_millis(50)..Duration::from_millis(51));
+        world.start_node(0);
+        world.run_for(seconds(1))?;
+        world.start_node(2);
+        world.set_disk_hung(2, true);
+        world.run_for(Duration::from_millis(300))?;
+        world.start_node(1);
+        world.run_for(Duration::from_millis(200))?;
+        world.set_disk_hung(2, false);
         world.wait_for_volume(|volume| volume.ready)
     });
 }
@@ -63,8 +70,9 @@ fn recovery_after_two_old_disks_loses_no_write_that_a_reachable_member_has() {
     check_script(|world| {
         roll_back_two_disks(world)?;
         world.run_for(seconds(5))?;
+        (0..3).for_each(|node| world.block_data_ports(node));
         (0..3).for_each(|node| world.start_node(node));
-        world.wait_for_volume(|volume| volume.health == VolumeHealth::Unavailable)?;
+        world.run_for(seconds(1))?;
         world.recover_volume(0)?;
         assert_eq!(world.get_coverage().salvage_count, 1);
         Ok(())

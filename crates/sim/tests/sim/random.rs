@@ -1,5 +1,7 @@
 use rayon::prelude::*;
-use voldrain_sim::{Coverage, Failure, Settings, run_disk_loss, run_patch_cycle, run_random_faults, run_recovery_commands};
+use voldrain_sim::{
+    Coverage, Failure, Settings, run_disk_loss, run_patch_cycle, run_random_faults, run_recovery_commands,
+};
 
 fn run_seeds(seed_count: u64, run: fn(Settings) -> Result<Coverage, Failure>) -> Coverage {
     let results: Vec<_> =
