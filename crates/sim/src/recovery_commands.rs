@@ -149,7 +149,6 @@ impl World {
             (Step::RecoverStore, _) => Some(Command::RecoverStore(api::RecoverStoreRequest {
                 accept_rollback: is_variant,
                 assume_current: !is_variant,
-                ..Default::default()
             })),
             (Step::Verify, Some(volume)) => Some(Command::Verify { volume }),
             (Step::RollBackDisks | Step::RecoverVolume | Step::Verify, _) => None,
