@@ -43,6 +43,9 @@ start_control_plane() {
     # There is neither DNS nor a proxy for services. The pods behind them run on one machine.
     printf '%s\n' '127.0.0.1 localhost' "192.0.2.${HOST_NUMBERS[system]} voldrain-operator.voldrain.svc \
 voldrain-controller-0.voldrain-controller.voldrain.svc" >"$RIG/share/hosts"
+    for name in 0 1 2; do
+        echo "192.0.2.${HOST_NUMBERS[storage-$((name + 1))]} voldrain-etcd-$name-0.voldrain-etcd.voldrain.svc"
+    done >>"$RIG/share/hosts"
     openssl req -x509 -newkey rsa:2048 -nodes -keyout "$RIG/ca.key" -out "$RIG/share/api.crt" -subj /CN=rig 2>/dev/null
     openssl req -x509 -newkey rsa:2048 -nodes -keyout "$RIG/api.key" -out "$RIG/api.crt" -subj /CN=api \
         -CA "$RIG/share/api.crt" -CAkey "$RIG/ca.key" -addext basicConstraints=CA:FALSE \

@@ -4,6 +4,13 @@
 
 PAUSE_LIMIT_S=5
 STORAGE_NODES=(storage-1 storage-2 storage-3 storage-4)
+VALUES=(--values "$SOURCE/values.yaml")
+# The machine with the embedded store has a guard too.
+OTHER_GUARD_COUNT=1
+if [ "${VOLDRAIN_RIG_STORE:-}" = etcd ]; then
+    VALUES+=(--values "$SOURCE/values-etcd.yaml")
+    OTHER_GUARD_COUNT=0
+fi
 
 run_voldrain() {
     kubectl exec deployment/voldrain-operator -- voldrain "$@"
@@ -20,13 +27,13 @@ select_component() {
 
 upgrade_chart() {
     helm upgrade --install voldrain "$REPOSITORY/packaging/helm/voldrain" --namespace voldrain --create-namespace \
-        --values "$SOURCE/values.yaml" "$@" >"$RIG/helm.log"
+        "${VALUES[@]}" "$@" >"$RIG/helm.log"
 }
 
 wait_until_schedulable() {
     wait_until check_json "length == ${#STORAGE_NODES[@]} and all(.online and .state == \"schedulable\" and .out_of_sync_replica_count == 0)" \
         run_voldrain get nodes
-    wait_until check_json ".items | length == ${#STORAGE_NODES[@]}" kubectl get pdb "$(select_component guard)"
+    wait_until check_json ".items | length == ${#STORAGE_NODES[@]} + $OTHER_GUARD_COUNT" kubectl get pdb "$(select_component guard)"
 }
 
 install_chart() {
@@ -165,7 +172,10 @@ run_under_postgres() {
 }
 
 check_patching() {
+    local index
+    for index in {1..11}; do run_voldrain create volume "idle-$index" --size 1MiB >/dev/null; done
     run_under_postgres reboot_storage_nodes
+    wait_until check_json 'map(.target_count) | max - min <= 1' run_voldrain get nodes
 }
 
 check_upgrade() {
@@ -198,17 +208,14 @@ check_fencing() {
 }
 
 check_guard() {
-    local first=${STORAGE_NODES[0]} second=${STORAGE_NODES[1]} guard
+    local first=${STORAGE_NODES[0]} second=${STORAGE_NODES[1]}
     kubectl cordon "$first" >/dev/null
     kubectl drain "$first" --ignore-daemonsets --dry-run=server --timeout 2s >/dev/null 2>&1 || true
     [ "$(get_storage_state "$first")" = schedulable ] || fail "a cordon or a dry run drained $first"
     kubectl uncordon "$first" >/dev/null
 
     log_step "an eviction without a cordon is refused"
-    guard=$(kubectl get pods "$(select_component guard)" --field-selector "spec.nodeName=$first" -o 'jsonpath={.items[0].metadata.name}')
-    ! kubectl create --raw "/api/v1/namespaces/voldrain/pods/$guard/eviction" -f - 2>"$RIG/drain.log" \
-        <<<"{\"apiVersion\": \"policy/v1\", \"kind\": \"Eviction\", \"metadata\": {\"name\": \"$guard\"}}" || fail "it was evicted"
-    grep -q 'only while it is cordoned' "$RIG/drain.log" || fail "$(cat "$RIG/drain.log")"
+    expect_refusal 'only while it is cordoned' evict_pod "$(find_pod guard "$first")"
 
     log_step "a blocked drain names the volume, and uncordon cancels it"
     run_voldrain create volume pinned --size 1MiB --replica-nodes "$first" >/dev/null
@@ -229,8 +236,7 @@ check_guard() {
     wait_until_schedulable
 
     log_step "a drain blocks while the operator is down"
-    kubectl scale deployment voldrain-operator --replicas 0 >/dev/null
-    kubectl wait pod "$(select_component operator)" --for delete --timeout 120s >/dev/null
+    stop_operator
     ! drain_node "$first" 15s >"$RIG/drain.log" 2>&1 || fail "a node was drained without the operator"
     grep -q 'disruption budget' "$RIG/drain.log" || fail "$(cat "$RIG/drain.log")"
     kubectl scale deployment voldrain-operator --replicas 1 >/dev/null

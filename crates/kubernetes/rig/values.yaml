@@ -21,3 +21,6 @@ storageClasses:
     parameters: {replicas: 3, csi.storage.k8s.io/fstype: ext4}
   - name: xfs
     parameters: {replicas: 3, blockSize: 512, csi.storage.k8s.io/fstype: xfs}
+    mountOptions: [noatime]
+backup:
+  volume: {hostPath: {path: /var/lib/backups, type: DirectoryOrCreate}}

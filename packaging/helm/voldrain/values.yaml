@@ -23,13 +23,19 @@ external:
   driverSecret: ""
 
 controller:
-  # Without etcd there is one controller, whose store is in dataDirectory on this node. Required then.
+  # Set one of nodeName, etcd.nodeNames and etcd.endpoints. With etcd, standby controllers take over from one
+  # that is rebooted. With nodeName there is one controller, whose store is in dataDirectory on that node.
   nodeName: ""
   dataDirectory: /var/lib/voldrain/controller
   etcd:
-    # The client URLs of all members. With these, standby controllers take over from one that is rebooted.
+    # Three or five nodes, on each of which the chart runs a member. Keep their order.
+    nodeNames: []
+    dataDirectory: /var/lib/voldrain/etcd
+    image: registry.k8s.io/etcd:3.6.5-0
+    # Set it to existing once the members run, before you replace one.
+    initialClusterState: new
+    # For an etcd of your own: the client URLs of all members, and a Secret with ca.crt, tls.crt and tls.key.
     endpoints: []
-    # A Secret with ca.crt, tls.crt and tls.key.
     secret: ""
     controllerCount: 3
   # Lines for the controller's configuration file.
@@ -50,6 +56,8 @@ storage:
   failureDomainLabel: topology.kubernetes.io/zone
   # The storage pods that an upgrade of the chart restarts at a time.
   upgradeWaveSize: 1
+  # Lets Cluster Autoscaler choose a storage node, which is then evacuated before it is deleted.
+  allowScaleDown: true
   # Lines for each node's configuration file.
   configuration: ""
   resources:
@@ -73,6 +81,20 @@ operator:
   nodeSelector: {}
   tolerations: []
 
+backup:
+  # The source of a volume outside voldrain, such as {nfs: {server: nas, path: /backups}}. With it, a CronJob
+  # saves the control store there.
+  volume: {}
+  schedule: "17 * * * *"
+  retainedCount: 48
+
+monitoring:
+  # Creates the Prometheus Operator's ServiceMonitors, with these labels.
+  serviceMonitors: false
+  labels: {}
+  # A Secret with ca.crt, tls.crt and tls.key of a read-only identity. Without it only nodes are scraped.
+  controllerSecret: ""
+
 sidecars:
   provisioner: registry.k8s.io/sig-storage/csi-provisioner:v6.4.1
   attacher: registry.k8s.io/sig-storage/csi-attacher:v4.13.1
@@ -82,6 +104,9 @@ storageClasses:
   - name: voldrain
     isDefault: false
     reclaimPolicy: Delete
+    # WaitForFirstConsumer makes the scheduler check the free capacity.
+    volumeBindingMode: Immediate
+    mountOptions: []
     parameters:
       replicas: "3"
       csi.storage.k8s.io/fstype: ext4

@@ -95,6 +95,19 @@ impl ControllerService {
         )))
     }
 
+    /// Fails unless the controller's word that a volume does not exist can be trusted. One that has lost its
+    /// store knows no volume, although the nodes still hold and serve them.
+    async fn check_store(&self) -> Result<(), Status> {
+        let condition = Condition::VolumesReady { volumes: Vec::new() };
+        self.client.wait_until(&condition, Duration::ZERO).await.map_err(convert_error)?;
+        if self.client.get_cluster().await.map_err(convert_error)?.node_count == 0 {
+            return Err(Status::unavailable(
+                "the controller knows no storage node, so its store may be lost",
+            ));
+        }
+        Ok(())
+    }
+
     /// Refuses an NQN that no node plugin has registered, and one that anybody could claim.
     async fn check_host(&self, host_nqn: &str) -> Result<(), Status> {
         if !host_nqn.starts_with(HOST_NQN_PREFIX) {
@@ -179,6 +192,7 @@ impl controller_server::Controller for ControllerService {
 
     async fn delete_volume(&self, request: Request<DeleteVolumeRequest>) -> Reply<Empty> {
         if let Some(handle) = ignore_missing(VolumeHandle::parse(&request.get_ref().volume_id))? {
+            self.check_store().await?;
             self.client.delete_volume(&handle.reference, &Default::default()).await.map_err(convert_error)?;
         }
         Ok(Response::new(Empty {}))
@@ -216,7 +230,9 @@ impl controller_server::Controller for ControllerService {
         &self,
         request: Request<ControllerUnpublishVolumeRequest>,
     ) -> Reply<Empty> {
-        ignore_missing(self.detach_volume(request.into_inner()).await)?;
+        if ignore_missing(self.detach_volume(request.into_inner()).await)?.is_none() {
+            self.check_store().await?;
+        }
         Ok(Response::new(Empty {}))
     }
 

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use anyhow::ensure;
 use tonic::{Request, Response, Status};
 use voldrain_host_agent::VolumeDevice;
 use voldrain_nvme::server::MAX_NAMESPACE_COUNT;
@@ -105,6 +104,13 @@ impl NodeService {
     }
 }
 
+/// Mounts the file system on `device` at `path`, in place of a dead mount. Raw block needs nothing.
+fn stage_device(device: &Path, path: &Path, access: &Access) -> anyhow::Result<()> {
+    let AccessType::Mount { file_system, flags } = &access.kind else { return Ok(()) };
+    let flags = Vec::from_iter(flags.iter().cloned().chain(access.is_read_only.then(|| "ro".to_owned())));
+    mounts::mount_device(device, path, *file_system, &flags)
+}
+
 fn measure_usage(path: &Path, size_bytes: u64) -> anyhow::Result<Vec<VolumeUsage>> {
     let build_usage = |unit: Unit, counts: [u64; 3]| {
         let [total, available, used] = counts.map(|count| count as i64);
@@ -144,14 +150,7 @@ impl node_server::Node for NodeService {
         let path = require_path("staging_target_path", &request.staging_target_path)?;
         let access = Access::parse(request.volume_capability.as_ref())?;
         let device = self.wait_for_device(&request.volume_id, &request.publish_context).await?;
-        let AccessType::Mount { file_system, mut flags } = access.kind else {
-            return Ok(Response::new(Empty {}));
-        };
-        flags.extend(access.is_read_only.then(|| "ro".to_owned()));
-        self.run_exclusively(&request.volume_id, move || {
-            mounts::mount_device(&device, &path, file_system, &flags)
-        })
-        .await
+        self.run_exclusively(&request.volume_id, move || stage_device(&device, &path, &access)).await
     }
 
     async fn node_unstage_volume(&self, request: Request<NodeUnstageVolumeRequest>) -> Reply<Empty> {
@@ -181,12 +180,8 @@ impl node_server::Node for NodeService {
             if !matches!(access.kind, AccessType::Mount { .. }) {
                 return mounts::bind_mount(&device, &path, is_read_only);
             }
-            // The pod would otherwise write to the machine's own disk, or to a dead mount.
-            ensure!(
-                mounts::is_mounted(&staging_path, &device)?,
-                "the volume is not staged at {}",
-                staging_path.display()
-            );
+            // The kubelet of a node that was fenced still counts its dead mount as staged.
+            stage_device(&device, &staging_path, &access)?;
             mounts::bind_mount(&staging_path, &path, is_read_only)
         };
         self.run_exclusively(&request.volume_id, publish).await

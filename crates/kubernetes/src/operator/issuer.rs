@@ -94,6 +94,7 @@ async fn serve_certificate(
         ("storage", Some(_)) => (Identity::Node(caller.node.clone()), &[][..]),
         ("controller", Some(cluster)) => (Identity::Controller, &cluster.controller_host_names[..]),
         ("csi-controller", Some(_)) => (Identity::Volumes(operator.settings.get_name("csi")), &[][..]),
+        ("backup", Some(_)) => (Identity::Admin(operator.settings.get_name("backup")), &[][..]),
         _ => return Err(caller.refuse("a certificate")),
     };
     let failure_domain = match (&identity, &operator.settings.cluster) {

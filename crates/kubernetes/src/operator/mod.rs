@@ -6,6 +6,8 @@ mod authority;
 mod guard;
 mod hosts;
 mod issuer;
+mod rebalance;
+mod uninstall;
 mod upgrade;
 
 use std::collections::BTreeMap;
@@ -20,9 +22,11 @@ use axum_server::tls_rustls::RustlsConfig;
 use k8s_openapi::api::core::v1::{Namespace, PodTemplateSpec};
 use kube::{Api, ResourceExt};
 use serde::Deserialize;
+use uuid::Uuid;
 use voldrain_api::ClientConfig;
 use voldrain_transport::{CertificateAuthority, ClientAuthentication, Credentials, Identity, TlsFiles};
 
+pub use self::uninstall::check_uninstall;
 pub use self::upgrade::{RestartArgs, restart_storage_pod};
 use crate::enrollment::HOST_NQN_PREFIX;
 
@@ -60,6 +64,8 @@ struct ClusterSettings {
     client_tls_dir: PathBuf,
     controller_host_names: Vec<String>,
     node_selector: BTreeMap<String, String>,
+    /// The nodes whose disks hold the control store.
+    store_nodes: Vec<String>,
     failure_domain_label: String,
     guard_template: PodTemplateSpec,
     /// Such as `v1beta2`, if Cluster API manages the machines from this cluster.
@@ -96,6 +102,10 @@ impl Settings {
 /// Returns the label selector of the pods of one component of `release`.
 fn format_selector(release: &str, component: &str) -> String {
     format!("app.kubernetes.io/instance={release},app.kubernetes.io/component={component}")
+}
+
+fn compute_short_hash(text: &str) -> String {
+    format!("{:.12}", Uuid::new_v5(&Uuid::NAMESPACE_OID, text.as_bytes()).simple().to_string())
 }
 
 /// Runs `pass` for ever, with `interval` between runs. A failure is logged and tried again.
@@ -141,7 +151,11 @@ pub async fn run(args: Args) -> Result<()> {
 
     let manage_cluster = async {
         if let (Some(guard), Some(cluster)) = (&guard, &settings.cluster) {
-            tokio::join!(guard.reconcile_forever(), upgrade::upgrade_forever(&operator, cluster));
+            tokio::join!(
+                guard.reconcile_forever(),
+                upgrade::upgrade_forever(&operator, cluster),
+                rebalance::rebalance_after_drains(&operator)
+            );
         }
     };
     let background = async {

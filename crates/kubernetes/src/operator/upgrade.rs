@@ -7,9 +7,9 @@ use k8s_openapi::api::apps::v1::ControllerRevision;
 use k8s_openapi::api::core::v1::Pod;
 use kube::api::{DeleteParams, ListParams, Preconditions};
 use kube::{Api, ResourceExt};
-use voldrain_api::RolloutState;
+use voldrain_api::{Rollout, RolloutState};
 
-use super::{ClusterSettings, Operator, format_selector, repeat_pass};
+use super::{ClusterSettings, Operator, compute_short_hash, format_selector, repeat_pass};
 
 const PASS_INTERVAL: Duration = Duration::from_secs(10);
 const LABEL_PREFIX: &str = "helm-upgrade-";
@@ -68,21 +68,30 @@ async fn upgrade_storage_pods(operator: &Operator, cluster: &ClusterSettings) ->
     });
 
     let nodes = operator.voldrain.list_nodes(&Default::default()).await?;
-    let mut node_names = Vec::new();
+    let (mut node_names, mut pod_uids) = (Vec::new(), String::new());
     for pod in &outdated_pods {
         let name = pod.spec.as_ref().and_then(|spec| spec.node_name.as_ref());
         let mut statuses = pod.status.iter().flat_map(|status| status.container_statuses.iter().flatten());
         let is_running =
             statuses.any(|status| status.state.as_ref().is_some_and(|state| state.running.is_some()));
         match nodes.iter().find(|node| Some(&node.name) == name && node.online) {
-            Some(node) => node_names.push(node.name.clone()),
+            Some(node) => {
+                node_names.push(node.name.clone());
+                pod_uids.extend(pod.uid());
+            }
             // It serves nothing, and a rollback must replace a pod that cannot start.
             None if !is_running => delete_pod(&pods, pod).await?,
             None => {}
         }
     }
 
-    let label = format!("{LABEL_PREFIX}{}-{hash}", newest.revision);
+    // A node that was down during a revision's rollout gets a rollout of its own when it returns.
+    let revision_prefix = format!("{LABEL_PREFIX}{}-", newest.revision);
+    let label = format!("{revision_prefix}{}", compute_short_hash(&pod_uids));
+    let is_final = |rollout: &Rollout| {
+        rollout.label == label
+            || rollout.state == RolloutState::Aborted && rollout.label.starts_with(&revision_prefix)
+    };
     let rollouts = operator.voldrain.list_rollouts().await?;
     let mut own_rollouts = rollouts.iter().filter(|rollout| rollout.label.starts_with(LABEL_PREFIX));
     match own_rollouts
@@ -96,7 +105,7 @@ async fn upgrade_storage_pods(operator: &Operator, cluster: &ClusterSettings) ->
         }
         // Whoever paused or aborted a rollout, or must look into its failure, also continues it.
         Some(_) => Ok(()),
-        None if node_names.is_empty() || own_rollouts.any(|rollout| rollout.label == label) => Ok(()),
+        None if node_names.is_empty() || own_rollouts.any(is_final) => Ok(()),
         None => run_rollout(release, &label, cluster.upgrade_wave_size, &node_names).await,
     }
 }

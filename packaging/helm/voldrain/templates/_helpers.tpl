@@ -72,11 +72,26 @@ imagePullSecrets: {{ toJson (first .).Values.image.pullSecrets }}
 {{ .Release.Name }}-operator.{{ .Release.Namespace }}.svc
 {{- end }}
 
+{{/* The DNS names of the members of the chart's own etcd, as JSON. */}}
+{{- define "voldrain.etcdHosts" -}}
+{{- $hosts := list }}
+{{- $service := include "voldrain.name" (list . "etcd") }}
+{{- range $index, $_ := .Values.controller.etcd.nodeNames }}
+{{- $hosts = append $hosts (printf "%s-%d-0.%s.%s.svc" $service $index $service $.Release.Namespace) }}
+{{- end }}
+{{- toJson $hosts }}
+{{- end }}
+
+{{/* Empty for the embedded store. */}}
+{{- define "voldrain.hasEtcd" -}}
+{{ if or .Values.controller.etcd.endpoints .Values.controller.etcd.nodeNames }}true{{ end }}
+{{- end }}
+
 {{/* The DNS names of the controllers, as JSON. */}}
 {{- define "voldrain.controllerHosts" -}}
 {{- $hosts := list }}
 {{- $service := include "voldrain.name" (list . "controller") }}
-{{- range until (ternary 1 (int .Values.controller.etcd.controllerCount) (empty .Values.controller.etcd.endpoints)) }}
+{{- range until (ternary 1 (int .Values.controller.etcd.controllerCount) (empty (include "voldrain.hasEtcd" .))) }}
 {{- $hosts = append $hosts (printf "%s-%d.%s.%s.svc" $service . $service $.Release.Namespace) }}
 {{- end }}
 {{- toJson $hosts }}

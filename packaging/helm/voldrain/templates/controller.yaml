@@ -3,14 +3,16 @@ tls_dir = "/tls"
 data_dir = "/data"
 api_listen = "{{ .Values.listenAddress }}:7400"
 node_listen = "{{ .Values.listenAddress }}:7401"
-{{- with .Values.controller.etcd }}
-{{- if .endpoints }}
+{{- if include "voldrain.hasEtcd" . }}
+{{- $endpoints := .Values.controller.etcd.endpoints }}
+{{- range include "voldrain.etcdHosts" . | fromJsonArray }}
+{{- $endpoints = append $endpoints (printf "https://%s:7479" .) }}
+{{- end }}
 store = "etcd"
-etcd_endpoints = {{ toJson .endpoints }}
+etcd_endpoints = {{ toJson $endpoints }}
 etcd_ca_file = "/etcd-tls/ca.crt"
 etcd_cert_file = "/etcd-tls/tls.crt"
 etcd_key_file = "/etcd-tls/tls.key"
-{{- end }}
 {{- end }}
 {{ .Values.controller.configuration }}
 {{- end }}
@@ -18,7 +20,7 @@ etcd_key_file = "/etcd-tls/tls.key"
 {{- if not .Values.external.endpoints }}
 {{- $component := list . "controller" }}
 {{- $configuration := append $component (dict "controller.toml" (include "voldrain.controllerConfiguration" .)) }}
-{{- $hasEtcd := not (empty .Values.controller.etcd.endpoints) }}
+{{- $hasEtcd := include "voldrain.hasEtcd" . }}
 {{ include "voldrain.serviceAccount" $component }}
 ---
 {{ include "voldrain.configuration" $configuration }}
@@ -26,6 +28,7 @@ etcd_key_file = "/etcd-tls/tls.key"
 apiVersion: v1
 kind: Service
 {{ include "voldrain.metadata" $component }}
+    voldrain.io/job: voldrain-controller
 spec:
   # Clients find the leader among the controllers.
   clusterIP: None
@@ -94,9 +97,15 @@ spec:
           hostPath: {path: {{ .Values.controller.dataDirectory | quote }}, type: DirectoryOrCreate}
         {{- if $hasEtcd }}
         - name: etcd-tls
+          {{- if .Values.controller.etcd.nodeNames }}
+          secret: {secretName: {{ include "voldrain.name" (list . "etcd") }}}
+          {{- else }}
           secret: {secretName: {{ required "set controller.etcd.secret" .Values.controller.etcd.secret | quote }}}
+          {{- end }}
         {{- end }}
-        - {name: tls, emptyDir: {medium: Memory}}
+        # On the machine, so that a controller starts while the operator is down.
+        - name: tls
+          hostPath: {path: /var/lib/voldrain/controller-tls, type: DirectoryOrCreate}
         - {name: configuration, configMap: {name: {{ include "voldrain.configurationName" $configuration }}}}
         {{- include "voldrain.enrollmentVolume" . | nindent 8 }}
 {{- if $hasEtcd }}

@@ -8,17 +8,22 @@ cluster:
   clientTlsDir: /tls
   controllerHostNames: {{ include "voldrain.controllerHosts" . }}
   nodeSelector: {{ toJson .Values.storage.nodeSelector }}
+  storeNodes: {{ include "voldrain.hasEtcd" . | empty | ternary (list .Values.controller.nodeName) .Values.controller.etcd.nodeNames | toJson }}
   failureDomainLabel: {{ .Values.storage.failureDomainLabel | quote }}
   machineApiVersion: {{ .Values.operator.machineApiVersion | default nil | toJson }}
   upgradeWaveSize: {{ .Values.storage.upgradeWaveSize }}
   guardTemplate:
     metadata:
       labels: {{- include "voldrain.labels" (list . "guard") | nindent 8 }}
+      annotations:
+        # Without it, the guard's disruption budget makes Cluster Autoscaler pass over the node.
+        cluster-autoscaler.kubernetes.io/safe-to-evict: {{ .Values.storage.allowScaleDown | quote }}
     spec:
       {{- include "voldrain.podBasics" (list . "guard" true) | nindent 6 }}
       automountServiceAccountToken: false
       priorityClassName: system-node-critical
-      tolerations: [{operator: Exists}]
+      # Karpenter does not wait for a pod that tolerates its NoSchedule taint. No scheduler places a guard.
+      tolerations: [{operator: Exists, effect: NoExecute}]
       terminationGracePeriodSeconds: 1
       containers:
         - name: guard
@@ -33,7 +38,7 @@ cluster:
 {{- define "voldrain.operatorClusterRules" -}}
 - {apiGroups: [authentication.k8s.io], resources: [tokenreviews], verbs: [create]}
 - {apiGroups: [""], resources: [namespaces], resourceNames: [kube-system], verbs: [get]}
-- {apiGroups: [storage.k8s.io], resources: [csinodes], verbs: [list]}
+- {apiGroups: [storage.k8s.io], resources: [csinodes, volumeattachments], verbs: [list]}
 {{- if not .Values.external.endpoints }}
 - {apiGroups: [""], resources: [nodes], verbs: [get, list, watch]}
 - apiGroups: [admissionregistration.k8s.io]
@@ -52,6 +57,7 @@ cluster:
 - {apiGroups: [""], resources: [configmaps], resourceNames: [{{ .Release.Name }}-ca], verbs: [create, patch]}
 {{- if not .Values.external.endpoints }}
 - {apiGroups: [""], resources: [pods], verbs: [get, list, watch, create, delete]}
+- {apiGroups: [""], resources: [serviceaccounts], resourceNames: [{{ .Release.Name }}-guard], verbs: [get]}
 - {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [list, watch, create, delete]}
 - {apiGroups: [apps], resources: [controllerrevisions], verbs: [list]}
 {{- end }}
@@ -90,8 +96,15 @@ spec:
       {{- include "voldrain.podBasics" (append $component .Values.hostNetwork) | nindent 6 }}
       priorityClassName: system-cluster-critical
       nodeSelector: {{ toJson .Values.operator.nodeSelector }}
-      # Some tools cordon every node first, and no drain finishes without the operator.
-      tolerations: {{ append .Values.operator.tolerations (dict "key" "node.kubernetes.io/unschedulable" "operator" "Exists") | toJson }}
+      tolerations:
+        # Some tools cordon every node first, and no drain finishes without the operator.
+        - {key: node.kubernetes.io/unschedulable, operator: Exists}
+        # It may thus start on a node that is about to lose power, and must not wait there for 5 minutes.
+        - {key: node.kubernetes.io/not-ready, operator: Exists, effect: NoExecute, tolerationSeconds: 5}
+        - {key: node.kubernetes.io/unreachable, operator: Exists, effect: NoExecute, tolerationSeconds: 5}
+        {{- range .Values.operator.tolerations }}
+        - {{ toJson . }}
+        {{- end }}
       containers:
         - name: operator
           {{- include "voldrain.image" . | nindent 10 }}

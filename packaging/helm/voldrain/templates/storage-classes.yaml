@@ -5,6 +5,7 @@ metadata:
 spec:
   attachRequired: true
   fsGroupPolicy: File
+  storageCapacity: true
 {{- range .Values.storageClasses }}
 ---
 apiVersion: storage.k8s.io/v1
@@ -16,6 +17,8 @@ metadata:
 provisioner: csi.voldrain.io
 allowVolumeExpansion: true
 reclaimPolicy: {{ .reclaimPolicy | default "Delete" }}
+volumeBindingMode: {{ .volumeBindingMode | default "Immediate" }}
+mountOptions: {{ .mountOptions | default list | toJson }}
 parameters:
   {{- range $key, $value := .parameters }}
   {{ $key | quote }}: {{ $value | quote }}

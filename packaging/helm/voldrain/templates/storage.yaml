@@ -16,6 +16,15 @@ trusted_networks = {{ toJson .Values.hosts.trustedNetworks }}
 {{- $component := list . "storage" }}
 {{ include "voldrain.serviceAccount" $component }}
 ---
+# No tool may evict a storage pod. Drains pass over it, and wait for the node's guard.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+{{ include "voldrain.metadata" $component }}
+spec:
+  minAvailable: 1000000
+  selector:
+    matchLabels: {{- include "voldrain.labels" $component | nindent 6 }}
+---
 apiVersion: apps/v1
 kind: DaemonSet
 {{ include "voldrain.metadata" $component }}
@@ -28,6 +37,7 @@ spec:
     metadata:
       labels: {{- include "voldrain.labels" $component | nindent 8 }}
       annotations:
+        cluster-autoscaler.kubernetes.io/enable-ds-eviction: "false"
         # Not a ConfigMap, so that a pod keeps its own version until the rollout reaches it.
         voldrain.io/configuration: {{ include "voldrain.nodeConfiguration" . | toJson }}
     spec:
@@ -35,15 +45,26 @@ spec:
       automountServiceAccountToken: false
       priorityClassName: system-node-critical
       nodeSelector: {{ toJson .Values.storage.nodeSelector }}
-      # A taint must never take a replica away.
-      tolerations: {{ concat .Values.storage.tolerations (list (dict "operator" "Exists" "effect" "NoExecute")) | toJson }}
+      tolerations:
+        # A taint must never take a replica away.
+        - {operator: Exists, effect: NoExecute}
+        # Karpenter evicts every pod that does not tolerate its taint, and this one serves the evacuation.
+        - {key: karpenter.sh/disrupted, operator: Exists}
+        - {key: ToBeDeletedByClusterAutoscaler, operator: Exists}
+        {{- range .Values.storage.tolerations }}
+        - {{ toJson . }}
+        {{- end }}
       # Longer than the node's shutdown_timeout.
       terminationGracePeriodSeconds: 90
       initContainers: {{- include "voldrain.credentialsContainer" (list . "voldrain.confinedRoot") | nindent 8 }}
       containers:
         - name: node
           {{- include "voldrain.image" . | nindent 10 }}
-          {{- include "voldrain.confinedRoot" . | nindent 10 }}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            # For PR_SET_IO_FLUSHER.
+            capabilities: {drop: [ALL], add: [SYS_RESOURCE]}
           command:
             - sh
             - -ec

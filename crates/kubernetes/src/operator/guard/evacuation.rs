@@ -1,5 +1,6 @@
 //! Moves the replicas off a machine that is about to be deleted. Retirement assumes that the disk returns.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -22,6 +23,10 @@ const CORDON_LABEL: &str = "kubernetes-evacuation";
 pub fn has_deletion_taint(node: &Node) -> bool {
     let mut taints = node.spec.iter().flat_map(|spec| spec.taints.iter().flatten());
     taints.any(|taint| DELETION_TAINTS.contains(&taint.key.as_str()))
+}
+
+fn is_evacuated(storage_node: &api::Node) -> bool {
+    storage_node.evacuating && storage_node.replica_count == 0
 }
 
 /// The Machines of Cluster API.
@@ -80,9 +85,8 @@ impl Guard {
     async fn reconcile_evacuation(&self, storage_node: &api::Node) -> Result<()> {
         let (voldrain, name) = (&self.operator.voldrain, &storage_node.name);
         let has_label = storage_node.cordon_labels.iter().any(|label| label == CORDON_LABEL);
-        let is_evacuated = storage_node.evacuating && storage_node.replica_count == 0;
         let Some(node) = self.nodes.get(&ObjectRef::new(name)) else {
-            if has_label && is_evacuated && !storage_node.online {
+            if has_label && is_evacuated(storage_node) && !storage_node.online {
                 voldrain.remove_node(name, &Default::default()).await?;
                 tracing::info!(node = name, "deleted the evacuated node of a machine that is gone");
             }
@@ -100,7 +104,23 @@ impl Guard {
             voldrain.evacuate(&evacuate_request).await?;
             voldrain.uncordon(&label_request).await?;
         }
-        let Some(machines) = &self.machines else { return Ok(()) };
-        machines.set_hook(&self.operator.kubernetes, &node, !(is_leaving && is_evacuated)).await
+        Ok(())
+    }
+
+    /// Holds each Machine that has the control store or may have a replica.
+    pub(super) async fn reconcile_machine_hooks(&self, storage_nodes: &HashMap<&str, &api::Node>) {
+        let Some(machines) = &self.machines else { return };
+        for node in self.nodes.state() {
+            let is_held = match storage_nodes.get(&*node.name_any()) {
+                _ if self.is_store_node(&node) => true,
+                Some(storage_node) => !(self.is_leaving(&node) && is_evacuated(storage_node)),
+                // voldrain does not answer, or its store is lost.
+                None if storage_nodes.is_empty() && !self.is_storage_node(&node) => continue,
+                None => self.is_storage_node(&node),
+            };
+            if let Err(error) = machines.set_hook(&self.operator.kubernetes, &node, is_held).await {
+                tracing::warn!(node = node.name_any(), "cannot set the Machine's hook: {error:#}");
+            }
+        }
     }
 }

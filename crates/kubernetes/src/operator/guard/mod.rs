@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
-use k8s_openapi::api::core::v1::{Node, Pod};
+use k8s_openapi::api::core::v1::{Node, Pod, ServiceAccount};
 use k8s_openapi::api::policy::v1::PodDisruptionBudget;
 use kube::api::{DeleteParams, ObjectMeta};
 use kube::runtime::reflector::{ObjectRef, Store, store::Writer};
@@ -27,12 +27,14 @@ use serde_json::json;
 use voldrain_api::{self as api, LabelRequest};
 
 use self::evacuation::Machines;
-use self::plan::{Action, DRAIN_LABEL_PREFIX, GuardPhase, GuardState, NodeState, plan_actions};
+pub use self::plan::DRAIN_LABEL_PREFIX;
+use self::plan::{Action, GuardPhase, GuardState, NodeState, plan_actions};
 pub use self::webhook::build_router;
-use super::{ClusterSettings, Operator, format_selector, repeat_pass};
+use super::{ClusterSettings, Operator, compute_short_hash, format_selector, repeat_pass};
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 const ID_LABEL: &str = "voldrain.io/guard";
+const TEMPLATE_HASH_LABEL: &str = "voldrain.io/guard-template";
 
 pub struct Guard {
     operator: Arc<Operator>,
@@ -43,6 +45,9 @@ pub struct Guard {
     pods: Store<Pod>,
     budgets: Store<PodDisruptionBudget>,
     machines: Option<Machines>,
+    /// Owns the guard pods. `kubectl drain` skips the pods of a DaemonSet, and Karpenter those of a Node.
+    owner: ServiceAccount,
+    template_hash: String,
 }
 
 /// Returns a cache of the objects that match `selector`, once it is complete.
@@ -95,6 +100,7 @@ impl Guard {
         let (node_api, pod_api) = (Api::all(client.clone()), Api::default_namespaced(client.clone()));
         let budget_api = Api::default_namespaced(client.clone());
         let selector = format_selector(&operator.settings.release, "guard");
+        let accounts = Api::<ServiceAccount>::default_namespaced(client.clone());
         Ok(Some(Arc::new(Self {
             operator: operator.clone(),
             nodes: start_cache(node_api.clone(), (), "").await?,
@@ -104,6 +110,8 @@ impl Guard {
                 Some(version) => Some(Machines::start(client, version).await?),
                 None => None,
             },
+            owner: accounts.get(&operator.settings.get_name("guard")).await?,
+            template_hash: compute_short_hash(&serde_json::to_string(&cluster.guard_template)?),
             node_api,
             pod_api,
             budget_api,
@@ -112,6 +120,16 @@ impl Guard {
 
     fn get_cluster_settings(&self) -> &ClusterSettings {
         self.operator.settings.cluster.as_ref().expect("a guard exists only for a cluster of this release")
+    }
+
+    /// Whether the chart runs a storage pod on `node`.
+    fn is_storage_node(&self, node: &Node) -> bool {
+        let selector = &self.get_cluster_settings().node_selector;
+        selector.iter().all(|(key, value)| node.labels().get(key) == Some(value))
+    }
+
+    fn is_store_node(&self, node: &Node) -> bool {
+        self.get_cluster_settings().store_nodes.contains(&node.name_any())
     }
 
     /// Returns the name of a guard's pod and of its budget.
@@ -138,28 +156,48 @@ impl Guard {
                 guards.entry(node.to_owned()).or_default().push(self.describe_guard(pod, id));
             }
         }
-        let selector = &self.get_cluster_settings().node_selector;
         for node in self.nodes.state() {
             let name = node.name_any();
             let (storage_node, guards) =
                 (storage_nodes.get(&*name), guards.remove(&name).unwrap_or_default());
-            let is_selected = selector.iter().all(|(key, value)| node.labels().get(key) == Some(value));
-            let actions = if is_selected || storage_node.is_some() {
-                plan_actions(&describe_node(&node, guards, storage_node.copied()))
-            } else {
-                guards
-                    .into_iter()
-                    .filter(|_| listing.is_ok())
-                    .map(|guard| Action::DeleteGuard(guard.id))
-                    .collect()
-            };
+            let actions =
+                if self.is_storage_node(&node) || self.is_store_node(&node) || storage_node.is_some() {
+                    plan_actions(&self.describe_node(&node, guards, storage_node.copied()))
+                } else {
+                    guards
+                        .into_iter()
+                        .filter(|_| listing.is_ok())
+                        .map(|guard| Action::DeleteGuard(guard.id))
+                        .collect()
+                };
             for action in actions {
                 if let Err(error) = self.apply_action(&node, &action).await {
                     tracing::warn!(node = name, ?action, "{error:#}");
                 }
             }
         }
+        self.reconcile_machine_hooks(&storage_nodes).await;
         self.reconcile_evacuations(&listing?).await
+    }
+
+    fn describe_node(
+        &self,
+        node: &Node,
+        guards: Vec<GuardState>,
+        storage_node: Option<&api::Node>,
+    ) -> NodeState {
+        let labels = storage_node.iter().flat_map(|node| &node.drain_labels);
+        NodeState {
+            uid: node.uid().unwrap_or_default(),
+            is_cordoned: is_cordoned(node),
+            template_hash: self.template_hash.clone(),
+            guards,
+            used_ids: labels
+                .filter_map(|label| label.strip_prefix(DRAIN_LABEL_PREFIX))
+                .map(str::to_owned)
+                .collect(),
+            is_retired: storage_node.is_some_and(|node| node.state == api::NodeState::Retired),
+        }
     }
 
     fn describe_guard(&self, pod: &Pod, id: &str) -> GuardState {
@@ -173,13 +211,15 @@ impl Guard {
         let has_budget = budget.is_some_and(|budget| {
             budget.owner_references().iter().any(|owner| Some(&owner.uid) == pod.metadata.uid.as_ref())
         });
-        GuardState { id: id.to_owned(), phase, has_budget }
+        let template_hash = pod.labels().get(TEMPLATE_HASH_LABEL).cloned().unwrap_or_default();
+        GuardState { id: id.to_owned(), phase, has_budget, template_hash }
     }
 
     fn build_metadata(&self, id: &str, owner: &impl Resource<DynamicType = ()>) -> ObjectMeta {
         let mut metadata = self.get_cluster_settings().guard_template.metadata.clone().unwrap_or_default();
         metadata.name = Some(self.get_object_name(id));
-        metadata.labels.get_or_insert_default().insert(ID_LABEL.to_owned(), id.to_owned());
+        let labels = [(ID_LABEL, id), (TEMPLATE_HASH_LABEL, &self.template_hash)];
+        metadata.labels.get_or_insert_default().extend(labels.map(|(key, value)| (key.into(), value.into())));
         // `kubectl drain` refuses a pod without a controller.
         metadata.owner_references = owner.controller_owner_ref(&()).map(|reference| vec![reference]);
         metadata
@@ -198,7 +238,8 @@ impl Guard {
             Action::CreateGuard(id) => {
                 let mut spec = self.get_cluster_settings().guard_template.spec.clone().unwrap_or_default();
                 spec.node_name = Some(node.name_any());
-                let pod = Pod { metadata: self.build_metadata(id, node), spec: Some(spec), status: None };
+                let pod =
+                    Pod { metadata: self.build_metadata(id, &self.owner), spec: Some(spec), status: None };
                 ignore_repetition(self.pod_api.create(&Default::default(), &pod).await)?;
             }
             Action::CreateBudget(id) => {
@@ -222,7 +263,11 @@ impl Guard {
                         label: format!("{DRAIN_LABEL_PREFIX}{id}"),
                         reason: None,
                     };
-                    self.operator.voldrain.uncordon(&request).await?;
+                    match self.operator.voldrain.uncordon(&request).await {
+                        // A node that holds only the control store has no labels.
+                        Err(error) if error.get_kind() == Some(api::ErrorKind::NotFound) => continue,
+                        result => result?,
+                    };
                     tracing::info!(
                         node = node.name_any(),
                         label = request.label,
@@ -232,19 +277,5 @@ impl Guard {
             }
         }
         Ok(())
-    }
-}
-
-fn describe_node(node: &Node, guards: Vec<GuardState>, storage_node: Option<&api::Node>) -> NodeState {
-    let labels = storage_node.iter().flat_map(|node| &node.drain_labels);
-    NodeState {
-        uid: node.uid().unwrap_or_default(),
-        is_cordoned: is_cordoned(node),
-        guards,
-        used_ids: labels
-            .filter_map(|label| label.strip_prefix(DRAIN_LABEL_PREFIX))
-            .map(str::to_owned)
-            .collect(),
-        is_retired: storage_node.is_some_and(|node| node.state == api::NodeState::Retired),
     }
 }

@@ -5,8 +5,9 @@
 //! Each guard has a drain label of its own, which the first attempt to evict it adds. That makes the guard
 //! *used*. A label is removed only after an unused guard is in place and the node is then seen uncordoned.
 //! Any later drain meets that guard and adds its label, so no release can race with a new drain.
+//! A guard of an earlier template is replaced in the same way.
 
-use uuid::Uuid;
+use crate::operator::compute_short_hash;
 
 pub const DRAIN_LABEL_PREFIX: &str = "kubectl-drain-";
 
@@ -24,12 +25,15 @@ pub struct GuardState {
     pub id: String,
     pub phase: GuardPhase,
     pub has_budget: bool,
+    pub template_hash: String,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct NodeState {
     pub uid: String,
     pub is_cordoned: bool,
+    /// Of the template from which a new guard is made.
+    pub template_hash: String,
     pub guards: Vec<GuardState>,
     /// The guards whose labels the node has. Empty if voldrain does not answer.
     pub used_ids: Vec<String>,
@@ -47,8 +51,8 @@ pub enum Action {
 
 /// The same state gives the same identifier, so that a lagging cache creates no second guard.
 fn derive_guard_id(node: &NodeState) -> String {
-    let text = format!("{} {}", node.uid, node.used_ids.join(" "));
-    format!("{:.12}", Uuid::new_v5(&Uuid::NAMESPACE_OID, text.as_bytes()).simple().to_string())
+    let text = format!("{} {} {}", node.uid, node.template_hash, node.used_ids.join(" "));
+    compute_short_hash(&text)
 }
 
 pub fn plan_actions(node: &NodeState) -> Vec<Action> {
@@ -59,15 +63,18 @@ pub fn plan_actions(node: &NodeState) -> Vec<Action> {
     let mut actions: Vec<_> = exited.iter().map(|guard| Action::DeleteGuard(guard.id.clone())).collect();
     let unprotected = guards.iter().filter(|guard| !(guard.has_budget || is_drained && is_used(guard)));
     actions.extend(unprotected.map(|guard| Action::CreateBudget(guard.id.clone())));
-    let unused_guard = guards.iter().find(|guard| !is_used(guard));
+    let is_current = |guard: &GuardState| guard.template_hash == node.template_hash;
+    let unused_guard = guards.iter().find(|guard| !is_used(guard) && is_current(guard));
     let needs_guard =
         if node.is_cordoned { guards.is_empty() && !is_drained } else { unused_guard.is_none() };
     if needs_guard {
         actions.push(Action::CreateGuard(derive_guard_id(node)));
     }
     let is_guarded = unused_guard.is_some_and(|guard| guard.phase == GuardPhase::Running && guard.has_budget);
-    if is_guarded && !node.is_cordoned && !node.used_ids.is_empty() {
-        actions.push(Action::Release(node.used_ids.clone()));
+    let outdated = guards.iter().filter(|guard| !is_used(guard) && !is_current(guard));
+    let released_ids = Vec::from_iter(node.used_ids.iter().chain(outdated.map(|guard| &guard.id)).cloned());
+    if is_guarded && !node.is_cordoned && !released_ids.is_empty() {
+        actions.push(Action::Release(released_ids));
     }
     actions
 }
@@ -77,7 +84,7 @@ mod tests {
     use super::*;
 
     fn build_guard(id: &str, phase: GuardPhase, has_budget: bool) -> GuardState {
-        GuardState { id: id.to_owned(), phase, has_budget }
+        GuardState { id: id.to_owned(), phase, has_budget, template_hash: String::new() }
     }
 
     fn build_drained_node() -> NodeState {
@@ -120,6 +127,19 @@ mod tests {
         assert_eq!(plan_actions(&node), [Action::Release(vec!["old".into()])]);
         node.is_cordoned = true;
         assert_eq!(plan_actions(&node), []);
+    }
+
+    #[test]
+    fn a_guard_of_an_earlier_template_stays_until_its_successor_runs() {
+        let guards = vec![build_guard("old", GuardPhase::Running, true)];
+        let mut node = NodeState { guards, template_hash: "new".into(), ..NodeState::default() };
+        assert_eq!(plan_actions(&NodeState { is_cordoned: true, ..node.clone() }), []);
+        let [Action::CreateGuard(id)] = &plan_actions(&node)[..] else { panic!("expected a new guard") };
+        let successor = build_guard(id, GuardPhase::Pending, true);
+        node.guards.push(GuardState { template_hash: "new".into(), ..successor });
+        assert_eq!(plan_actions(&node), []);
+        node.guards[1].phase = GuardPhase::Running;
+        assert_eq!(plan_actions(&node), [Action::Release(vec!["old".into()])]);
     }
 
     #[test]

@@ -14,8 +14,7 @@ use kube::core::DynamicObject;
 use kube::core::admission::{AdmissionRequest, AdmissionResponse, AdmissionReview};
 use voldrain_api::{Blocker, Condition, DrainRequest, ErrorKind};
 
-use super::plan::DRAIN_LABEL_PREFIX;
-use super::{Guard, ID_LABEL, get_node_name, ignore_repetition, is_cordoned};
+use super::{DRAIN_LABEL_PREFIX, Guard, ID_LABEL, get_node_name, ignore_repetition, is_cordoned};
 
 /// Most drains finish within this, which saves them kubectl's retry delay of 5 s.
 const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -54,6 +53,11 @@ impl Guard {
                 "the storage node {name} is retired only while it is cordoned"
             )));
         }
+        if self.is_store_node(&node) && self.is_leaving(&node) {
+            return Ok(Decision::Wait(format!(
+                "{name} is about to be deleted, and its disk holds voldrain's control store; move the store first"
+            )));
+        }
         let (voldrain, nodes) = (&self.operator.voldrain, vec![name.to_owned()]);
         let request = DrainRequest {
             nodes: nodes.clone(),
@@ -62,8 +66,15 @@ impl Guard {
             reason: None,
         };
         match voldrain.get_node(name).await {
-            // It never joined, so it has no data.
-            Err(error) if error.get_kind() == Some(ErrorKind::NotFound) => {}
+            Err(error) if error.get_kind() == Some(ErrorKind::NotFound) => {
+                // A controller that has lost its store knows no node, and those nodes still serve.
+                if self.is_storage_node(&node) {
+                    return Ok(Decision::Wait(format!(
+                        "the controller does not know the storage node {name}, which may still serve volumes; see \
+                         `voldrain status`, or remove the node's storage label if it has never joined"
+                    )));
+                }
+            }
             Err(error) => return Err(error.into()),
             Ok(storage_node) => {
                 // Its replicas stay in use until they are replaced, so redundancy never falls.

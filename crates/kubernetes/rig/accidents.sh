@@ -1,0 +1,129 @@
+# shellcheck shell=bash
+# Scenarios in which a tool, an operator or the network does something unusual. Each leaves the cluster as it was.
+
+find_pod() {
+    kubectl get pods "$(select_component "$1")" --field-selector "spec.nodeName=$2" -o 'jsonpath={.items[0].metadata.name}'
+}
+
+evict_pod() {
+    kubectl create --raw "/api/v1/namespaces/voldrain/pods/$1/eviction" -f - \
+        <<<"{\"apiVersion\": \"policy/v1\", \"kind\": \"Eviction\", \"metadata\": {\"name\": \"$1\"}}"
+}
+
+# Takes the expected part of the error message, and a command that must fail.
+expect_refusal() {
+    ! "${@:2}" >"$RIG/refusal.log" 2>&1 || fail "this succeeded: ${*:2}"
+    grep -q "$1" "$RIG/refusal.log" || fail "expected '$1' from ${*:2}: $(cat "$RIG/refusal.log")"
+}
+
+stop_operator() {
+    kubectl scale deployment voldrain-operator --replicas 0 >/dev/null
+    kubectl wait pod "$(select_component operator)" --for delete --timeout 120s >/dev/null
+}
+
+# One pass of Karpenter's drain, which skips the pods of a Node and those that tolerate its taint. Succeeds once none is left.
+evict_as_karpenter() {
+    local pod pods
+    pods=$(kubectl get pods --field-selector "spec.nodeName=$1" -o json | jq -r '.items[]
+        | select(any(.metadata.ownerReferences[]?; .kind == "Node") | not)
+        | select(any(.spec.tolerations[]?; (.key // "karpenter.sh/disrupted") == "karpenter.sh/disrupted"
+            and (.effect // "NoSchedule") == "NoSchedule") | not) | .metadata.name') || return
+    for pod in $pods; do evict_pod "$pod" || true; done
+    [ -z "$pods" ]
+}
+
+check_karpenter() {
+    local node=${STORAGE_NODES[-1]} pod
+    run_voldrain create volume tenant --size 8MiB --replica-nodes "$node,${STORAGE_NODES[0]},${STORAGE_NODES[1]}" >/dev/null
+    pod=$(find_pod storage "$node")
+    expect_refusal 'disruption budget' evict_pod "$pod"
+    kubectl taint node "$node" karpenter.sh/disrupted:NoSchedule >/dev/null
+    wait_until evict_as_karpenter "$node"
+    check_json '.[0] | .replica_count == 0 and .online' run_voldrain get nodes "$node" >/dev/null ||
+        fail "the drain ended before the evacuation"
+    [ "$(find_pod storage "$node")" = "$pod" ] || fail "the storage pod was evicted"
+    kubectl taint node "$node" karpenter.sh/disrupted- >/dev/null
+    wait_until_schedulable
+    run_voldrain delete volume tenant >/dev/null
+}
+
+has_backup() {
+    compgen -G "$RIG/system/lib/backups/voldrain-*.backup"
+}
+
+# Needs the embedded store.
+check_store() {
+    local node=${STORAGE_NODES[0]} request
+    request=$(run_voldrain create volume kept --size 8MiB -o json | jq '{volume_id: (if type == "array" then .[0] else . end | "kept=\(.uuid)")}')
+
+    log_step "the machine with the store is not deleted"
+    kubectl annotate node system voldrain.io/evacuate=true >/dev/null
+    expect_refusal 'control store' kubectl drain system --pod-selector app.kubernetes.io/component=guard --timeout 8s
+    kubectl annotate node system voldrain.io/evacuate- >/dev/null
+    kubectl uncordon system >/dev/null
+
+    log_step "the store is saved by hand and by the schedule"
+    run_voldrain backup store - >"$RIG/store.backup"
+    [ -s "$RIG/store.backup" ] || fail "the backup is empty"
+    kubectl create job backup --from cronjob/voldrain-backup >/dev/null
+    wait_until check_json '.status.succeeded == 1' kubectl get job backup
+    has_backup >/dev/null || fail "the job saved no backup"
+
+    log_step "the controller restarts while the operator is down"
+    stop_operator
+    kubectl delete pod voldrain-controller-0 >/dev/null
+    wait_until check_json '.status.conditions | any(.type == "Ready" and .status == "True")' kubectl get pod voldrain-controller-0
+    kubectl scale deployment voldrain-operator --replicas 1 >/dev/null
+    wait_until_schedulable
+
+    log_step "with an empty store, drains block and no volume counts as deleted"
+    upgrade_chart --set controller.dataDirectory=/var/lib/voldrain/empty
+    wait_until check_json 'length == 0' run_voldrain get nodes
+    expect_refusal 'does not know the storage node' drain_node "$node" 8s
+    expect_refusal 'store may be lost' call_driver DeleteVolume <<<"$request"
+    kubectl uncordon "$node" >/dev/null
+    upgrade_chart
+    wait_until_schedulable
+    call_driver DeleteVolume <<<"$request" >/dev/null
+    check_json 'all(.name != "kept")' run_voldrain get volumes >/dev/null || fail "the volume was not deleted"
+}
+
+check_absence() {
+    local node=${STORAGE_NODES[-1]} is_updated='.status.updatedNumberScheduled'
+    drain_node "$node" >/dev/null 2>&1
+    power_off_machine "$node"
+    wait_until check_json '.[0].online | not' run_voldrain get nodes "$node"
+    upgrade_chart --set storage.resources.requests.memory=63Mi
+    wait_until check_json "$is_updated == 3" kubectl get daemonset voldrain-storage
+    wait_until check_json 'all(.state == "completed")' run_voldrain rollout status
+    power_on_machine "$node"
+    kubectl uncordon "$node" >/dev/null
+    wait_until check_json "$is_updated == 4" kubectl get daemonset voldrain-storage
+    wait_until_schedulable
+}
+
+# A pod leaves a node that is cut off, and returns to it. Then the chart refuses to be uninstalled under the pod.
+check_partition() {
+    format_claim partition ext4 64Mi | kubectl apply -f - >/dev/null
+    # shellcheck disable=SC2016
+    local script='echo $RANDOM >>/data/starts; sync /data/starts; touch /tmp/written; while sleep 0.2; do date >/data/time; sync /data/time; done'
+    start_pod first guest-1 partition "$script"
+    wait_until kubectl exec first -- test -e /tmp/written
+    ip link set guest-1 nomaster
+    wait_until check_json '.status.conditions | any(.type == "Ready" and .status != "True")' kubectl get node guest-1
+    kubectl taint node guest-1 node.kubernetes.io/out-of-service=nodeshutdown:NoExecute >/dev/null
+    start_pod second guest-2 partition "$script"
+    wait_until kubectl exec second -- test -e /tmp/written
+    delete_pod second
+    ip link set guest-1 master bridge0
+    log_step "the pod has moved, and the network is healed"
+    kubectl taint node guest-1 node.kubernetes.io/out-of-service- >/dev/null
+    start_pod third guest-1 partition "$script"
+    wait_until kubectl exec third -- test -e /tmp/written
+    log_step "the pod has returned"
+    (($(kubectl exec third -- cat /data/starts | wc -l) == 3)) || fail "a pod's record is missing"
+    expect_refusal 'volumes are attached' helm uninstall voldrain --namespace voldrain --timeout 120s
+    kubectl exec third -- sync /data/starts
+    helm rollback voldrain "$(helm history voldrain --namespace voldrain --max 1 -o json | jq '.[0].revision')" --namespace voldrain >/dev/null
+    delete_pod third
+}
