@@ -176,7 +176,7 @@ impl NvmeServer {
         let Some(host) = association.get_host() else { return };
         // An evicted association has been replaced by now.
         if let Some(host) = self.hosts.get_mut(&host).filter(|host| host.association == Some(key))
-            && !association.io_queues.is_empty()
+            && (!association.io_queues.is_empty() || host.initiators.disconnected_at.is_none())
         {
             host.initiators.disconnected_at = Some(now);
         }

@@ -83,7 +83,7 @@ pub(super) struct Initiators {
     silent_nodes: BTreeMap<NodeId, Timestamp>,
     /// When this process learned of the host.
     known_since: Timestamp,
-    /// When the latest association lost its I/O queues.
+    /// When the latest association lost its I/O queues, or the first one ended without any.
     pub disconnected_at: Option<Timestamp>,
     /// The initiator of the association, if it has declared further addresses.
     pub declared_initiator: Option<Initiator>,
