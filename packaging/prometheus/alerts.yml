@@ -99,6 +99,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Durable writes on node {{ $labels.instance }} take {{ $value | humanizeDuration }}. Check its disk."
+      - alert: VoldrainDiskFillingUp
+        expr: max by (node) (voldrain_disk_used_percent) >= 85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of node {{ $labels.node }} is {{ $value }}% full. Run `voldrain get capacity`."
+      - alert: VoldrainDiskFull
+        expr: max by (node) (voldrain_disk_used_percent) >= 97
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes to new blocks on node {{ $labels.node }} are about to stall. Free space there, or run `voldrain move-replica`."
+      - alert: VoldrainCapacityLow
+        expr: max(voldrain_capacity_bytes{kind="allocated"}) / max(voldrain_capacity_bytes{kind="total"}) >= 0.85
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the capacity is allocated. Add nodes."
+      - alert: VoldrainReplicasShareFailureDomain
+        expr: max(voldrain_volumes_sharing_failure_domain) > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} volumes keep two replicas in one failure domain. Run `voldrain background status`."
       - alert: VoldrainNodeDown
         expr: up{job="voldrain-node"} == 0 or voldrain_node_controller_connected == 0
         for: 15m

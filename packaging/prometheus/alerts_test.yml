@@ -121,3 +121,24 @@ tests:
           - exp_labels: {severity: warning, instance: slow}
             exp_annotations:
               summary: Durable writes on node slow take 50ms. Check its disk.
+  - name: space alerts before a disk is full
+    interval: 1m
+    input_series:
+      - {series: 'voldrain_disk_used_percent{node="a"}', values: 90x40}
+      - {series: 'voldrain_disk_used_percent{node="b"}', values: 84x40}
+      - {series: 'voldrain_capacity_bytes{kind="allocated"}', values: 90x40}
+      - {series: 'voldrain_capacity_bytes{kind="total"}', values: 100x40}
+    alert_rule_test:
+      - eval_time: 35m
+        alertname: VoldrainDiskFillingUp
+        exp_alerts:
+          - exp_labels: {severity: warning, node: a}
+            exp_annotations:
+              summary: The disk of node a is 90% full. Run `voldrain get capacity`.
+      - {eval_time: 35m, alertname: VoldrainDiskFull, exp_alerts: []}
+      - eval_time: 35m
+        alertname: VoldrainCapacityLow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 90% of the capacity is allocated. Add nodes.

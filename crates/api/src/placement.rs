@@ -58,6 +58,8 @@ pub struct Capacity {
     pub capacity_bytes: u64,
     /// What the files of the online nodes take.
     pub used_bytes: u64,
+    /// What their file systems have left.
+    pub free_bytes: u64,
     /// The sum of the sizes of the full replicas.
     pub allocated_bytes: u64,
     /// What new replicas can still be given. Zero on a node that is not schedulable.

@@ -44,6 +44,7 @@ define_table!(Capacity, |row| {
     "CAPACITY" => format_size(row.capacity_bytes),
     "USED" => format_size(row.used_bytes),
     "ALLOCATED" => format_size(row.allocated_bytes),
+    "FREE" => format_size(row.free_bytes),
     "PLACEABLE" => format_size(row.placeable_bytes),
 });
 

@@ -1,7 +1,7 @@
 //! Prometheus metrics, computed at each scrape.
 //!
-//! No label holds a volume, a host or an operator's text. Only draining nodes and the slowest few
-//! have series of their own, so the series count follows the wave and not the fleet.
+//! No label holds a volume, a host or an operator's text. Only draining nodes and the slowest and fullest
+//! few have series of their own, so the series count follows the wave and not the fleet.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -16,7 +16,7 @@ use prometheus_client::registry::Registry;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use voldrain_api::{
-    Certificate, ClusterSummary, Distribution, Drain, NodeQuery, NodeState, RolloutState, SlowCause,
+    Capacity, Certificate, ClusterSummary, Distribution, Drain, NodeQuery, NodeState, RolloutState, SlowCause,
 };
 
 use super::ServerState;
@@ -24,7 +24,8 @@ use crate::activity::{FleetActivity, SlowVolumeCounts};
 use crate::leader::{LeaderState, SOFTWARE_VERSION};
 use crate::store::Usage;
 
-const MAX_SLOW_NODE_SERIES_COUNT: usize = 10;
+const MAX_NODE_SERIES_COUNT: usize = 10;
+const MIN_REPORTED_DISK_PERCENT: u64 = 50;
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub fn build_router() -> OpenApiRouter<ServerState> {
@@ -69,12 +70,17 @@ struct ClusterMetrics {
     node_certificates: Vec<Certificate>,
     pass_times: Distribution,
     slow_volumes: SlowVolumeCounts,
+    /// The cluster's comes first.
+    capacities: Vec<Capacity>,
+    shared_domain_volume_count: u64,
 }
 
 impl ClusterMetrics {
     fn collect(state: &LeaderState, slow_volumes: SlowVolumeCounts) -> Self {
         Self {
             slow_volumes,
+            capacities: state.reconciler.list_capacities(),
+            shared_domain_volume_count: state.reconciler.get_background().shared_domain_volume_count,
             summary: state.build_summary(),
             node_states: state.reconciler.iter_nodes(&NodeQuery::default()).map(|node| node.state).collect(),
             rollout_states: state.reconciler.list_rollouts().iter().map(|rollout| rollout.state).collect(),
@@ -92,6 +98,7 @@ impl ClusterMetrics {
             ("nodes_offline", "Nodes that are offline.", summary.node_count - summary.online_node_count),
             ("hosts", "Known hosts.", summary.host_count),
             ("volumes_with_delta", "Volumes that have a delta replica.", volumes.with_delta),
+            ("volumes_sharing_failure_domain", "Volumes with two replicas in one failure domain.", self.shared_domain_volume_count),
             ("replicas_out_of_sync", "Replicas that are stale or syncing.", summary.out_of_sync_replica_count),
             ("moves_pending", "Planned moves that are queued or in flight.", summary.pending_move_count),
             ("store_rolled_back", "1 while the store is older than what nodes have seen.", summary.store_rollback.is_some().into()),
@@ -134,17 +141,29 @@ impl ClusterMetrics {
         writer.write_gauges("slow_volumes", "Volumes that were slow in the last 10 s, by cause.", "cause",
             SlowCause::ALL.iter().map(|cause| (cause.as_str(), self.slow_volumes.by_cause.get(cause).copied().unwrap_or(0))))?;
         writer.write_gauges("slow_volumes_by_node", "Slow volumes of the 10 nodes that cause the most.", "node", self.list_slow_nodes())?;
+        let capacity = &self.capacities[0];
+        writer.write_gauges("capacity_bytes", "The cluster's space.", "kind", [
+            ("total", capacity.capacity_bytes),
+            ("allocated", capacity.allocated_bytes),
+            ("placeable", capacity.placeable_bytes),
+            ("used", capacity.used_bytes),
+        ])?;
+        writer.write_gauges("disk_used_percent", "The 10 fullest disks that are at least half full.", "node", self.list_full_nodes())?;
         writer.write_gauges("drain_remaining", "Targets and replicas that a drain has yet to move or retire.", "node",
             self.drains.iter().map(|drain| (drain.node.as_str(), drain.remaining_count)))?;
         writer.write_gauges("drain_blockers", "Blockers of drains by reason.", "reason", self.count_blockers())
     }
 
     fn list_slow_nodes(&self) -> Vec<(&str, u64)> {
-        let mut nodes: Vec<_> =
-            self.slow_volumes.by_node.iter().map(|(name, count)| (name.as_str(), *count)).collect();
-        nodes.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
-        nodes.truncate(MAX_SLOW_NODE_SERIES_COUNT);
-        nodes
+        select_highest(self.slow_volumes.by_node.iter().map(|(name, count)| (name.as_str(), *count)))
+    }
+
+    fn list_full_nodes(&self) -> Vec<(&str, u64)> {
+        let nodes = self.capacities.iter().filter(|row| row.scope == "node");
+        let series = nodes.map(|row| {
+            (row.name.as_str(), 100 * row.used_bytes / row.used_bytes.saturating_add(row.free_bytes).max(1))
+        });
+        select_highest(series.filter(|(_, percent)| *percent >= MIN_REPORTED_DISK_PERCENT))
     }
 
     fn count_blockers(&self) -> BTreeMap<&str, u64> {
@@ -154,6 +173,13 @@ impl ClusterMetrics {
         }
         counts
     }
+}
+
+fn select_highest<'a>(series: impl Iterator<Item = (&'a str, u64)>) -> Vec<(&'a str, u64)> {
+    let mut series = Vec::from_iter(series);
+    series.sort_by_key(|(_, value)| std::cmp::Reverse(*value));
+    series.truncate(MAX_NODE_SERIES_COUNT);
+    series
 }
 
 fn count_equal<T: PartialEq>(values: &[T], expected: &T) -> u64 {

@@ -163,12 +163,14 @@ async fn metrics_describe_the_cluster_without_a_series_per_volume() {
     assert!(target_count > 0);
     cluster.client.drain(&build_drain_request("node-0")).await.unwrap();
     assert_condition(&cluster.client, build_drained_condition("node-0")).await;
+    let allocated_bytes = 8 * 3 * build_volume_spec("any").size.0;
     let (_, metrics) = cluster.send_raw("GET /metrics", &[], "").await;
     for expected in [
         "voldrain_controller_is_leader 1\n",
         "voldrain_volumes{health=\"healthy\"} 8\n",
         "voldrain_volumes_by_redundancy{in_sync=\"3+\"} 8\n",
         "voldrain_nodes{state=\"drained\"} 1\n",
+        &format!("voldrain_capacity_bytes{{kind=\"allocated\"}} {allocated_bytes}\n"),
         "voldrain_drain_remaining{node=\"node-0\"} 0\n",
         &format!("voldrain_switchover_pause_seconds_bucket{{le=\"+Inf\"}} {target_count}\n"),
     ] {

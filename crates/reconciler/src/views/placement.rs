@@ -42,7 +42,10 @@ impl Reconciler {
                 let row = rows.entry(key).or_default();
                 row.capacity_bytes = row.capacity_bytes.saturating_add(record.capacity_bytes);
                 row.placeable_bytes = row.placeable_bytes.saturating_add(get_placeable_bytes(node));
-                row.used_bytes += node.observed.statistics.disk_space.map_or(0, |space| space.used_bytes);
+                if let Some(space) = node.observed.statistics.disk_space {
+                    row.used_bytes += space.used_bytes;
+                    row.free_bytes = row.free_bytes.saturating_add(space.free_bytes);
+                }
                 row.allocated_bytes += node.index.allocated_bytes;
             }
         }
