@@ -129,7 +129,7 @@ impl Replica {
     pub fn is_in_history(&self, context: &Context, record: &VolumeRecord) -> bool {
         // Only `recover volume --from-node` returns to the history of a forked replica.
         let is_chosen =
-            record.is_salvaging && record.target_node == context.node && record.members.len() == 1;
+            record.is_salvaging() && record.target_node == context.node && record.members.len() == 1;
         if matches!(self.condition, Condition::Diverged { is_forked: true, .. }) && !is_chosen {
             return false;
         }

@@ -77,10 +77,7 @@ fn build_record(id: u64) -> VolumeRecord {
         membership_version: MembershipVersion(1),
         members: (0..NODE_COUNT).map(build_member).collect(),
         attachments: vec![Attachment { host: HostId(1), nsid: 1 }],
-        is_initialized: false,
-        requires_full_comparison: false,
-        is_salvaging: false,
-        uncompared_replicas: Vec::new(),
+        lifecycle: Lifecycle::Creating,
         history_epoch: Default::default(),
         revision: Default::default(),
         is_shared: false,
@@ -128,7 +125,7 @@ impl Cluster {
         };
         cluster.send_records();
         cluster.run_for(500 * MILLISECOND);
-        cluster.records.iter_mut().for_each(|record| record.is_initialized = true);
+        cluster.records.iter_mut().for_each(|record| record.lifecycle.initialize());
         cluster.send_records();
         cluster.run_for(2000 * MILLISECOND);
         cluster

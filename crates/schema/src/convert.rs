@@ -91,3 +91,12 @@ impl<Key: Clone + Ord, Value: Clone, F: Convert<(Key, Value)>> Convert<BTreeMap<
         wire.into_iter().map(F::convert_from_wire).collect()
     }
 }
+
+/// An in-memory field that a message stores as several fields of its own.
+pub trait Flatten {
+    /// A tuple, in the order of the schema's `flatten` block.
+    type Parts;
+
+    fn split_into_parts(&self) -> Self::Parts;
+    fn join_parts(parts: Self::Parts) -> Self;
+}

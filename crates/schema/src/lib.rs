@@ -36,6 +36,8 @@
 //! | `OrDefault<T>` | a type with `Default` | `Default::default()` |
 //! | `Vec<T>` | `Vec`, `BTreeSet`, or `BTreeMap` for an `entry` | empty |
 //!
+//! A message may end with `flatten field { ... }`, which stores a [`Flatten`] field as the fields in the braces.
+//!
 //! A reader skips unknown fields. An unknown variant is an error, unless the schema names a substitute
 //! with `=> Variant` after its closing brace. CONTRIBUTING.md has the rules for changing a released schema.
 
@@ -44,7 +46,7 @@ mod macros;
 mod range;
 mod scalar;
 
-pub use convert::{Convert, Field, OrDefault};
+pub use convert::{Convert, Field, Flatten, OrDefault};
 use prost::Message;
 pub use range::InclusiveRange;
 pub use scalar::Scalar;

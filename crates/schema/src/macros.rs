@@ -128,6 +128,10 @@ macro_rules! expand_fields {
         $crate::expand_field! { [$($element)+] [] [required,] [$crate::reexports::Plain] $context $done $tag $field $($rest)* }
     };
 
+    ([@message $name:ident] $done:tt flatten $group:ident { $($parts:tt)* }) => {
+        $crate::expand_fields! { [@flattened $name $group $done] [] $($parts)* }
+    };
+
     ([@struct $wire:ident] [$([$field:ident [$($attribute:tt)*] $field_type:ty])*]) => {
         #[derive(::prost::Message)]
         #[prost(skip_debug)]
@@ -139,6 +143,20 @@ macro_rules! expand_fields {
     ([@message $name:ident] [$([$field:ident $attribute:tt $field_type:ty])*]) => {
         $crate::expand_fields! { [@struct Fields] [$([$field $attribute $field_type])*] }
         $crate::expand_fields! { @convert $name InMemory [InMemory { $($field),* }] $($field $field_type),* }
+        $crate::expand_fields! { @pointer $name ::std::boxed::Box<InMemory> }
+        $crate::expand_fields! { @pointer $name ::std::sync::Arc<InMemory> }
+    };
+    (
+        [@flattened $name:ident $group:ident [$([$field:ident $attribute:tt $field_type:ty])*]]
+        [$([$part:ident $part_attribute:tt $part_type:ty])*]
+    ) => {
+        $crate::expand_fields! {
+            [@struct Fields] [$([$field $attribute $field_type])* $([$part $part_attribute $part_type])*]
+        }
+        $crate::expand_fields! {
+            @convert $name InMemory [InMemory { $($field,)* $group }] $($field $field_type,)* $($part $part_type),*;
+            $group [$($part),*]
+        }
         $crate::expand_fields! { @pointer $name ::std::boxed::Box<InMemory> }
         $crate::expand_fields! { @pointer $name ::std::sync::Arc<InMemory> }
     };
@@ -156,18 +174,20 @@ macro_rules! expand_fields {
     };
 
     // `$shape` is both the pattern and the expression of the in-memory value.
-    (@convert $name:ident $value:ident [$($shape:tt)*] $($field:ident $field_type:ty),*) => {
+    (@convert $name:ident $value:ident [$($shape:tt)*] $($field:ident $field_type:ty),* $(; $group:ident [$($part:ident),*])?) => {
         impl $crate::Field for $name {
             type Wire = Fields;
         }
 
         impl $crate::Convert<$value> for $name {
             fn convert_to_wire($($shape)*: &$value) -> Fields {
+                $(let ($($part),*) = &$crate::Flatten::split_into_parts($group);)?
                 Fields { $($field: <$field_type as $crate::Convert<_>>::convert_to_wire($field)),* }
             }
 
             fn convert_from_wire(Fields { $($field),* }: Fields) -> Result<$value, $crate::DecodeError> {
                 $(let $field = <$field_type as $crate::Convert<_>>::convert_from_wire($field)?;)*
+                $(let $group = $crate::Flatten::join_parts(($($part),*));)?
                 ::std::result::Result::Ok($($shape)*)
             }
         }

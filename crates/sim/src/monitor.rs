@@ -149,7 +149,7 @@ impl Monitor {
         let required_count = record.iter_required_members().count();
         let has_full_member = record.iter_required_members().any(|member| member.is_full());
         // A salvage may start from one member, and acknowledges nothing until enough are required.
-        let needs_min_copies = record.is_initialized && !record.is_salvaging;
+        let needs_min_copies = record.is_initialized() && !record.is_salvaging();
         let min_required_count = if needs_min_copies { usize::from(record.min_copies) } else { 1 };
         self.require(required_count >= min_required_count && has_full_member, || {
             format!("I3: too few required members in {record:?}")
@@ -163,7 +163,7 @@ impl Monitor {
         let dropped =
             previous.members.iter().filter(|member| member.role != Role::Stale && is_stale(member.replica));
         self.coverage.dropped_replica_count += dropped.count() as u64;
-        self.coverage.salvage_count += u64::from(record.is_salvaging && !previous.is_salvaging);
+        self.coverage.salvage_count += u64::from(record.is_salvaging() && !previous.is_salvaging());
         let deltas = previous.members.iter().filter(|member| member.is_backfilling());
         let converted = deltas.filter(|delta| {
             record.members.iter().any(|member| member.replica == delta.replica && member.is_full())

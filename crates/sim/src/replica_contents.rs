@@ -20,7 +20,7 @@ struct Contents {
 fn read_contents(store: &mut Store, record: &VolumeRecord, replica: ReplicaId) -> Option<Contents> {
     let state =
         store.get_state(replica).filter(|state| state.is_complete() && state.delta_start.is_none())?;
-    if state.committed.epoch != record.epoch || record.is_salvaging || store.is_damaged(replica) {
+    if state.committed.epoch != record.epoch || record.is_salvaging() || store.is_damaged(replica) {
         return None;
     }
     // A catch-up omits a block that a later entry overwrites.

@@ -53,7 +53,7 @@ impl World {
         // A volume that has acknowledged nothing may be lost with its record. Its adoption lists it again.
         monitor
             .records
-            .retain(|id, record| record.is_initialized || records.contains_key(&RecordKey::Volume(*id)));
+            .retain(|id, record| record.is_initialized() || records.contains_key(&RecordKey::Volume(*id)));
         monitor.coverage.store_rollback_count += 1;
         if kind == RestoreKind::InPlace {
             monitor.rolled_back_volumes.extend(monitor.records.keys());

@@ -5,7 +5,9 @@ use std::num::NonZeroU64;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{Epoch, HostId, MembershipVersion, NodeId, Position, ReplicaId, RunId, StoreRevision, VolumeId};
+use crate::{
+    Epoch, HostId, Lifecycle, MembershipVersion, NodeId, Position, ReplicaId, RunId, StoreRevision, VolumeId,
+};
 
 /// What the target may assume about a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -112,17 +114,7 @@ pub struct VolumeRecord {
     /// Several hosts may be attached. Otherwise at most one is, and no other has had access in `epoch`.
     pub is_shared: bool,
     pub rate_limits: RateLimits,
-    /// False until all required members have logged a first entry. Until then the volume takes no
-    /// host I/O and its in-sync replicas are trusted as they are, empty ones included.
-    pub is_initialized: bool,
-    /// Set after a store rollback, when the roles cannot be trusted: the target hears from every
-    /// member, whatever its role, before it chooses a log.
-    pub requires_full_comparison: bool,
-    /// Set with `requires_full_comparison` when an operator has given up the unreachable members. The
-    /// target merges the blocks of all that remain, and continues although writes may be missing.
-    pub is_salvaging: bool,
-    /// The members that a full comparison omits, because they are known to hold no newer write.
-    pub uncompared_replicas: Vec<ReplicaId>,
+    pub lifecycle: Lifecycle,
     /// The epoch in which the current history began, after the latest decision that may have lost acknowledged
     /// writes. It is 0 for the first history.
     pub history_epoch: Epoch,
@@ -131,6 +123,18 @@ pub struct VolumeRecord {
 }
 
 impl VolumeRecord {
+    pub fn is_initialized(&self) -> bool {
+        self.lifecycle.is_initialized()
+    }
+
+    pub fn requires_full_comparison(&self) -> bool {
+        self.lifecycle.get_uncompared_replicas().is_some()
+    }
+
+    pub fn is_salvaging(&self) -> bool {
+        self.lifecycle.is_salvaging()
+    }
+
     /// Whether both have the same attachments, and full replicas and deltas on the same nodes.
     pub fn has_same_placement(&self, other: &Self) -> bool {
         let get_placement = |member: &Member| (member.node, member.is_full());
@@ -140,7 +144,7 @@ impl VolumeRecord {
 
     /// Whether a full comparison waits for the log of `member`, whatever its role.
     pub fn is_compared(&self, member: &Member) -> bool {
-        self.requires_full_comparison && !self.uncompared_replicas.contains(&member.replica)
+        self.lifecycle.get_uncompared_replicas().is_some_and(|replicas| !replicas.contains(&member.replica))
     }
 
     /// Whether a replica whose last log entry has `last_epoch` is in the current history. An empty one, with
@@ -153,7 +157,7 @@ impl VolumeRecord {
     /// With an older entry it was removed earlier, or belongs to an abandoned history.
     pub fn may_adopt(&self, last_epoch: Option<Epoch>) -> bool {
         // Release 0.1.0 raised the epoch of a quarantined record above those of all later records.
-        let is_quarantined = self.requires_full_comparison && self.target_run == RunId(0);
+        let is_quarantined = self.requires_full_comparison() && self.target_run == RunId(0);
         last_epoch.is_none_or(|last_epoch| last_epoch >= self.epoch || is_quarantined)
     }
 

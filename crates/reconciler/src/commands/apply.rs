@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ApplyRequest, ApplyResult, ErrorKind, VolumeSpec, limits};
 use voldrain_types::{
-    Attachment, BLOCK_SIZE, Epoch, Member, MemberKind, MembershipVersion, NodeId, Role, VolumeId,
+    Attachment, BLOCK_SIZE, Epoch, Lifecycle, Member, MemberKind, MembershipVersion, NodeId, Role, VolumeId,
     VolumeRecord,
 };
 
@@ -282,10 +282,7 @@ fn create_volume(
         membership_version: MembershipVersion(1),
         members,
         attachments: Vec::new(),
-        is_initialized: false,
-        requires_full_comparison: false,
-        is_salvaging: false,
-        uncompared_replicas: Vec::new(),
+        lifecycle: Lifecycle::Creating,
         history_epoch: Default::default(),
         revision: cluster.record.revision,
         is_shared: spec.shared.unwrap_or(false),

@@ -119,7 +119,7 @@ fn check_removable(cluster: &ClusterState, id: NodeId, force: bool) -> Result<()
         // A full comparison waits for every member, so no target can drop this one.
         let in_sync = record.members.iter().filter(|member| member.role == Role::InSync);
         let is_unconfirmed = cluster.is_unconfirmed(record.id);
-        if (is_unconfirmed || record.requires_full_comparison && record.target_node != id)
+        if (is_unconfirmed || record.requires_full_comparison() && record.target_node != id)
             && in_sync.filter(|member| member.node != id).count() >= usize::from(record.min_copies.max(2))
         {
             return false;

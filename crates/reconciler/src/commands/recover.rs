@@ -45,7 +45,7 @@ pub fn recover_volume(
     let (mut members, abandoned): (Vec<Member>, Vec<Member>) =
         record.members.iter().partition(|member| is_readable(member));
     let is_repeated =
-        volume.health != VolumeHealth::Unavailable || (record.is_salvaging && abandoned.is_empty());
+        volume.health != VolumeHealth::Unavailable || (record.is_salvaging() && abandoned.is_empty());
     if record.target_node == source && is_repeated && !cluster.is_unconfirmed(id) {
         return accept_volume(id, name);
     }
@@ -59,10 +59,7 @@ pub fn recover_volume(
         if is_source_diverged {
             record.history_epoch = Default::default();
         }
-        // A volume that is not initialized has acknowledged no write.
-        record.requires_full_comparison = record.is_initialized;
-        record.is_salvaging = record.is_initialized;
-        record.uncompared_replicas.clear();
+        record.lifecycle.start_salvage();
     });
     cluster.start_epoch(id, source, None, Priority::Urgent);
     let message = match cluster.join_node_names(abandoned.iter().map(|member| member.node)) {

@@ -121,7 +121,7 @@ impl DiskAdmission {
         has_old_successor: bool,
     ) -> bool {
         let record = volume.get_record();
-        if !record.is_initialized && volume.observed.replicas.iter().all(|status| status.is_empty()) {
+        if !record.is_initialized() && volume.observed.replicas.iter().all(|status| status.is_empty()) {
             return true;
         }
         let others = || record.members.iter().filter(|member| member.node != id);

@@ -56,7 +56,7 @@ fn is_waiting_for_node(cluster: &ClusterState, volume: &Volume) -> bool {
         || !cluster.is_target_running(volume)
         || phase == Some(TargetPhase::Unverified)
         || (phase == Some(TargetPhase::Activating) && online_count < 2)
-        || (!volume.get_record().is_initialized && volume.placement_failure.for_replica)
+        || (!volume.get_record().is_initialized() && volume.placement_failure.for_replica)
 }
 
 fn find_blocker_cause(cluster: &ClusterState, volume: &Volume, node: NodeId) -> Option<BlockerCause> {

@@ -109,14 +109,14 @@ impl Membership {
         cluster.update_volume(id, priority, |record| {
             record.members = change.members;
             record.membership_version = record.membership_version.next();
-            record.is_initialized |= change.initializes;
+            if change.initializes {
+                record.lifecycle.initialize();
+            }
             if change.ends_comparison {
-                if record.is_salvaging {
+                if record.is_salvaging() {
                     record.history_epoch = record.epoch;
                 }
-                record.requires_full_comparison = false;
-                record.is_salvaging = false;
-                record.uncompared_replicas.clear();
+                record.lifecycle.end_comparison();
             }
         });
         cluster.delete_former_members(&deletable);
@@ -126,7 +126,7 @@ impl Membership {
 /// Checks the two rules on which acknowledged writes depend. In a salvage the operator has waived them.
 fn assert_safe_roles(cluster: &ClusterState, volume: &Volume, members: &[Member]) {
     let record = volume.get_record();
-    if record.is_salvaging {
+    if record.is_salvaging() {
         return;
     }
     let is_required_in = |members: &[Member], replica| {

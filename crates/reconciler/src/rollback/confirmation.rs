@@ -32,8 +32,7 @@ pub fn confirm_volume_by_members(cluster: &mut ClusterState, id: VolumeId) {
     };
     let omitted_replicas = record.members.iter().filter(is_omitted).map(|member| member.replica).collect();
     cluster.update_volume(id, Priority::Urgent, |record| {
-        record.requires_full_comparison = true;
-        record.uncompared_replicas = omitted_replicas;
+        record.lifecycle.start_comparison(omitted_replicas);
     });
     start_first_epoch(cluster, id);
 }
@@ -67,9 +66,10 @@ fn confirm_volume_by_all_nodes(cluster: &mut ClusterState, id: VolumeId, orphans
     let may_have_gaps = !orphans.is_empty()
         || may_lack_acknowledged_writes(&volume.observed.replicas, volume.get_record().min_copies);
     cluster.update_volume(id, Priority::Urgent, |record| {
-        record.is_initialized |= may_have_gaps;
-        record.requires_full_comparison = true;
-        record.uncompared_replicas.clear();
+        if may_have_gaps {
+            record.lifecycle.initialize();
+        }
+        record.lifecycle.start_comparison(Vec::new());
     });
     start_first_epoch(cluster, id);
 }
@@ -145,7 +145,7 @@ fn adopt_orphans(cluster: &mut ClusterState, id: VolumeId, orphans: &[Member]) -
         cluster.update_volume(id, Priority::Urgent, |record| {
             record.members = members;
             record.target_node = target_node;
-            record.is_initialized = true;
+            record.lifecycle.initialize();
         });
         let message = "adopted a replica that no record lists".to_owned();
         cluster.log_event("replica-adopted", None, None, Some(id), message);
@@ -191,7 +191,7 @@ pub fn withhold_assignments(cluster: &ClusterState, node: Option<NodeId>, update
 /// has restarted is fenced beyond the epoch of every unconfirmed record, so it confirms none to any leader.
 fn has_confirmed(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
     let record = volume.get_record();
-    let must_have_log = member.role.is_required() && record.is_initialized;
+    let must_have_log = member.role.is_required() && record.is_initialized();
     has_record(cluster, member)
         && volume.find_replica_status(member).is_some_and(|status| {
             status.fenced_epoch <= record.epoch && !(status.is_failed() || must_have_log && status.is_empty())

@@ -217,7 +217,7 @@ impl ClusterState {
             .as_ref()
             .filter(|status| volume.is_switching() && status.epoch < record.epoch);
         let status = old_status.or(volume.get_epoch_status());
-        if !record.is_initialized || status.is_some_and(|status| !status.is_initialized) {
+        if !record.is_initialized() || status.is_some_and(|status| !status.is_initialized) {
             return VolumeHealth::Creating;
         }
         let is_serving = volume.is_switching()

@@ -272,7 +272,7 @@ fn assert_valid_change(before: &VolumeRecord, after: &VolumeRecord) {
     );
     assert!(after.size_bytes >= before.size_bytes, "volume {id} shrinks to {} bytes", after.size_bytes);
     assert!(
-        after.is_initialized || !before.is_initialized,
+        after.is_initialized() || !before.is_initialized(),
         "volume {id} would trust its empty replicas again"
     );
     assert!(

@@ -160,7 +160,7 @@ pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String
             format!("the controller has lost contact with the target on {target}, which may still be serving")
         }
         _ if (volume.placement_failure.for_delta && has_log)
-            || (!record.is_initialized && volume.placement_failure.for_replica) =>
+            || (!record.is_initialized() && volume.placement_failure.for_replica) =>
         {
             format!(
                 "fewer than {} copies are available, and no node can hold another; uncordon or add a node{}",

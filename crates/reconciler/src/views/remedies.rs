@@ -74,7 +74,7 @@ pub fn list_lossless_remedies(cluster: &ClusterState, volume: &Volume) -> Vec<St
     let (required, others): (Vec<&Member>, Vec<&Member>) =
         record.members.iter().filter(can_return).partition(is_compared);
     let mut remedies = Vec::new();
-    match record.requires_full_comparison {
+    match record.requires_full_comparison() {
         true => remedies.extend((!required.is_empty()).then(|| describe_return(required.clone()))),
         false => remedies.extend(required.iter().map(|member| describe_return(vec![member]))),
     }

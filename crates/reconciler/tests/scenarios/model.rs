@@ -307,7 +307,7 @@ impl Model {
                 // A recovery skips the transitions that the backup lacks.
                 if self.checks_transitions
                     && stored.record.revision == transaction.revision
-                    && !stored.record.requires_full_comparison
+                    && !stored.record.requires_full_comparison()
                 {
                     check_transition(&before, &stored.record);
                 }
@@ -544,7 +544,7 @@ impl Model {
             epoch: record.epoch,
             membership_version: record.membership_version,
             phase: if is_serving { TargetPhase::Serving } else { TargetPhase::Converging },
-            is_initialized: record.is_initialized,
+            is_initialized: record.is_initialized(),
             members: members.collect(),
             activation_time: is_serving.then_some(self.activation_time),
         }
@@ -568,7 +568,7 @@ fn check_transition(before: &VolumeRecord, after: &VolumeRecord) {
         after.members.len()
     );
     assert!(after.members.iter().any(|member| member.role == Role::InSync), "{}", context());
-    if !after.is_initialized {
+    if !after.is_initialized() {
         return;
     }
     assert!(after.iter_required_members().count() >= after.min_copies.into(), "{}", context());

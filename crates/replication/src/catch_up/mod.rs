@@ -116,7 +116,7 @@ impl CatchUp {
     ) -> Option<u64> {
         let state = replica.get_state(context)?;
         let is_salvaging =
-            record.is_salvaging && record.target_node == context.node && !state.gaps.is_empty();
+            record.is_salvaging() && record.target_node == context.node && !state.gaps.is_empty();
         self.salvage.take_if(|salvage| !is_salvaging || salvage.gap_end != state.gap_end);
         if is_salvaging && !self.copies.is_empty() {
             return None;

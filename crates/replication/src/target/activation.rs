@@ -28,12 +28,12 @@ impl Target {
         self.has_status_change = true;
         let is_required =
             self.record.find_member(env.context.node).is_some_and(|member| member.role.is_required());
-        if is_required && !self.record.is_initialized {
+        if is_required && !self.record.is_initialized() {
             env.replica.discard_gaps(env.context);
         }
         let is_trusted = is_required
-            && !self.record.requires_full_comparison
-            && (env.replica.is_trusted() || !self.record.is_initialized);
+            && !self.record.requires_full_comparison()
+            && (env.replica.is_trusted() || !self.record.is_initialized());
         let Some(state) =
             env.replica.get_state(env.context).filter(|state| is_trusted && state.gaps.is_empty())
         else {
@@ -61,7 +61,7 @@ impl Target {
                 _ => have_all_answered &= env.context.links.is_peer_disk_lost(member.record.node),
             }
         }
-        if self.record.is_salvaging {
+        if self.record.is_salvaging() {
             if have_all_answered && !logs.is_empty() {
                 let start;
                 (start, self.salvaged_positions) = plan_salvage(&logs);
@@ -78,9 +78,9 @@ impl Target {
         let is_conclusive = if have_all_answered {
             let is_comparable = candidate_count >= 2 || self.record.replica_count == 1;
             usable_logs.clone().any(|summary| is_comparable || summary.is_trusted)
-                || !self.record.is_initialized
+                || !self.record.is_initialized()
         } else {
-            !self.record.requires_full_comparison
+            !self.record.requires_full_comparison()
                 && (usable_logs.clone().count() >= 2 || usable_logs.clone().any(|summary| summary.is_trusted))
         };
         let Some(source) =
@@ -119,8 +119,8 @@ impl Target {
         {
             return self.abandon_log(env, summary);
         }
-        let is_salvaged =
-            self.record.is_salvaging && self.salvaged_replicas.contains(&self.members[index].record.replica);
+        let is_salvaged = self.record.is_salvaging()
+            && self.salvaged_replicas.contains(&self.members[index].record.replica);
         if is_salvaged && summary.get_last_position().epoch < self.record.epoch {
             // It may be on another disk than the one that was merged. The next epoch merges all members again.
             return self.stop(env);

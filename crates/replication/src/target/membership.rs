@@ -47,7 +47,7 @@ impl Target {
         self.has_status_change = true;
         self.open_sessions(env);
         // The record may have removed the only member that had not answered.
-        if matches!(self.stage, Stage::Choosing) && self.record.requires_full_comparison {
+        if matches!(self.stage, Stage::Choosing) && self.record.requires_full_comparison() {
             self.try_choose_log(env);
         }
     }

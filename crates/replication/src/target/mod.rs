@@ -150,7 +150,7 @@ impl Target {
             Stage::AwaitingHandoff(_) => PathState::NonOptimized,
             // A salvage that starts again may merge other blocks, so hosts wait until its history is recorded.
             Stage::Running(Admission::Open)
-                if self.record.is_initialized && !self.record.is_salvaging && !self.is_restoring() =>
+                if self.record.is_initialized() && !self.record.is_salvaging() && !self.is_restoring() =>
             {
                 PathState::Optimized { epoch: self.record.epoch }
             }
@@ -226,7 +226,7 @@ impl Target {
             }
             member.send_entries_through(env, &self.log, position.sequence, class);
         }
-        if !env.context.config.has_safeguard(Safeguard::CommittedReads) && self.record.is_initialized {
+        if !env.context.config.has_safeguard(Safeguard::CommittedReads) && self.record.is_initialized() {
             env.replica.commit_known(env.context, position);
         }
         position.sequence
@@ -253,8 +253,8 @@ impl Target {
             }
             let durable = self.get_durable_sequence(env);
             // Nothing commits before initialization, so that until then any log can replace any other.
-            if let Some(durable) =
-                durable.filter(|durable| self.record.is_initialized && *durable > self.log.committed.sequence)
+            if let Some(durable) = durable
+                .filter(|durable| self.record.is_initialized() && *durable > self.log.committed.sequence)
             {
                 self.commit(env, durable);
             }
@@ -350,7 +350,7 @@ impl Target {
             epoch: self.record.epoch,
             membership_version: self.record.membership_version,
             phase,
-            is_initialized: self.record.is_initialized,
+            is_initialized: self.record.is_initialized(),
             members: self.members.iter().map(get_status).collect(),
             activation_time: self.activation_time,
         };

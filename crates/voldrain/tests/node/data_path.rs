@@ -75,10 +75,7 @@ impl ScriptedCluster {
             membership_version: MembershipVersion(1),
             members: node_ids.iter().map(build_member).collect(),
             attachments: vec![Attachment { host: HostId(6), nsid: 1 }],
-            is_initialized: epoch > Epoch(1),
-            requires_full_comparison: false,
-            is_salvaging: false,
-            uncompared_replicas: Vec::new(),
+            lifecycle: if epoch > Epoch(1) { Lifecycle::Active } else { Lifecycle::Creating },
             history_epoch: Default::default(),
             revision: Default::default(),
             is_shared: false,
@@ -107,7 +104,7 @@ impl ScriptedCluster {
         }
         let mut cluster = Self { streams, record, revision: update.revision, _nodes: nodes };
         cluster.wait_until_serving().await;
-        cluster.record.is_initialized = true;
+        cluster.record.lifecycle.initialize();
         cluster.send_record(None).await;
         cluster
     }

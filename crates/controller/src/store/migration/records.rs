@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use voldrain_api::{self as api, RolloutState};
 use voldrain_reconciler::*;
+use voldrain_schema::Flatten;
 use voldrain_types::control::{Endpoint, HostSecret};
 use voldrain_types::{Attachment, Member, MemberKind, Position, Role, RunId, StoreRevision, VolumeRecord};
 
@@ -165,10 +166,12 @@ fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> Stor
         is_shared: record.attachments.len() > 1,
         rate_limits: Default::default(),
         attachments: record.attachments.into_iter().map(|(host, nsid)| Attachment { host, nsid }).collect(),
-        is_initialized: record.is_initialized,
-        requires_full_comparison: record.requires_full_comparison,
-        is_salvaging: false,
-        uncompared_replicas: Vec::new(),
+        lifecycle: Flatten::join_parts((
+            record.is_initialized,
+            record.requires_full_comparison,
+            false,
+            Vec::new(),
+        )),
         history_epoch: Default::default(),
         revision,
     };

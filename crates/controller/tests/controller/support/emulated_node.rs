@@ -186,7 +186,7 @@ fn build_target_status(record: &VolumeRecord, is_new_epoch: bool) -> TargetStatu
         epoch: record.epoch,
         membership_version: record.membership_version,
         phase: TargetPhase::Serving,
-        is_initialized: record.is_initialized,
+        is_initialized: record.is_initialized(),
         members: members.collect(),
         activation_time: is_new_epoch.then_some(Duration::from_millis(1)),
     }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use uuid::Uuid;
+use voldrain_schema::Flatten;
 use voldrain_types::control::{self, Endpoint};
 use voldrain_types::{self as types, *};
 
@@ -166,12 +167,14 @@ fn convert_volume(record: VolumeRecord, revision: StoreRevision) -> types::Volum
         membership_version: record.membership_version,
         members: record.members.into_iter().map(convert_member).collect(),
         attachments: record.attachments.into_iter().map(|(host, nsid)| Attachment { host, nsid }).collect(),
-        is_initialized: record.is_initialized,
-        requires_full_comparison: record.requires_full_comparison,
+        lifecycle: Flatten::join_parts((
+            record.is_initialized,
+            record.requires_full_comparison,
+            false,
+            Vec::new(),
+        )),
         is_shared,
-        is_salvaging: false,
         rate_limits: Default::default(),
-        uncompared_replicas: Vec::new(),
         history_epoch: Default::default(),
         revision,
     }

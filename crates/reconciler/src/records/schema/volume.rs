@@ -49,14 +49,16 @@ define_schema! {
         12 => membership_version: u64,
         13 => members: Vec<Member>,
         14 => attachments: Vec<Attachment>,
-        15 => is_initialized: bool,
-        16 => requires_full_comparison: bool,
         17 => is_shared: bool,
-        18 => is_salvaging: bool,
-        19 => uncompared_replicas: Vec<u64>,
         20 => revision: u64,
         21 => rate_limits: RateLimits,
         30 => history_epoch: u64,
+        flatten lifecycle {
+            15 => is_initialized: bool,
+            16 => requires_full_comparison: bool,
+            18 => is_salvaging: bool,
+            19 => uncompared_replicas: Vec<u64>,
+        }
     }
 
     message RateLimits for voldrain_types::RateLimits {
