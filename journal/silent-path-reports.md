@@ -1,7 +1,6 @@
-# Hosts report silent paths
 
-**Problem.** A host that was cut off from a healthy target paused for 19 s. Only the node could tell the controller, after three Keep Alive intervals, and the controller then waited 3 s more.
+**The threshold** was first a fixed 400 ms. Healthy virtual machines had shown round trips of 211 ms, so it is now three times the slowest recent Keep Alive of that link, between 400 ms and 2 s, halved every 30 s.
 
-**Chosen.** After 400 ms without an answer to a Keep Alive, the host names that NVMe controller to the volume's other nodes, in the vendor-specific feature 0xC0. The controller treats that one path as absent for 10 s, and the existing rule that a target follows its hosts makes the switchover. A shorter Keep Alive timeout was rejected, because it resets a controller on every stall.
+**A host that loses its whole network** first queued reports on its other, idle paths. They arrived when the network returned, and moved healthy targets. Now a report goes only through a node that has answered a Keep Alive since the silence began.
 
-A report moves only that host's volumes, and a shared one only if no other host reaches its target. A reported node is no destination for such a move, which bounds the rate. The threshold is fixed, and has not met a noisy network.
+**Abandoning the old path.** After a power loss the client waited until a command was 750 ms old, which alone misses the goal of 400 ms. Lowering `stall_timeout` to 250 ms was rejected: an overloaded old target that answers its admin queue would lose the association, and its other volumes would pause. The 250 ms apply only if the admin queue is silent too, and only on a link whose threshold is at its minimum.

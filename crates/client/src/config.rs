@@ -42,7 +42,7 @@ pub struct HostConfig {
     /// An association is abandoned when an admin command is unanswered for this long. Default 5 s.
     pub admin_timeout: Duration,
     /// After another path turns optimized, the old association is abandoned once a command on it
-    /// is unanswered for this long. Default 750 ms.
+    /// is unanswered for this long, or for 250 ms if its node answers nothing at all. Default 750 ms.
     pub stall_timeout: Duration,
     /// The longest interval between two connection attempts to one node, and the timeout of each
     /// TCP handshake. Default 1 s.

@@ -3,7 +3,7 @@
 //! Linux retries a command on another path only after a socket error or a Keep Alive timeout, however
 //! early the failover was. The monitor causes the socket error. It aborts a node's connections only if
 //!
-//! 1. the node has left a Keep Alive unanswered for `SILENCE_THRESHOLD`, and
+//! 1. the node has left a Keep Alive unanswered for its `SilenceThreshold`, and
 //! 2. a namespace that is optimized there is also optimized on a node that is not silent,
 //!
 //! and both hold in two consecutive checks. A switchover meets neither for that long: the old target
@@ -17,23 +17,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
+use voldrain_client::machine::SilenceThreshold;
 use voldrain_nvme::codec::feature;
+use voldrain_types::Timestamp;
 
 use crate::sysfs::NvmeController;
 use crate::{Kernel, Sysfs};
 
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
-const SILENCE_THRESHOLD: Duration = Duration::from_millis(400);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval between checks of the ANA states, which are read only while a node is silent.
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
 
 struct KeepAlive {
     sent_at: Instant,
-    /// Finishes when the node answers or the kernel cancels the command.
-    task: JoinHandle<()>,
+    silent_at: Instant,
+    /// Finishes with the round-trip time when the node answers, or without if the kernel cancels the command.
+    task: JoinHandle<Option<Duration>>,
     is_abort_attempted: bool,
 }
 
@@ -44,10 +47,20 @@ pub(crate) struct PathMonitor<K> {
     controllers: watch::Receiver<Arc<[NvmeController]>>,
     /// At most one for each controller name.
     keep_alives: BTreeMap<String, KeepAlive>,
+    thresholds: BTreeMap<String, SilenceThreshold>,
+    started_at: Instant,
     /// The controllers that met both conditions in the last check.
     superseded_names: BTreeSet<String>,
     /// The time and the task of the latest report through each controller.
     reports: BTreeMap<String, (Instant, JoinHandle<()>)>,
+}
+
+/// Sends a Keep Alive. A failure means that the kernel is already resetting or deleting the controller.
+fn measure_round_trip(kernel: &impl Kernel, name: &str) -> Option<Duration> {
+    let sent_at = std::time::Instant::now();
+    let result = kernel.send_keep_alive(name);
+    result.inspect_err(|error| tracing::debug!("Keep Alive on {name} failed: {error}")).ok()?;
+    Some(sent_at.elapsed())
 }
 
 impl<K: Kernel> PathMonitor<K> {
@@ -57,6 +70,8 @@ impl<K: Kernel> PathMonitor<K> {
             kernel,
             controllers,
             keep_alives: BTreeMap::new(),
+            thresholds: BTreeMap::new(),
+            started_at: Instant::now(),
             superseded_names: BTreeSet::new(),
             reports: BTreeMap::new(),
         }
@@ -67,7 +82,7 @@ impl<K: Kernel> PathMonitor<K> {
         let mut next_send_at = Instant::now();
         loop {
             let controllers = self.controllers.borrow().clone();
-            self.keep_alives.retain(|_, keep_alive| !keep_alive.task.is_finished());
+            self.collect_answers(&controllers);
             self.abort_superseded_controllers(&controllers);
             self.report_silent_paths(&controllers);
             let now = Instant::now();
@@ -77,9 +92,31 @@ impl<K: Kernel> PathMonitor<K> {
             }
             let check_times = (self.keep_alives.values())
                 .filter(|keep_alive| !keep_alive.is_abort_attempted)
-                .map(|keep_alive| (keep_alive.sent_at + SILENCE_THRESHOLD).max(now + CHECK_INTERVAL));
+                .map(|keep_alive| keep_alive.silent_at.max(now + CHECK_INTERVAL));
             sleep_until(check_times.fold(next_send_at, Instant::min)).await;
         }
+    }
+
+    fn get_time(&self) -> Timestamp {
+        Timestamp::ZERO + self.started_at.elapsed()
+    }
+
+    fn collect_answers(&mut self, controllers: &[NvmeController]) {
+        let now = self.get_time();
+        for (name, keep_alive) in
+            self.keep_alives.extract_if(.., |_, keep_alive| keep_alive.task.is_finished())
+        {
+            if let Some(Ok(Some(round_trip))) = tokio::task::unconstrained(keep_alive.task).now_or_never() {
+                self.thresholds.entry(name).or_default().record_round_trip(now, round_trip);
+            }
+        }
+        if self.thresholds.len() > controllers.len() {
+            self.thresholds.retain(|name, _| controllers.iter().any(|controller| controller.name == *name));
+        }
+    }
+
+    fn get_threshold(&self, controller: &NvmeController) -> Duration {
+        self.thresholds.get(&controller.name).copied().unwrap_or_default().get_duration(self.get_time())
     }
 
     /// Only controllers with an optimized path carry I/O, so the others are left to the kernel.
@@ -87,22 +124,18 @@ impl<K: Kernel> PathMonitor<K> {
         for controller in
             controllers.iter().filter(|controller| controller.iter_served_paths().next().is_some())
         {
+            let threshold = self.get_threshold(controller);
             self.keep_alives.entry(controller.name.clone()).or_insert_with_key(|name| {
-                let (kernel, name) = (self.kernel.clone(), name.clone());
-                let task = spawn_blocking(move || {
-                    // A failure means that the kernel is already resetting or deleting the controller.
-                    if let Err(error) = kernel.send_keep_alive(&name) {
-                        tracing::debug!("Keep Alive on {name} failed: {error}");
-                    }
-                });
-                KeepAlive { sent_at: Instant::now(), task, is_abort_attempted: false }
+                let (kernel, name, sent_at) = (self.kernel.clone(), name.clone(), Instant::now());
+                let task = spawn_blocking(move || measure_round_trip(&*kernel, &name));
+                KeepAlive { sent_at, silent_at: sent_at + threshold, task, is_abort_attempted: false }
             });
         }
     }
 
     fn is_silent(&self, controller: &NvmeController) -> bool {
         self.keep_alives.get(&controller.name).is_some_and(|keep_alive| {
-            keep_alive.sent_at.elapsed() >= SILENCE_THRESHOLD && !keep_alive.task.is_finished()
+            Instant::now() >= keep_alive.silent_at && !keep_alive.task.is_finished()
         })
     }
 
@@ -122,7 +155,12 @@ impl<K: Kernel> PathMonitor<K> {
                 continue;
             }
             let (kernel, name) = (self.kernel.clone(), other.name.clone());
+            let threshold = self.get_threshold(other);
             let task = spawn_blocking(move || {
+                // A host that is cut off from all its nodes must not report them when it is connected again.
+                if measure_round_trip(&*kernel, &name).is_none_or(|round_trip| round_trip >= threshold) {
+                    return;
+                }
                 for id in silent_ids {
                     if let Err(error) =
                         kernel.set_feature(&name, [feature::SILENT_PATH.into(), id.into(), 0, 0, 0, 0])

@@ -101,13 +101,16 @@ impl Association {
         }
     }
 
-    /// Names the silent NVMe controller `controller_id`, unless this node also owes an answer.
+    /// Whether the node is one of voldrain's, and owes no answer itself.
+    pub fn can_take_report(&self) -> bool {
+        self.controller.is_voldrain && self.get_oldest_admin_time().is_none()
+    }
+
+    /// Names the silent NVMe controller `controller_id`.
     pub fn report_silent_path(&mut self, shared: &mut Shared, controller_id: u16) {
-        if self.controller.is_voldrain && self.get_oldest_admin_time().is_none() {
-            let operation =
-                Operation::SetFeature { feature: codec::feature::SILENT_PATH, value: controller_id.into() };
-            self.send_admin(shared, Purpose::SilentPathReport, operation);
-        }
+        let operation =
+            Operation::SetFeature { feature: codec::feature::SILENT_PATH, value: controller_id.into() };
+        self.send_admin(shared, Purpose::SilentPathReport, operation);
     }
 
     /// Sends a Keep Alive ahead of the tick, at most once in `stall_timeout`.

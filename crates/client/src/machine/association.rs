@@ -14,6 +14,7 @@ use super::discovery::DiscoveredPort;
 use super::namespaces::Namespaces;
 use super::queue::{Payload, Queue, QueueOutput, Response};
 use super::setup::SetupStep;
+use super::silence::SilenceThreshold;
 use super::{ConnectionId, Event, Operation, Shared};
 use crate::{Endpoint, Error, PathAccess, VolumeInfo};
 
@@ -74,6 +75,7 @@ pub(super) struct Association {
     /// `None` until the controller is enabled.
     pub(super) next_keep_alive_at: Option<Timestamp>,
     pub(super) last_keep_alive_at: Timestamp,
+    pub(super) silence_threshold: SilenceThreshold,
     pub(super) discovery_log_bytes: usize,
     /// A discovery notice arrived while the log was being read.
     pub(super) is_discovery_log_stale: bool,
@@ -98,6 +100,7 @@ impl Association {
             is_ready: false,
             next_keep_alive_at: None,
             last_keep_alive_at: Timestamp::ZERO,
+            silence_threshold: SilenceThreshold::default(),
             discovery_log_bytes: 0,
             is_discovery_log_stale: false,
         }
@@ -190,7 +193,10 @@ impl Association {
             }
             Purpose::AnaLog { serial } => self.apply_ana_log(shared, serial, &data),
             Purpose::DiscoveryLog => self.apply_discovery_log(shared, &data),
-            Purpose::KeepAlive => Ok(()),
+            Purpose::KeepAlive => {
+                self.silence_threshold.record_round_trip(shared.now, shared.now - self.last_keep_alive_at);
+                Ok(())
+            }
         }
     }
 

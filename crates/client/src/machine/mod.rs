@@ -23,6 +23,7 @@ mod peer;
 mod queue;
 mod routing;
 mod setup;
+mod silence;
 mod timeouts;
 mod transmit;
 
@@ -43,6 +44,7 @@ pub use self::operation::Operation;
 use self::peer::Peer;
 pub(crate) use self::queue::MAX_QUEUE_DEPTH;
 use self::routing::{Request, VolumeState};
+pub use self::silence::SilenceThreshold;
 use self::timeouts::Timers;
 use crate::config::Settings;
 use crate::{

@@ -34,6 +34,34 @@ fn silent_target_is_abandoned_shortly_after_another_path_turns_optimized() {
     assert_eq!(network.get_path_nodes(1), [1, 2]);
 }
 
+/// Returns the time from a write to the silent node 0, whose volume fails over 100 ms later, until it succeeds.
+fn measure_early_failover(network: &mut Network) -> Duration {
+    network.modes[0] = NodeMode::Silent;
+    let (start, tag) = (network.cluster.now, network.submit_write(1, 0, create_blocks(1, 4096)));
+    network.run_for(Duration::from_millis(100));
+    network.cluster.fail_over(1, 1);
+    network.wait_for_result(tag).unwrap();
+    network.cluster.now - start
+}
+
+#[test]
+fn superseded_node_that_answers_nothing_is_abandoned_before_the_stall_timeout() {
+    let latency = measure_early_failover(&mut Network::start());
+    assert!((250..=260).contains(&latency.as_millis()), "{latency:?}");
+}
+
+#[test]
+fn superseded_node_on_a_noisy_link_gets_the_whole_stall_timeout() {
+    let mut network = Network::start();
+    network.modes[0] = NodeMode::Silent;
+    let tag = network.submit_write(1, 0, create_blocks(1, 4096));
+    network.run_for(Duration::from_millis(400));
+    network.modes[0] = NodeMode::Running;
+    network.wait_for_result(tag).unwrap();
+    let latency = measure_early_failover(&mut network);
+    assert!((750..=760).contains(&latency.as_millis()), "{latency:?}");
+}
+
 #[test]
 fn idle_volume_stops_trusting_a_silent_optimized_path() {
     let mut network = Network::start();

@@ -31,3 +31,16 @@ fn report_moves_no_target_that_another_host_uses() {
         Ok(())
     });
 }
+
+#[test]
+fn hosts_that_are_cut_off_from_all_nodes_report_none() {
+    check_script(|world| {
+        for host in 0..2 {
+            (0..3).for_each(|node| world.block_traffic(Machine::Node(node), Machine::Host(host)));
+            world.submit_request(host, 0, Operation::Write, 0);
+        }
+        world.run_for(seconds(2))?;
+        assert_eq!(world.get_volume(0).unwrap().target_node, "node-0");
+        Ok(())
+    });
+}
