@@ -55,7 +55,7 @@ impl std::fmt::Display for Machine {
     }
 }
 
-fn inspect_medium(directory: &Path) -> Result<Medium> {
+pub fn inspect_medium(directory: &Path) -> Result<Medium> {
     let directory = directory.canonicalize()?;
     let mounts =
         Process::myself()?.mountinfo()?.into_iter().filter(|mount| directory.starts_with(&mount.mount_point));

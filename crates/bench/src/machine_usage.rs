@@ -81,7 +81,8 @@ impl MachineCounters {
     }
 
     /// Summarizes the increases of a period in which hosts completed `request_count` requests.
-    pub fn summarize(&self, duration_s: f64, request_count: u64) -> MachineUsage {
+    /// `covers_nodes` says whether every node runs on one of the machines.
+    pub fn summarize(&self, duration_s: f64, request_count: u64, covers_nodes: bool) -> MachineUsage {
         let iter_values = |counter| self.0.values().map(move |counters| counters[&counter] as f64);
         let get_max_percent = |counter| {
             let shares = iter_values(counter).zip(iter_values(Counter::TotalTicks));
@@ -92,12 +93,17 @@ impl MachineCounters {
             machine_count: self.0.len(),
             max_cpu_percent: get_max_percent(Counter::BusyTicks),
             max_steal_percent: get_max_percent(Counter::StealTicks),
-            max_disk_busy_percent: iter_values(Counter::DiskBusyMs).fold(0.0, f64::max) / 10.0 / duration_s,
-            device_reads_per_request: get_per_request(Counter::Reads),
-            device_read_bytes_per_request: get_per_request(Counter::ReadSectors) * SECTOR_BYTES as f64,
-            device_writes_per_request: get_per_request(Counter::Writes),
-            device_written_bytes_per_request: get_per_request(Counter::WrittenSectors) * SECTOR_BYTES as f64,
-            device_flushes_per_request: get_per_request(Counter::Flushes),
+            node_disks: covers_nodes.then(|| DiskUsage {
+                max_disk_busy_percent: iter_values(Counter::DiskBusyMs).fold(0.0, f64::max)
+                    / 10.0
+                    / duration_s,
+                device_reads_per_request: get_per_request(Counter::Reads),
+                device_read_bytes_per_request: get_per_request(Counter::ReadSectors) * SECTOR_BYTES as f64,
+                device_writes_per_request: get_per_request(Counter::Writes),
+                device_written_bytes_per_request: get_per_request(Counter::WrittenSectors)
+                    * SECTOR_BYTES as f64,
+                device_flushes_per_request: get_per_request(Counter::Flushes),
+            }),
         }
     }
 }
@@ -108,6 +114,13 @@ pub struct MachineUsage {
     pub machine_count: usize,
     pub max_cpu_percent: f64,
     pub max_steal_percent: f64,
+    /// `None` unless every node runs on a machine that generates load.
+    #[serde(flatten)]
+    pub node_disks: Option<DiskUsage>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct DiskUsage {
     /// The time with a request in progress. Several disks of one machine add up.
     pub max_disk_busy_percent: f64,
     pub device_reads_per_request: f64,
@@ -119,20 +132,24 @@ pub struct MachineUsage {
 
 impl MachineUsage {
     pub fn format_utilization(&self) -> String {
-        format!(
-            "CPU {:.0}%, steal {:.1}%, disk {:.0}%",
-            self.max_cpu_percent, self.max_steal_percent, self.max_disk_busy_percent
-        )
+        let disk = match self.node_disks {
+            Some(disks) => format!(", disk {:.0}%", disks.max_disk_busy_percent),
+            None => " (load generators only)".to_owned(),
+        };
+        format!("CPU {:.0}%, steal {:.1}%{disk}", self.max_cpu_percent, self.max_steal_percent)
     }
 
     pub fn format_device_work(&self) -> String {
+        let Some(disks) = self.node_disks else {
+            return "not measured: a node's machine has no worker".to_owned();
+        };
         format!(
             "{:.2} reads of {} in all, {:.2} writes of {} in all, {:.2} flushes",
-            self.device_reads_per_request,
-            ByteSize(self.device_read_bytes_per_request as u64),
-            self.device_writes_per_request,
-            ByteSize(self.device_written_bytes_per_request as u64),
-            self.device_flushes_per_request
+            disks.device_reads_per_request,
+            ByteSize(disks.device_read_bytes_per_request as u64),
+            disks.device_writes_per_request,
+            ByteSize(disks.device_written_bytes_per_request as u64),
+            disks.device_flushes_per_request
         )
     }
 }
@@ -146,9 +163,18 @@ mod tests {
         counters.extend([
             (Counter::TotalTicks, 200),
             (Counter::BusyTicks, busy_ticks),
+            (Counter::StealTicks, 0),
             (Counter::Reads, read_count),
         ]);
         MachineCounters([(machine.to_owned(), counters)].into())
+    }
+
+    #[test]
+    fn machines_without_nodes_give_no_disk_figures() {
+        let usage = build_counters("a", 50, 300).summarize(1.0, 100, false);
+        assert_eq!(usage.format_utilization(), "CPU 25%, steal 0.0% (load generators only)");
+        assert!(usage.format_device_work().starts_with("not measured"));
+        assert!(!serde_json::to_string(&usage).unwrap().contains("disk"));
     }
 
     #[test]
@@ -156,9 +182,9 @@ mod tests {
         let mut counters = build_counters("a", 50, 300);
         counters.merge(&build_counters("a", 50, 300));
         counters.merge(&build_counters("b", 120, 100));
-        let usage = counters.summarize(1.0, 100);
+        let usage = counters.summarize(1.0, 100, true);
         assert_eq!(
-            (usage.machine_count, usage.max_cpu_percent, usage.device_reads_per_request),
+            (usage.machine_count, usage.max_cpu_percent, usage.node_disks.unwrap().device_reads_per_request),
             (2, 60.0, 4.0)
         );
     }

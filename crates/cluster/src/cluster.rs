@@ -55,6 +55,15 @@ impl LocalCluster {
     /// Returns when every node is online. On failure, kills the daemons that it started, and removes
     /// the files of a cluster that it created.
     pub async fn up(directory: &Path, spec: &ClusterSpec) -> Result<Self> {
+        Self::prepare_and_start(directory, spec, |_| Ok(())).await
+    }
+
+    /// Like [`Self::up`]. For a new cluster, calls `prepare` after writing its files and before starting it.
+    pub async fn prepare_and_start(
+        directory: &Path,
+        spec: &ClusterSpec,
+        prepare: impl FnOnce(&Self) -> Result<()>,
+    ) -> Result<Self> {
         spec.validate()?;
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let directory = directory.canonicalize()?;
@@ -86,6 +95,7 @@ impl LocalCluster {
             cluster.layout = Layout::new(directory, spec.clone(), base_port);
             cluster.layout.write_files()?;
             cluster.write_state_file()?;
+            prepare(&cluster)?;
             cluster.start_all().await
         };
         if let Err(error) = result.await {

@@ -14,6 +14,8 @@ use voldrain_transport::{CertificateDirectory, Identity, TlsFiles, write_file_at
 
 use crate::{ClusterSpec, Settings, StoreKind};
 
+/// Where `ip netns` keeps named network namespaces.
+pub const NAMESPACE_DIRECTORY: &str = "/run/netns";
 const OPERATOR_NAME: &str = "local";
 const ETCD_MEMBER_COUNT: usize = 3;
 const CERTIFICATE_VALIDITY: Duration = Duration::from_secs(10 * 365 * 86_400);
@@ -103,12 +105,15 @@ pub(crate) fn count_ports(spec: &ClusterSpec) -> usize {
 
 impl Layout {
     pub fn new(directory: PathBuf, spec: ClusterSpec, base_port: u16) -> Self {
-        let mut addresses = (base_port..=u16::MAX).map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+        let mut ports = base_port..=u16::MAX;
         let mut daemons = Vec::new();
         for (kind, count) in count_daemons(&spec) {
             for index in 0..count {
                 let name = format!("{}-{index}", kind.as_str());
-                let addresses = addresses.by_ref().take(kind.get_port_count()).collect();
+                let [high, low] = (daemons.len() as u16 + 1).to_be_bytes();
+                let ip = if spec.is_isolated { Ipv4Addr::new(10, high, low, 2) } else { Ipv4Addr::LOCALHOST };
+                let addresses =
+                    ports.by_ref().take(kind.get_port_count()).map(|port| (ip, port).into()).collect();
                 daemons.push(Daemon { directory: directory.join(&name), name, kind, addresses });
             }
         }
@@ -166,7 +171,11 @@ impl Layout {
         let directory = CertificateDirectory::new(&self.get_authority_directory());
         directory.create_authority_if_missing()?;
         let operators = [Identity::Admin, Identity::ReadOnly].map(|role| role(OPERATOR_NAME.to_owned()));
-        let host_names = ["localhost".to_owned(), Ipv4Addr::LOCALHOST.to_string()];
+        let controllers = self.get_daemons_of_kind(DaemonKind::Controller);
+        let mut host_names: Vec<_> =
+            controllers.map(|daemon| daemon.get_http_address().ip().to_string()).collect();
+        host_names.dedup();
+        host_names.insert(0, "localhost".to_owned());
         for identity in self.daemons.iter().filter_map(Daemon::get_identity).chain(operators) {
             directory.issue_certificate(&identity, &host_names, CERTIFICATE_VALIDITY)?;
         }
@@ -221,9 +230,18 @@ impl Layout {
             .collect()
     }
 
+    fn create_command(&self, daemon: &Daemon, program: &Path) -> Command {
+        if !self.spec.is_isolated {
+            return Command::new(program);
+        }
+        let mut command = Command::new("nsenter");
+        command.arg(format!("--net={NAMESPACE_DIRECTORY}/{}", daemon.name)).arg(program);
+        command
+    }
+
     pub fn build_command(&self, daemon: &Daemon) -> Command {
         if daemon.kind != DaemonKind::Etcd {
-            let mut command = Command::new(&self.spec.binary);
+            let mut command = self.create_command(daemon, &self.spec.binary);
             command.args([daemon.kind.as_str(), "run", "--config-file"]).arg(daemon.get_config_path());
             return command;
         }
@@ -232,7 +250,7 @@ impl Layout {
             .get_daemons_of_kind(DaemonKind::Etcd)
             .map(|member| format!("{}=http://{}", member.name, member.addresses[1]))
             .collect();
-        let mut command = Command::new("etcd");
+        let mut command = self.create_command(daemon, "etcd".as_ref());
         command
             .args(["--name", &daemon.name, "--initial-cluster", &members.join(",")])
             .args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url])

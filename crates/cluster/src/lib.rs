@@ -19,7 +19,7 @@ mod settings;
 mod spec;
 
 pub use cluster::{ClusterGuard, DaemonStatus, LocalCluster};
-pub use layout::{Daemon, DaemonKind};
+pub use layout::{Daemon, DaemonKind, NAMESPACE_DIRECTORY};
 pub use ports::reserve_address;
 pub use settings::{merge_settings, parse_setting};
 pub use spec::{ClusterSpec, StoreKind};

@@ -35,6 +35,10 @@ pub struct ClusterSpec {
     pub base_port: Option<u16>,
     /// Mutual TLS on the API, the control streams and the replication links.
     pub has_tls: bool,
+    /// Daemon `i` has the address 10.0.0.2 + 256 × (`i` + 1), and runs in the network namespace of its name
+    /// in [`NAMESPACE_DIRECTORY`](crate::NAMESPACE_DIRECTORY). The caller creates those namespaces.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_isolated: bool,
     /// Added to each node's configuration file, overriding generated keys.
     pub node_settings: Settings,
     /// Added to each controller's configuration file, overriding generated keys.
@@ -56,6 +60,7 @@ impl ClusterSpec {
             node_capacity_bytes: Self::DEFAULT_NODE_CAPACITY_BYTES,
             base_port: None,
             has_tls: false,
+            is_isolated: false,
             node_settings: Settings::new(),
             controller_settings: Settings::new(),
         }

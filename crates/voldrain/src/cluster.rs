@@ -170,6 +170,7 @@ impl UpArguments {
                 .map_or(ClusterSpec::DEFAULT_NODE_CAPACITY_BYTES, |size| size.0),
             base_port: self.base_port,
             has_tls: self.tls,
+            is_isolated: false,
             node_settings: merge_settings(&self.node_setting),
             controller_settings: merge_settings(&self.controller_setting),
         })

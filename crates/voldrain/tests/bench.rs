@@ -189,3 +189,45 @@ fn a_failover_that_the_benchmark_did_not_cause_fails_the_run() {
     lines.for_each(drop);
     assert_eq!(benchmark.wait().unwrap().code(), Some(3));
 }
+
+/// Returns the report of `fault`, after checking that the run left no files.
+fn run_fault(scenario: &str, fault: &str) -> Value {
+    let directory = TempDir::new().unwrap();
+    let flags =
+        format!("--nodes 6 --scenario {scenario} --fault {fault} --control 1s --duration 4s --recovery 1s");
+    let report = run_benchmark(directory.path(), &format!("{SMALL_CYCLE} {flags}"));
+    assert_eq!(count_entries(directory.path()), 0);
+    report["faults"][0].clone()
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn privileged_power_loss_in_mid_wave_fails_over() {
+    let fault = run_fault("fault-mid-wave", "power-loss");
+    assert_eq!(fault["events"]["node-offline"]["count"], 1, "{fault}");
+    assert!(fault["events"]["failover"]["count"].as_u64() > Some(0), "{fault}");
+    assert_eq!(fault["p99_timeline_ms"].as_array().unwrap().len(), 4);
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn privileged_host_cut_is_reported_and_no_node_goes_offline() {
+    let fault = run_fault("fault", "host-cut");
+    assert!(fault["events"]["silent-path"]["count"].as_u64() > Some(0), "{fault}");
+    assert!(fault["events"]["node-offline"].is_null(), "{fault}");
+    assert!(fault["slowest_request_ms"].as_f64() >= Some(400.0), "{fault}");
+}
+
+#[test]
+fn fault_needs_a_fault_scenario_and_a_temporary_cluster() {
+    let directory = TempDir::new().unwrap();
+    for (arguments, expected_text) in [
+        ("bench patch-cycle --fault slow-disk", "--fault needs --scenario fault"),
+        ("bench patch-cycle --scenario fault", "--fault <FAULT>"),
+        ("--config none.toml bench patch-cycle --scenario fault --fault slow-disk", "remove --config"),
+    ] {
+        let output = build_command(directory.path(), arguments).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && stderr.contains(expected_text), "{stderr}");
+    }
+}

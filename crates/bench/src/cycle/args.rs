@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 
 use crate::load::{Mix, WorkerOptions, WorkingSetOptions};
-use crate::testbed::{ClusterOptions, RestartOptions};
+use crate::testbed::{ClusterOptions, Fault, RestartOptions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -26,6 +26,10 @@ pub enum Scenario {
     KillNode,
     /// SIGSTOP without a drain, then SIGCONT
     FreezeNode,
+    /// Load for --control, then --fault for --duration, then --recovery
+    Fault,
+    /// The cycle, with the fault scenario while the wave is away
+    FaultMidWave,
     /// A rollout over all nodes, while volumes are created, attached, detached and deleted
     Rollout,
     /// Load for --duration without faults
@@ -36,7 +40,10 @@ pub enum Scenario {
 
 impl Scenario {
     pub fn has_drain(self) -> bool {
-        matches!(self, Self::Cycle | Self::KillMidWave | Self::KillLeader | Self::NoRetirement)
+        matches!(
+            self,
+            Self::Cycle | Self::KillMidWave | Self::KillLeader | Self::NoRetirement | Self::FaultMidWave
+        )
     }
 
     /// Whether no node fails, so that nothing may fail over and no pause may exceed the promised limit.
@@ -112,18 +119,18 @@ pub struct CycleArgs {
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
     pub away: Duration,
 
-    /// The length of the soak and external-faults scenarios
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
-    pub duration: Duration,
+    /// The length of the soak and external-faults scenarios, or of --fault [default: 60s, or 30s of a fault]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    duration: Option<Duration>,
 
     /// The load before each wave that is not measured
     #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = humantime::parse_duration)]
     pub warm_up: Duration,
 
-    /// The node that kill-mid-wave kills, in the last wave [default: one on which the fewest
-    /// volumes depend alone]
-    #[arg(long, value_name = "NODE")]
-    pub victim: Option<String>,
+    /// The nodes that kill-mid-wave kills in the last wave, or that get --fault. For --fault also a
+    /// controller, an etcd member or `leader` [default: a node on which the fewest volumes depend alone]
+    #[arg(long, value_name = "NODE", value_delimiter = ',')]
+    pub victim: Vec<String>,
 
     /// Skip the control run
     #[arg(long)]
@@ -132,6 +139,9 @@ pub struct CycleArgs {
     /// Decides the layout and the load [default: random]
     #[arg(long)]
     pub seed: Option<u64>,
+
+    #[command(flatten)]
+    pub fault: FaultOptions,
 
     #[command(flatten)]
     pub report: ReportOptions,
@@ -144,6 +154,28 @@ pub struct CycleArgs {
 
     #[command(flatten)]
     pub worker: WorkerOptions,
+}
+
+impl CycleArgs {
+    pub fn get_duration(&self) -> Duration {
+        self.duration.unwrap_or(Duration::from_secs(if self.fault.fault.is_some() { 30 } else { 60 }))
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct FaultOptions {
+    /// What the fault and fault-mid-wave scenarios inject, once in each of --waves
+    #[arg(long, value_enum, required_if_eq_any = [("scenario", "fault"), ("scenario", "fault-mid-wave")],
+        conflicts_with_all = ["no_control", "away", "listen", "stop_command", "external_restart"])]
+    pub fault: Option<Fault>,
+
+    /// The load before --fault, with which it is compared
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration, requires = "fault")]
+    pub control: Duration,
+
+    /// The load after --fault that is measured with it
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration, requires = "fault")]
+    pub recovery: Duration,
 }
 
 #[derive(Clone, Debug, clap::Args)]

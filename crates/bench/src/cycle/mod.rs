@@ -3,6 +3,8 @@
 mod args;
 mod charts;
 mod counters;
+mod fault;
+mod fault_report;
 mod html;
 mod layout;
 mod report;
@@ -16,7 +18,7 @@ mod wave;
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use voldrain_api::VolumeQuery;
 use voldrain_types::BLOCK_SIZE;
@@ -35,13 +37,19 @@ const VOLUMES_PER_HOST: usize = 30;
 const DEFAULT_DOMAIN_COUNT: u32 = 10;
 
 pub fn run_cycle(args: &CycleArgs, config: Option<&Path>) -> Result<Report> {
+    ensure!(
+        args.fault.fault.is_none() || matches!(args.scenario, Scenario::Fault | Scenario::FaultMidWave),
+        "--fault needs --scenario fault or fault-mid-wave"
+    );
     if let Some(directory) = &args.report.report_dir {
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
     }
     let default_domain_count = if args.layout == Layout::Uneven { args.nodes } else { DEFAULT_DOMAIN_COUNT };
     let domain_count = args.failure_domains.unwrap_or(default_domain_count.min(args.nodes));
-    run_on_testbed(config, &args.cluster, args.nodes, domain_count, async |testbed| {
+    let mut options = args.cluster.clone();
+    options.isolate |= args.fault.fault.is_some();
+    run_on_testbed(config, &options, args.nodes, domain_count, async |testbed| {
         run_scenario(args, testbed).await
     })
 }
@@ -59,7 +67,8 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
     layout::sort_locations(&mut locations);
     let default_wave_size = (!args.scenario.has_drain() && args.scenario != Scenario::Rollout).then_some(1);
     let wave_size = args.wave_size.or(default_wave_size).map(|size| size as usize);
-    let waves = layout::choose_waves(&locations, args.layout, wave_size, args.waves as usize)?;
+    let wave_count = if args.scenario == Scenario::Fault { 1 } else { args.waves as usize };
+    let waves = layout::choose_waves(&locations, args.layout, wave_size, wave_count)?;
     let volume_count = args.volumes.map_or(locations.len() * VOLUMES_PER_NODE, |count| count as usize);
     let host_count = args.hosts.map_or(volume_count.div_ceil(VOLUMES_PER_HOST), |count| count as usize);
     let get_names =
@@ -91,6 +100,7 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
     let start_time = Instant::now();
     let probe_iops = (args.probes * layout::Group::ALL.len()) as f64 / PROBE_INTERVAL.as_secs_f64();
     let mut load = Load::connect(&volumes, f64::from(args.iops) + probe_iops, seed, &args.worker).await?;
+    load.covers_nodes |= testbed.is_isolated();
     let connect_s = start_time.elapsed().as_secs_f64();
     let start_time = Instant::now();
     load.set_working_sets(&working_sets).await?;
@@ -118,8 +128,9 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
 
     let mut run = Run::start(args, testbed, load, query, workloads, random).await?;
     run.failures.extend(fault_log.describe_false_failures("in the prefill", &[]));
-    let outcome = match args.scenario {
-        Scenario::Rollout => run.run_rollout(waves[0].len()).await,
+    let outcome = match (args.scenario, args.fault.fault) {
+        (Scenario::Fault, Some(fault)) => run.run_faults_alone(fault).await,
+        (Scenario::Rollout, _) => run.run_rollout(waves[0].len()).await,
         _ if is_steady => run.run_steady_load().await,
         _ => run.run_waves(waves.iter().map(get_names).collect()).await,
     };

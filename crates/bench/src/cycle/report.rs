@@ -10,6 +10,7 @@ use voldrain_types::BLOCK_SIZE;
 
 use super::args::{Layout, ReportOptions, Scenario};
 use super::counters::Counts;
+use super::fault_report::FaultReport;
 use super::layout::{Group, count_overlap};
 use super::run::Phase;
 use super::slow_volumes::SlowVolume;
@@ -189,6 +190,7 @@ pub struct Report {
     pub churned_volume_count: u64,
     pub daemon_usage: Option<DaemonUsage>,
     pub waves: Vec<WaveReport>,
+    pub faults: Vec<FaultReport>,
     #[serde(flatten)]
     pub measurements: Measurements,
 }

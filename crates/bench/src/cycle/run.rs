@@ -12,6 +12,7 @@ use voldrain_types::control::HEARTBEAT_INTERVAL;
 
 use super::args::CycleArgs;
 use super::counters::{CounterSampler, Counts};
+use super::fault_report::FaultReport;
 use super::layout::{self, Group};
 use super::report::{Report, Settings, Setup, WaveReport};
 use super::statistics::summarize_phases;
@@ -55,6 +56,7 @@ pub struct Run<'a> {
     pub sampler: CounterSampler,
     pub phases: Vec<Phase>,
     pub waves: Vec<WaveReport>,
+    pub faults: Vec<FaultReport>,
     pub failures: Vec<String>,
     pub churned_volume_count: u64,
     /// Measured during the control run.
@@ -86,6 +88,7 @@ impl<'a> Run<'a> {
             sampler,
             phases: Vec::new(),
             waves: Vec::new(),
+            faults: Vec::new(),
             failures: Vec::new(),
             churned_volume_count: 0,
             daemon_usage: None,
@@ -142,6 +145,12 @@ impl<'a> Run<'a> {
             .await
     }
 
+    /// Begins a phase whose latencies are also recorded for each second.
+    pub async fn begin_timed_phase(&mut self, name: &'static str, is_control: bool) -> Result<()> {
+        self.push_phase(Some(name), is_control, PhasePlan { records_seconds: true, ..PhasePlan::default() })
+            .await
+    }
+
     pub async fn end_phase(&mut self) -> Result<()> {
         self.push_phase(None, false, PhasePlan::default()).await
     }
@@ -180,7 +189,7 @@ impl<'a> Run<'a> {
         if !health.satisfied {
             log_progress(format_args!("{} volumes are still degraded", health.remaining_count));
         }
-        if self.args.no_control {
+        if self.args.no_control || self.args.fault.fault.is_some() {
             return Ok(());
         }
         let phases = self.phases.iter().filter(|phase| phase.wave_index == self.waves.len());
@@ -200,15 +209,10 @@ impl<'a> Run<'a> {
 
     pub async fn run_steady_load(&mut self) -> Result<()> {
         self.run_warm_up(&self.list_volumes().await?, &[]).await?;
-        log_progress(format_args!("measuring for {:?}", self.args.duration));
+        log_progress(format_args!("measuring for {:?}", self.args.get_duration()));
         let usage_meter = self.testbed.start_usage_meter();
         self.begin_phase("steady").await?;
-        let deadline = Instant::now() + self.args.duration;
-        while let Some(remaining) = deadline.checked_duration_since(Instant::now()) {
-            sleep(remaining.min(Duration::from_secs(2))).await;
-            // Injected faults may include the controller's, which must not end the measurement.
-            let _ = tokio::time::timeout(Duration::from_secs(1), self.sample_counts()).await;
-        }
+        self.sample_during(self.args.get_duration()).await;
         self.end_phase().await?;
         self.daemon_usage = usage_meter.map(|meter| meter.read_usage());
         self.testbed.wait_until(Condition::VolumesHealthy).await
@@ -221,13 +225,23 @@ impl<'a> Run<'a> {
             self.failures
                 .push(format!("{} writes were acknowledged on one copy", counts.single_copy_write_count));
         }
-        if self.args.scenario.is_planned() {
+        if self.args.scenario.is_planned() || self.args.fault.fault.is_some() {
             let stopped_nodes = self.testbed.list_stopped_nodes();
-            self.failures.extend(self.fault_log.describe_false_failures("in the run", &stopped_nodes));
+            let injections: Vec<_> =
+                self.faults.iter().map(|fault| fault.get_injection(&self.phases)).collect();
+            self.failures.extend(self.fault_log.describe_unexplained_events(
+                "in the run",
+                &stopped_nodes,
+                &injections,
+            ));
         }
         log_progress("reading back every block that was written");
         let result = self.load.finish().await?;
+        for fault in &mut self.faults {
+            fault.complete(&self.phases, &result.phases, self.fault_log.get_events());
+        }
         let mut report = Report {
+            faults: self.faults,
             machine: self.testbed.machine.clone(),
             counts,
             switchover_hold: (&self.sampler.summary.switchover_pauses).into(),

@@ -106,7 +106,11 @@ fn summarize_measurement(phases: &[PhaseData], fault_events: &[Event]) -> Measur
     let counters = results()
         .fold(MachineCounters::default(), |total, result| total.add_period(&result.machine_counters));
     Measurement {
-        machine_usage: counters.summarize(duration_s, read_latency.count + write_latency.count),
+        machine_usage: counters.summarize(
+            duration_s,
+            read_latency.count + write_latency.count,
+            results().all(|result| result.covers_nodes),
+        ),
         slowest_volumes: list_slowest_volumes(phases, fault_events),
         iops: (read_latency.count + write_latency.count) as f64 / duration_s,
         bytes_per_second: results().map(|result| result.transferred_bytes).sum::<u64>() as f64 / duration_s,

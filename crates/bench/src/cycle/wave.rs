@@ -17,9 +17,9 @@ use crate::testbed::{Outage, log_progress};
 /// Hosts follow a change after the controller has seen it, so a phase runs on for this long.
 const TRAILING_TIME: Duration = Duration::from_millis(200);
 
-/// Returns the node outside `wave` that is the last replica of the fewest volumes while `wave` is away,
-/// and among those the one with the most targets.
-fn choose_victim(volumes: &[Volume], wave: &[String]) -> Option<String> {
+/// Returns the nodes outside `wave`. First come those that are the last replica of the fewest volumes while
+/// `wave` is away, and among those the ones with the most targets.
+pub fn rank_victims(volumes: &[Volume], wave: &[String]) -> Vec<String> {
     let wave: HashSet<&str> = wave.iter().map(String::as_str).collect();
     let mut counts = BTreeMap::<&str, (usize, usize)>::new();
     for volume in volumes {
@@ -30,10 +30,9 @@ fn choose_victim(volumes: &[Volume], wave: &[String]) -> Option<String> {
             *target_count += usize::from(replica.node == volume.target_node);
         }
     }
-    let victim = counts
-        .into_iter()
-        .min_by_key(|&(_, (dependent_count, target_count))| (dependent_count, Reverse(target_count)));
-    victim.map(|(node, _)| node.to_owned())
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_by_key(|&(_, (dependent_count, target_count))| (dependent_count, Reverse(target_count)));
+    counts.into_iter().map(|(node, _)| node.to_owned()).collect()
 }
 
 impl Run<'_> {
@@ -52,12 +51,20 @@ impl Run<'_> {
         let wave_number = self.waves.len() + 1;
         let log_step = |step: &str| log_progress(format_args!("wave {wave_number}: {step}"));
         let volumes = self.list_volumes().await?;
-        let victim = (scenario == Scenario::KillMidWave && is_last)
-            .then(|| self.args.victim.clone().or_else(|| choose_victim(&volumes, nodes)))
-            .flatten();
-        let absent_nodes: Vec<String> = nodes.iter().cloned().chain(victim.clone()).collect();
+        let victims = match self.args.fault.fault {
+            Some(fault) => self.choose_victims(&volumes, nodes, fault.get_default_victim_count()).await?,
+            None if scenario == Scenario::KillMidWave && is_last => {
+                self.choose_victims(&volumes, nodes, 1).await?
+            }
+            None => Vec::new(),
+        };
+        let is_node = |name: &&String| {
+            volumes.iter().flat_map(|volume| &volume.replicas).any(|replica| replica.node == **name)
+        };
+        let absent_nodes: Vec<String> = nodes.iter().chain(victims.iter().filter(is_node)).cloned().collect();
         self.run_warm_up(&volumes, &absent_nodes).await?;
-        let mut report = WaveReport::new(nodes, victim.clone(), &volumes);
+        let killed_nodes = (scenario == Scenario::KillMidWave && is_last).then(|| victims.join(", "));
+        let mut report = WaveReport::new(nodes, killed_nodes.clone(), &volumes);
         let initial_counts = self.sample_counts().await?;
         let label = testbed.get_name("kernel");
 
@@ -87,19 +94,24 @@ impl Run<'_> {
             testbed.wait_until(Condition::NodesDrained { nodes: nodes.to_vec(), retire: true }).await?;
             report.retire_s = Some(start_time.elapsed().as_secs_f64());
         }
-        log_step(&format!("{} for {:?}", outage.describe(), self.args.away));
+        log_step(outage.describe());
         let mut outages = vec![testbed.begin_outage(nodes, outage, restart).await?];
         sleep(TRAILING_TIME).await;
 
         self.begin_phase("away").await?;
-        sleep(self.args.away / 2).await;
-        if let Some(victim) = victim {
-            log_step(&format!("killing {victim}"));
-            self.sample_counts().await?;
-            self.begin_phase("node-failure").await?;
-            outages.push(testbed.begin_outage(&[victim], Outage::Kill, restart).await?);
+        if let Some(fault) = self.args.fault.fault {
+            sleep(self.args.warm_up).await;
+            self.run_fault(fault, victims, nodes).await?;
+        } else {
+            sleep(self.args.away / 2).await;
+            if let Some(names) = killed_nodes {
+                log_step(&format!("killing {names}"));
+                self.sample_counts().await?;
+                self.begin_phase("node-failure").await?;
+                outages.push(testbed.begin_outage(&victims, Outage::Kill, restart).await?);
+            }
+            sleep(self.args.away / 2).await;
         }
-        sleep(self.args.away / 2).await;
 
         log_step("restarting and catching up");
         self.begin_phase("catch-up").await?;

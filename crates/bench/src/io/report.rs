@@ -58,7 +58,7 @@ impl ShapeResult {
             write_latency: (&phase.write_latencies[0]).into(),
             disk,
             daemon_usage: step.daemon_usage,
-            machine_usage: phase.machine_counters.summarize(duration_s, request_count),
+            machine_usage: phase.machine_counters.summarize(duration_s, request_count, phase.covers_nodes),
             requests_per_server_cpu_second: server_cores
                 .map(|cores| request_count as f64 / duration_s / cores),
             requests_per_client_cpu_second: request_count as f64
@@ -101,11 +101,15 @@ const COST_COLUMNS: [Column; 9] = [
     ("NODE MIB", 0, |result| Some(ByteSize(result.daemon_usage?.max_node_memory_bytes).as_mib())),
     ("IO/SERVER CPU-S", 0, |result| result.requests_per_server_cpu_second),
     ("IO/CLIENT CPU-S", 0, |result| Some(result.requests_per_client_cpu_second)),
-    ("READS/IO", 2, |result| Some(result.machine_usage.device_reads_per_request)),
-    ("READ KIB/IO", 1, |result| Some(result.machine_usage.device_read_bytes_per_request / 1024.0)),
-    ("WRITES/IO", 2, |result| Some(result.machine_usage.device_writes_per_request)),
-    ("WRITTEN KIB/IO", 1, |result| Some(result.machine_usage.device_written_bytes_per_request / 1024.0)),
-    ("FLUSHES/IO", 2, |result| Some(result.machine_usage.device_flushes_per_request)),
+    ("READS/IO", 2, |result| Some(result.machine_usage.node_disks?.device_reads_per_request)),
+    ("READ KIB/IO", 1, |result| {
+        Some(result.machine_usage.node_disks?.device_read_bytes_per_request / 1024.0)
+    }),
+    ("WRITES/IO", 2, |result| Some(result.machine_usage.node_disks?.device_writes_per_request)),
+    ("WRITTEN KIB/IO", 1, |result| {
+        Some(result.machine_usage.node_disks?.device_written_bytes_per_request / 1024.0)
+    }),
+    ("FLUSHES/IO", 2, |result| Some(result.machine_usage.node_disks?.device_flushes_per_request)),
 ];
 
 impl IoReport {

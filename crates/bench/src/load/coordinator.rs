@@ -1,7 +1,7 @@
 //! Splits hosts over workers, announces phases and merges the results.
 
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -56,6 +56,8 @@ struct WorkerLink {
     channel: Channel<Reply, Command>,
     /// The index in the load of each of the worker's volumes.
     volume_indexes: Vec<usize>,
+    /// `None` on this machine.
+    remote_address: Option<IpAddr>,
     _process: Option<Child>,
 }
 
@@ -69,10 +71,13 @@ impl WorkerLink {
     }
 
     async fn start(options: &WorkerOptions, listener: Option<&TcpListener>) -> Result<Self> {
+        let mut remote_address = None;
         let (channel, process) = if let Some(listener) = listener {
             let accepted = timeout(REMOTE_WORKER_TIMEOUT, listener.accept()).await;
-            let (socket, _) = accepted.context("too few workers connected to the --listen address")??;
+            let (socket, address) =
+                accepted.context("too few workers connected to the --listen address")??;
             socket.set_nodelay(true)?;
+            remote_address = Some(address.ip());
             (open_channel(socket), None)
         } else if options.is_in_process {
             let (coordinator_stream, worker_stream) = tokio::io::duplex(1 << 16);
@@ -95,7 +100,7 @@ impl WorkerLink {
                 command.process_group(0).kill_on_drop(true).spawn().context("cannot start a worker")?;
             (open_channel(coordinator_stream), Some(process))
         };
-        Ok(Self { channel, volume_indexes: Vec::new(), _process: process })
+        Ok(Self { channel, volume_indexes: Vec::new(), remote_address, _process: process })
     }
 }
 
@@ -114,6 +119,8 @@ pub struct Load {
     workers: Vec<WorkerLink>,
     volume_count: usize,
     phase_count: usize,
+    /// Every node runs on a machine with a worker.
+    pub covers_nodes: bool,
 }
 
 pub fn list_endpoints(attachment: &Attachment) -> impl Iterator<Item = Endpoint> {
@@ -164,13 +171,23 @@ impl Load {
             }
             None => None,
         };
-        let mut load = Self { workers: Vec::new(), volume_count: volumes.len(), phase_count: 0 };
+        let mut load =
+            Self { workers: Vec::new(), volume_count: volumes.len(), phase_count: 0, covers_nodes: false };
         let mut plans = Vec::new();
         for index in 0..worker_count as u64 {
             load.workers.push(WorkerLink::start(options, listener.as_ref()).await?);
             let keep_alive_interval = options.keep_alive.unwrap_or(Duration::from_secs(5));
             plans.push(WorkerPlan { hosts: Vec::new(), seed: seed.wrapping_add(index), keep_alive_interval });
         }
+        let has_worker = |address: IpAddr| {
+            let is_local = || std::net::UdpSocket::bind((address, 0)).is_ok();
+            load.workers
+                .iter()
+                .any(|worker| worker.remote_address.map_or_else(is_local, |other| other == address))
+        };
+        let addresses = hosts.iter().flat_map(|(host, _)| &host.endpoints).map(|endpoint| &endpoint.address);
+        load.covers_nodes =
+            BTreeSet::from_iter(addresses).into_iter().all(|address| address.parse().is_ok_and(has_worker));
         for (index, (host, volume_indexes)) in hosts.into_iter().enumerate() {
             plans[index % worker_count].hosts.push(host);
             load.workers[index % worker_count].volume_indexes.extend(volume_indexes);
@@ -228,7 +245,7 @@ impl Load {
         self.phase_count += 1;
         self.broadcast_command(|indexes| {
             let volumes = indexes.iter().filter_map(|index| plan.volumes.get(*index).copied()).collect();
-            Command::BeginPhase(PhasePlan { volumes, resets_distinct_blocks: plan.resets_distinct_blocks })
+            Command::BeginPhase(PhasePlan { volumes, ..*plan })
         })
         .await
     }
@@ -243,6 +260,7 @@ impl Load {
             let Reply::Finished(result) = reply else { bail!("a worker answered Finish with {reply:?}") };
             total.phases.resize_with(result.phases.len(), || PhaseResult {
                 volumes: vec![Default::default(); self.volume_count],
+                covers_nodes: self.covers_nodes,
                 ..PhaseResult::default()
             });
             for (phase, other) in total.phases.iter_mut().zip(&result.phases) {

@@ -82,6 +82,7 @@ struct State {
     phase_starts: Vec<Instant>,
     phase_start_cpu_time: Duration,
     phase_start_counters: MachineCounters,
+    records_seconds: bool,
     result: WorkerResult,
 }
 
@@ -155,6 +156,9 @@ impl State {
         }
         let latencies = if is_read { &mut phase.read_latencies } else { &mut phase.write_latencies };
         latencies[usize::from(volume.phase_plan.group)].record_many(latency_us.into(), 1);
+        if self.records_seconds {
+            phase.get_second_mut((now - *start).as_secs() as usize).record_many(latency_us.into(), 1);
+        }
         phase.transferred_bytes += u64::from(access.block_count) * BLOCK_SIZE as u64;
         let bucket = phase.get_bucket_mut(now - *start);
         bucket.request_count += 1;
@@ -207,6 +211,7 @@ impl Generator {
             phase_starts: Vec::new(),
             phase_start_cpu_time: Duration::ZERO,
             phase_start_counters: MachineCounters::default(),
+            records_seconds: false,
             result: WorkerResult::default(),
         };
         let timer =
@@ -275,6 +280,7 @@ impl Generator {
         state.phase_starts.push(now);
         state.phase_start_cpu_time = cpu_time;
         state.phase_start_counters = counters;
+        state.records_seconds = plan.records_seconds;
         if plan.resets_distinct_blocks {
             state.volumes.iter_mut().for_each(|volume| volume.distinct_blocks.clear());
         }

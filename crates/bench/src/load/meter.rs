@@ -161,10 +161,14 @@ pub struct PhaseResult {
     /// and is caused by the generator's machine, not by the cluster.
     pub scheduling_delays: LatencyHistogram,
     pub timeline: Vec<TimelineBucket>,
+    /// Of the requests that completed in each second, if the plan asks for them.
+    pub latencies_by_second: Vec<LatencyHistogram>,
     pub transferred_bytes: u64,
     /// The generator, the checker and the client library together.
     pub cpu_time: Duration,
     pub machine_counters: MachineCounters,
+    /// Every node runs on one of the machines of `machine_counters`. Only the coordinator sets it.
+    pub covers_nodes: bool,
 }
 
 impl PhaseResult {
@@ -172,6 +176,11 @@ impl PhaseResult {
         let index = (elapsed.as_millis() / TIMELINE_INTERVAL.as_millis()) as usize;
         self.timeline.resize(self.timeline.len().max(index + 1), TimelineBucket::default());
         &mut self.timeline[index]
+    }
+
+    pub fn get_second_mut(&mut self, index: usize) -> &mut LatencyHistogram {
+        self.latencies_by_second.resize_with(self.latencies_by_second.len().max(index + 1), Default::default);
+        &mut self.latencies_by_second[index]
     }
 
     pub fn iter_latencies(&self) -> impl Iterator<Item = &LatencyHistogram> {
@@ -188,6 +197,9 @@ impl PhaseResult {
         self.scheduling_delays.merge(&other.scheduling_delays);
         self.timeline.resize(self.timeline.len().max(other.timeline.len()), TimelineBucket::default());
         self.timeline.iter_mut().zip(&other.timeline).for_each(|(bucket, other)| bucket.merge(other));
+        for (index, histogram) in other.latencies_by_second.iter().enumerate() {
+            self.get_second_mut(index).merge(histogram);
+        }
         self.transferred_bytes += other.transferred_bytes;
         self.cpu_time += other.cpu_time;
         self.machine_counters.merge(&other.machine_counters);

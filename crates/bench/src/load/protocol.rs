@@ -13,7 +13,7 @@ use voldrain_types::control::Endpoint;
 
 use super::{PhaseResult, WorkingSet, Workload};
 
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 
 /// Latency is recorded separately for this many groups of volumes.
 pub const GROUP_COUNT: usize = 3;
@@ -85,6 +85,8 @@ pub struct PhasePlan {
     pub volumes: Vec<VolumePhasePlan>,
     /// Restarts the count of distinct blocks written.
     pub resets_distinct_blocks: bool,
+    /// Fills `PhaseResult::latencies_by_second`.
+    pub records_seconds: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -9,6 +9,8 @@ use rustix::fs::{Advice, fadvise};
 use voldrain_cluster::{DaemonKind, LocalCluster};
 use walkdir::WalkDir;
 
+use super::cgroup::remove_cgroup;
+
 /// The file that holds the limit in version 2 of cgroups, and in version 1.
 const LIMIT_FILE_NAMES: [&str; 2] = ["memory.max", "memory.limit_in_bytes"];
 
@@ -92,10 +94,7 @@ impl Drop for CacheControl {
     /// Moves the nodes to the parent cgroup where it accepts processes, and removes the empty cgroups.
     fn drop(&mut self) {
         for cgroup in self.iter_node_names().filter_map(|node| self.get_cgroup(node)) {
-            for pid in fs::read_to_string(cgroup.join("cgroup.procs")).unwrap_or_default().lines() {
-                let _ = fs::write(cgroup.with_file_name("cgroup.procs"), pid);
-            }
-            let _ = fs::remove_dir(cgroup);
+            remove_cgroup(&cgroup, cgroup.parent().unwrap_or(&cgroup));
         }
     }
 }

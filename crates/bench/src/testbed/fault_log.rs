@@ -1,12 +1,42 @@
 //! The failures that the cluster believes it had, from its event log.
 
 use std::collections::HashMap;
+use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::Result;
 use voldrain_api::{Client, Event, EventQuery};
 
 const OFFLINE_KIND: &str = "node-offline";
-const FAULT_KINDS: [&str; 5] = ["failover", "restore", "replica-dropped", "node-impaired", OFFLINE_KIND];
+/// Release 0.2.0 logs `node-impaired`, and later ones `node-degraded`.
+const VERDICT_KINDS: [&str; 3] = [OFFLINE_KIND, "node-degraded", "node-impaired"];
+const FAULT_KINDS: [&str; 7] = [
+    "failover",
+    "restore",
+    "replica-dropped",
+    "silent-path",
+    VERDICT_KINDS[0],
+    VERDICT_KINDS[1],
+    VERDICT_KINDS[2],
+];
+
+/// A fault of some machines.
+pub struct Injection<'a> {
+    pub victims: &'a [String],
+    /// From its start until the cluster is healthy again.
+    pub unix_period: Range<Duration>,
+}
+
+impl Injection<'_> {
+    /// It explains a verdict on one of its victims, and any change to a volume.
+    fn explains(&self, event: &Event) -> bool {
+        let is_related = match VERDICT_KINDS.contains(&event.kind.as_str()) {
+            true => self.victims.iter().any(|victim| Some(victim) == event.node.as_ref()),
+            false => !self.victims.is_empty(),
+        };
+        is_related && self.unix_period.contains(&Duration::from_millis(event.time_ms))
+    }
+}
 
 pub struct FaultLog {
     /// For each of `FAULT_KINDS`, the last sequence number that was read.
@@ -40,13 +70,27 @@ impl FaultLog {
     /// Describes the failures of a `period` in which no fault was injected, if there were any. A node
     /// may go offline once for each time that it is in `stopped_nodes`.
     pub fn describe_false_failures(&self, period: &str, stopped_nodes: &[String]) -> Option<String> {
+        self.describe_unexplained_events(period, stopped_nodes, &[])
+    }
+
+    /// Like `describe_false_failures`, in a `period` with `injections`.
+    pub fn describe_unexplained_events(
+        &self,
+        period: &str,
+        stopped_nodes: &[String],
+        injections: &[Injection],
+    ) -> Option<String> {
         let mut stop_counts = HashMap::<&str, usize>::new();
         stopped_nodes.iter().for_each(|node| *stop_counts.entry(node).or_default() += 1);
         let mut is_planned = |event: &Event| {
             let count = event.node.as_deref().and_then(|node| stop_counts.get_mut(node));
             count.filter(|count| event.kind == OFFLINE_KIND && **count > 0).map(|count| *count -= 1).is_some()
         };
-        let events: Vec<_> = self.events.iter().filter(|event| !is_planned(event)).collect();
+        let events: Vec<_> = (self.events.iter())
+            .filter(|event| {
+                !is_planned(event) && !injections.iter().any(|injection| injection.explains(event))
+            })
+            .collect();
         let first = events.iter().min_by_key(|event| event.sequence)?;
         let counts = FAULT_KINDS.iter().filter_map(|kind| {
             let count = events.iter().filter(|event| event.kind == *kind).count();
@@ -54,7 +98,8 @@ impl FaultLog {
         });
         let subjects: Vec<_> = first.volume.iter().chain(&first.node).map(String::as_str).collect();
         Some(format!(
-            "no fault was injected {period}, but the cluster logged {} events. The first is {} of {}: {}",
+            "{} {period}, but the cluster logged {} events. The first is {} of {}: {}",
+            if injections.is_empty() { "no fault was injected" } else { "no other fault was injected" },
             counts.collect::<Vec<_>>().join(", "),
             first.kind,
             subjects.join(" on "),
@@ -74,6 +119,20 @@ mod tests {
             ..Event::default()
         };
         FaultLog { cursors: Default::default(), events: events.iter().map(build_event).collect() }
+    }
+
+    #[test]
+    fn a_fault_explains_only_verdicts_on_its_victims_in_its_period() {
+        let describe = |victims: &[String], start_s, event| {
+            let injection = Injection { victims, unix_period: Duration::from_secs(start_s)..Duration::MAX };
+            build_log(&[event]).describe_unexplained_events("in the run", &[], &[injection])
+        };
+        let victims = ["a".to_owned()];
+        assert_eq!(describe(&victims, 0, ("node-degraded", "a")), None);
+        assert_eq!(describe(&victims, 0, ("failover", "b")), None);
+        assert!(describe(&victims, 0, ("node-degraded", "b")).unwrap().contains("1 node-degraded"));
+        assert!(describe(&victims, 1, ("node-degraded", "a")).is_some());
+        assert!(describe(&[], 0, ("failover", "b")).is_some());
     }
 
     #[test]

@@ -4,7 +4,10 @@
 //! run's volumes and labels are removed, and it touches no others.
 
 mod cache;
+mod cgroup;
+mod fault;
 mod fault_log;
+mod machines;
 mod outage;
 mod usage;
 
@@ -24,10 +27,11 @@ use voldrain_api::{
 use voldrain_cluster::{ClusterSpec, LocalCluster, Settings, StoreKind, merge_settings, parse_setting};
 
 use self::cache::{CacheControl, CacheOptions};
-pub use self::fault_log::FaultLog;
+pub use self::fault::{ActiveFault, Fault};
+pub use self::fault_log::{FaultLog, Injection};
 pub use self::outage::{Outage, RestartOptions};
 pub use self::usage::DaemonUsage;
-use crate::machine::Machine;
+use crate::machine::{Machine, Medium, inspect_medium};
 use crate::print_message;
 
 /// The longest wait for one step of a scenario.
@@ -64,6 +68,15 @@ pub struct ClusterOptions {
     /// A line for each controller's configuration file
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
     pub controller_setting: Vec<Settings>,
+
+    /// Run its nodes and controllers from this executable, such as another release [default: this one]
+    #[arg(long, value_name = "FILE")]
+    pub binary: Option<PathBuf>,
+
+    /// Give each daemon a network namespace and an ext4 disk on a loop device, as the fault scenarios do.
+    /// Implies --tls. Needs root, iproute2, nftables and e2fsprogs
+    #[arg(long)]
+    pub isolate: bool,
 
     /// Keep its data and logs after its processes have ended
     #[arg(long)]
@@ -102,6 +115,7 @@ impl Drop for TemporaryCluster {
         {
             print_message(format_args!("cannot stop the cluster in {}: {error:#}", self.0.path().display()));
         }
+        machines::unmount_disks(self.0.path());
     }
 }
 
@@ -119,14 +133,24 @@ async fn run_until_signal<T>(future: impl Future<Output = Result<T>>) -> Result<
 
 impl ClusterOptions {
     fn build_spec(&self, node_count: u32, domain_count: u32) -> Result<ClusterSpec> {
-        let mut spec = ClusterSpec::new(std::env::current_exe()?, node_count as usize);
+        let binary = match &self.binary {
+            Some(path) => {
+                path.canonicalize().with_context(|| format!("cannot find --binary {}", path.display()))?
+            }
+            None => std::env::current_exe()?,
+        };
+        let mut spec = ClusterSpec::new(binary, node_count as usize);
+        spec.is_isolated = self.isolate;
         spec.failure_domain_count = Some(domain_count as usize);
-        (spec.store, spec.controller_count, spec.has_tls) = (self.store, self.controllers, self.tls);
+        (spec.store, spec.controller_count, spec.has_tls) =
+            (self.store, self.controllers, self.tls || self.isolate);
         // Replica files are sparse.
         spec.node_capacity_bytes = 1 << 50;
         spec.node_settings.insert("shards".to_owned(), i64::from(self.shards).into());
         // The load's hosts have no secret, and a node with TLS does not trust loopback by itself.
-        spec.node_settings.insert("trusted_networks".to_owned(), vec!["127.0.0.0/8"].into());
+        let host_network =
+            if self.isolate { format!("{}/32", machines::HOST_ADDRESS) } else { "127.0.0.0/8".to_owned() };
+        spec.node_settings.insert("trusted_networks".to_owned(), vec![host_network].into());
         spec.node_settings.extend(merge_settings(&self.node_setting));
         spec.controller_settings = merge_settings(&self.controller_setting);
         Ok(spec)
@@ -151,13 +175,25 @@ pub fn run_on_testbed<T>(
     domain_count: u32,
     body: impl AsyncFnOnce(&Testbed) -> Result<T>,
 ) -> Result<T> {
+    ensure!(
+        config.is_none() || !(options.isolate || options.binary.is_some()),
+        "--isolate, --fault and --binary need a temporary cluster: remove --config"
+    );
+    if options.isolate {
+        machines::enter_private_namespaces()?;
+    }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let Some(config) = config else {
         let temporary = options.create_directory()?;
         let directory = temporary.0.path();
         return runtime.block_on(run_until_signal(async {
             log_progress(format_args!("starting {node_count} nodes in {}", directory.display()));
-            let cluster = LocalCluster::up(directory, &options.build_spec(node_count, domain_count)?).await?;
+            let prepare = |cluster: &LocalCluster| match options.isolate {
+                true => machines::create_machines(cluster.get_directory(), cluster.get_daemons()),
+                false => Ok(()),
+            };
+            let spec = options.build_spec(node_count, domain_count)?;
+            let cluster = LocalCluster::prepare_and_start(directory, &spec, prepare).await?;
             body(&Testbed::new(cluster.create_client()?, Some(cluster), options)?).await
         }));
     };
@@ -180,11 +216,26 @@ pub fn run_on_testbed<T>(
 
 impl Testbed {
     fn new(client: Client, local: Option<LocalCluster>, options: &ClusterOptions) -> Result<Self> {
-        let machine = Machine::inspect(local.as_ref().map(LocalCluster::get_directory))?;
+        let mut machine = Machine::inspect(local.as_ref().map(LocalCluster::get_directory))?;
+        if let Some((cluster, medium)) =
+            local.as_ref().zip(machine.medium.as_mut()).filter(|_| options.isolate)
+        {
+            let data_directory = cluster.get_daemon("node-0")?.get_data_directory().canonicalize()?;
+            let disk = inspect_medium(data_directory.parent().context("a disk has no mount point")?)?;
+            *medium = Medium {
+                file_system: format!("{} on loop devices in {}", disk.file_system, medium.file_system),
+                ..disk
+            };
+        }
         let prefix = format!("bench-{:08x}", rand::random::<u32>());
         let cache = CacheControl::new(&options.cache, &prefix, local.as_ref())?;
         let (absent_nodes, stopped_nodes) = Default::default();
         Ok(Self { client, machine, local, prefix, absent_nodes, stopped_nodes, cache })
+    }
+
+    /// Whether the nodes run on this machine, behind addresses that the hosts' namespace lacks.
+    pub fn is_isolated(&self) -> bool {
+        self.local.as_ref().is_some_and(|cluster| cluster.get_spec().is_isolated)
     }
 
     pub fn list_stopped_nodes(&self) -> Vec<String> {

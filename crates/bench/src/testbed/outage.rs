@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use voldrain_api::{Node, NodeQuery};
 use voldrain_cluster::LocalCluster;
 
+use super::machines::set_power;
 use super::{STEP_TIMEOUT, Testbed, log_progress};
 use crate::print_message;
 
@@ -91,6 +92,9 @@ async fn stop_process(
     }
     if options.closed_ports {
         return Ok(Vec::new());
+    }
+    if cluster.get_spec().is_isolated {
+        return set_power(cluster.get_daemon(node)?, false).map(|()| Vec::new());
     }
     let bind_address = |address: &SocketAddr| {
         bind_silent_socket(*address)
@@ -177,6 +181,9 @@ impl Testbed {
         match (self.get_signalled_cluster(options), &options.start_command) {
             (Some(cluster), _) if outage == Outage::Freeze => cluster.thaw(&nodes)?,
             (Some(cluster), _) => {
+                if cluster.get_spec().is_isolated && !options.closed_ports {
+                    nodes.iter().try_for_each(|node| set_power(cluster.get_daemon(node)?, true))?;
+                }
                 if let Some(cache) = &self.cache {
                     // The limit must apply before a node reads its files.
                     cluster.spawn(&nodes)?;
