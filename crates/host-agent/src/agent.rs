@@ -21,10 +21,12 @@ use voldrain_client::{DiscoveredNodes, DiscoveryWatcher, Endpoint};
 use voldrain_nvme::codec::{ConnectionParameters, Decoder, Pdu, Sender, TransmitQueue};
 
 use crate::path_monitor::PathMonitor;
+use crate::peer_routes::{maintain_routes, remove_routes};
 use crate::plan::{find_dependent_device, has_stalled_namespace};
+use crate::routes::RouteOwner;
 use crate::source_addresses::SourceAddresses;
 use crate::sysfs::NvmeController;
-use crate::{Kernel, Settings, Sysfs};
+use crate::{Kernel, LinuxKernel, Settings, Sysfs};
 
 /// The interval between passes when the discovery log does not change, and so between retries.
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
@@ -92,6 +94,23 @@ async fn resolve_endpoint(endpoint: &Endpoint) -> anyhow::Result<SocketAddr> {
     let lookup = tokio::net::lookup_host((endpoint.address.as_str(), endpoint.port));
     // The smallest address, so that a rotating DNS answer does not look like another node.
     timeout(NETWORK_TIMEOUT, lookup).await??.min().context("the name has no address")
+}
+
+impl Agent<LinuxKernel> {
+    /// Like `run`, and keeps routes to the connected nodes meanwhile, unless the settings turn them off.
+    pub async fn run_with_routes(self) -> anyhow::Result<()> {
+        if self.settings.args.no_peer_routes {
+            remove_routes(RouteOwner::Agent);
+            return self.run().await;
+        }
+        let controllers = self.monitored_controllers.subscribe();
+        let list_nodes =
+            move || Ok(controllers.borrow().iter().map(|controller| controller.address.ip()).collect());
+        tokio::select! {
+            result = self.run() => result,
+            never = maintain_routes(RouteOwner::Agent, list_nodes) => match never {},
+        }
+    }
 }
 
 impl<K: Kernel> Agent<K> {

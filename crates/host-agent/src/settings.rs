@@ -39,6 +39,9 @@ pub struct RunArgs {
     /// Protect PDU headers and data with CRC-32C, for networks where the TCP checksum is not trusted
     #[arg(long, env = "VOLDRAIN_DIGESTS")]
     pub digests: bool,
+    /// Add no routes that lower the retransmission timeout towards the nodes; a lost packet then costs 200 ms
+    #[arg(long, env = "VOLDRAIN_NO_PEER_ROUTES")]
+    pub no_peer_routes: bool,
     /// How long a node must be absent from the discovery log, or its connection hung in a reset, before the connection is removed
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
     pub removal_delay: Duration,

@@ -13,12 +13,20 @@ const MINIMUM_RTOS_US: [libc::c_int; 2] = [5_000, 20_000];
 
 /// Sets `TCP_NODELAY`, and lowers the minimum RTO if the kernel has `TCP_RTO_MIN_US`.
 pub fn set_latency_options(socket: &impl AsFd) -> io::Result<()> {
-    for timeout_us in MINIMUM_RTOS_US {
-        if set_minimum_rto(socket.as_fd(), timeout_us).is_ok() {
-            break;
-        }
-    }
+    lower_minimum_rto(socket.as_fd());
     socket2::SockRef::from(socket).set_tcp_nodelay(true)
+}
+
+/// Whether the kernel has `TCP_RTO_MIN_US`. Without it, only a route lowers the minimum RTO.
+pub fn has_minimum_rto_option() -> io::Result<bool> {
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None)?;
+    Ok(lower_minimum_rto(socket.as_fd()))
+}
+
+/// Returns whether the kernel took one of `MINIMUM_RTOS_US`.
+fn lower_minimum_rto(socket: BorrowedFd) -> bool {
+    cfg!(target_os = "linux")
+        && MINIMUM_RTOS_US.into_iter().any(|timeout_us| set_minimum_rto(socket, timeout_us).is_ok())
 }
 
 #[allow(unsafe_code)]

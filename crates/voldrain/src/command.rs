@@ -59,6 +59,9 @@ enum Command {
     /// Connect a Linux host to its volumes, and list their devices
     #[command(subcommand)]
     Host(host::HostCommand),
+    /// Keep routes that lower TCP's retransmission timeout towards this machine's peers, before Linux 6.15
+    #[command(after_help = "Example:\n  voldrain peer-routes --ports 4421,7401,7422")]
+    PeerRoutes(voldrain_host_agent::PeerRoutesArgs),
     /// Create the certificate authority, and issue and rotate certificates
     #[command(subcommand)]
     Certificate(certificate::CertificateCommand),
@@ -167,6 +170,11 @@ impl CommandLine {
             Command::Host(command) => {
                 initialize_logging(self.log_format);
                 command.run(&context)?;
+            }
+            Command::PeerRoutes(arguments) => {
+                initialize_logging(self.log_format);
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                runtime.block_on(voldrain_host_agent::run_peer_routes(arguments))?;
             }
             Command::Certificate(command) => command.run(&context)?,
             Command::Completions { shell } => {

@@ -178,7 +178,7 @@ impl Host {
         };
         let agent = Agent::new(Settings::load(args)?, self.sysfs.clone(), LinuxKernel)?;
         let task = tokio::spawn(async {
-            if let Err(error) = agent.run().await {
+            if let Err(error) = agent.run_with_routes().await {
                 // Without the agent, volumes lose their paths one by one. The kubelet restarts the plugin.
                 tracing::error!("the host agent stopped: {error:#}");
                 std::process::exit(1);

@@ -98,7 +98,7 @@ impl Fixture {
     pub fn start_agent(&mut self, flags: &str) {
         let port = self.get_discovery_port();
         self.guest
-            .run(&format!("voldrain host run --discovery 127.0.0.1:{port} {flags} >/tmp/agent.log 2>&1 &"));
+            .run(&format!("voldrain host run --discovery 127.0.0.1:{port} {flags} >/tmp/agent.log 2>&1 & echo $! >/tmp/agent.pid"));
         self.wait_for_paths();
     }
 

@@ -5,7 +5,8 @@ use crate::guest::Kernel;
 
 crate::test_on_both_kernels!(
     agent_aborts_a_silent_target_and_nothing_in_switchovers,
-    agent_reports_a_silent_path
+    agent_reports_a_silent_path,
+    agent_lowers_the_retransmission_timeout_until_it_stops
 );
 
 const VOLUME_COUNT: usize = 8;
@@ -44,11 +45,38 @@ fn agent_aborts_a_silent_target_and_nothing_in_switchovers(kernel: Kernel) {
     fixture.assert_consistent();
 }
 
+/// BusyBox has no routing rules by port, and shows no timeouts.
+fn share_iproute2(fixture: &mut Fixture) {
+    let share = fixture.guest.get_share_path("");
+    let list_files = "for path in $(command -v ip ss); do echo $path; ldd $path | grep -o '/[^ ]*'; done";
+    fixture.run(&format!("cp $({list_files} | sort -u) '{}'", share.display()));
+}
+
+fn agent_lowers_the_retransmission_timeout_until_it_stops(kernel: Kernel) {
+    let mut fixture = Fixture::start(kernel, 3, &[describe_volume("volume", "4MiB")]);
+    share_iproute2(&mut fixture);
+    let functions = "export LD_LIBRARY_PATH=/share
+        has_route() { /share/ip route show proto 218 | grep -q '^127.0.0.1 .*rto_min lock 5ms'; }
+        has_no_route() { [ -z \"$(/share/ip route show proto 218)\" ]; }
+        has_low_timeout() { [[ $(/share/ss -Htin) =~ rto:[0-9]{1,2}\\  ]]; }";
+    fixture.start_agent("--no-peer-routes");
+    let device = fixture.find_device("volume");
+    fixture.guest.run(&format!("start_loop fio verify_device {device}; wait_for_loops"));
+    fixture.guest.run(&format!("{functions}; has_no_route; if has_low_timeout; then exit 1; fi"));
+
+    let stop_agent = "kill $(cat /tmp/agent.pid); wait_until test ! -e /proc/$(cat /tmp/agent.pid)/exe";
+    fixture.guest.run(stop_agent);
+    fixture.start_agent("");
+    fixture.guest.run(&format!("{functions}; wait_until has_route; wait_until has_low_timeout"));
+    fixture.guest.run(&format!("{functions}; {stop_agent}; has_no_route"));
+    fixture.guest.run("wait_for_new_iteration; stop_loops");
+    fixture.assert_no_reconnection();
+    fixture.assert_consistent();
+}
+
 fn agent_reports_a_silent_path(kernel: Kernel) {
     let mut fixture = Fixture::start(kernel, 3, &[describe_volume("volume", "4MiB")]);
-    // BusyBox has no routing rules by port.
-    let share = fixture.guest.get_share_path("");
-    fixture.run(&format!("ip=$(command -v ip); cp $ip $(ldd $ip | grep -o '/[^ ]*') '{}'", share.display()));
+    share_iproute2(&mut fixture);
     fixture.start_agent("");
     let (device, volume) = (fixture.find_device("volume"), fixture.get_volume("volume"));
     fixture.guest.run(&format!("start_loop fio verify_device {device}; wait_for_loops; stop_loops"));

@@ -7,8 +7,11 @@ use std::path::Path;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use hyper::Uri;
 use hyper::http::uri::PathAndQuery;
+use hyper_util::rt::TokioIo;
 use prost::Message;
+use tokio::net::TcpStream;
 use tonic::client::Grpc;
 use tonic::metadata::{AsciiMetadataValue, MetadataValue};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
@@ -76,7 +79,8 @@ impl Member {
     }
 
     async fn connect(&self, config: &EtcdConfig) -> Result<Connection, Status> {
-        let channel = build_endpoint(&self.url, config).map_err(Status::unavailable)?.connect_lazy();
+        let endpoint = build_endpoint(&self.url, config).map_err(Status::unavailable)?;
+        let channel = endpoint.connect_with_connector_lazy(tower::service_fn(connect_stream));
         let mut connection = Connection { channel, token: None };
         if let Some(request) = build_authenticate_request(config).map_err(Status::unavailable)? {
             let response: AuthenticateResponse = connection.call_method(AUTHENTICATE_METHOD, request).await?;
@@ -109,6 +113,14 @@ impl Connection {
             client.unary(request, PathAndQuery::from_static(method), ProstCodec::default()).await?;
         Ok(response.into_inner())
     }
+}
+
+async fn connect_stream(uri: Uri) -> std::io::Result<TokioIo<TcpStream>> {
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+    let default_port = if uri.scheme_str() == Some("https") { 443 } else { 80 };
+    let stream = TcpStream::connect((host, uri.port_u16().unwrap_or(default_port))).await?;
+    voldrain_tcp::set_latency_options(&stream)?;
+    Ok(TokioIo::new(stream))
 }
 
 fn build_endpoint(url: &str, config: &EtcdConfig) -> Result<Endpoint, String> {
