@@ -48,7 +48,8 @@ fn agent_aborts_a_silent_target_and_nothing_in_switchovers(kernel: Kernel) {
 /// BusyBox has no routing rules by port, and shows no timeouts.
 fn share_iproute2(fixture: &mut Fixture) {
     let share = fixture.guest.get_share_path("");
-    let list_files = "for path in $(command -v ip ss); do echo $path; ldd $path | grep -o '/[^ ]*'; done";
+    let list_files =
+        "for path in $(command -v ip) $(command -v ss); do echo $path; ldd $path | grep -o '/[^ ]*'; done";
     fixture.run(&format!("cp $({list_files} | sort -u) '{}'", share.display()));
 }
 
