@@ -133,6 +133,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of node {{ $labels.instance }} is full or has failed."
+      - alert: VoldrainNodeDegraded
+        expr: voldrain_degraded_nodes > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} is degraded. voldrain status shows the evidence."
       - alert: VoldrainNodeDiskHung
         expr: voldrain_node_hung_stores > 0
         labels: {severity: critical}

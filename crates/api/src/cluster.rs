@@ -68,6 +68,9 @@ pub struct ClusterSummary {
     pub revision: u64,
     pub node_count: u64,
     pub online_node_count: u64,
+    /// The nodes that are excluded as slow, lossy or hung. `warnings` has the evidence.
+    #[serde(default)]
+    pub degraded_nodes: Vec<String>,
     pub host_count: u64,
     pub volumes: VolumeCounts,
     /// Replicas that are stale or syncing.

@@ -241,6 +241,7 @@ impl NodeCore {
                 volume_loads,
                 shard_activities: self.outbox.take_shard_activities(),
                 long_waits: self.outbox.take_long_waits(),
+                health_samples: self.outbox.take_health_samples(),
                 is_inventory_stalled,
                 ..statistics
             }));

@@ -2,6 +2,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_types::control::{NodeMessage, Report, Update};
+use voldrain_types::health::HealthSample;
 use voldrain_types::{HostId, LongWait, PathState, StoreRevision, TargetActivity, VolumeId};
 
 #[derive(Default)]
@@ -14,6 +15,7 @@ pub struct ShardReport {
     /// Set at the end of a sample.
     pub activity: Option<Vec<TargetActivity>>,
     pub long_waits: Vec<LongWait>,
+    pub health_samples: Vec<HealthSample>,
     pub verify_results: Vec<NodeMessage>,
 }
 

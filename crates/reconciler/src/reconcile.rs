@@ -123,7 +123,10 @@ impl Reconciler {
             let verdicts = check(&mut self.detector, &self.cluster);
             apply_verdicts(&mut self.cluster, verdicts);
         }
-        crate::hung_disks::check_hung_disks(&mut self.cluster);
+        for (id, evidence) in self.detector.check_failed_links(&self.cluster) {
+            self.degradation.exclude_node(&mut self.cluster, id, evidence);
+        }
+        self.degradation.run_periodic_checks(&mut self.cluster);
         self.cluster.work.retry_unplaced_volumes();
         self.membership.resyncs.expire_slots(self.cluster.now);
         let stopping = self.cluster.nodes.values().filter(|node| is_awaiting_shutdown(node));

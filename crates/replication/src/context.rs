@@ -12,6 +12,7 @@ use voldrain_types::{
 
 use crate::disk_monitor::DiskMonitor;
 use crate::flow::{Charge, Credits, Grants};
+use crate::health_meter::HealthMeter;
 use crate::links::Links;
 use crate::message::{Address, ScanRequest};
 use crate::wait_log::WaitLog;
@@ -50,6 +51,7 @@ pub(crate) struct Context<S: ?Sized = dyn ReplicaStore> {
     pub links: Links,
     pub waits: WaitLog,
     pub disk_monitor: DiskMonitor,
+    pub health_meter: HealthMeter,
     pub outputs: VecDeque<Output>,
     /// Requests and replies between this shard's own targets and replicas.
     pub local_requests: VecDeque<Request>,
@@ -75,6 +77,7 @@ impl<S> Context<S> {
             grants: Grants::default(),
             waits: WaitLog::default(),
             disk_monitor: DiskMonitor::default(),
+            health_meter: HealthMeter::default(),
             config,
             node: NodeId::default(),
             now: Timestamp::ZERO,

@@ -11,6 +11,7 @@ mod copy_scheduler;
 mod disk_monitor;
 mod engine;
 mod flow;
+mod health_meter;
 mod links;
 pub mod message;
 mod output;

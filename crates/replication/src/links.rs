@@ -14,6 +14,8 @@ use crate::{LinkClass, LinkKey, Output, Request};
 /// peers of a node lose it and regain it at the same time, and each handshake takes a core from hosts' I/O.
 const STANDBY_SPREAD_PER_PEER: Duration = Duration::from_millis(20);
 const STANDBY_SPREADS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
+const DEGRADED_PROBE_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_UNANSWERED_PROBES: usize = 16;
 const BULK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,6 +68,8 @@ pub(crate) struct Links {
     /// The links that are still to be probed in this round.
     unprobed_keys: Vec<LinkKey>,
     probed_key: Option<LinkKey>,
+    degraded_peers: BTreeSet<NodeId>,
+    next_degraded_probe_at: Timestamp,
 }
 
 impl Links {
@@ -80,6 +84,10 @@ impl Links {
 
     pub fn is_peer_online(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.is_online)
+    }
+
+    pub fn is_peer_degraded(&self, node: NodeId) -> bool {
+        self.degraded_peers.contains(&node)
     }
 
     pub fn is_peer_disk_lost(&self, node: NodeId) -> bool {
@@ -116,6 +124,10 @@ impl Links {
             shard_count: peer.shard_count,
         };
         let previous = self.peers.insert(peer.id, state);
+        match peer.is_degraded {
+            true => self.degraded_peers.insert(peer.id),
+            false => self.degraded_peers.remove(&peer.id),
+        };
         let is_new_run = previous.as_ref().is_none_or(|previous| previous.run != peer.run);
         let has_come_online = peer.is_online && previous.is_some_and(|previous| !previous.is_online);
         if !is_new_run && !has_come_online {
@@ -127,6 +139,7 @@ impl Links {
 
     pub fn remove_peer(&mut self, node: NodeId) {
         self.peers.remove(&node);
+        self.degraded_peers.remove(&node);
     }
 
     /// Schedules the opening of the live links in `keys`, and returns the live links to close.
@@ -273,26 +286,53 @@ impl Links {
                 self.links.keys().copied().filter(|key| key.class == LinkClass::Live).collect();
         }
         while let Some(key) = self.unprobed_keys.pop() {
-            if self.is_up(key) && self.is_peer_online(key.node) && self.get_oldest_barrier_time(key).is_none()
-            {
-                if !self.barrier_requests.contains(&key) {
-                    self.barrier_requests.push(key);
-                }
-                if !is_unanswered {
-                    self.probed_key = Some(key);
-                    return;
-                }
+            if self.probe_link(key) && !is_unanswered {
+                self.probed_key = Some(key);
+                return;
             }
         }
     }
 
+    /// Asks for a barrier on `key`, unless it is down or has an unanswered one. Returns whether it did.
+    pub fn probe_link(&mut self, key: LinkKey) -> bool {
+        let is_possible =
+            self.is_up(key) && self.is_peer_online(key.node) && self.get_oldest_barrier_time(key).is_none();
+        if is_possible && !self.barrier_requests.contains(&key) {
+            self.barrier_requests.push(key);
+        }
+        is_possible
+    }
+
+    /// Sends barriers to degraded peers, which get none for reads. A probe that followed a reply would reach a
+    /// throttled peer only while it runs.
+    fn probe_degraded_peers(&mut self, now: Timestamp) {
+        if self.degraded_peers.is_empty() || now < self.next_degraded_probe_at {
+            return;
+        }
+        self.next_degraded_probe_at = now + DEGRADED_PROBE_INTERVAL;
+        for &node in &self.degraded_peers {
+            let keys = (0..self.peers[&node].shard_count).map(|shard| LinkKey {
+                node,
+                shard,
+                class: LinkClass::Live,
+            });
+            self.barrier_requests.extend(keys.filter(|key| {
+                self.links.get(key).is_some_and(|link| link.sent_barriers.len() < MAX_UNANSWERED_PROBES)
+            }));
+        }
+    }
+
     pub fn send_barriers(&mut self, now: Timestamp, outputs: &mut VecDeque<Output>) {
+        self.probe_degraded_peers(now);
         if self.barrier_requests.is_empty() {
             return;
         }
         self.last_barrier += 1;
         for key in self.barrier_requests.drain(..) {
-            if let Some(link) = self.links.get_mut(&key).filter(|link| link.state == LinkState::Up) {
+            // A probe and a read may both have asked for it.
+            if let Some(link) = self.links.get_mut(&key).filter(|link| link.state == LinkState::Up)
+                && link.sent_barriers.back().is_none_or(|(sent, _)| *sent < self.last_barrier)
+            {
                 link.sent_barriers.push_back((self.last_barrier, now));
                 self.watched.insert(key);
                 outputs.push_back(Output::SendRequest(key, Request::Barrier(self.last_barrier)));

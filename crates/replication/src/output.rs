@@ -1,6 +1,7 @@
 //! What the engine asks of the daemon that drives it.
 
 use voldrain_types::control::{DeletionOrder, UnassignedReplica};
+use voldrain_types::health::HealthSample;
 use voldrain_types::{HostResponse, NodeId, PathState, ReplicaStatus, TargetStatus, VerifyReport, VolumeId};
 
 use crate::{Reply, Request};
@@ -49,6 +50,8 @@ pub enum Output {
         volume: VolumeId,
         state: PathState,
     },
+    /// The daemon adds the segment counts of its sockets.
+    HealthSample(HealthSample),
     TargetStatus(TargetStatus),
     ReplicaStatus(ReplicaStatus),
     UnassignedReplica(UnassignedReplica),

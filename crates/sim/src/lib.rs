@@ -7,6 +7,7 @@ mod bandwidth;
 mod controller;
 mod disks;
 mod faults;
+mod gray_faults;
 mod healing;
 mod host;
 mod lifecycle;

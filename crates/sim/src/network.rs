@@ -102,6 +102,7 @@ pub struct Network {
     pub listening_machines: BTreeSet<Machine>,
     /// The outbound and the inbound direction of each machine whose bandwidth is finite.
     pub(crate) interfaces: BTreeMap<Machine, [InterfaceBandwidth; 2]>,
+    pub(crate) loss: crate::gray_faults::PacketLoss,
     ends: BTreeMap<Socket, End>,
     arrivals: BTreeSet<(Timestamp, Socket)>,
     next_socket: u64,
@@ -118,6 +119,7 @@ impl Network {
             silent_machines: BTreeSet::new(),
             listening_machines: BTreeSet::new(),
             interfaces: BTreeMap::new(),
+            loss: Default::default(),
             ends: BTreeMap::new(),
             arrivals: BTreeSet::new(),
             next_socket: 0,
@@ -248,7 +250,10 @@ impl Network {
     }
 
     fn push_packet(&mut self, socket: Socket, packet: Packet) {
-        let transferred_at = self.reserve_bandwidth(socket, packet.get_size_bytes());
+        let mut transferred_at = self.reserve_bandwidth(socket, packet.get_size_bytes());
+        if let Some(pair) = self.find_peer_machine(socket).zip(self.find_peer_machine(socket.get_peer())) {
+            transferred_at += self.loss.transmit(pair, &mut self.random);
+        }
         let Some(end) = self.ends.get_mut(&socket) else { return };
         let fraction: f64 = self.random.random();
         let delay = Duration::from_micros(20) + self.max_delay.mul_f64(fraction.powi(4));

@@ -72,6 +72,9 @@ pub struct DiskActivity {
     pub write_count: u64,
     /// The durable writes that took at most `FAST_WRITE_LATENCY`.
     pub fast_write_count: u64,
+    /// The requests of hosts that took over `LATE_DISK_LATENCY`, and the time during which any was that late.
+    pub late_request_count: u64,
+    pub late_time: Duration,
     /// The bytes that all stores of the disk have read and written.
     pub transferred_bytes: u64,
     /// How long the oldest request of this store has been on the disk.

@@ -136,6 +136,8 @@ impl ClusterMetrics {
             ["0", "1", "2", "3+"].into_iter().zip(volumes.by_in_sync_count))?;
         writer.write_gauges("nodes", "Nodes by state.", "state",
             NodeState::ALL.iter().map(|state| (state.as_str(), count_equal(&self.node_states, state))))?;
+        writer.write_gauges("degraded_nodes", "1 for each node that is excluded as slow, lossy or hung.", "node",
+            summary.degraded_nodes.iter().map(|name| (name.as_str(), 1)))?;
         writer.write_gauges("rollouts", "Rollouts by state.", "state",
             RolloutState::ALL.iter().map(|state| (state.as_str(), count_equal(&self.rollout_states, state))))?;
         writer.write_gauges("slow_volumes", "Volumes that were slow in the last 10 s, by cause.", "cause",

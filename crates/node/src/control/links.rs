@@ -99,7 +99,7 @@ async fn open_link(node: &Node, key: LinkKey) -> Result<Box<Socket>> {
     let version = voldrain_transport::exchange_preamble(&mut stream, PREAMBLE).await?;
     write_message(&mut stream, schema::LinkHello::encode_value(&hello)).await?;
     match schema::LinkVerdict::decode_value(&*read_message(&mut stream).await?).context(MALFORMED_MESSAGE)? {
-        LinkVerdict::Accepted => finish_link(stream, version),
+        LinkVerdict::Accepted => finish_link(stream, version, key.node),
         LinkVerdict::Refused { reason } => bail!("refused: {reason}"),
     }
 }
@@ -119,9 +119,10 @@ pub(super) async fn accept_link(node: &Node, socket: TcpStream) -> Result<()> {
     timeout(HANDSHAKE_TIMEOUT, write_message(&mut stream, schema::LinkVerdict::encode_value(&verdict)))
         .await??;
     result?;
-    node.shards
-        .get_shard(hello.shard_index)
-        .send(ShardMessage::InboundLink { source: hello.source, socket: finish_link(stream, version)? });
+    node.shards.get_shard(hello.shard_index).send(ShardMessage::InboundLink {
+        source: hello.source,
+        socket: finish_link(stream, version, hello.source)?,
+    });
     Ok(())
 }
 
@@ -162,13 +163,14 @@ fn check_hello(
     }
 }
 
-fn finish_link(stream: Stream, version: u16) -> Result<Box<Socket>> {
+fn finish_link(stream: Stream, version: u16, peer: NodeId) -> Result<Box<Socket>> {
     enable_keepalive(match &stream {
         Either::Left(socket) => socket,
         Either::Right(stream) => stream.get_ref().0,
     })?;
     let mut socket = Socket::from_stream(stream)?;
     socket.link_version = Some(version);
+    socket.link_peer = Some(peer);
     Ok(Box::new(socket))
 }
 
@@ -206,6 +208,7 @@ mod tests {
             name: "b".into(),
             run: RunId(1),
             is_online: true,
+            is_degraded: false,
             disks: Default::default(),
             shard_count: 1,
             replication_endpoint: Default::default(),

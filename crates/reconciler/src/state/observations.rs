@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use voldrain_api::NodeState;
 use voldrain_types::control::{CredentialStatus, DeletionOrder, DiskHealth, NodeStatistics, Report};
-use voldrain_types::{HostId, NodeId, ReplicaStatus, TargetPhase, TargetStatus, Timestamp, VolumeId};
+use voldrain_types::{HostId, NodeId, ReplicaStatus, TargetPhase, TargetStatus, VolumeId};
 
 use super::ClusterState;
 use super::node::{Connection, FirstReport, Liveness, NodeObservation};
-use super::node::{DiskHang, HangStage};
 use super::volume::{PlacementFailure, VolumeObservation};
+use crate::degradation::Degradation;
 use crate::{Output, StreamId};
 
 /// The time for which a new target held I/O before it served.
@@ -65,10 +65,10 @@ impl ClusterState {
     /// Discards what was observed about a node's previous process.
     pub fn forget_run(&mut self, id: NodeId) {
         self.forget_host_connections(id);
+        self.set_degradation(id, None);
         let node = self.nodes.0.get_mut(&id).expect("the caller found the node");
         node.observed.statistics = NodeStatistics::default();
         node.observed.is_shutdown_permitted = false;
-        node.impaired_until = None;
         for volume_id in &node.index.volumes {
             let volume = self.volumes.0.get_mut(volume_id).expect("indexed volumes exist");
             let replica = volume.get_record().find_member(id).map(|member| member.replica);
@@ -106,12 +106,10 @@ impl ClusterState {
         let (is_stalled, disk_health) = (statistics.is_inventory_stalled, statistics.disk_health);
         let previous = std::mem::replace(&mut self.observe_node(id).statistics, statistics);
         if previous.disk_health != disk_health {
-            let hang = DiskHang { since: self.now, stage: HangStage::Reported };
-            self.set_disk_hang(id, (disk_health == DiskHealth::Hung).then_some(hang));
             let (kind, message) = match disk_health {
                 DiskHealth::Working => ("node-online", "its disk works again"),
-                DiskHealth::Hung => ("node-impaired", "its disk hangs"),
-                DiskHealth::Failed => ("node-impaired", "its disk has failed"),
+                DiskHealth::Hung => ("node-degraded", "its disk hangs"),
+                DiskHealth::Failed => ("node-degraded", "its disk has failed"),
             };
             self.log_node_event(kind, id, message.into());
         }
@@ -119,7 +117,7 @@ impl ClusterState {
             self.mark_node_dirty(id);
             if is_stalled {
                 let message = "it cannot save its records, so it starts no epoch; check its disk";
-                self.log_node_event("node-impaired", id, message.into());
+                self.log_node_event("node-degraded", id, message.into());
             }
         }
     }
@@ -232,14 +230,16 @@ impl ClusterState {
         }
     }
 
-    pub fn set_disk_hang(&mut self, id: NodeId, hang: Option<DiskHang>) {
-        self.get_node_mut(id).disk_hang = hang;
-        self.mark_node_dirty(id);
-    }
-
-    pub fn set_impairment(&mut self, id: NodeId, impaired_until: Option<Timestamp>) {
-        self.get_node_mut(id).impaired_until = impaired_until;
-        self.mark_node_dirty(id);
+    pub fn set_degradation(&mut self, id: NodeId, degradation: Option<Degradation>) {
+        let get_effects = |node: &super::Node| (node.is_degraded(), node.is_probing(), node.is_rebuild_due());
+        let node = self.get_node_mut(id);
+        let (previous_effects, is_new) = (get_effects(node), !node.is_degraded());
+        node.degradation = degradation;
+        if get_effects(node) != previous_effects {
+            self.publisher.0.set_degraded(id, degradation.is_some());
+            self.mark_node_dirty(id);
+            self.work.has_new_failure |= is_new;
+        }
     }
 
     /// Returns whether it differs from the volume's previous one.

@@ -184,6 +184,7 @@ impl Publisher {
             name: node.name.clone(),
             run: node.run,
             is_online,
+            is_degraded: self.peers.get(&node.id).is_some_and(|peer| peer.is_degraded),
             disks: node.disks.clone(),
             shard_count: node.shard_count,
             replication_endpoint: node.replication_endpoint.clone(),
@@ -211,6 +212,13 @@ impl Publisher {
 
     pub fn get_host_probe(&self, id: HostId) -> Option<HostProbe> {
         self.hosts.get(&id)?.probe
+    }
+
+    pub fn set_degraded(&mut self, node: NodeId, is_degraded: bool) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.is_degraded != is_degraded) {
+            peer.is_degraded = is_degraded;
+            self.changed_peers.insert(node);
+        }
     }
 
     pub fn set_preparation(&mut self, volume: VolumeId, destination: Option<NodeId>) {

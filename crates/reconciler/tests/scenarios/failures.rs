@@ -341,7 +341,7 @@ fn long_outage_of_the_whole_cluster_starts_no_rebuild() {
 }
 
 #[test]
-fn returning_node_whose_links_connect_slowly_is_not_impaired() {
+fn returning_node_whose_links_connect_slowly_is_not_degraded() {
     let mut model = create_cluster();
     model.kill_node(0);
     wait_until_replaced(&mut model, 0);
@@ -350,7 +350,7 @@ fn returning_node_whose_links_connect_slowly_is_not_impaired() {
     model.run_for(Duration::from_secs(3));
     model.change_node(0, |node| node.blocks_inbound_links = false);
     model.wait_until_healthy();
-    assert!(!model.events.iter().any(|event| event.kind == "node-impaired"));
+    assert!(!model.events.iter().any(|event| event.kind == "node-degraded"));
 }
 
 #[test]

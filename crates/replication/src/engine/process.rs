@@ -69,6 +69,10 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             }
         }
         self.context.links.send_barriers(now, &mut self.context.outputs);
+        if self.context.health_meter.is_sample_due(now) && !self.volumes.is_empty() {
+            let sample = self.context.health_meter.finish_sample(now, self.context.store.get_activity());
+            self.context.outputs.push_back(Output::HealthSample(sample));
+        }
         self.context.grants.send_changes(
             now,
             self.context.config.buffer_bytes / 2,

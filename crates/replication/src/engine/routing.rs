@@ -13,6 +13,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
     pub fn handle_host_request(&mut self, now: Timestamp, request: HostRequest) {
         self.context.now = now;
         self.context.last_foreground_at = now;
+        self.context.health_meter.record_host_request(&request.operation);
         let tag = request.tag;
         if self
             .with_volume(request.volume, |volume, context| volume.handle_host_request(context, request))
@@ -129,6 +130,9 @@ impl<S: ReplicaStore + 'static> Engine<S> {
     pub fn handle_reply(&mut self, now: Timestamp, key: LinkKey, reply: Reply) {
         self.context.now = now;
         self.context.links.record_reply(now, key);
+        if matches!(reply, Reply::Session { .. }) && self.context.health_meter.take_due_round_trip(now) {
+            self.context.links.probe_link(key);
+        }
         self.dispatch_reply(Some(key), reply);
     }
 
@@ -136,6 +140,10 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         match reply {
             Reply::Barrier(barrier) => {
                 let Some(key) = link else { return };
+                if let Some(sent_at) = self.context.links.get_oldest_barrier_time(key) {
+                    let duration = self.context.get_age(sent_at);
+                    self.context.health_meter.record_round_trip(self.context.now, key.node, duration);
+                }
                 self.context.links.handle_barrier_reply(key, barrier, |id| {
                     if let Some(volume) = self.volumes.get_mut(&id) {
                         volume.mark_woken(&mut self.woken_volumes);

@@ -250,8 +250,10 @@ impl Target {
             // A latency from before its backlog says nothing about the backlog.
             let is_measured =
                 member.durable >= self.log.committed.sequence || member.latency.measured_at > lagging_since;
-            let keeps_up =
-                is_measured && member.latency.peak.max(wait_time.unwrap_or_default()) <= max_latency;
+            // A degraded node gets every write as a probe, and no host waits for it.
+            let keeps_up = !context.links.is_peer_degraded(member.record.node)
+                && is_measured
+                && member.latency.peak.max(wait_time.unwrap_or_default()) <= max_latency;
             if is_candidate && (is_needed || keeps_up) {
                 member.provisional_version = Some(self.record.membership_version);
             } else if is_candidate {

@@ -8,6 +8,7 @@ use voldrain_nvme::server as nvme;
 use voldrain_replication::Safeguard;
 use voldrain_types::RunId;
 use voldrain_types::control::{DiskHealth, Endpoint, NodeStatistics, Update};
+use voldrain_types::health::{HealthSample, LinkSample};
 
 use super::{NodeDisk, NodeProcess, SocketRole};
 use crate::network::{Machine, Message, Port};
@@ -43,6 +44,14 @@ impl NodeProcess {
     pub fn request_shutdown(&mut self, environment: &mut Environment) {
         self.is_shutdown_requested = true;
         self.core.request_shutdown(environment.now);
+    }
+
+    pub(super) fn report_health(&mut self, environment: &mut Environment, mut sample: HealthSample) {
+        for (&peer, &machine) in &self.peers {
+            let counts = environment.network.loss.counts.remove(&(Machine::Node(self.index), machine));
+            sample.links.extend(counts.map(|counts| LinkSample { peer, ..counts }));
+        }
+        self.reporter.get_pending().health_samples.push(sample);
     }
 
     /// Returns whether the core had a command for the shard.

@@ -86,6 +86,7 @@ impl NodeProcess {
                         nvme.handle_path_state(now, volume, state);
                     }
                 }
+                Output::HealthSample(sample) => self.report_health(environment, sample),
                 Output::TargetStatus(status) => {
                     tracing::debug!(volume = %status.volume, epoch = %status.epoch, version = %status.membership_version, phase = ?status.phase,
                         members = ?status.members.iter().map(|member| (member.replica.0, member.health, member.is_provisional)).collect::<Vec<_>>());

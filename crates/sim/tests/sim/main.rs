@@ -2,6 +2,7 @@
 
 mod backfill;
 mod disk_loss;
+mod gray_failures;
 mod histories;
 mod host_clones;
 mod low_redundancy;

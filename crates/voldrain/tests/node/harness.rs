@@ -150,6 +150,7 @@ impl NodeStream {
             name,
             run,
             is_online: true,
+            is_degraded: false,
             disks: Default::default(),
             shard_count,
             replication_endpoint,

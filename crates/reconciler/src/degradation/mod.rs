@@ -1,0 +1,184 @@
+//! The one verdict on a node that is online and slow, lossy, hung or cut off from its peers.
+//!
+//! A degraded node loses its targets (`failover.rs`), gets no new work, and is not waited for wherever
+//! `min_copies` allows (`membership/decision.rs`). Those are ordinary changes of records, so a wrong verdict costs
+//! a catch-up and never data. Verdicts are not stored: a new leader finds the fault again.
+
+mod evidence;
+mod symptoms;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use voldrain_api::DiskFault;
+use voldrain_types::control::NodeStatistics;
+use voldrain_types::{NodeId, Timestamp};
+
+use self::evidence::Stage;
+pub(crate) use self::evidence::{Degradation, Evidence};
+use self::symptoms::{Finding, SymptomDetector};
+use crate::state::{ClusterState, Liveness, Node, Volume};
+
+/// Longer than the heartbeat interval, so that each round has samples of every node.
+const ROUND_DURATION: Duration = Duration::from_millis(290);
+/// Lets the heartbeats of all nodes arrive before a hung disk is judged.
+const HANG_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
+/// One node in this many, rounded up, may be degraded on statistical evidence.
+const NODES_PER_VERDICT: usize = 50;
+/// One degraded node in this many, rounded up, is rebuilt at a time.
+const NODES_PER_REBUILD: usize = 100;
+/// The exclusion doubles with each failed probe and each relapse.
+const MIN_EXCLUSION: Duration = Duration::from_secs(5);
+const MAX_EXCLUSION: Duration = Duration::from_secs(320);
+/// A verdict within this time of the previous exclusion is a relapse.
+const RELAPSE_PERIOD: Duration = Duration::from_secs(600);
+/// How long a node must be without a symptom to pass its probe.
+const PROBE_DURATION: Duration = Duration::from_secs(5);
+
+struct Exclusion {
+    duration: Duration,
+    until: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct DegradationMonitor {
+    symptoms: SymptomDetector,
+    round_end: Timestamp,
+    hang_starts: BTreeMap<NodeId, Timestamp>,
+    last_exclusions: BTreeMap<NodeId, Exclusion>,
+}
+
+impl DegradationMonitor {
+    pub fn record_statistics(&mut self, cluster: &ClusterState, id: NodeId, statistics: &NodeStatistics) {
+        self.symptoms.record_statistics(cluster.now, id, cluster.nodes[&id].is_degraded(), statistics);
+    }
+
+    pub fn run_periodic_checks(&mut self, cluster: &mut ClusterState) {
+        let now = cluster.now;
+        self.check_hung_disks(cluster);
+        if now < self.round_end {
+            return;
+        }
+        self.round_end = now + ROUND_DURATION;
+        self.last_exclusions.retain(|_, exclusion| now < exclusion.until + RELAPSE_PERIOD);
+        let findings =
+            self.symptoms.finish_round(now, |id| cluster.nodes.get(&id).is_some_and(Node::is_reachable));
+        for (&id, &finding) in &findings {
+            let node = &cluster.nodes[&id];
+            if let Finding::Confirmed(evidence) = finding
+                && (node.is_probing() || (!node.is_degraded() && is_below_cap(cluster)))
+            {
+                self.exclude_node(cluster, id, evidence);
+            }
+        }
+        for id in cluster.index.node_ids.clone() {
+            advance_stage(cluster, id, findings.contains_key(&id));
+        }
+    }
+
+    /// Many disks that hang together have a common cause, which failovers and rebuilds would make worse.
+    fn check_hung_disks(&mut self, cluster: &mut ClusterState) {
+        let hung_nodes = cluster.nodes.values().filter(|node| node.get_disk_fault() == Some(DiskFault::Hung));
+        let get_start = |id| (id, self.hang_starts.get(&id).copied().unwrap_or(cluster.now));
+        self.hang_starts = hung_nodes.map(|node| get_start(node.record.id)).collect();
+        if self.hang_starts.len() > (cluster.nodes.len() / 3).max(1) {
+            return;
+        }
+        for (id, start) in self.hang_starts.clone() {
+            let evidence = cluster.nodes[&id].degradation.map(|degradation| degradation.evidence);
+            if cluster.now >= start + HANG_CONFIRMATION_DELAY
+                && (evidence != Some(Evidence::HungDisk) || cluster.nodes[&id].is_probing())
+            {
+                self.exclude_node(cluster, id, Evidence::HungDisk);
+            }
+        }
+    }
+
+    pub fn exclude_node(&mut self, cluster: &mut ClusterState, id: NodeId, evidence: Evidence) {
+        let duration = self
+            .last_exclusions
+            .get(&id)
+            .map_or(MIN_EXCLUSION, |last| (last.duration * 2).min(MAX_EXCLUSION));
+        let until = cluster.now + duration;
+        self.last_exclusions.insert(id, Exclusion { duration, until });
+        let stage = Stage::Excluded { until };
+        let degradation = match cluster.nodes[&id].degradation {
+            Some(previous) => Degradation { evidence, stage, ..previous },
+            None => Degradation { evidence, stage, since: cluster.now, is_rebuild_due: false },
+        };
+        cluster.set_degradation(id, Some(degradation));
+        cluster.log_node_event("node-degraded", id, format!("{evidence}; the next probe is in {duration:?}"));
+    }
+}
+
+fn is_below_cap(cluster: &ClusterState) -> bool {
+    let is_counted = |node: &&Node| {
+        node.degradation.is_some_and(|degradation| degradation.evidence.is_statistical())
+            && !node.is_offline()
+            && !node.is_retiring()
+    };
+    cluster.nodes.values().filter(is_counted).count() < cluster.nodes.len().div_ceil(NODES_PER_VERDICT)
+}
+
+/// A volume that also waits for another degraded node's rebuild does not count, or that one would never start.
+fn is_rebuilding(cluster: &ClusterState, node: &Node) -> bool {
+    let is_waiting = |node: &Node| node.is_degraded() && !node.is_rebuild_due();
+    node.is_degraded()
+        && node.is_rebuild_due()
+        && cluster.iter_node_volumes(node).any(|volume| {
+            !volume.get_record().members.iter().any(|member| is_waiting(&cluster.nodes[&member.node]))
+        })
+}
+
+fn advance_stage(cluster: &mut ClusterState, id: NodeId, has_symptom: bool) {
+    let (now, node) = (cluster.now, &cluster.nodes[&id]);
+    let Some(mut degradation) = node.degradation else { return };
+    let is_working = node.liveness == Liveness::Online && node.has_working_disk();
+    match degradation.stage {
+        // Its node reports the end of a hang, and each target requires its replica only once that keeps up.
+        _ if is_working && degradation.evidence == Evidence::HungDisk => {
+            return cluster.set_degradation(id, None);
+        }
+        Stage::Excluded { until } if now < until || !is_working => {}
+        Stage::Probing { passes_at } if is_working && !has_symptom => {
+            if now >= passes_at {
+                cluster.set_degradation(id, None);
+                return cluster.log_node_event(
+                    "node-recovered",
+                    id,
+                    format!("no symptom during a probe of {PROBE_DURATION:?}"),
+                );
+            }
+        }
+        _ => degradation.stage = Stage::Probing { passes_at: now + PROBE_DURATION },
+    }
+    let rebuild_after = cluster.config.rebuild_after;
+    if !degradation.is_rebuild_due
+        && now >= degradation.since + rebuild_after
+        && cluster.nodes.values().filter(|node| is_rebuilding(cluster, node)).count()
+            < cluster.nodes.len().div_ceil(NODES_PER_REBUILD)
+    {
+        degradation.is_rebuild_due = true;
+        cluster.log_node_event(
+            "node-lost",
+            id,
+            format!("degraded for {rebuild_after:?}: rebuilding its replicas"),
+        );
+    }
+    cluster.set_degradation(id, Some(degradation));
+}
+
+/// Describes the volumes of `nodes` that still wait for a degraded node, which a rollout's next wave must not burden
+/// further. It ends once those volumes have left that node behind, or the node has recovered.
+#[allow(dead_code, reason = "for the rollout gate")]
+pub fn describe_unsafe_wave(cluster: &ClusterState, nodes: &[NodeId]) -> Option<String> {
+    let degraded_nodes = cluster.nodes.values().filter(|node| node.is_degraded());
+    degraded_nodes.filter(|node| !nodes.contains(&node.record.id)).find_map(|node| {
+        let id = node.record.id;
+        let record = cluster.iter_node_volumes(node).map(Volume::get_record).find(|record| {
+            record.iter_required_members().any(|member| member.node == id)
+                && record.iter_required_members().any(|member| nodes.contains(&member.node))
+        })?;
+        Some(format!("volume {} still waits for the degraded node {}", record.name, node.record.name))
+    })
+}

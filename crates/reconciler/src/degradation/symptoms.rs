@@ -1,0 +1,243 @@
+//! Finds the nodes whose measurements neither load nor the state of the whole fleet explains.
+//!
+//! Samples are summed in rounds. A symptom counts if it lasts `CONFIRMATION_ROUND_COUNT` rounds, with several
+//! late or lost items in each, so one stall is never enough. Load slows many nodes or makes one do more, whereas a
+//! faulty node is slow at a rate of work that it, or the median node, has sustained without a symptom.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use voldrain_types::control::NodeStatistics;
+use voldrain_types::{NodeId, Timestamp};
+
+use super::Evidence;
+
+const CONFIRMATION_ROUND_COUNT: u32 = 3;
+/// The fewest late requests, late round trips or lost segments in a round.
+const MIN_EVENT_COUNT: u64 = 3;
+const MIN_LATE_DISK_SHARE: f64 = 0.3;
+const MIN_LATE_ROUND_TRIP_SHARE: f64 = 0.25;
+const MIN_LOST_SEGMENT_SHARE: f64 = 0.03;
+/// A share must also be this many times that of the other nodes.
+const OUTLIER_FACTOR: f64 = 8.0;
+/// The fewest other nodes with work that make a comparison meaningful.
+const MIN_REFERENCE_COUNT: usize = 2;
+/// A node that does over this many times the usual work is overloaded.
+const OVERLOAD_FACTOR: f64 = 1.5;
+/// The weight of one round in the usual rate of work.
+const USUAL_RATE_WEIGHT: f64 = 0.1;
+/// Queues take this long to empty after an overload, a catch-up or a fleet-wide symptom.
+const EXEMPTION_DURATION: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Default)]
+struct Ratio {
+    part: u64,
+    total: u64,
+}
+
+impl Ratio {
+    fn add(&mut self, part: impl Into<u64>, total: impl Into<u64>) {
+        *self = Self {
+            part: self.part.saturating_add(part.into()),
+            total: self.total.saturating_add(total.into()),
+        };
+    }
+
+    fn get_value(self) -> f64 {
+        self.part as f64 / self.total.max(1) as f64
+    }
+
+    /// Returns it in percent, if it reaches `min_share` and stands out from the rest of `fleet`.
+    fn find_outlier(self, fleet: Self, min_share: f64) -> Option<u8> {
+        // The added item keeps a few samples of the others from passing for a quiet fleet.
+        let others = Self {
+            part: fleet.part.saturating_sub(self.part).saturating_add(1),
+            total: fleet.total.saturating_sub(self.total).saturating_add(1),
+        };
+        (self.get_value() >= min_share.max(others.get_value() * OUTLIER_FACTOR))
+            .then(|| (self.get_value() * 100.0).min(100.0) as u8)
+    }
+}
+
+/// The late or lost part of one direction of a node's traffic.
+#[derive(Default)]
+struct Traffic {
+    ratio: Ratio,
+    first_affected_peer: Option<NodeId>,
+    /// The fault of a single link cannot be attributed to either end.
+    affects_several_peers: bool,
+}
+
+impl Traffic {
+    fn add(&mut self, peer: NodeId, affected_count: u32, total_count: u32) {
+        self.ratio.add(affected_count, total_count);
+        if affected_count > 0 {
+            self.affects_several_peers |= *self.first_affected_peer.get_or_insert(peer) != peer;
+        }
+    }
+
+    fn find_outlier(&self, fleet: Ratio, min_share: f64) -> Option<u8> {
+        (self.ratio.find_outlier(fleet, min_share))
+            .filter(|_| self.affects_several_peers && self.ratio.part >= MIN_EVENT_COUNT)
+    }
+}
+
+#[derive(Default)]
+struct NodeRound {
+    /// Bytes per microsecond.
+    work: Ratio,
+    late_disk_time: Ratio,
+    late_disk_request_count: u64,
+    answered_round_trips: Traffic,
+    sent_segments: Traffic,
+    received_segments: Traffic,
+}
+
+impl NodeRound {
+    /// A saturated node may finish too few requests for a symptom. Its rate of work is not the usual one.
+    fn has_late_work(&self) -> bool {
+        self.late_disk_time.get_value() >= MIN_LATE_DISK_SHARE
+            || self.answered_round_trips.ratio.get_value() >= MIN_LATE_ROUND_TRIP_SHARE
+    }
+}
+
+#[derive(Default)]
+struct Round {
+    nodes: BTreeMap<NodeId, NodeRound>,
+    late_disk_time: Ratio,
+    round_trips: Ratio,
+    segments: Ratio,
+}
+
+impl Round {
+    fn find_symptom(&self, node: &NodeRound) -> Option<Evidence> {
+        let find_loss = |traffic: &Traffic| traffic.find_outlier(self.segments, MIN_LOST_SEGMENT_SHARE);
+        if let Some(percent) = find_loss(&node.sent_segments) {
+            Some(Evidence::OutboundLoss { percent })
+        } else if let Some(percent) = find_loss(&node.received_segments) {
+            Some(Evidence::InboundLoss { percent })
+        } else if let Some(percent) =
+            node.answered_round_trips.find_outlier(self.round_trips, MIN_LATE_ROUND_TRIP_SHARE)
+        {
+            Some(Evidence::LateReplies { percent })
+        } else {
+            let percent = node.late_disk_time.find_outlier(self.late_disk_time, MIN_LATE_DISK_SHARE)?;
+            (node.late_disk_request_count >= MIN_EVENT_COUNT).then_some(Evidence::SlowDisk { percent })
+        }
+    }
+}
+
+#[derive(Default)]
+struct NodeHistory {
+    /// The consecutive rounds with a symptom, and the work done in them.
+    symptom_round_count: u32,
+    symptom_work: Ratio,
+    /// A moving average over the rounds without a symptom.
+    usual_work_rate: f64,
+    exempt_until: Timestamp,
+    catch_up_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Finding {
+    /// A symptom that is too recent, or that has another explanation.
+    Inconclusive,
+    Confirmed(Evidence),
+}
+
+#[derive(Default)]
+pub(super) struct SymptomDetector {
+    round: Round,
+    histories: BTreeMap<NodeId, NodeHistory>,
+}
+
+impl SymptomDetector {
+    /// The round trips of a degraded node say nothing about its peers.
+    pub fn record_statistics(
+        &mut self,
+        now: Timestamp,
+        id: NodeId,
+        is_degraded: bool,
+        statistics: &NodeStatistics,
+    ) {
+        let (round, history) = (&mut self.round, self.histories.entry(id).or_default());
+        if std::mem::replace(&mut history.catch_up_bytes, statistics.catch_up_bytes)
+            < statistics.catch_up_bytes
+        {
+            history.exempt_until = now + EXEMPTION_DURATION;
+        }
+        for sample in &statistics.health_samples {
+            let node = round.nodes.entry(id).or_default();
+            node.work.add(sample.work_bytes, sample.duration_us);
+            if sample.work_bytes > 0 {
+                node.late_disk_request_count =
+                    node.late_disk_request_count.saturating_add(sample.late_disk_request_count);
+                node.late_disk_time.add(sample.late_disk_time_us, sample.duration_us);
+                round.late_disk_time.add(sample.late_disk_time_us, sample.duration_us);
+            }
+            for link in &sample.links {
+                round.segments.add(link.lost_segment_count, link.segment_count);
+                round.nodes.entry(id).or_default().sent_segments.add(
+                    link.peer,
+                    link.lost_segment_count,
+                    link.segment_count,
+                );
+                let peer = round.nodes.entry(link.peer).or_default();
+                peer.received_segments.add(id, link.lost_segment_count, link.segment_count);
+                if !is_degraded {
+                    round.round_trips.add(link.late_round_trip_count, link.round_trip_count);
+                    peer.answered_round_trips.add(id, link.late_round_trip_count, link.round_trip_count);
+                }
+            }
+        }
+    }
+
+    /// Returns the nodes that have a symptom. Forgets those for which `is_reachable` is false.
+    pub fn finish_round(
+        &mut self,
+        now: Timestamp,
+        is_reachable: impl Fn(NodeId) -> bool,
+    ) -> BTreeMap<NodeId, Finding> {
+        let mut round = std::mem::take(&mut self.round);
+        round.nodes.retain(|id, _| is_reachable(*id));
+        self.histories.retain(|id, _| is_reachable(*id));
+        let working_nodes = round.nodes.iter().filter(|(_, node)| node.work.part > 0);
+        let mut usual_rates =
+            Vec::from_iter(working_nodes.filter_map(|(id, _)| Some(self.histories.get(id)?.usual_work_rate)));
+        usual_rates.sort_by(f64::total_cmp);
+        let median_rate = usual_rates.get(usual_rates.len() / 2).copied().unwrap_or_default();
+        let mut findings = BTreeMap::new();
+        for (&id, node) in &round.nodes {
+            let history = self.histories.entry(id).or_default();
+            let Some(evidence) = round.find_symptom(node) else {
+                if node.late_disk_time.get_value() >= MIN_LATE_DISK_SHARE
+                    && round.late_disk_time.get_value() >= MIN_LATE_DISK_SHARE
+                {
+                    history.exempt_until = now + EXEMPTION_DURATION;
+                } else if node.work.total > 0 && !node.has_late_work() {
+                    history.usual_work_rate +=
+                        (node.work.get_value() - history.usual_work_rate) * USUAL_RATE_WEIGHT;
+                }
+                (history.symptom_round_count, history.symptom_work) = Default::default();
+                continue;
+            };
+            history.symptom_round_count += 1;
+            history.symptom_work.add(node.work.part, node.work.total);
+            findings.insert(id, Finding::Inconclusive);
+            if history.symptom_round_count == CONFIRMATION_ROUND_COUNT {
+                let (rate, usual_rate) = (history.symptom_work.get_value(), history.usual_work_rate);
+                let is_exempt = now < history.exempt_until;
+                tracing::debug!(node = %id, %evidence, rate, usual_rate, median_rate, is_exempt, "a symptom");
+                if history.symptom_work.get_value()
+                    > history.usual_work_rate.max(median_rate) * OVERLOAD_FACTOR
+                {
+                    history.exempt_until = now + EXEMPTION_DURATION;
+                } else if now >= history.exempt_until && usual_rates.len() > MIN_REFERENCE_COUNT {
+                    findings.insert(id, Finding::Confirmed(evidence));
+                }
+                (history.symptom_round_count, history.symptom_work) = Default::default();
+            }
+        }
+        findings
+    }
+}

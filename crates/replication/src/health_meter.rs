@@ -1,0 +1,64 @@
+//! Cuts the shard's measurements into samples for the controller. It judges nothing.
+
+use std::collections::BTreeMap;
+use std::mem::{replace, take};
+use std::time::Duration;
+
+use voldrain_storage::DiskActivity;
+use voldrain_types::health::{HealthSample, LATE_ROUND_TRIP_TIME, LinkSample};
+use voldrain_types::{HostOperation, NodeId, Timestamp};
+
+/// Half the heartbeat interval, so that every heartbeat of a working shard has a recent sample.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(125);
+/// A shard that only writes sends no barriers, so it measures one round trip this often.
+const ROUND_TRIP_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(crate) struct HealthMeter {
+    sample_start: Timestamp,
+    activity_at_start: DiskActivity,
+    host_bytes: u64,
+    links: BTreeMap<NodeId, LinkSample>,
+    next_round_trip_at: Timestamp,
+}
+
+impl HealthMeter {
+    pub fn record_host_request(&mut self, operation: &HostOperation) {
+        self.host_bytes += match operation {
+            HostOperation::Read { length_bytes, .. } => u64::from(*length_bytes),
+            HostOperation::Write { data, .. } => data.len() as u64,
+            HostOperation::Zero { .. } => 0,
+        };
+    }
+
+    pub fn record_round_trip(&mut self, now: Timestamp, peer: NodeId, duration: Duration) {
+        let link = self.links.entry(peer).or_insert(LinkSample { peer, ..LinkSample::default() });
+        link.round_trip_count += 1;
+        link.late_round_trip_count += u32::from(duration > LATE_ROUND_TRIP_TIME);
+        self.next_round_trip_at = now + ROUND_TRIP_INTERVAL;
+    }
+
+    /// Returns whether the caller should send a barrier to measure a round trip.
+    pub fn take_due_round_trip(&mut self, now: Timestamp) -> bool {
+        let is_due = now >= self.next_round_trip_at;
+        if is_due {
+            self.next_round_trip_at = now + ROUND_TRIP_INTERVAL;
+        }
+        is_due
+    }
+
+    pub fn is_sample_due(&self, now: Timestamp) -> bool {
+        now >= self.sample_start + SAMPLE_INTERVAL
+    }
+
+    pub fn finish_sample(&mut self, now: Timestamp, activity: DiskActivity) -> HealthSample {
+        let previous = replace(&mut self.activity_at_start, activity);
+        HealthSample {
+            duration_us: (now - replace(&mut self.sample_start, now)).as_micros() as u64,
+            work_bytes: activity.transferred_bytes - previous.transferred_bytes + take(&mut self.host_bytes),
+            late_disk_request_count: activity.late_request_count - previous.late_request_count,
+            late_disk_time_us: (activity.late_time - previous.late_time).as_micros() as u64,
+            links: take(&mut self.links).into_values().collect(),
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! One slow or lossy node is named and excluded, and symptoms that all nodes share exclude none.
+
+use std::time::Duration;
+
+use voldrain_api::Role;
+use voldrain_history::Operation;
+use voldrain_sim::{Machine, Settings, VolumeShape, World};
+
+use crate::script::*;
+
+const SEED_COUNT: u64 = 2;
+const NODE_COUNT: usize = 8;
+const FAULTY_NODE: usize = 0;
+const MILLISECOND: Duration = Duration::from_millis(1);
+const NORMAL_LATENCY: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    SlowDisk,
+    CpuShortage,
+    OutboundLoss,
+    InboundLoss,
+}
+
+/// Starts one volume for each node, with its replicas on that node and the next two.
+fn check_fleet(node_count: usize, script: impl Fn(&mut World) -> Outcome) {
+    voldrain_sim::init_logging();
+    let run_seed = |seed| {
+        let mut world =
+            World::new(Settings { node_count, failure_domain_count: node_count, ..create_settings(seed) });
+        let shapes = (0..node_count).map(|index| VolumeShape {
+            hosts: vec![0],
+            ..create_shape(&[0, 1, 2].map(|offset| (index + offset) % node_count))
+        });
+        world.create_volumes(&Vec::from_iter(shapes))?;
+        world.run_for(seconds(2))?;
+        run_load(&mut world, None, 4)?;
+        script(&mut world)?;
+        world.check_recovery()
+    };
+    (0..SEED_COUNT).for_each(|seed| run_seed(seed).unwrap_or_else(|failure| panic!("{failure}")));
+}
+
+/// Sends 100 requests a second to each of `NODE_COUNT` volumes, while `FAULTY_NODE` has `fault` and no other.
+fn run_load(world: &mut World, fault: Option<Fault>, second_count: u64) -> Outcome {
+    let disk_delay = if fault == Some(Fault::SlowDisk) { 15..25 } else { 0..2 };
+    world.set_disk_delay(FAULTY_NODE, MILLISECOND * disk_delay.start..MILLISECOND * disk_delay.end);
+    for machine in world.list_machines() {
+        let get_probability = |loss| if fault == Some(loss) { 0.1 } else { 0.0 };
+        world.set_packet_loss(Machine::Node(FAULTY_NODE), machine, get_probability(Fault::OutboundLoss));
+        world.set_packet_loss(machine, Machine::Node(FAULTY_NODE), get_probability(Fault::InboundLoss));
+    }
+    send_requests(world, second_count, |world, step| {
+        // A cgroup's quota of 10 ms in each 100 ms.
+        world.set_paused(Machine::Node(FAULTY_NODE), fault == Some(Fault::CpuShortage) && step % 10 != 9);
+    })
+}
+
+fn send_requests(world: &mut World, second_count: u64, prepare_step: impl Fn(&mut World, u64)) -> Outcome {
+    for step in 0..second_count * 100 {
+        prepare_step(world, step);
+        let operation = if step % 2 == 0 { Operation::Write } else { Operation::Read };
+        for volume in 0..NODE_COUNT {
+            world.submit_request(0, volume, operation, step / 2 % BLOCK_COUNT);
+            world.run_for(MILLISECOND * 10 / NODE_COUNT as u32)?;
+        }
+    }
+    Ok(())
+}
+
+fn assert_excluded(world: &mut World, fault: Fault, expected_evidence: &str) -> Outcome {
+    run_load(world, Some(fault), 4)?;
+    let warnings = world.list_warnings();
+    assert!(
+        warnings
+            .iter()
+            .any(|warning| warning.starts_with("node node-0 is degraded")
+                && warning.contains(expected_evidence)),
+        "{fault:?}: {warnings:?}"
+    );
+    let latency = world.take_max_latency();
+    assert!(latency < MILLISECOND * 750, "{fault:?}: a request took {latency:?} before the verdict");
+    // Long enough for two probes, which must fail without any host waiting for them.
+    run_load(world, Some(fault), 30)?;
+    let latency = world.take_max_latency();
+    assert!(latency < NORMAL_LATENCY, "{fault:?}: a request took {latency:?} after the verdict");
+    assert_eq!(world.list_degraded_nodes(), ["node-0"], "{fault:?}");
+    Ok(())
+}
+
+fn check_fault(fault: Fault, expected_evidence: &str) {
+    check_fleet(NODE_COUNT, |world| {
+        assert_excluded(world, fault, expected_evidence)?;
+        run_load(world, None, 30)?;
+        assert_eq!(world.list_warnings(), [""; 0], "{fault:?} has ended");
+        world.wait_for_healthy_volumes()?;
+        // The fault returns while a wave has taken another replica of volume 0.
+        retire_node(world, 1)?;
+        world.cut_power(1);
+        run_load(world, None, 4)?;
+        assert_excluded(world, fault, expected_evidence)?;
+        wait_for_role(world, find_delta_node(world), Role::Delta)?;
+        run_load(world, None, 1)
+    });
+}
+
+#[test]
+fn node_with_a_slow_disk_is_excluded_until_it_passes_a_probe() {
+    check_fault(Fault::SlowDisk, "late on its disk");
+}
+
+#[test]
+fn node_short_of_cpu_is_excluded_until_it_passes_a_probe() {
+    check_fault(Fault::CpuShortage, "round trips to it");
+}
+
+#[test]
+fn node_that_loses_sent_packets_is_excluded_until_it_passes_a_probe() {
+    check_fault(Fault::OutboundLoss, "packets from it");
+}
+
+#[test]
+fn node_that_loses_received_packets_is_excluded_until_it_passes_a_probe() {
+    check_fault(Fault::InboundLoss, "packets to it");
+}
+
+#[test]
+fn slow_disks_on_all_nodes_exclude_none() {
+    check_fleet(NODE_COUNT, |world| {
+        (0..NODE_COUNT).for_each(|node| world.set_disk_delay(node, MILLISECOND * 15..MILLISECOND * 25));
+        send_requests(world, 5, |_, _| {})?;
+        // The last disk recovers 2 s after the others.
+        (1..NODE_COUNT).for_each(|node| world.set_disk_delay(node, Duration::ZERO..MILLISECOND * 2));
+        send_requests(world, 2, |_, _| {})?;
+        run_load(world, None, 3)?;
+        world.check_no_failure_handling()
+    });
+}
+
+#[test]
+fn loss_and_cpu_steal_on_all_nodes_exclude_none() {
+    check_fleet(NODE_COUNT, |world| {
+        for source in world.list_machines() {
+            world.list_machines().into_iter().for_each(|other| world.set_packet_loss(source, other, 0.01));
+        }
+        // Each node stops for 210 ms of every 350 ms, at its own phase.
+        send_requests(world, 15, |world, step| {
+            (0..NODE_COUNT)
+                .for_each(|node| world.set_paused(Machine::Node(node), (step + 13 * node as u64) % 35 < 21));
+        })?;
+        (0..NODE_COUNT).for_each(|node| world.set_paused(Machine::Node(node), false));
+        send_requests(world, 10, |_, _| {})?;
+        world.check_no_failure_handling()
+    });
+}
+
+#[test]
+fn second_slow_disk_exceeds_the_cap_but_a_hung_disk_does_not() {
+    check_fleet(NODE_COUNT, |world| {
+        run_load(world, Some(Fault::SlowDisk), 3)?;
+        world.set_disk_delay(4, MILLISECOND * 15..MILLISECOND * 25);
+        run_load(world, Some(Fault::SlowDisk), 2)?;
+        assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+        world.set_disk_hung(4, true);
+        run_load(world, Some(Fault::SlowDisk), 8)?;
+        assert_eq!(world.list_degraded_nodes(), ["node-0", "node-4"]);
+        Ok(())
+    });
+}
+
+#[test]
+fn ten_power_losses_during_a_wave_all_fail_over() {
+    check_fleet(33, |world| {
+        retire_node(world, 1)?;
+        world.cut_power(1);
+        (1..=10).for_each(|index| world.cut_power(3 * index));
+        run_load(world, None, 5)?;
+        world.wait_for_idle_hosts()?;
+        assert!((0..33).all(|index| world.get_volume(index).unwrap().ready));
+        assert_eq!((world.get_coverage().failover_count, world.list_degraded_nodes().len()), (10, 0));
+        world.check_no_error_within(seconds(3))
+    });
+}

@@ -1,0 +1,32 @@
+//! What a shard measures about its disk and links. The controller compares these samples across the fleet.
+
+use std::time::Duration;
+
+use crate::NodeId;
+
+/// A host's request that is on the disk for longer is late.
+pub const LATE_DISK_LATENCY: Duration = Duration::from_millis(10);
+/// A barrier that takes longer is late. Barriers wait for no disk.
+pub const LATE_ROUND_TRIP_TIME: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HealthSample {
+    pub duration_us: u64,
+    /// The bytes that the disk moved and that hosts requested.
+    pub work_bytes: u64,
+    pub late_disk_request_count: u64,
+    /// The time during which at least one of those requests was late.
+    pub late_disk_time_us: u64,
+    pub links: Vec<LinkSample>,
+}
+
+/// The traffic to one peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkSample {
+    pub peer: NodeId,
+    pub round_trip_count: u32,
+    pub late_round_trip_count: u32,
+    pub segment_count: u32,
+    /// Retransmitted TCP segments, without those that the peer received twice.
+    pub lost_segment_count: u32,
+}
