@@ -43,3 +43,16 @@ name stops one machine from setting another's secret, and the identifier separat
 | A node's configuration is a pod annotation | A changed ConfigMap would reach pods ahead of the rollout, and a renamed one would be gone when an old pod restarts |
 | The operator runs `voldrain rollout run` | The claim, the retries and the gate exist once |
 | The first MiB is read before blkid decides | blkid reports an unreadable device like an empty one, which would be formatted |
+
+## Machines that are deleted, and a lost store
+
+| Problem | Options | Choice |
+|---|---|---|
+| Karpenter skipped the guard, because it skips a pod that a Node owns or that tolerates its taint | Own the guard by the Node's CSINode, the operator's Deployment, or a ServiceAccount | The ServiceAccount. It needs one lookup, outlives a deleted operator, and an uninstallation removes the guards |
+| Autoscalers evict DaemonSet pods, the storage pod included | Tolerations and annotations for each tool; a budget for all | Both. The budget covers tools that we do not know |
+| An empty store knows no node, so every drain passed | Trust the controller's lost-store warning; refuse any unknown storage node | Refuse. The warning appears only after a node has connected. A node that never joined now needs its label removed |
+| No standby without the user's etcd | One StatefulSet for all members; one for each | One for each, because a member's data is on one machine and ordinals cannot be pinned. A member has no `nodeName`, so that it stays pending on a cordoned node and the budget keeps the quorum |
+| etcd admits every certificate of its CA | The operator's CA with a name check; a CA of its own from Helm | Its own. All members and controllers have the same rights, so one certificate is enough |
+
+A wrong guess: a failed `pre-delete` hook was expected to leave the release as it was. Helm 4.2 leaves it `uninstalling`,
+and refuses upgrades until a rollback.

@@ -2,6 +2,8 @@ image: {repository: example.org/voldrain, tag: "1", pullPolicy: Never}
 hostNetwork: true
 controller: {nodeName: system}
 storage:
+  # The rig may itself run without CAP_SYS_RESOURCE.
+  capabilities: []
   configuration: |
     shards = 1
     capacity = "20GiB"

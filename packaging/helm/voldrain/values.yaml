@@ -58,6 +58,8 @@ storage:
   upgradeWaveSize: 1
   # Lets Cluster Autoscaler choose a storage node, which is then evacuated before it is deleted.
   allowScaleDown: true
+  # For PR_SET_IO_FLUSHER, without which a node can deadlock with a pod on its machine that uses a volume.
+  capabilities: [SYS_RESOURCE]
   # Lines for each node's configuration file.
   configuration: ""
   resources:

@@ -63,8 +63,7 @@ spec:
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
-            # For PR_SET_IO_FLUSHER.
-            capabilities: {drop: [ALL], add: [SYS_RESOURCE]}
+            capabilities: {drop: [ALL], add: {{ toJson .Values.storage.capabilities }}}
           command:
             - sh
             - -ec
