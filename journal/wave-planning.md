@@ -107,3 +107,10 @@ From a model of the nodes on simulated time, with 150 targets a node:
 | Rollout of 30 nodes in waves of 3, 10 uneven layouts | 1.47 to 1.49 moves a volume, the rebalance included |
 | Rollout of 100 nodes in waves of 5 | 1.49 |
 | Rollout of 30 nodes in waves of 10 | 1.69 |
+
+## Very hot volumes
+
+With 12 volumes at 500 times the load of the other 438, on 27 nodes, the plan put two on one node (11,630 IOPS against
+6,590) in a case that a plain greedy plan avoided by the luck of its ties. Forbidding count-balancing shifts above the highest
+load was not enough. The planner now also redirects chains of up to three hot volumes, and is within a tenth of that greedy
+plan in all of 200 seeds.

@@ -12,6 +12,10 @@ use smallvec::SmallVec;
 
 /// A volume is hot if its load exceeds the mean of the planned volumes by this factor.
 const HOT_LOAD_FACTOR: u64 = 3;
+/// The most hot volumes that are redirected to lower one node's load.
+const MAX_HOT_CHAIN_LENGTH: usize = 3;
+/// The hot volumes of a node that are tried at each link of that chain.
+const MAX_TRIED_HOT_COUNT: usize = 4;
 
 /// The targets that a node has beside the planned ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -107,7 +111,44 @@ impl Plan {
             });
             plan.assign(index, best.expect("a demand has a candidate"));
         }
+        plan.spread_hot_volumes();
         plan
+    }
+
+    /// Lowers the highest load while it can. The greedy order may fill all candidates of a later hot volume.
+    fn spread_hot_volumes(&mut self) {
+        let hot_count = self.demands.iter().filter(|demand| demand.load_iops > self.hot_threshold).count();
+        for _ in 0..hot_count {
+            let busiest = self.assignments.iter().copied().max_by_key(|&node| self.nodes[node].load_iops);
+            let Some(node) = busiest else { return };
+            if !self.lower_load(node, self.nodes[node].load_iops, MAX_HOT_CHAIN_LENGTH) {
+                return;
+            }
+        }
+    }
+
+    /// Brings `node` below `limit_iops` by redirecting a chain of hot volumes that move anyway, and takes no
+    /// other node to that limit. Returns false, and changes nothing, if there is no such chain.
+    fn lower_load(&mut self, node: usize, limit_iops: u64, chain_length: usize) -> bool {
+        if self.nodes[node].load_iops < limit_iops || chain_length == 0 {
+            return self.nodes[node].load_iops < limit_iops;
+        }
+        let mut movable = self.assigned[node].clone();
+        movable.retain(|&index| {
+            let Demand { load_iops, current, .. } = self.demands[index];
+            let is_sufficient = self.nodes[node].load_iops - load_iops < limit_iops;
+            current.is_none() && load_iops > self.hot_threshold && is_sufficient
+        });
+        for index in movable.into_iter().take(MAX_TRIED_HOT_COUNT) {
+            for next in self.demands[index].candidates.clone().into_iter().filter(|&next| next != node) {
+                self.reassign(index, next);
+                if self.lower_load(next, limit_iops, chain_length - 1) {
+                    return true;
+                }
+                self.reassign(index, node);
+            }
+        }
+        false
     }
 
     /// With `tolerance_percent`, counts that close to the mean are left as they are.

@@ -101,6 +101,31 @@ fn hot_volumes_land_on_different_nodes() {
     );
 }
 
+/// Returns the highest load if each volume, busiest first, goes to its least loaded candidate.
+fn compute_greedy_load(nodes: &[NodeLoad], demands: &[Demand]) -> u64 {
+    let mut loads = Vec::from_iter(nodes.iter().map(|node| node.load_iops));
+    let mut demands = demands.to_vec();
+    demands.sort_by_key(|demand| std::cmp::Reverse(demand.load_iops));
+    for demand in demands {
+        let node = demand.candidates.iter().copied().min_by_key(|&node| loads[node]).unwrap();
+        loads[node] += demand.load_iops;
+    }
+    loads.into_iter().max().unwrap()
+}
+
+#[test]
+fn evening_out_counts_does_not_bring_very_hot_volumes_together() {
+    for seed in 0..200 {
+        let (mut nodes, mut demands) = generate_wave(seed, 27, 450);
+        nodes.iter_mut().for_each(|node| node.load_iops = 1500);
+        for (index, demand) in demands.iter_mut().enumerate() {
+            demand.load_iops = if index % 40 == 0 { 5000 } else { 10 };
+        }
+        let (actual, expected) = (run_planner(&nodes, &demands).1, compute_greedy_load(&nodes, &demands));
+        assert!(actual <= expected * 11 / 10, "seed {seed}: {actual} IOPS, against {expected}");
+    }
+}
+
 /// Drains five nodes with commands `interval` apart. Returns the busiest receiver's target count,
 /// its optimum, and the moves beyond one for each target of the wave.
 pub fn drain_one_by_one(interval: Duration, seed: u64) -> (u64, u64, u64) {
