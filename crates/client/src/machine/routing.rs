@@ -5,6 +5,7 @@
 //! writer can fill the queue ahead of a depth-1 writer.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -18,6 +19,9 @@ use crate::{Error, PathAccess, VolumeInfo};
 const MAX_REQUEST_COUNT: usize = 1 << 16;
 /// The payload in flight on one association beyond which a lane gets no second large command.
 const MAX_LARGE_BYTES_IN_FLIGHT: usize = 4 << 20;
+/// A command that has waited this long is exempt from `MAX_LARGE_BYTES_IN_FLIGHT`. A node lets a rate limit yield
+/// before a command times out, but only for the commands that it has.
+const MAX_LARGE_COMMAND_DELAY: Duration = Duration::from_secs(2);
 /// A lane with this many commands in flight cannot use the last quarter of a queue.
 const BUSY_LANE_COMMAND_COUNT: usize = 4;
 
@@ -105,13 +109,17 @@ impl HostMachine {
     fn has_room(&self, peer_index: usize, key: LaneKey) -> bool {
         let peer = &self.peers[peer_index];
         let Some(association) = &peer.association else { return false };
-        let in_flight_count = self.volumes[key.volume.0].lanes[usize::from(key.is_large)].in_flight_count;
+        let Lane { in_flight_count, ref waiting, .. } =
+            self.volumes[key.volume.0].lanes[usize::from(key.is_large)];
+        let is_overdue =
+            |index: &usize| self.shared.now >= self.requests[*index].submitted_at + MAX_LARGE_COMMAND_DELAY;
         let depth = association.get_io_queue_depth();
         let slot_count = if in_flight_count < BUSY_LANE_COMMAND_COUNT { depth } else { depth - depth / 4 };
         association.get_io_command_count() < slot_count
             && (!key.is_large
                 || in_flight_count == 0
-                || peer.large_bytes_in_flight < MAX_LARGE_BYTES_IN_FLIGHT)
+                || peer.large_bytes_in_flight < MAX_LARGE_BYTES_IN_FLIGHT
+                || waiting.front().is_some_and(is_overdue))
     }
 
     fn send_next_request(&mut self, peer_index: usize, key: LaneKey) {

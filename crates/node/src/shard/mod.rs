@@ -24,7 +24,7 @@ use voldrain_engine::{Disk, DiskStatus};
 use voldrain_node_core::{ShardCommand, ShardReport};
 use voldrain_nvme::server::{ConnectionOptions, Handshake};
 use voldrain_replication::{EngineConfig, LinkKey};
-use voldrain_types::{HostRequest, HostResponse, NodeId, PathState, RunId, Timestamp, VolumeId};
+use voldrain_types::{HostId, HostRequest, HostResponse, NodeId, PathState, RunId, Timestamp, VolumeId};
 
 use self::event_loop::Shard;
 use self::mailbox::Mailbox;
@@ -64,6 +64,10 @@ pub(crate) enum ShardMessage {
     HostRequest {
         origin_index: u16,
         request: HostRequest,
+    },
+    CancelRequests {
+        host: HostId,
+        volume: VolumeId,
     },
     HostResponse(HostResponse),
     PathState {

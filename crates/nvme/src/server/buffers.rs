@@ -1,10 +1,14 @@
 //! Shares a bounded amount of memory among the data of I/O commands.
 //!
-//! A *lane* is the large or the small commands of one namespace on one association. It may take memory while
+//! A *lane* is the large or the small reads or writes of one namespace on one association. It may take memory while
 //! it holds less than remains free. So n busy lanes each get 1/(n+1) of it, and a lane whose volume is stalled
 //! or whose host does not read cannot take what the others need. Large and small commands have half of the memory each.
+//!
+//! The data of a read stays until its host takes it, which may be never. So all reads of one association share a
+//! further limit, and unread data never stops another host: beyond the bound, each may still have one read.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
 use voldrain_types::Timestamp;
@@ -13,17 +17,20 @@ use super::{CAPSULE_DATA_BYTES, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_QUEUE_SIZ
 use crate::codec::Operation;
 
 const MIN_QUEUE_SIZE: usize = 32;
+/// An association's reads may hold this fraction of the free memory. A lane's first read is exempt.
+const READ_SHARE_DIVISOR: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct LaneKey {
     pub association: ConnectionKey,
     nsid: u32,
     is_large: bool,
+    is_read: bool,
 }
 
 impl LaneKey {
-    pub fn new(association: ConnectionKey, nsid: u32, length_bytes: u32) -> Self {
-        Self { association, nsid, is_large: length_bytes as usize > CAPSULE_DATA_BYTES }
+    pub fn new(association: ConnectionKey, nsid: u32, length_bytes: u32, is_read: bool) -> Self {
+        Self { association, nsid, is_large: length_bytes as usize > CAPSULE_DATA_BYTES, is_read }
     }
 }
 
@@ -60,6 +67,8 @@ pub(super) struct BufferPool {
     capacity_bytes: usize,
     /// The reservations of small commands, and of large ones.
     reserved_bytes: [usize; 2],
+    /// The reservations for reads, by association and `LaneKey::is_large`, where there are any.
+    read_bytes: FxHashMap<(ConnectionKey, bool), usize>,
     /// The sum of `unsent_bytes`. It counts against both halves.
     total_unsent_bytes: usize,
     lanes: FxHashMap<LaneKey, Lane>,
@@ -76,6 +85,7 @@ impl BufferPool {
         Self {
             capacity_bytes,
             reserved_bytes: [0; 2],
+            read_bytes: Default::default(),
             total_unsent_bytes: 0,
             lanes: Default::default(),
             waiting_lanes: VecDeque::new(),
@@ -96,10 +106,30 @@ impl BufferPool {
     }
 
     fn has_room(&self, key: LaneKey, lane: Option<&Lane>) -> bool {
-        let held_bytes = lane.map_or(0, |lane| lane.reserved_bytes) + self.get_unsent_bytes(key.association);
-        let used_bytes = self.reserved_bytes[usize::from(key.is_large)] + self.total_unsent_bytes;
-        let free_bytes = (self.capacity_bytes / 2).saturating_sub(used_bytes);
-        held_bytes < if key.is_large { free_bytes.min(NAMESPACE_BUFFER_BYTES) } else { free_bytes }
+        let lane_bytes = lane.map_or(0, |lane| lane.reserved_bytes);
+        let unsent_bytes = self.get_unsent_bytes(key.association);
+        let unreserved_bytes =
+            (self.capacity_bytes / 2).saturating_sub(self.reserved_bytes[usize::from(key.is_large)]);
+        if key.is_read {
+            let read_bytes =
+                self.read_bytes.get(&(key.association, key.is_large)).unwrap_or(&0) + unsent_bytes;
+            let divisor = if lane_bytes == 0 { 1 } else { READ_SHARE_DIVISOR };
+            if read_bytes > unreserved_bytes.saturating_sub(self.total_unsent_bytes) / divisor {
+                return false;
+            }
+        }
+        let free_bytes =
+            unreserved_bytes.saturating_sub(self.total_unsent_bytes.min(self.capacity_bytes / 4));
+        lane_bytes + unsent_bytes
+            < if key.is_large { free_bytes.min(NAMESPACE_BUFFER_BYTES) } else { free_bytes }
+    }
+
+    /// Adds a reservation of lane `key` to the totals.
+    fn count_reservation(&mut self, key: LaneKey, length_bytes: usize) {
+        self.reserved_bytes[usize::from(key.is_large)] += length_bytes;
+        if key.is_read {
+            *self.read_bytes.entry((key.association, key.is_large)).or_default() += length_bytes;
+        }
     }
 
     /// Reserves `length_bytes` for command `index` and returns true, or queues the command.
@@ -110,7 +140,7 @@ impl BufferPool {
         let lane = self.lanes.entry(key).or_default();
         if has_room && (lane.waiting_commands.is_empty() || !key.is_large) {
             lane.reserved_bytes += length_bytes;
-            self.reserved_bytes[usize::from(key.is_large)] += length_bytes;
+            self.count_reservation(key, length_bytes);
             return true;
         }
         if lane.waiting_commands.is_empty() {
@@ -127,6 +157,14 @@ impl BufferPool {
             self.lanes.remove(&key);
         }
         self.reserved_bytes[usize::from(key.is_large)] -= length_bytes;
+        if key.is_read
+            && let Entry::Occupied(mut entry) = self.read_bytes.entry((key.association, key.is_large))
+        {
+            *entry.get_mut() -= length_bytes;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
         self.has_released = true;
     }
 
@@ -216,8 +254,8 @@ impl BufferPool {
             let lane = self.lanes.get_mut(&key).expect("a waiting lane exists");
             let (index, length_bytes) = lane.waiting_commands.pop_front().expect("it has a waiting command");
             lane.reserved_bytes += length_bytes;
-            self.reserved_bytes[usize::from(key.is_large)] += length_bytes;
             self.waiting_lanes.extend((!lane.waiting_commands.is_empty()).then_some(key));
+            self.count_reservation(key, length_bytes);
             indexes.push(index);
         }
         indexes

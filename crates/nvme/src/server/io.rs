@@ -7,12 +7,13 @@
 //! A command is never completed while the host is still sending its data, and a submitted command
 //! keeps its index until replication has answered, even if its association ends.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use voldrain_types::{
-    Epoch, HostError, HostId, HostOperation, HostRequest, HostResponse, MAX_TRANSFER_BYTES, PathState,
-    Timestamp, VolumeId, VolumeRecord, WaitCause,
+    Epoch, HostError, HostId, HostOperation, HostRequest, HostResponse, LONG_WAIT_THRESHOLD,
+    MAX_TRANSFER_BYTES, PathState, Timestamp, VolumeId, VolumeRecord, WaitCause, WaitSource,
 };
 
 use super::buffers::{LaneKey, RetryReservation};
@@ -59,6 +60,7 @@ enum State {
         deadline: Timestamp,
     },
     Submitted {
+        volume: VolumeId,
         unanswered_count: u32,
         status: Status,
     },
@@ -73,6 +75,12 @@ enum HoldReason {
 impl IoCommand {
     /// Returns the previous state.
     fn replace_state(&mut self, now: Timestamp, state: State) -> State {
+        self.record_delay(now);
+        std::mem::replace(&mut self.state, state)
+    }
+
+    /// Ends the stay in the current state.
+    fn record_delay(&mut self, now: Timestamp) {
         let cause = match self.state {
             State::Waiting { .. } => WaitCause::Memory,
             State::Receiving { .. } | State::Held { reason: HoldReason::RoundTrip, .. } => WaitCause::Host,
@@ -83,7 +91,6 @@ impl IoCommand {
         if duration > self.longest_delay.0 {
             self.longest_delay = (duration, cause);
         }
-        std::mem::replace(&mut self.state, state)
     }
 
     fn get_reserved_bytes(&self) -> usize {
@@ -165,7 +172,7 @@ impl NvmeServer {
             }
             _ => return Err(Status::INVALID_DATA_LENGTH),
         };
-        let lane = LaneKey::new(association_key, nsid, length_bytes);
+        let lane = LaneKey::new(association_key, nsid, length_bytes, is_read);
         let entry = self.commands.vacant_entry();
         let index = entry.key();
         let is_reserved = length_bytes == 0
@@ -230,7 +237,7 @@ impl NvmeServer {
                 .find_namespace(host, nsid)
                 .is_none_or(|(volume, _)| volume.get_ana_state() == AnaState::Inaccessible)
             {
-                self.finish_command(index, Err(Status::ANA_INACCESSIBLE));
+                self.return_command(now, index, Status::ANA_INACCESSIBLE);
             } else if matches!(previous_state, State::Waiting { has_lost_data: true }) {
                 let command = &mut self.commands[index];
                 let reservation = RetryReservation {
@@ -241,7 +248,7 @@ impl NvmeServer {
                 self.buffers.add_retry_reservation(command.lane, reservation);
                 // The command no longer owns the memory, so its completion must not release it.
                 command.state = previous_state;
-                self.finish_command(index, Err(Status::INTERNAL_PATH_ERROR));
+                self.return_command(now, index, Status::INTERNAL_PATH_ERROR);
             } else {
                 self.start_transfer(now, index);
             }
@@ -255,7 +262,7 @@ impl NvmeServer {
             .buffers
             .remove_waiting_commands(|index| now >= self.commands[index].received_at + BUFFER_TIMEOUT)
         {
-            self.finish_command(index, Err(Status::INTERNAL_PATH_ERROR));
+            self.return_command(now, index, Status::INTERNAL_PATH_ERROR);
         }
     }
 
@@ -320,7 +327,7 @@ impl NvmeServer {
     fn admit_command(&mut self, now: Timestamp, index: usize) {
         let command = &self.commands[index];
         let Some((volume, record)) = self.find_namespace(command.host, command.nsid) else {
-            return self.finish_command(index, Err(Status::ANA_INACCESSIBLE));
+            return self.return_command(now, index, Status::ANA_INACCESSIBLE);
         };
         let (volume_id, optimized_at, ana_state) = (record.id, volume.changed_at, volume.get_ana_state());
         let path_state = volume.path_state;
@@ -339,7 +346,7 @@ impl NvmeServer {
             }
             PathState::Optimized { .. } => HoldReason::RoundTrip,
             _ if ana_state == AnaState::NonOptimized => HoldReason::NonOptimized,
-            _ => return self.finish_command(index, Err(Status::ANA_INACCESSIBLE)),
+            _ => return self.return_command(now, index, Status::ANA_INACCESSIBLE),
         };
         association.held_commands.push(index);
         let command = &mut self.commands[index];
@@ -360,7 +367,7 @@ impl NvmeServer {
         let record = self.volumes.get(&volume).and_then(|entry| entry.record.as_deref());
         let record = record.ok_or(Status::ANA_INACCESSIBLE)?;
         let command = &mut self.commands[index];
-        command.replace_state(now, State::Reserved);
+        command.record_delay(now);
         let (_, delay_cause) = command.longest_delay;
         let (host, received_at, data) =
             (command.host, command.received_at, std::mem::take(&mut command.data));
@@ -406,7 +413,7 @@ impl NvmeServer {
                 }
             }
         }
-        command.state = State::Submitted { unanswered_count, status: Status::SUCCESS };
+        command.state = State::Submitted { volume, unanswered_count, status: Status::SUCCESS };
         if unanswered_count == 0 {
             self.finish_command(index, Ok(Bytes::new()));
         }
@@ -418,7 +425,7 @@ impl NvmeServer {
         let index = response.tag as u32 as usize;
         let Some(command) = self.commands.get_mut(index) else { return };
         let expected_bytes = if command.is_read() { command.length_bytes as usize } else { 0 };
-        let State::Submitted { unanswered_count, status } = &mut command.state else { return };
+        let State::Submitted { unanswered_count, status, .. } = &mut command.state else { return };
         match &response.result {
             Ok(data) if data.len() == expected_bytes => {}
             Ok(_) => *status = Status::INTERNAL_ERROR,
@@ -450,6 +457,21 @@ impl NvmeServer {
         let command = self.commands.remove(index);
         self.buffers.release(command.lane, command.get_reserved_bytes());
         command
+    }
+
+    /// Returns a command that was not submitted to its host for a retry, and reports it if it has waited long.
+    fn return_command(&mut self, now: Timestamp, index: usize, status: Status) {
+        self.commands[index].record_delay(now);
+        let command = &self.commands[index];
+        let duration = now.saturating_sub(command.received_at);
+        if duration >= LONG_WAIT_THRESHOLD
+            && let Some((_, record)) = self.find_namespace(command.host, command.nsid)
+        {
+            let source = WaitSource { cause: command.longest_delay.1, node: self.node };
+            let (volume, volume_name, is_read) = (record.id, record.name.clone(), command.is_read());
+            self.outputs.push_back(Output::LongWait { volume, volume_name, duration, is_read, source });
+        }
+        self.finish_command(index, Err(status));
     }
 
     fn finish_command(&mut self, index: usize, result: Result<Bytes, Status>) {
@@ -503,6 +525,7 @@ impl NvmeServer {
     pub(super) fn abandon_commands(&mut self, key: ConnectionKey) {
         self.buffers.release_retry_reservations(|lane, _| lane.association == key);
         self.buffers.remove_waiting_commands(|index| self.commands[index].association == Some(key));
+        let mut cancellations = BTreeSet::new();
         self.commands.retain(|_, command| {
             if command.association.take_if(|association| *association == key).is_none() {
                 return true;
@@ -513,10 +536,14 @@ impl NvmeServer {
             {
                 host.abandoned_write_count += 1;
             }
-            if !is_submitted {
+            if let State::Submitted { volume, .. } = command.state {
+                cancellations.insert((command.host, volume));
+            } else {
                 self.buffers.release(command.lane, command.get_reserved_bytes());
             }
             is_submitted
         });
+        self.outputs
+            .extend(cancellations.into_iter().map(|(host, volume)| Output::CancelRequests { host, volume }));
     }
 }

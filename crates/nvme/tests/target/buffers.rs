@@ -65,11 +65,13 @@ fn command_that_waits_for_memory_is_returned_before_10_s_and_its_path_stays_opti
     send_large_writes(&mut fixture, io, QUEUE_DEPTH);
     let transfer_count = receive_all_pdus(&mut fixture, io).len();
     assert_eq!(transfer_count, NAMESPACE_BUFFER_BYTES >> 20);
-    fixture.advance_time(Duration::from_secs(4));
+    fixture.advance_time(Duration::from_millis(8500));
     assert_eq!(receive_all_pdus(&mut fixture, io), []);
-    fixture.advance_time(Duration::from_secs(2));
+    fixture.advance_time(Duration::from_secs(1));
     let pdus = receive_all_pdus(&mut fixture, io);
     assert!(pdus.len() == QUEUE_DEPTH - transfer_count && pdus.iter().all(is_returned), "{pdus:?}");
+    let is_recorded = |event: &&Output| matches!(event, Output::LongWait { source, .. } if source.cause == WaitCause::Memory);
+    assert_eq!(fixture.events.iter().filter(is_recorded).count(), pdus.len());
     assert_eq!(fixture.fetch_ana_state(admin), AnaState::Optimized);
 }
 
@@ -154,4 +156,39 @@ fn queue_size_follows_the_memory() {
         fixture.execute_command(admin, Operation::GetProperty { offset: property::CAPABILITIES });
     // Four queues of 512 capsules of 32 KiB are a quarter of `BUFFER_BYTES`.
     assert_eq!(capabilities.result as u16, 511);
+}
+
+#[test]
+fn closed_association_cancels_its_submitted_requests() {
+    let (mut fixture, Queues { io, .. }) = Fixture::new_serving();
+    fixture.send_write(io, 1);
+    fixture.target.handle_connection_closed(fixture.now, io);
+    fixture.process();
+    assert!(fixture.events.contains(&Output::CancelRequests { host: HOST, volume: VOLUME }));
+}
+
+#[test]
+fn hosts_that_leave_their_reads_unread_stop_no_other_host() {
+    let data = Bytes::from(vec![1; 1 << 20]);
+    let answer_reads = |fixture: &mut Fixture| {
+        while !fixture.requests.is_empty() {
+            fixture.answer_request(Ok(data.clone()));
+        }
+    };
+    for host_count in [4, 40] {
+        let (mut fixture, queues) = connect_hosts(host_count + 1);
+        fixture.is_reading = false;
+        for io in &queues[1..] {
+            (0..QUEUE_DEPTH).for_each(|_| fixture.send_read(*io, 0, 256));
+            answer_reads(&mut fixture);
+        }
+        assert!(fixture.target.get_buffered_bytes() <= BUFFER_BYTES / 2 + ((host_count as usize) << 20));
+        fixture.is_reading = true;
+        fixture.send_read(queues[0], 0, 256);
+        fixture.send_read(queues[0], 0, 1);
+        fixture.send_write(queues[0], 1);
+        assert_eq!(fixture.requests.len(), 3, "beside {host_count} hosts");
+        send_large_writes(&mut fixture, queues[0], 1);
+        fixture.receive_transfer_request(queues[0]);
+    }
 }

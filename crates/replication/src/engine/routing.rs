@@ -1,7 +1,7 @@
 //! Routes host requests, link events and messages to their volumes.
 
 use voldrain_storage::ReplicaStore;
-use voldrain_types::{HostError, HostRequest, NodeId, Timestamp, VolumeId};
+use voldrain_types::{HostError, HostId, HostRequest, NodeId, Timestamp, VolumeId};
 
 use super::Engine;
 use crate::flow::DEFAULT_GRANT_BYTES;
@@ -21,6 +21,11 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         {
             self.context.respond_to_host(tag, Err(HostError::Inaccessible));
         }
+    }
+
+    /// Answers the requests of `host` that wait for the rate limits of `volume`. Its next association waits for them.
+    pub fn cancel_host_requests(&mut self, host: HostId, volume: VolumeId) {
+        self.with_target(volume, |target, env| target.cancel_delayed_requests(env, host));
     }
 
     /// Compares the in-sync replicas of a volume whose target is here. `Output::VerifyFinished` follows.

@@ -1,4 +1,4 @@
-//! Gives credit to the volumes that wait for it, least used first.
+//! Gives credit to the volumes that wait for it, in the order of `Target::get_rank`.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

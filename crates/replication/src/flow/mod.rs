@@ -5,7 +5,7 @@
 //! that volumes share stay short, and the backlog of an overloaded volume stays in that volume's own queue.
 //! A member that stalls holds only the credit of its own link.
 //!
-//! Volumes that wait for credit are served in the order of their recent [`Usage`], least first.
+//! Volumes that wait for credit are served by the length of their wait and by their recent [`Usage`].
 
 mod grants;
 mod rate_limit;
@@ -93,6 +93,11 @@ impl Credits {
     /// Returns since when the resource has had work in flight without finishing any.
     pub fn get_stall_start(&self, resource: Resource) -> Option<Timestamp> {
         self.windows.get(&resource)?.get_stall_start()
+    }
+
+    /// See `Window::get_standing_latency`.
+    pub fn get_standing_latency(&self, now: Timestamp, resource: Resource) -> Duration {
+        self.windows.get(&resource).map_or(Duration::ZERO, |window| window.get_standing_latency(now))
     }
 
     pub fn charge(

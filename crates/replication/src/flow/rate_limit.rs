@@ -48,12 +48,11 @@ impl RateLimiter {
         Some(request)
     }
 
-    /// Returns the requests that were received by `time`, and counts them against no limit.
-    pub fn take_requests_received_by(&mut self, time: Timestamp) -> Vec<HostRequest> {
-        let (older, newer): (Vec<_>, Vec<_>) =
-            self.delayed_requests.drain(..).partition(|request| request.received_at <= time);
-        self.delayed_requests = newer.into();
-        older
+    /// Returns the requests for which `should_take` holds, and counts them against no limit.
+    pub fn take_requests(&mut self, should_take: impl Fn(&HostRequest) -> bool) -> Vec<HostRequest> {
+        let (taken, kept): (Vec<_>, Vec<_>) = self.delayed_requests.drain(..).partition(should_take);
+        self.delayed_requests = kept.into();
+        taken
     }
 
     pub fn get_oldest_arrival(&self) -> Option<Timestamp> {

@@ -20,6 +20,8 @@ const HEAVY_DURATION: Duration = Duration::from_secs(1);
 pub(crate) struct Usage {
     byte_count: u64,
     updated_at: Timestamp,
+    /// The time of the last request.
+    pub served_at: Timestamp,
 }
 
 impl Usage {
@@ -33,12 +35,12 @@ impl Usage {
     /// Keeps a volume that was idle from stopping the busy ones until its usage has reached theirs.
     pub fn raise_toward(&mut self, now: Timestamp, other: Self) {
         let byte_count = self.get_bytes(now).max(other.get_bytes(now).saturating_sub(MAX_LEAD_BYTES));
-        *self = Self { byte_count, updated_at: now };
+        *self = Self { byte_count, updated_at: now, ..*self };
     }
 
     pub fn add_request(&mut self, now: Timestamp, length_bytes: usize) {
         self.byte_count = self.get_bytes(now) + length_bytes.max(BLOCK_SIZE) as u64;
-        self.updated_at = now;
+        (self.updated_at, self.served_at) = (now, now);
     }
 }
 

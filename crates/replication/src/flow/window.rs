@@ -26,7 +26,8 @@ pub(crate) enum Class {
     /// Has room of its own, so that it does not wait for heavy requests to finish.
     Light,
     Heavy,
-    /// An entry for a member that the target does not wait for. It needs no credit.
+    /// An entry for a member that the target does not wait for, if it is light or the member has stalled. It
+    /// needs no credit.
     Unawaited,
 }
 
@@ -79,6 +80,8 @@ pub(crate) struct Window {
     round: Round,
     last_progress_at: Timestamp,
     contended_until: Timestamp,
+    /// Until when the window counts as the bottleneck of some volume's writes.
+    saturated_until: Timestamp,
     /// Members that are not awaited have fallen too far behind. Cleared when they have nothing in flight.
     pub is_overflowing: bool,
 }
@@ -94,6 +97,7 @@ impl Window {
             round: Round::default(),
             last_progress_at: Timestamp::ZERO,
             contended_until: Timestamp::ZERO,
+            saturated_until: Timestamp::ZERO,
             is_overflowing: false,
         }
     }
@@ -101,6 +105,16 @@ impl Window {
     /// Lowers the latency target for a while, because light requests queue behind this window's.
     pub fn mark_contended(&mut self, now: Timestamp) {
         self.contended_until = now + CONTENTION_DURATION;
+    }
+
+    /// Records that a write waits for this window.
+    pub fn mark_saturated(&mut self, now: Timestamp) {
+        self.saturated_until = now + CONTENTION_DURATION;
+    }
+
+    /// Returns the latency that the window itself maintains while writes wait for it, and otherwise zero.
+    pub fn get_standing_latency(&self, now: Timestamp) -> Duration {
+        if now < self.saturated_until { MIN_TARGET } else { Duration::ZERO }
     }
 
     /// Returns the length of the parts in which a longer write is sent. Two fit in the window, so that one is

@@ -3,13 +3,19 @@
 //! A request waits in turn for the volume's rate limits and for credit. Only a volume that makes no progress
 //! gives up its path. In any other, a request is answered before its host's timeout, if need be with `Busy`.
 
-use voldrain_types::{HostError, HostRequest, PathState, Timestamp};
+use std::time::Duration;
+
+use voldrain_types::{HostError, HostId, HostRequest, PathState, Timestamp};
 
 use super::{Admission, Stage, Target, TargetEnv};
 use crate::flow::{Class, Direction, Intensity, Resource, Turn, TurnOutcome, Usage};
 
 /// What a volume may send in one turn. It always finishes a write that it has begun.
 pub(super) const QUANTUM_BYTES: usize = 64 << 10;
+
+/// How long a waiting volume is overtaken by those with less usage. Usage decays, so without this limit a large
+/// request would never rank below many volumes that each get little.
+const MAX_OVERTAKE_DURATION: Duration = Duration::from_millis(250);
 
 /// The flow control of a volume's reads, or of its writes.
 #[derive(Default)]
@@ -42,9 +48,22 @@ impl Target {
         }
     }
 
-    /// Returns the usage that the volume will have after its next request. The lowest is served first.
-    pub fn get_rank(&self, direction: Direction, now: Timestamp) -> u64 {
-        self.flows[direction as usize].usage.get_bytes(now) + self.queues.get_next_length(direction)
+    /// Returns the requests of `host` that wait for the rate limits, with `Busy`.
+    pub fn cancel_delayed_requests(&mut self, env: &mut TargetEnv, host: HostId) {
+        for request in self.rate_limiter.take_requests(|request| request.host == host) {
+            env.context.respond_to_host(request.tag, Err(HostError::Busy));
+        }
+    }
+
+    /// Returns the volume's position in the order of service, lowest first.
+    ///
+    /// Volumes that have not been served for `MAX_OVERTAKE_DURATION` come first, longest wait first. The others
+    /// follow by the usage that they will have after their next request.
+    pub fn get_rank(&self, direction: Direction, now: Timestamp) -> (Timestamp, u64) {
+        let flow = &self.flows[direction as usize];
+        let wait_start = flow.waiting_since.unwrap_or(now).max(flow.usage.served_at);
+        let usage_bytes = flow.usage.get_bytes(now) + self.queues.get_next_length(direction);
+        (now.min(wait_start + MAX_OVERTAKE_DURATION), usage_bytes)
     }
 
     /// Starts the requests that need not wait for other volumes, and lists the volume if any remain.
@@ -119,10 +138,14 @@ impl Target {
         let (now, config) = (env.context.now, &env.context.config);
         let (hold_limit, request_timeout) = (config.hold_limit, config.request_timeout);
         if let Some(time) = now.checked_sub(config.max_rate_limit_delay) {
-            for request in self.rate_limiter.take_requests_received_by(time) {
+            for request in self.rate_limiter.take_requests(|request| request.received_at <= time) {
                 env.context.statistics.rate_limit_overrun_count += 1;
                 self.queue_request(env, request);
             }
+        }
+        // A syncing member that has stalled no longer limits writes, and releases no credit that would say so.
+        if self.flows[Direction::Write as usize].waiting_since.is_some() {
+            env.context.credits.request_schedule(Direction::Write);
         }
         let stall_start = [Direction::Read, Direction::Write]
             .into_iter()
@@ -142,7 +165,7 @@ impl Target {
 
     /// Fails the requests that have not started: those behind the rate limits, and writes without a number.
     pub(super) fn fail_queued_requests(&mut self, env: &mut TargetEnv) {
-        for request in self.rate_limiter.take_requests_received_by(Timestamp::MAX) {
+        for request in self.rate_limiter.take_requests(|_| true) {
             env.context.respond_to_host(request.tag, Err(HostError::Inaccessible));
         }
         self.queues.fail_queued_writes(env);

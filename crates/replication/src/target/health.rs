@@ -241,6 +241,8 @@ impl Target {
                 && member.failure.is_none()
                 && (is_needed || !is_excluded);
             let lagging_since = member.lagging_since.take().unwrap_or(context.now);
+            let awaited_latency =
+                awaited_latency.max(context.credits.get_standing_latency(context.now, member.get_resource()));
             let max_latency = match context.now > lagging_since + config.slow_duration * SLOW_EXCLUSION_FACTOR
             {
                 true => config.slow_latency.max(awaited_latency * SLOW_LATENCY_FACTOR),

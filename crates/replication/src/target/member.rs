@@ -71,6 +71,8 @@ pub(super) struct MemberState {
     sent: SequenceNumber,
     /// The credit of each entry that was sent and is not durable yet.
     charges: VecDeque<(SequenceNumber, Charge)>,
+    /// It has made an entry of this session durable.
+    has_durable_entry: bool,
     pub latency: LatencyMeter,
     /// When the replica last answered, or said that it is working.
     pub progress_at: Timestamp,
@@ -104,6 +106,7 @@ impl MemberState {
             sent_committed: SequenceNumber::default(),
             sent: SequenceNumber::default(),
             charges: VecDeque::new(),
+            has_durable_entry: false,
             latency: LatencyMeter::default(),
             progress_at: Timestamp::ZERO,
             delivered_at: Timestamp::ZERO,
@@ -235,9 +238,23 @@ impl MemberState {
         self.is_streaming() && self.sent < log.get_last_position().sequence
     }
 
+    /// Whether entries of `class` need credit from this member's window.
+    ///
+    /// Heavy writes need it from a syncing member too, or a member that is slower than the others would fall ever
+    /// further behind. One that has failed, has made no entry durable yet or has stalled delays nothing.
+    pub fn needs_credit(&self, context: &Context, class: Class) -> bool {
+        let is_responsive = || {
+            let stall_start = context.credits.get_stall_start(self.get_resource());
+            self.has_durable_entry
+                && self.failure.is_none()
+                && stall_start.is_none_or(|start| context.get_age(start) <= context.config.member_timeout / 4)
+        };
+        self.is_awaited() || (class == Class::Heavy && is_responsive())
+    }
+
     /// Returns the class in which the member's window has room for an entry of `class`, if there is one.
     pub fn find_room(&self, context: &mut Context, class: Class, turn: Turn) -> Option<Class> {
-        if !self.is_awaited() {
+        if !self.needs_credit(context, class) {
             return Some(Class::Unawaited);
         }
         context.credits.get_window(self.get_resource()).find_room(class, turn)
@@ -339,6 +356,7 @@ impl MemberState {
         self.durable = sequence.min(self.sent);
         while let Some((_, charge)) = self.charges.pop_front_if(|(sent, _)| *sent <= sequence) {
             context.credits.release(self.get_resource(), charge, Some(now));
+            self.has_durable_entry = true;
         }
         let sample_start = self.latency.get_sample_start();
         let is_measured = self.latency.finish_sample(now, sequence);

@@ -216,3 +216,27 @@ fn switchover_returns_the_requests_behind_a_rate_limit() {
         [1, 9]
     );
 }
+
+#[test]
+fn abandoned_requests_behind_a_rate_limit_are_answered_at_once() {
+    let mut cluster = Cluster::start();
+    cluster.set_rate_limits(1, 0);
+    cluster.submit_writes(0, 30, 4096);
+    for (host, expected_count) in [(HostId(2), 0), (HostId(1), 29)] {
+        cluster.engines[0].cancel_host_requests(host, VolumeId(0));
+        cluster.run_for(MILLISECOND);
+        assert_eq!(cluster.count_responses(0, Err(HostError::Busy)), expected_count);
+    }
+}
+
+/// The small writer's usage decays before it reaches the length of the large write.
+#[test]
+fn large_write_is_overtaken_for_at_most_a_quarter_of_a_second() {
+    let mut cluster = start_with_slow_link(1 << 10);
+    cluster.submit_writes(1, 2000, 4096);
+    cluster.run_for(2 * SECOND);
+    cluster.submit_writes(0, 1, MIB);
+    // The link needs 1 s for the write, and 250 ms for the window ahead of it.
+    cluster.run_for(1600 * MILLISECOND);
+    assert_eq!(cluster.count_responses(0, Ok(())), 1);
+}

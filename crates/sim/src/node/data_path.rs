@@ -174,6 +174,10 @@ impl NodeProcess {
                 nvme::Output::HostConnection { host, is_connected } => {
                     self.reporter.set_host_connected(host, is_connected)
                 }
+                nvme::Output::LongWait { .. } => {}
+                nvme::Output::CancelRequests { host, volume } => {
+                    self.engine.cancel_host_requests(host, volume)
+                }
                 nvme::Output::HostStatus(status) => self.reporter.get_pending().report.hosts.push(status),
                 nvme::Output::VolumePrepared(volume) => self.reporter.handle_volume_prepared(0, volume),
             }

@@ -222,3 +222,26 @@ fn retries_of_returned_writes_do_not_starve_in_a_patch_cycle() {
     let settings = voldrain_sim::Settings::from_seed(332_435);
     voldrain_sim::run_patch_cycle(settings).unwrap_or_else(|failure| panic!("{failure}"));
 }
+
+#[test]
+fn catch_up_ends_on_a_disk_with_half_the_bandwidth_that_deep_writes_use() {
+    let run_seed = |seed| -> Outcome {
+        let mut world = start_volumes(seed, &[[0, 1, 2]; 5])?;
+        retire_node(&mut world, 2)?;
+        (0..2).for_each(|node| world.set_disk_bandwidth(node, 8192 * KIB));
+        world.set_disk_bandwidth(2, 4096 * KIB);
+        world.set_deep_writes(0, &[0, 1, 2, 3], 32, 1);
+        world.run_for(seconds(2))?;
+        world.uncordon(&[2])?;
+        world.run_until(seconds(20), |world| {
+            let mut replicas = (0..5).flat_map(|index| world.get_volume(index).unwrap().replicas);
+            replicas
+                .any(|replica| replica.role != Role::InSync)
+                .then(|| "a replica is not in sync".to_owned())
+        })?;
+        world.set_deep_writes(0, &[], 0, 0);
+        world.wait_for_idle_hosts()?;
+        world.check_no_error_within(seconds(1))
+    };
+    (0..OVERLOAD_SEED_COUNT).for_each(|seed| run_seed(seed).unwrap_or_else(|failure| panic!("{failure}")));
+}

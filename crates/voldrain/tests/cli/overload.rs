@@ -104,3 +104,43 @@ async fn rate_limits_are_set_kept_enforced_and_removed() {
     workspace.run("set volume v --max-iops many").await.expect_exit_code(2);
     workspace.run("create volume v --size 1MiB --max-iops 5").await.expect_error("other settings");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deep_large_writes_behind_a_rate_limit_do_not_time_out() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    let listed =
+        workspace.get_json(&format!("create volume v --size 128MiB --max-iops 2 --host {HOST_NQN}")).await;
+    let (_host, volume) = open_volume(&listed).await;
+    let (start, data) = (Instant::now(), Bytes::from(vec![1; MIB]));
+    join_all((0..128).map(async |index| volume.write(index << 20, data.clone()).await.unwrap())).await;
+    println!("the rate-limited writes took {:?}", start.elapsed());
+    assert!(start.elapsed() < Duration::from_secs(20), "the writes took {:?}", start.elapsed());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn large_write_does_not_starve_behind_small_writes_of_150_volumes() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    let describe_volume = |index| json!({"name": format!("v{index}"), "size": "1MiB", "target_node": "node-0", "hosts": [format!("{HOST_NQN}-{index}")]});
+    workspace.write_file(
+        "volumes.json",
+        json!({"volumes": Vec::from_iter((0..151).map(describe_volume))}).to_string(),
+    );
+    workspace.run_ok("apply -f volumes.json").await;
+    let listed = workspace.get_json("get volumes").await;
+    let volumes = join_all(listed.as_array().unwrap().iter().map(open_volume)).await;
+    let mut writers = tokio::task::JoinSet::new();
+    for (volume, block) in
+        volumes[1..].iter().flat_map(|(_, volume)| (0..32).map(|block| (volume.clone(), block)))
+    {
+        writers.spawn(async move {
+            while volume.write(block * 4096, Bytes::from_static(&[1; 4096])).await.is_ok() {}
+        });
+    }
+    for _ in 0..8 {
+        let start = Instant::now();
+        let write = volumes[0].1.write(0, Bytes::from(vec![2; MIB]));
+        tokio::time::timeout(Duration::from_secs(5), write).await.expect("P4 limits a pause to 5 s").unwrap();
+        println!("the large write took {:?}", start.elapsed());
+    }
+    assert!(writers.try_join_next().is_none(), "a small write failed");
+}
