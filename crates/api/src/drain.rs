@@ -96,6 +96,9 @@ pub struct OkToStop {
     /// One sentence for each node that could not rejoin after a restart.
     #[serde(default)]
     pub rejoin_risks: Vec<String>,
+    /// Set if the nodes' machines would take the control plane with them.
+    #[serde(default)]
+    pub control_plane_risk: Option<String>,
     /// Volumes that stay available but pause, because a target or a required replica would stop.
     pub pausing_volume_count: u64,
 }

@@ -55,6 +55,7 @@ mod listing;
 mod node;
 mod placement;
 mod rollout;
+mod rollout_settings;
 mod volume;
 mod waits;
 
@@ -70,6 +71,7 @@ pub use listing::*;
 pub use node::*;
 pub use placement::*;
 pub use rollout::*;
+pub use rollout_settings::*;
 pub use voldrain_types::Role;
 pub use voldrain_types::control::HostSecret;
 pub use volume::*;

@@ -9,6 +9,7 @@ use crate::{ApiError, ErrorKind};
 pub const MAX_BODY_BYTES: usize = 4 << 20;
 pub const MAX_LABEL_BYTES: usize = 128;
 /// Cordon and drain labels together.
+pub const MAX_COMMAND_BYTES: usize = 16 << 10;
 pub const MAX_REASON_BYTES: usize = 256;
 pub const MAX_LABELS_PER_NODE: usize = 32;
 /// The NVMe limit on a qualified name.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Blocker;
+use crate::{Blocker, RolloutHold, RolloutSettings};
 
 pub const CLAIM_TIMEOUT_RANGE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(3600);
 
@@ -39,6 +39,8 @@ define_string_enum! {
         Unresolved = "unresolved",
         /// The command succeeded, and the node's process has not restarted yet.
         Restarting = "restarting",
+        /// It has restarted, and stays retired until the runner reports `check-passed`.
+        Checking = "checking",
         CatchingUp = "catching-up",
         Done = "done",
         Failed = "failed",
@@ -63,6 +65,11 @@ pub struct RolloutRequest {
     /// Claims the rollout. With or without it, the request is refused while another runner has the claim.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub runner: Option<ClaimRequest>,
+    #[serde(default)]
+    pub settings: Box<RolloutSettings>,
+    /// Accepts a `command` or `check_command` that differs from the stored one.
+    #[serde(default)]
+    pub replace_commands: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -74,6 +81,9 @@ pub struct ClaimRequest {
     pub description: String,
     /// The claim expires after this long without a renewal. From 1 s to 1 h.
     pub timeout_ms: u64,
+    /// The runner's window ends this long from now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub window_ms: Option<u64>,
 }
 
 /// The holder of a rollout's claim.
@@ -86,13 +96,15 @@ pub struct RolloutRunner {
     /// `null` until the current leader has taken a renewal.
     pub renewed_at_ms: Option<u64>,
     pub expires_in_ms: u64,
+    #[serde(default)]
+    pub window_ends_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RolloutNode {
     pub name: String,
     pub phase: RolloutNodePhase,
-    /// Counts from 1. Always present, because all waves are chosen at the start.
+    /// Counts from 1. A node that is passed over gets a later wave.
     pub wave: Option<u32>,
     pub message: Option<String>,
 }
@@ -111,6 +123,12 @@ pub struct Rollout {
     pub started_at_ms: u64,
     #[serde(default)]
     pub runner: Option<RolloutRunner>,
+    #[serde(default)]
+    pub settings: Box<RolloutSettings>,
+    #[serde(default)]
+    pub hold: Option<RolloutHold>,
+    #[serde(default)]
+    pub expected_wave_duration_ms: Option<u64>,
 }
 
 /// `POST /v1/rollouts/{label}/actions`. Answered with the rollout.
@@ -151,6 +169,24 @@ pub enum RolloutAction {
     CommandCancelled {
         node: String,
         runner: String,
+    },
+    CheckPassed {
+        node: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        runner: Option<String>,
+    },
+    /// Fails the rollout. The node stays in the phase `checking`.
+    CheckFailed {
+        node: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        runner: Option<String>,
+        message: String,
+    },
+    /// Makes the fleet's current health the baseline of the health gate.
+    Accept,
+    /// Returns a node to service. One that has not restarted becomes `pending`, and one that has skips its check.
+    Release {
+        node: String,
     },
     /// Offers a node again whose command is unresolved, or succeeded without restarting it.
     Retry {

@@ -96,8 +96,10 @@ impl Reconciler {
             self.moves.plan_wave(&mut self.cluster);
             self.reconcile_waiting_volumes();
             self.reconcile_changed_nodes();
-            let actions = self.start_rollout_pass().advance();
-            self.apply_rollout_actions(actions);
+            for id in self.rollouts.take_dirty_rollouts(&self.cluster) {
+                let actions = self.start_rollout_pass(id).advance(id);
+                self.apply_rollout_actions(actions);
+            }
             if !self.cluster.work.has_dirty_volumes() {
                 break;
             }
@@ -237,9 +239,19 @@ impl Reconciler {
         }
     }
 
-    pub(crate) fn start_rollout_pass(&mut self) -> rollout::Pass<'_> {
+    pub(crate) fn start_rollout_pass(&mut self, id: u64) -> rollout::Pass<'_> {
         let Self { cluster, rollouts, disks, recovery, moves, rebalancer, .. } = self;
-        rollout::Pass { cluster, disks, recovery, moves, rebalancer, progress: rollouts, actions: Vec::new() }
+        let (measurements, progress) = (&rollouts.measurements, rollouts.progress.entry(id).or_default());
+        rollout::Pass {
+            cluster,
+            disks,
+            recovery,
+            moves,
+            rebalancer,
+            measurements,
+            progress,
+            actions: Vec::new(),
+        }
     }
 
     pub(crate) fn apply_rollout_actions(&mut self, actions: Vec<rollout::Action>) {
@@ -257,6 +269,10 @@ impl Reconciler {
                 }
                 rollout::Action::Log { actor, node, message } => {
                     cluster.log_event("rollout", actor.as_deref(), node, None, message)
+                }
+                rollout::Action::MoveReplica { volume, source, destination } => {
+                    let reason = "all its replicas are in one wave of a rollout";
+                    crate::replica_moves::move_replica(cluster, volume, source, destination, None, reason)
                 }
                 rollout::Action::Save(record) => {
                     if cluster.put_rollout(*record) {

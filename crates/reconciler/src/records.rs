@@ -9,7 +9,7 @@ use std::fmt;
 use std::sync::Arc;
 
 pub use self::history::{SkippedRange, StoreHistory, StoreOrigin, StoreRecovery};
-pub use self::rollout::{RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
+pub use self::rollout::{HealthBaseline, RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
 use uuid::Uuid;
 use voldrain_schema::{DecodeError, Schema};
 use voldrain_types::control::{AcceptedSecrets, Endpoint, Hello};

@@ -11,6 +11,7 @@ mod credentials;
 mod directory;
 mod expiry;
 mod framing;
+mod host_aliases;
 mod identity;
 mod logging;
 mod preamble;
@@ -25,6 +26,7 @@ pub use credentials::{ClientAuthentication, Credentials, CredentialsError, TlsFi
 pub use directory::{CertificateDirectory, CertificateSummary};
 pub use expiry::get_unix_time_ms;
 pub use framing::{MAX_CONTROL_MESSAGE_BYTES, MessageCodec, MessageStream, open_control_stream};
+pub use host_aliases::resolve_host_aliases;
 pub use identity::{Identity, IdentityError, get_peer_identity};
 pub use logging::{LogFormat, initialize_logging};
 pub use preamble::{PREAMBLE_BYTES, Preamble, PreambleError, Protocol, exchange_preamble};

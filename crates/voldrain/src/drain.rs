@@ -128,6 +128,12 @@ impl DrainCommand {
                 context.output.print_rows(&drains)?;
                 if result.is_err() {
                     print_blockers(drains.iter().flat_map(|drain| &drain.blockers));
+                } else if !wait.no_wait {
+                    // The drain has succeeded, whether or not this advice is available.
+                    let answer = client.check_ok_to_stop(&OkToStopRequest { nodes: request.nodes }).await;
+                    if let Some(risk) = answer.ok().and_then(|answer| answer.control_plane_risk) {
+                        print_message(format!("warning: {risk}"));
+                    }
                 }
                 result
             }
@@ -268,16 +274,17 @@ pub fn print_plan(context: &Context, plan: &DrainPlan) -> Result<()> {
 async fn check_ok_to_stop(context: &Context, client: &Client, nodes: Vec<String>) -> Result<()> {
     let answer = client.check_ok_to_stop(&OkToStopRequest { nodes }).await?;
     let nodes = format_list(&answer.nodes);
+    let risks = Vec::from_iter(answer.control_plane_risk.iter().chain(&answer.rejoin_risks).cloned());
     context.output.print(&answer, || match (answer.ok, answer.pausing_volume_count) {
         (false, _) => {
-            (answer.rejoin_risks.join("\n") + &format_section("Volumes at risk", &answer.at_risk)).trim_start().to_owned()
+            (risks.join("\n") + &format_section("Volumes at risk", &answer.at_risk)).trim_start().to_owned()
         }
         (true, 0) => format!("ok to stop {nodes}"),
         (true, count) => format!(
             "ok to stop {nodes}; volumes that would pause for a failover: {count} (`voldrain drain --retire` avoids that)"
         ),
     })?;
-    if let Some(risk) = answer.rejoin_risks.first() {
+    if let Some(risk) = risks.first() {
         bail!(Incomplete(format!("not safe to stop {nodes}: {risk}")));
     }
     ensure!(

@@ -42,10 +42,15 @@ impl Claim {
         self.id.clone()
     }
 
-    pub fn build_request(&self) -> ClaimRequest {
+    pub fn build_request(&self, window: Option<Duration>) -> ClaimRequest {
         let host_name = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
         let description = format!("process {} on {:?}", std::process::id(), host_name.trim());
-        ClaimRequest { id: self.get_id(), description, timeout_ms: self.timeout.as_millis() as u64 }
+        ClaimRequest {
+            id: self.get_id(),
+            description,
+            timeout_ms: self.timeout.as_millis() as u64,
+            window_ms: window.map(|window| window.as_millis() as u64),
+        }
     }
 
     pub fn is_renewal_due(&self) -> bool {

@@ -8,18 +8,19 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use humantime::format_duration;
-use tokio::process::Child;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use voldrain_api::{
-    Client, ClientError, ErrorKind, Rollout, RolloutAction, RolloutNodePhase, RolloutRequest, RolloutState,
+    Client, ClientError, ErrorKind, HoldReason, Rollout, RolloutAction, RolloutNodePhase, RolloutRequest,
+    RolloutState,
 };
 
 use crate::Incomplete;
 use crate::output::{format_list, print_blockers, print_message};
 use crate::rollout_claim::{Claim, read_boot_time, wait_for_former_runner};
+use crate::rollout_commands::{CommandResult, run_check, spawn_shell, wait_for_command};
 use crate::shell_template::ShellTemplate;
 use crate::tables::get_rollout_nodes;
 
@@ -28,21 +29,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const CONTROLLER_OUTAGE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// How long a rollout makes no progress before the runner prints what it waits for.
 const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_REPORTED_BLOCKER_COUNT: usize = 5;
 /// If the release takes longer, the claim is left to expire.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
-/// What ssh returns when it loses its connection, as it does when the node reboots.
-const SSH_DISCONNECT_EXIT_CODE: i32 = 255;
-
-enum CommandResult {
-    Succeeded,
-    /// Until `restart_deadline`, the node may still restart because of the command.
-    Failed {
-        message: String,
-        restart_deadline: Option<Instant>,
-    },
-    /// A remote part may still run, so nothing is reported, and the start becomes unresolved.
-    TimedOut,
-}
 
 /// Whether the rollout's current state does not allow the request.
 fn is_refusal(error: &ClientError) -> bool {
@@ -52,14 +41,19 @@ fn is_refusal(error: &ClientError) -> bool {
 pub struct RolloutRunner {
     client: Client,
     template: ShellTemplate,
+    check_template: Option<ShellTemplate>,
     rollout: Rollout,
     claim: Claim,
-    start_time: Instant,
+    /// A boot time, so that a suspended machine does not extend the window.
+    start_time: Duration,
     /// No command starts this long after `start_time`.
     timeout: Option<Duration>,
-    command_timeout: Duration,
     commands: JoinSet<(String, CommandResult)>,
     restart_deadlines: BTreeMap<String, Instant>,
+    /// Until when this runner waits for the restart of each node, in order to check it.
+    check_deadlines: BTreeMap<String, Instant>,
+    /// Not checked again until the rollout is resumed.
+    failed_checks: BTreeSet<String>,
     timed_out_nodes: BTreeSet<String>,
     unreported_results: VecDeque<(String, RolloutAction)>,
     /// Nodes with a command that is running or whose result is not recorded yet.
@@ -73,17 +67,21 @@ impl RolloutRunner {
     /// Starts or resumes the rollout of `request` as its only runner.
     pub async fn claim_rollout(
         client: Client,
-        template: ShellTemplate,
         request: RolloutRequest,
         claim_timeout: Duration,
         timeout: Option<Duration>,
-        command_timeout: Duration,
     ) -> Result<Self> {
-        let start_time = Instant::now();
+        let start_time = read_boot_time();
+        // The commands come from the operator, never from the controller's answer.
+        let template =
+            ShellTemplate::new(request.settings.command.as_deref().context("the rollout has no command")?);
+        let check_template = request.settings.check_command.as_deref().map(ShellTemplate::new);
         wait_for_former_runner(&client, &request.label, timeout).await?;
         let claim = Claim::new(claim_timeout);
-        let rollout =
-            client.start_rollout(&RolloutRequest { runner: Some(claim.build_request()), ..request }).await?;
+        let window = timeout.map(|timeout| timeout.saturating_sub(read_boot_time() - start_time));
+        let rollout = client
+            .start_rollout(&RolloutRequest { runner: Some(claim.build_request(window)), ..request })
+            .await?;
         if rollout.state == RolloutState::Completed {
             print_message(
                 "this rollout was already completed and nothing is restarted; another pass needs a new label",
@@ -108,7 +106,9 @@ impl RolloutRunner {
             claim,
             start_time,
             timeout,
-            command_timeout,
+            check_template,
+            check_deadlines: BTreeMap::new(),
+            failed_checks: BTreeSet::new(),
             commands: JoinSet::new(),
             restart_deadlines: BTreeMap::new(),
             timed_out_nodes: BTreeSet::new(),
@@ -170,7 +170,7 @@ impl RolloutRunner {
                 }
                 Err(error) => return Err(error.into()),
             }
-            if self.busy_nodes.is_empty() {
+            if self.busy_nodes.is_empty() && !self.is_check_expected() {
                 if let Some(cause) = self.claim.get_loss_cause() {
                     bail!(Incomplete(format!("{cause}; this runner starts no further command")));
                 }
@@ -178,17 +178,15 @@ impl RolloutRunner {
                     bail!(Incomplete(format!(
                         "the command exceeded --command-timeout {} on {}; a node stays retired until its \
                          restart, `voldrain rollout retry` or `voldrain rollout skip`",
-                        format_duration(self.command_timeout),
+                        format_duration(self.rollout.settings.get_command_timeout()),
                         format_list(&self.timed_out_nodes)
                     )));
                 }
                 if self.has_rollout_stopped() {
                     return Ok(());
                 }
-                if let Some(timeout) = self.get_expired_timeout().map(format_duration) {
-                    bail!(Incomplete(format!(
-                        "the rollout is not complete after {timeout}; run it again to resume it"
-                    )));
+                if let Some(cause) = self.describe_window_end() {
+                    bail!(Incomplete(format!("{cause}; run it again to resume it")));
                 }
             }
             tokio::select! {
@@ -198,13 +196,25 @@ impl RolloutRunner {
         }
     }
 
+    fn describe_window_end(&self) -> Option<String> {
+        let Some(timeout) = self.get_expired_timeout() else {
+            let hold = self.rollout.hold.as_ref().filter(|hold| hold.reason == HoldReason::Window)?;
+            return Some(format!("the rollout is not complete, and {}", hold.message));
+        };
+        let timeout = format_duration(Duration::from_millis(timeout.as_millis() as u64));
+        let status = self.rollout.message.as_ref().map(|message| format!(" ({message})")).unwrap_or_default();
+        Some(format!("the rollout is not complete after {timeout}{status}"))
+    }
+
+    fn may_restart(&self, node: &str) -> bool {
+        self.restart_deadlines.get(node).is_some_and(|deadline| Instant::now() < *deadline)
+    }
+
     fn has_rollout_stopped(&self) -> bool {
-        let may_restart =
-            |node: &str| self.restart_deadlines.get(node).is_some_and(|deadline| Instant::now() < *deadline);
         match self.rollout.state {
             RolloutState::Completed | RolloutState::Aborted => true,
             RolloutState::Failed => {
-                !get_rollout_nodes(&self.rollout, RolloutNodePhase::Failed).any(may_restart)
+                !get_rollout_nodes(&self.rollout, RolloutNodePhase::Failed).any(|node| self.may_restart(node))
             }
             RolloutState::Running | RolloutState::Paused | RolloutState::Rebalancing => false,
         }
@@ -218,6 +228,11 @@ impl RolloutRunner {
                 self.restart_deadlines.extend(restart_deadline.map(|deadline| (node.clone(), deadline)));
                 RolloutAction::CommandFailed { node: node.clone(), runner, message }
             }
+            CommandResult::CheckPassed => RolloutAction::CheckPassed { node: node.clone(), runner },
+            CommandResult::CheckFailed { message } => {
+                self.failed_checks.insert(node.clone());
+                RolloutAction::CheckFailed { node: node.clone(), runner, message }
+            }
             CommandResult::TimedOut => {
                 self.busy_nodes.remove(&node);
                 self.timed_out_nodes.insert(node);
@@ -228,7 +243,7 @@ impl RolloutRunner {
     }
 
     fn get_expired_timeout(&self) -> Option<Duration> {
-        self.timeout.filter(|timeout| self.start_time.elapsed() >= *timeout)
+        self.timeout.filter(|timeout| read_boot_time() - self.start_time >= *timeout)
     }
 
     fn may_start_commands(&self) -> bool {
@@ -254,6 +269,7 @@ impl RolloutRunner {
         self.cancel_announced_starts().await?;
         let rollout = self.client.get_rollout(&self.rollout.label).await?;
         self.update_rollout(rollout);
+        self.start_checks();
         let offered_nodes: Vec<String> = get_rollout_nodes(&self.rollout, RolloutNodePhase::Ready)
             .filter(|node| !self.busy_nodes.contains(*node))
             .map(str::to_owned)
@@ -317,22 +333,48 @@ impl RolloutRunner {
         self.announced_nodes.remove(&node);
         self.busy_nodes.insert(node.clone());
         let mut command = self.template.build_command(&node);
-        // stdout is reserved for the result of `rollout run`.
-        let child = command.stdout(std::io::stderr()).spawn();
-        let deadline = Instant::now() + self.command_timeout;
-        self.commands.spawn(async move {
-            let result = wait_for_command(child, deadline).await.unwrap_or_else(|error| {
-                CommandResult::Failed { message: format!("cannot run sh: {error}"), restart_deadline: None }
-            });
-            (node, result)
-        });
+        let child = spawn_shell(&mut command);
+        let deadline = Instant::now() + self.rollout.settings.get_command_timeout();
+        self.check_deadlines.insert(node.clone(), deadline);
+        self.commands.spawn(async move { (node, wait_for_command(child, deadline).await) });
+    }
+
+    /// Checks run in every state of the rollout, because their nodes stay retired until they pass.
+    fn start_checks(&mut self) {
+        let Some(template) = self.check_template.as_ref().filter(|_| self.claim.get_loss_cause().is_none())
+        else {
+            return;
+        };
+        for node in get_rollout_nodes(&self.rollout, RolloutNodePhase::Checking).map(str::to_owned) {
+            if !self.failed_checks.contains(&node) && self.busy_nodes.insert(node.clone()) {
+                let check =
+                    run_check(template.build_command(&node), self.rollout.settings.get_check_timeout());
+                self.commands.spawn(async move { (node, check.await) });
+            }
+        }
+    }
+
+    /// Whether a node is about to need its check from this runner.
+    fn is_check_expected(&self) -> bool {
+        let mut restarting = get_rollout_nodes(&self.rollout, RolloutNodePhase::Restarting).chain(
+            get_rollout_nodes(&self.rollout, RolloutNodePhase::Failed).filter(|node| self.may_restart(node)),
+        );
+        self.check_template.is_some()
+            && self.rollout.state != RolloutState::Aborted
+            && self.claim.get_loss_cause().is_none()
+            && restarting
+                .any(|node| self.check_deadlines.get(node).is_some_and(|deadline| Instant::now() < *deadline))
     }
 
     /// Prints what changed, or what the rollout waits for if nothing has changed for a while.
     fn update_rollout(&mut self, rollout: Rollout) {
         let previous = std::mem::replace(&mut self.rollout, rollout);
-        for (node, previous_node) in self.rollout.nodes.iter().zip(&previous.nodes) {
-            if node.phase != previous_node.phase {
+        let previous_nodes = BTreeMap::from_iter(previous.nodes.iter().map(|node| (&node.name, node)));
+        for node in &self.rollout.nodes {
+            if previous_nodes
+                .get(&node.name)
+                .is_some_and(|previous| (previous.phase, &previous.message) != (node.phase, &node.message))
+            {
                 let detail = node.message.as_ref().map(|message| format!(": {message}")).unwrap_or_default();
                 let wave = node.wave.unwrap_or(self.rollout.wave);
                 print_message(format!("wave {wave}: {} {}{detail}", node.name, node.phase));
@@ -341,13 +383,17 @@ impl RolloutRunner {
         }
         if self.rollout.state != previous.state {
             print_message(format!("rollout {}: {}", self.rollout.label, self.rollout.state));
+            if self.rollout.state == RolloutState::Running {
+                self.failed_checks.clear();
+            }
         }
         if self.rollout.message.is_some()
             && self.rollout.state != RolloutState::Paused
             && self.is_stall_report_due()
         {
             self.rollout.message.iter().for_each(print_message);
-            print_blockers(&self.rollout.blockers);
+            let held_volumes = self.rollout.hold.iter().flat_map(|hold| &hold.volumes);
+            print_blockers(self.rollout.blockers.iter().chain(held_volumes).take(MAX_REPORTED_BLOCKER_COUNT));
         }
     }
 
@@ -358,23 +404,4 @@ impl RolloutRunner {
         }
         is_due
     }
-}
-
-async fn wait_for_command(
-    child: std::io::Result<Child>,
-    deadline: Instant,
-) -> std::io::Result<CommandResult> {
-    let mut child = child?;
-    let Ok(status) = tokio::time::timeout_at(deadline.into(), child.wait()).await else {
-        // The result is unknown whether or not the kill succeeds.
-        let _ = child.start_kill();
-        return Ok(CommandResult::TimedOut);
-    };
-    Ok(match status? {
-        status if status.success() => CommandResult::Succeeded,
-        status => CommandResult::Failed {
-            message: format!("the command ended with {status}"),
-            restart_deadline: (status.code() == Some(SSH_DISCONNECT_EXIT_CODE)).then_some(deadline),
-        },
-    })
 }

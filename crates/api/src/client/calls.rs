@@ -255,6 +255,10 @@ impl Client {
         self.post_json(&["rollouts"], request).await
     }
 
+    pub async fn plan_rollout(&self, request: &RolloutRequest) -> Result<RolloutPlan> {
+        self.post_json(&["rollout-plan"], request).await
+    }
+
     pub async fn get_rollout(&self, label: &str) -> Result<Rollout> {
         self.get_json(&["rollouts", label], NO_QUERY).await
     }

@@ -29,6 +29,11 @@ impl ClientConfig {
         Ok(config)
     }
 
+    /// Returns the host of each endpoint.
+    pub fn list_hosts(&self) -> Result<Vec<String>, ClientError> {
+        Ok(self.parse_endpoints()?.iter().filter_map(|url| url.host_str().map(str::to_owned)).collect())
+    }
+
     pub(super) fn parse_endpoints(&self) -> Result<Vec<Url>, ClientError> {
         if self.endpoints.is_empty() {
             return Err(ClientError::Config("the client configuration lists no endpoints".to_owned()));

@@ -70,13 +70,7 @@ impl Run<'_> {
         let label = testbed.get_name("rollout");
         let (wave_size, nodes) = (wave_size as u32, nodes.to_vec());
         client
-            .start_rollout(&RolloutRequest {
-                label: label.clone(),
-                wave_size,
-                nodes,
-                late_node_timeout_ms: None,
-                runner: None,
-            })
+            .start_rollout(&RolloutRequest { label: label.clone(), wave_size, nodes, ..Default::default() })
             .await?;
         let mut deadline = Instant::now() + STEP_TIMEOUT;
         loop {

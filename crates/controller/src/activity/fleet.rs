@@ -6,10 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use voldrain_api::{ActivityOrder, NodeActivity, ReplicaLatency, RequestActivity, SlowCause, VolumeActivity};
+use voldrain_reconciler::{FleetMeasurements, SlowVolume};
 use voldrain_types::{DiskLatency, LatencySummary, NodeId, TargetActivity};
 
 use super::NodeReports;
 use super::diagnosis::diagnose_volume;
+
+/// Half of them by their longest wait, and half by their mean latency.
+const MAX_MEASURED_VOLUME_COUNT: usize = 2000;
 
 /// The latency of a node as a replica, for one volume or as the median over many.
 #[derive(Clone, Copy, Default)]
@@ -250,6 +254,35 @@ impl FleetActivity {
         });
         nodes.truncate(limit);
         nodes
+    }
+
+    /// Completes `measurements` with the latencies that the health gate of rollouts judges.
+    pub fn add_measurements(&self, measurements: FleetMeasurements) -> FleetMeasurements {
+        let mut slow_volumes = Vec::from_iter(self.iter_targets().filter_map(|(node, target)| {
+            let slowness =
+                diagnose_volume(self, node, target).filter(|slow| slow.cause != SlowCause::RateLimit)?;
+            Some(SlowVolume {
+                name: target.volume_name.clone(),
+                mean_latency: target.reads.get_mean().max(target.writes.get_mean()).unwrap_or_default(),
+                longest_wait: target.reads.longest.max(target.writes.longest),
+                node: slowness.node,
+                message: slowness.message,
+            })
+        }));
+        slow_volumes.sort_by_key(|volume| Reverse(volume.longest_wait));
+        if let Some(others) = slow_volumes.get_mut(MAX_MEASURED_VOLUME_COUNT / 2..) {
+            others.sort_by_key(|volume| Reverse(volume.mean_latency));
+        }
+        slow_volumes.truncate(MAX_MEASURED_VOLUME_COUNT);
+        // An idle disk keeps reporting its last mean, so the node's peers must confirm it.
+        let disk_latencies = (self.nodes.iter())
+            .filter_map(|(id, node)| Some((*id, node.disk.mean_write?.min(node.observed_latency?.mean?))));
+        FleetMeasurements {
+            has_load: self.iter_targets().any(|(_, target)| !target.is_idle()),
+            slow_volumes,
+            disk_latencies: disk_latencies.collect(),
+            ..measurements
+        }
     }
 
     pub fn count_slow_volumes(&self) -> SlowVolumeCounts {

@@ -77,7 +77,8 @@ fn classify_request(method: &Method, path: &str) -> Permission {
     let segments: Vec<&str> = path.split('/').skip(1).collect();
     match (method.as_str(), &segments[..]) {
         ("GET" | "HEAD", ["healthz" | "readyz"]) => Permission::Public,
-        ("GET" | "HEAD", _) | ("POST", ["v1", "drain-plan" | "drain-status" | "ok-to-stop" | "wait"]) => {
+        ("GET" | "HEAD", _)
+        | ("POST", ["v1", "drain-plan" | "rollout-plan" | "drain-status" | "ok-to-stop" | "wait"]) => {
             Permission::Read
         }
         ("POST", ["v1", "volumes", _, "verify"]) => Permission::Verify,

@@ -23,6 +23,7 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
         .routes(routes!(check_ok_to_stop))
         .routes(routes!(rebalance_targets))
         .routes(routes!(list_rollouts, start_rollout))
+        .routes(routes!(plan_rollout))
         .routes(routes!(get_rollout))
         .routes(routes!(update_rollout))
 }
@@ -140,8 +141,18 @@ async fn list_rollouts(access: LeaderAccess) -> HttpResult<Vec<Rollout>> {
 /// Start or resume a rollout
 #[utoipa::path(post, path = "/v1/rollouts", tag = "rollouts", request_body = RolloutRequest,
     responses((status = OK, body = Rollout)))]
-async fn start_rollout(access: LeaderAccess, Body(request): Body<RolloutRequest>) -> HttpResult<Rollout> {
+async fn start_rollout(
+    access: LeaderAccess,
+    Body(request): Body<RolloutRequest>,
+) -> HttpResult<Box<Rollout>> {
     respond_to_command!(access, Command::StartRollout(request), Rollout)
+}
+
+/// Plan a rollout without starting it
+#[utoipa::path(post, path = "/v1/rollout-plan", tag = "rollouts", request_body = RolloutRequest,
+    responses((status = OK, body = RolloutPlan)))]
+async fn plan_rollout(access: LeaderAccess, Body(request): Body<RolloutRequest>) -> HttpResult<RolloutPlan> {
+    access.read_state(move |state| state.reconciler.plan_rollout(&request)).await
 }
 
 /// Get a rollout
@@ -158,6 +169,6 @@ async fn update_rollout(
     access: LeaderAccess,
     Name(label): Name,
     Body(action): Body<RolloutAction>,
-) -> HttpResult<Rollout> {
+) -> HttpResult<Box<Rollout>> {
     respond_to_command!(access, Command::UpdateRollout { label, action }, Rollout)
 }

@@ -31,6 +31,7 @@ pub enum NodeEvent {
 pub(super) type ReplySender = oneshot::Sender<Result<Reply, ApiError>>;
 
 pub(super) enum Request {
+    Measurements(voldrain_reconciler::FleetMeasurements),
     Read(Box<dyn FnOnce(&LeaderState) + Send>),
     Command { actor: String, command: Command, reply_sender: ReplySender },
 }

@@ -7,6 +7,7 @@ mod distribution;
 mod event_log;
 mod handle;
 mod keyring;
+mod measurement;
 mod secret_cipher;
 mod warm_up;
 
@@ -143,6 +144,12 @@ impl Leader {
             join_permits: Arc::new(Semaphore::new(MAX_JOINING_NODE_COUNT)),
             activity: Arc::default(),
         };
+        tokio::spawn(measurement::send_measurements(
+            handle.get_activity(),
+            store_health.clone(),
+            config.clone(),
+            handle.requests.clone(),
+        ));
         let state = LeaderState {
             reconciler,
             events,
@@ -249,6 +256,7 @@ impl Leader {
         let mut has_command = false;
         while let Some(request) = first_request.take().or_else(|| self.requests.try_recv().ok()) {
             match request {
+                Request::Measurements(measurements) => self.state.reconciler.set_measurements(measurements),
                 Request::Read(read) => read(&self.state),
                 Request::Command { command: Command::SetHostSecret(request), reply_sender, .. }
                     if request.secret.is_some() && !self.state.keyring.can_encrypt() =>

@@ -126,6 +126,11 @@ pub trait Backend: Send + Sync {
         Ok(None)
     }
 
+    /// Whether a member of the database does not answer, and the loss of another would end its quorum.
+    async fn is_quorum_at_risk(&self) -> bool {
+        false
+    }
+
     /// Discards the history from before the previous call, if the database keeps any.
     async fn compact_history(&self) -> Result<Compaction, StoreError> {
         Ok(Compaction::Finished)

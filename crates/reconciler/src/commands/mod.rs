@@ -115,7 +115,7 @@ pub enum Reply {
     ReplicaPlan(api::ReplicaPlan),
     Background(api::Background),
     Replaced(api::NodeReplacement),
-    Rollout(api::Rollout),
+    Rollout(Box<api::Rollout>),
     Done,
 }
 
@@ -252,10 +252,10 @@ impl Reconciler {
                 Ok(Accepted::with_reply(Reply::Done))
             }
             Command::StartRollout(request) => {
-                self.run_rollout_command(|pass| pass.start_rollout(actor, request))
+                self.run_rollout_command(&request.label.clone(), |pass| pass.start_rollout(actor, request))
             }
             Command::UpdateRollout { label, action } => {
-                self.run_rollout_command(|pass| pass.update_rollout(actor, label, action))
+                self.run_rollout_command(&label.clone(), |pass| pass.update_rollout(actor, label, action))
             }
         };
         accepted.map(Some)
@@ -282,9 +282,12 @@ impl Reconciler {
 
     fn run_rollout_command(
         &mut self,
+        label: &str,
         run: impl FnOnce(&mut rollout::Pass) -> Result<RolloutRecord, ApiError>,
     ) -> Result<Accepted, ApiError> {
-        let mut pass = self.start_rollout_pass();
+        let unfinished = self.cluster.iter_active_rollouts().find(|rollout| rollout.label == label);
+        let id = unfinished.map_or(self.cluster.record.last_rollout + 1, |rollout| rollout.id);
+        let mut pass = self.start_rollout_pass(id);
         let record = run(&mut pass)?;
         let accepted = Accepted {
             reply: PendingReply::Rollout(record.label.clone()),
@@ -326,7 +329,7 @@ impl Reconciler {
             PendingReply::Drains(ids) => {
                 Reply::Drains(iter_nodes(ids).map(|node| build_drain_view(cluster, node)).collect())
             }
-            PendingReply::Rollout(label) => Reply::Rollout(self.get_rollout(&label)?),
+            PendingReply::Rollout(label) => Reply::Rollout(Box::new(self.get_rollout(&label)?)),
         })
     }
 }

@@ -170,7 +170,6 @@ fn advance_stage(cluster: &mut ClusterState, id: NodeId, has_symptom: bool) {
 
 /// Describes the volumes of `nodes` that still wait for a degraded node, which a rollout's next wave must not burden
 /// further. It ends once those volumes have left that node behind, or the node has recovered.
-#[allow(dead_code, reason = "for the rollout gate")]
 pub fn describe_unsafe_wave(cluster: &ClusterState, nodes: &[NodeId]) -> Option<String> {
     let degraded_nodes = cluster.nodes.values().filter(|node| node.is_degraded());
     degraded_nodes.filter(|node| !nodes.contains(&node.record.id)).find_map(|node| {

@@ -54,7 +54,7 @@ pub fn plan_destinations(cluster: &ClusterState, mut candidates: Vec<Candidates>
         return Vec::new();
     }
     let pending_percents =
-        cluster.find_active_rollout().map(RolloutRecord::list_pending_percents).unwrap_or_default();
+        cluster.iter_active_rollouts().flat_map(RolloutRecord::list_pending_percents).collect();
     let mut input = PlannerInput::default();
     for (id, destinations) in &mut candidates {
         retain_preferred(&cluster.volumes[id], destinations, &pending_percents);

@@ -1,10 +1,10 @@
 //! What the store keeps about a rollout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use voldrain_api::{RolloutNodePhase, RolloutState};
-use voldrain_types::{NodeId, RunId};
+use voldrain_api::{RolloutNodePhase, RolloutSettings, RolloutState};
+use voldrain_types::{NodeId, RunId, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RolloutRecord {
@@ -20,6 +20,25 @@ pub struct RolloutRecord {
     pub claim: Option<RunnerClaim>,
     /// The latest client to start or resume it took a claim, so without one nobody runs its commands.
     pub requires_claim: bool,
+    pub settings: Box<RolloutSettings>,
+    pub baseline: Box<HealthBaseline>,
+    /// The start of the wave in progress, unless that was interrupted.
+    pub wave_started_at_ms: Option<u64>,
+    /// Of the latest waves that were not interrupted.
+    pub wave_durations: Vec<Duration>,
+}
+
+/// What was wrong with the fleet when the rollout started, or when an operator last accepted its health.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HealthBaseline {
+    /// A node leaves it when the rollout has restarted it.
+    pub unhealthy_nodes: BTreeSet<NodeId>,
+    pub slow_disk_nodes: BTreeSet<NodeId>,
+    /// Those that `unhealthy_nodes` does not explain.
+    pub degraded_volumes: BTreeSet<VolumeId>,
+    pub pausing_volumes: BTreeSet<VolumeId>,
+    /// The mean latency that the tolerated share of volumes exceeded.
+    pub latency: Duration,
 }
 
 /// The exclusive right to start a rollout's commands. It has no expiry time, because the clocks of two
@@ -31,6 +50,7 @@ pub struct RunnerClaim {
     pub description: String,
     pub actor: String,
     pub timeout: Duration,
+    pub window_ends_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,6 +80,7 @@ pub enum RolloutStep {
     Restarting {
         run: RunId,
     },
+    Checking,
     CatchingUp,
     Done,
     Skipped,
@@ -80,23 +101,41 @@ impl RolloutRecord {
         self.requires_claim && self.claim.is_none()
     }
 
-    /// Returns the wave that starts next, unless one is in progress.
-    pub(crate) fn find_next_wave(&self) -> Option<u32> {
-        if self.entries.iter().any(|entry| entry.step.is_in_progress()) {
-            return None;
-        }
-        self.entries.iter().filter(|entry| entry.step == RolloutStep::Pending).map(|entry| entry.wave).min()
+    pub(crate) fn has_wave_in_progress(&self) -> bool {
+        self.entries.iter().any(|entry| entry.step.is_in_progress())
+    }
+
+    pub(crate) fn iter_pending_entries(&self) -> impl Iterator<Item = &RolloutEntry> + Clone {
+        self.entries.iter().filter(|entry| entry.step == RolloutStep::Pending)
+    }
+
+    /// Returns the first wave from `first_wave` on that has a pending node.
+    pub(crate) fn find_pending_wave(&self, first_wave: u32) -> Option<u32> {
+        self.iter_pending_entries().map(|entry| entry.wave).filter(|wave| *wave >= first_wave).min()
+    }
+
+    pub(crate) fn get_last_wave(&self) -> u32 {
+        self.entries.iter().map(|entry| entry.wave).max().unwrap_or(1)
+    }
+
+    /// Returns the step that follows a node's restart.
+    pub(crate) fn get_step_after_restart(&self) -> RolloutStep {
+        if self.settings.check_command.is_some() { RolloutStep::Checking } else { RolloutStep::CatchingUp }
     }
 
     /// Returns the wave of each node that is still to be drained, as a percentage of the last wave.
     pub(crate) fn list_pending_percents(&self) -> BTreeMap<NodeId, u32> {
-        let last_wave = self.entries.iter().map(|entry| entry.wave).max().unwrap_or(1);
-        let pending = self.entries.iter().filter(|entry| entry.step == RolloutStep::Pending);
-        pending.map(|entry| (entry.node, 100 * entry.wave / last_wave)).collect()
+        let last_wave = self.get_last_wave();
+        self.iter_pending_entries().map(|entry| (entry.node, 100 * entry.wave / last_wave)).collect()
     }
 
     pub(crate) fn get_runner_id(&self) -> Option<&str> {
         self.claim.as_ref().map(|claim| claim.runner_id.as_str())
+    }
+
+    /// Only the holder of a claim is known to be alive, and to report the outcome of a command that it started.
+    pub(crate) fn has_live_command(&self, entry: &RolloutEntry) -> bool {
+        matches!(&entry.step, RolloutStep::Started { runner_id: Some(id), .. } if self.get_runner_id() == Some(id))
     }
 
     /// A start is unresolved once its runner no longer holds the claim.
@@ -111,6 +150,7 @@ impl RolloutRecord {
             RolloutStep::Started { .. } => RolloutNodePhase::Unresolved,
             RolloutStep::Failed { .. } => RolloutNodePhase::Failed,
             RolloutStep::Restarting { .. } => RolloutNodePhase::Restarting,
+            RolloutStep::Checking => RolloutNodePhase::Checking,
             RolloutStep::CatchingUp => RolloutNodePhase::CatchingUp,
             RolloutStep::Done => RolloutNodePhase::Done,
             RolloutStep::Skipped => RolloutNodePhase::Skipped,

@@ -46,13 +46,18 @@ impl ClaimTimer {
             description: claim.description.clone(),
             actor: claim.actor.clone(),
             renewed_at_ms: self.renewed_at_ms,
+            window_ends_at_ms: claim.window_ends_at_ms,
             expires_in_ms: claim.timeout.saturating_sub(self.idle_time).as_millis() as u64,
         }
     }
 }
 
 impl RunnerClaim {
-    pub(super) fn from_request(actor: &str, request: api::ClaimRequest) -> Result<Self, ApiError> {
+    pub(super) fn from_request(
+        actor: &str,
+        request: api::ClaimRequest,
+        unix_time_ms: u64,
+    ) -> Result<Self, ApiError> {
         validate_label_text("runner's id", &request.id)?;
         validate_label_text("runner's description", &request.description)?;
         let timeout = Duration::from_millis(request.timeout_ms);
@@ -62,7 +67,13 @@ impl RunnerClaim {
                 "the claim's timeout is {timeout:?}, and must be from {min:?} to {max:?}"
             ));
         }
-        Ok(Self { runner_id: request.id, description: request.description, actor: actor.to_owned(), timeout })
+        Ok(Self {
+            runner_id: request.id,
+            description: request.description,
+            actor: actor.to_owned(),
+            timeout,
+            window_ends_at_ms: request.window_ms.map(|window_ms| unix_time_ms.saturating_add(window_ms)),
+        })
     }
 }
 

@@ -1,14 +1,9 @@
 //! The commands that start, claim, pause, resume and abort a rollout, and that report a node's command.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
-
 use voldrain_api::{self as api, ApiError, ErrorKind, RolloutAction, RolloutState};
-use voldrain_types::NodeId;
 
-use super::waves::choose_waves;
-use super::{Pass, Rollouts, find_rollout, reject_action};
-use crate::validation::{find_node, find_nodes_to_label, reject_argument};
+use super::{Pass, find_rollout, prepare_rollout, reject_action};
+use crate::validation::find_node;
 use crate::{RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
 
 const MAX_MESSAGE_BYTES: usize = 512;
@@ -26,135 +21,35 @@ impl Pass<'_> {
         actor: &str,
         request: api::RolloutRequest,
     ) -> Result<RolloutRecord, ApiError> {
-        let all_nodes: Vec<String> = self.cluster.index.node_names.keys().cloned().collect();
-        let mut nodes = find_nodes_to_label(
-            self.cluster,
-            if request.nodes.is_empty() { &all_nodes } else { &request.nodes },
-            &request.label,
-        )?;
-        if request.wave_size == 0 {
-            return reject_argument("wave_size must be at least 1".into());
-        } else if matches!(request.label.as_str(), "." | "..") {
-            return reject_argument(format!(
-                "the label {:?} cannot be part of a rollout's URL",
-                request.label
-            ));
-        }
-        let late_node_timeout = request.late_node_timeout_ms.map(Duration::from_millis);
-        let claim = request.runner.map(|runner| RunnerClaim::from_request(actor, runner)).transpose()?;
-        let label = request.label;
-        if let Some(mut rollout) = self.cluster.find_active_rollout().cloned() {
-            self.check_resumable(&rollout, &label, if request.nodes.is_empty() { &[] } else { &nodes })?;
-            self.take_claim(&mut rollout, claim)?;
-            rollout.late_node_timeout = late_node_timeout;
-            self.resize_pending_waves(actor, &mut rollout, request.wave_size);
-            // Only `rollout resume` ends a pause, which may be somebody else's.
-            if rollout.state != RolloutState::Paused {
-                self.resume_rollout(actor, &mut rollout);
-            }
+        let unix_time_ms = self.cluster.get_unix_time_ms();
+        let claim =
+            request.runner.clone().map(|runner| RunnerClaim::from_request(actor, runner, unix_time_ms));
+        let claim = claim.transpose()?;
+        let mut rollout = prepare_rollout(self.cluster, self.measurements, &request)?;
+        if rollout.is_finished() {
             return Ok(rollout);
         }
-        // No command restarts a node a second time under the same label.
-        let completed = (self.cluster.rollouts.values())
-            .filter(|rollout| rollout.label == label && rollout.state == RolloutState::Completed);
-        if let Some(latest) = completed.clone().next_back() {
-            let earlier_entries = completed
-                .clone()
-                .filter(|rollout| rollout.id != latest.id)
-                .flat_map(|rollout| &rollout.entries);
-            let skipped = earlier_entries
-                .filter(|entry| entry.step == RolloutStep::Skipped && nodes.contains(&entry.node));
-            let skipped_names = self.cluster.abbreviate_node_names(skipped.map(|entry| entry.node));
-            let covered_nodes =
-                BTreeSet::from_iter(completed.flat_map(|rollout| &rollout.entries).map(|entry| entry.node));
-            nodes.retain(|node| !covered_nodes.contains(node));
-            if nodes.is_empty() && !skipped_names.is_empty() {
-                let message = format!(
-                    "rollout {label} is completed, but left behind {skipped_names}; use another label"
-                );
-                return reject_action(ErrorKind::Unsafe, message);
-            } else if nodes.is_empty() {
-                return Ok(latest.clone());
-            } else if request.nodes.is_empty() {
-                let names = self.cluster.abbreviate_node_names(nodes.into_iter());
-                let message = format!(
-                    "rollout {label} is completed, and did not include {names}; name the nodes to add, or use another label"
-                );
-                return reject_action(ErrorKind::Conflict, message);
-            }
+        let (label, previous) = (&request.label, self.cluster.rollouts.get(&rollout.id));
+        if previous.is_none() {
+            self.log(
+                Some(actor),
+                None,
+                format!("rollout {label} started with {} waves", rollout.get_last_wave()),
+            );
         }
-        let waves = choose_waves(self.cluster, nodes, request.wave_size as usize);
-        let entries = waves.iter().zip(1..).flat_map(|(nodes, wave)| {
-            nodes.iter().map(move |&node| RolloutEntry {
-                node,
-                wave,
-                step: RolloutStep::Pending,
-                message: None,
-            })
-        });
-        *self.progress = Rollouts::default();
-        let message = format!("rollout {label} started with {} waves", waves.len());
-        self.log(Some(actor), None, message);
-        let mut rollout = RolloutRecord {
-            id: self.cluster.record.last_rollout + 1,
-            label,
-            state: RolloutState::Running,
-            wave_size: request.wave_size,
-            wave: 0,
-            entries: entries.collect(),
-            late_node_timeout,
-            message: None,
-            started_at_ms: self.cluster.get_unix_time_ms(),
-            claim: None,
-            requires_claim: false,
-        };
+        if previous.is_some_and(|previous| previous.wave_size != rollout.wave_size) {
+            self.log(Some(actor), None, format!("rollout {label} now has wave size {}", rollout.wave_size));
+        }
+        if previous.is_some_and(|previous| previous.settings != rollout.settings) {
+            self.log(Some(actor), None, format!("rollout {label} has other commands or settings"));
+        }
         self.take_claim(&mut rollout, claim)?;
+        self.progress.hold = None;
+        // Only `rollout resume` ends a pause, which may be somebody else's.
+        if rollout.state != RolloutState::Paused {
+            self.resume_rollout(actor, &mut rollout);
+        }
         Ok(rollout)
-    }
-
-    fn resize_pending_waves(&mut self, actor: &str, rollout: &mut RolloutRecord, wave_size: u32) {
-        if std::mem::replace(&mut rollout.wave_size, wave_size) == wave_size {
-            return;
-        }
-        let pending = rollout.entries.iter().filter(|entry| entry.step == RolloutStep::Pending);
-        let nodes = pending.map(|entry| entry.node).filter(|node| self.cluster.nodes.contains_key(node));
-        let waves = choose_waves(self.cluster, nodes.collect(), wave_size as usize);
-        for (nodes, wave) in waves.iter().zip(rollout.wave + 1..) {
-            for entry in rollout.entries.iter_mut().filter(|entry| nodes.contains(&entry.node)) {
-                entry.wave = wave;
-            }
-        }
-        rollout.entries.sort_by_key(|entry| entry.wave);
-        self.log(Some(actor), None, format!("rollout {} now has wave size {wave_size}", rollout.label));
-    }
-
-    /// Refuses a request that the unfinished `rollout` would complete without having fulfilled it.
-    fn check_resumable(
-        &self,
-        rollout: &RolloutRecord,
-        label: &str,
-        named_nodes: &[NodeId],
-    ) -> Result<(), ApiError> {
-        let entries = self
-            .cluster
-            .rollouts
-            .values()
-            .filter(|other| other.label == label && other.state != RolloutState::Aborted);
-        let covered_nodes =
-            BTreeSet::from_iter(entries.flat_map(|other| &other.entries).map(|entry| entry.node));
-        let names = self
-            .cluster
-            .abbreviate_node_names(named_nodes.iter().copied().filter(|node| !covered_nodes.contains(node)));
-        let message = if rollout.label != label {
-            format!("rollout {} is unfinished; resume or abort it first", rollout.label)
-        } else if !names.is_empty() {
-            format!(
-                "rollout {label} is unfinished, and does not include {names}; finish it first, and then name them"
-            )
-        } else {
-            return Ok(());
-        };
-        reject_action(ErrorKind::Conflict, message)
     }
 
     /// Gives the rollout to the runner of `claim`, unless another runner holds it.
@@ -234,6 +129,7 @@ impl Pass<'_> {
             }
             RolloutAction::ReleaseClaim { runner } => {
                 if let Some(claim) = rollout.claim.take_if(|claim| claim.runner_id == runner) {
+                    self.progress.hold = None;
                     let message = format!("{} released rollout {label}", claim.description);
                     self.log(Some(actor), None, message);
                 }
@@ -259,6 +155,23 @@ impl Pass<'_> {
                 Some(runner),
                 CommandOutcome::Cancelled,
             )?,
+            RolloutAction::CheckPassed { node, runner } => {
+                rollout.check_runner(runner.as_deref())?;
+                self.record_check_outcome(actor, &mut rollout, &node, None)?;
+            }
+            RolloutAction::CheckFailed { node, runner, message } => {
+                rollout.check_runner(runner.as_deref())?;
+                self.record_check_outcome(actor, &mut rollout, &node, Some(&message))?;
+            }
+            RolloutAction::Accept => {
+                *rollout.baseline = self.get_gate().measure_baseline(&rollout.settings);
+                (self.progress.excessive_pauses, self.progress.hold) = (None, None);
+                self.log(Some(actor), None, format!("rollout {label} accepts the fleet's current health"));
+            }
+            RolloutAction::Release { node } => {
+                let index = self.find_entry(&rollout, &node)?;
+                self.release_node(actor, &mut rollout, index)?;
+            }
             RolloutAction::Retry { node } => {
                 let index = self.find_entry(&rollout, &node)?;
                 self.retry_command(actor, &mut rollout, index)?;
@@ -335,7 +248,7 @@ impl Pass<'_> {
             (RolloutStep::Started { run, runner_id: starter }, _) if *starter == runner_id => *run,
             (RolloutStep::Restarting { .. }, CommandOutcome::Succeeded)
             | (
-                RolloutStep::CatchingUp | RolloutStep::Done,
+                RolloutStep::Checking | RolloutStep::CatchingUp | RolloutStep::Done,
                 CommandOutcome::Succeeded | CommandOutcome::Failed(_),
             )
             | (RolloutStep::Failed { .. }, CommandOutcome::Failed(_))
@@ -350,17 +263,84 @@ impl Pass<'_> {
             // A label that an operator has removed meanwhile stays removed, and pauses the rollout.
             CommandOutcome::Cancelled => entry.step = RolloutStep::Draining,
             CommandOutcome::Failed(message) => {
-                let message = &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)];
                 entry.step = RolloutStep::Failed { run };
-                entry.message = Some(message.to_owned());
-                let message = format!("the command failed on {name}: {message}");
-                if rollout.state == RolloutState::Paused {
-                    self.log(Some(actor), None, message);
-                } else {
-                    self.set_rollout_state(Some(actor), rollout, RolloutState::Failed, Some(message));
-                }
+                self.record_failure(actor, rollout, index, "command", &message);
             }
         }
+        Ok(())
+    }
+
+    fn record_failure(
+        &mut self,
+        actor: &str,
+        rollout: &mut RolloutRecord,
+        index: usize,
+        subject: &str,
+        message: &str,
+    ) {
+        let message = &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)];
+        let entry = &mut rollout.entries[index];
+        entry.message = Some(message.to_owned());
+        let message =
+            format!("the {subject} failed on {}: {message}", self.cluster.get_node_name(entry.node));
+        if rollout.state == RolloutState::Paused {
+            self.log(Some(actor), None, message);
+        } else {
+            self.set_rollout_state(Some(actor), rollout, RolloutState::Failed, Some(message));
+        }
+    }
+
+    fn record_check_outcome(
+        &mut self,
+        actor: &str,
+        rollout: &mut RolloutRecord,
+        name: &str,
+        failure: Option<&str>,
+    ) -> Result<(), ApiError> {
+        let index = self.find_entry(rollout, name)?;
+        let entry = &mut rollout.entries[index];
+        match (&entry.step, failure) {
+            (RolloutStep::Checking, None) => {
+                (entry.step, entry.message) = (RolloutStep::CatchingUp, None);
+                self.log(
+                    Some(actor),
+                    Some(entry.node),
+                    format!("the check of rollout {} passed", rollout.label),
+                );
+            }
+            (RolloutStep::Checking, Some(message)) => {
+                self.record_failure(actor, rollout, index, "check", message)
+            }
+            (RolloutStep::CatchingUp | RolloutStep::Done, None) => {}
+            _ => return self.reject_in_phase(rollout, index),
+        }
+        Ok(())
+    }
+
+    /// The operator's statement that nothing is about to restart the node, and that it may serve.
+    fn release_node(
+        &mut self,
+        actor: &str,
+        rollout: &mut RolloutRecord,
+        index: usize,
+    ) -> Result<(), ApiError> {
+        let has_live_command = rollout.has_live_command(&rollout.entries[index]);
+        let entry = &mut rollout.entries[index];
+        match entry.step {
+            RolloutStep::Pending | RolloutStep::CatchingUp | RolloutStep::Done | RolloutStep::Skipped => {
+                return Ok(());
+            }
+            RolloutStep::Checking => entry.step = RolloutStep::CatchingUp,
+            RolloutStep::Started { .. } | RolloutStep::Failed { .. } | RolloutStep::Restarting { .. }
+                if !has_live_command =>
+            {
+                entry.step = RolloutStep::Pending;
+                self.remove_label(actor, entry.node, &rollout.label);
+            }
+            _ => return self.reject_in_phase(rollout, index),
+        }
+        (entry.message, rollout.wave_started_at_ms) = (None, None);
+        self.log(Some(actor), Some(entry.node), format!("rollout {} released the node", rollout.label));
         Ok(())
     }
 
@@ -373,9 +353,7 @@ impl Pass<'_> {
     ) -> Result<(), ApiError> {
         match &rollout.entries[index].step {
             RolloutStep::Pending | RolloutStep::Draining | RolloutStep::Ready => return Ok(()),
-            // Only the holder of a claim is known to be alive and to report the outcome.
-            RolloutStep::Started { runner_id, .. }
-                if runner_id.is_none() || runner_id.as_deref() != rollout.get_runner_id() => {}
+            RolloutStep::Started { .. } if !rollout.has_live_command(&rollout.entries[index]) => {}
             RolloutStep::Restarting { .. } => {}
             _ => return self.reject_in_phase(rollout, index),
         }

@@ -34,12 +34,13 @@ impl Pass<'_> {
     }
 
     fn iter_hazards<'a>(&'a self, rollout: &'a RolloutRecord) -> impl Iterator<Item = (NodeId, String)> {
-        let next_wave = rollout.find_next_wave();
+        let next_wave = (!rollout.has_wave_in_progress())
+            .then(|| rollout.find_pending_wave(rollout.wave).unwrap_or(u32::MAX));
         rollout.entries.iter().filter(|entry| self.cluster.nodes.contains_key(&entry.node)).filter_map(
             move |entry| {
                 let is_due = match entry.step {
                     RolloutStep::Skipped => return None,
-                    RolloutStep::Pending => Some(entry.wave) == next_wave,
+                    RolloutStep::Pending => Some(entry.wave) <= next_wave,
                     RolloutStep::Draining | RolloutStep::Ready => true,
                     _ => false,
                 };

@@ -2,34 +2,50 @@
 //! their restart and catch-up, uncordon them, go on, and rebalance at the end.
 //!
 //! Invariants:
-//! - At most one rollout is unfinished. Its next wave starts only when the previous one is complete.
+//! - A rollout's next wave starts only when its previous one is complete.
+//! - No two unfinished rollouts have yet to restart the same node.
 //! - A command's start is committed, under the runner's claim, before the command runs.
 //! - A node whose command may have started stays retired until it restarts or an operator decides.
-//! - Any other node is released when the rollout is paused or has lost its runner.
+//! - Any other node is released when the rollout is paused, has lost its runner or has no time left.
 //! - A start is repeated only after its runner has reported the outcome, or on an operator's order.
 
 mod claim;
 mod commands;
+mod copies;
 mod gate;
 mod hazards;
+mod hold;
+mod measurements;
+mod schedule;
+mod start;
 mod timers;
 mod waves;
+mod window;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use voldrain_api::{self as api, ApiError, ErrorKind, NodeState, RolloutNodePhase as Phase, RolloutState};
-use voldrain_types::NodeId;
+use voldrain_api::{
+    self as api, ApiError, ErrorKind, HoldReason, NodeState, RolloutNodePhase as Phase, RolloutState,
+};
+use voldrain_types::{NodeId, Timestamp, VolumeId};
 
 use self::claim::ClaimTimer;
-pub(crate) use self::gate::describe_hold;
+use self::gate::ExcessivePauses;
+pub(crate) use self::hold::{Hold, VolumeCause};
+pub use self::measurements::{FleetMeasurements, SlowVolume};
+pub(crate) use self::schedule::Availability;
+pub(crate) use self::start::prepare_rollout;
 use self::timers::{ConditionTimers, NodeCondition};
+pub(crate) use self::waves::is_volume_inside;
+pub(crate) use self::window::estimate_wave_duration;
 use crate::disks::DiskAdmission;
 use crate::moves::Moves;
 use crate::moves::rebalance::Rebalancer;
 use crate::rollback::RollbackRecovery;
 use crate::state::{ClusterState, Node};
 use crate::validation::quote_text;
-use crate::{LabelDetails, RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
+use crate::{LabelDetails, RolloutEntry, RolloutRecord, RolloutStep};
 
 /// How long a node that has caught up waits for its hosts to reconnect, so that it is a destination
 /// in the next wave.
@@ -42,23 +58,73 @@ const MIN_LONG_ROLLOUT_WAVE_COUNT: u32 = 20;
 pub(crate) const MAX_ROLLOUT_COUNT: usize = 16;
 pub(crate) const ACTOR: &str = voldrain_api::ROLLOUT_ACTOR;
 
-/// The part of a rollout's progress that a new leader starts again.
 #[derive(Default)]
 pub(crate) struct Rollouts {
     is_dirty: bool,
+    pub measurements: FleetMeasurements,
+    /// By the rollout's id.
+    pub progress: BTreeMap<u64, Progress>,
+}
+
+/// The part of a rollout's progress that a new leader starts again.
+#[derive(Default)]
+pub(crate) struct Progress {
     timers: ConditionTimers,
     claim_timer: ClaimTimer,
     /// Set once the final rebalance is requested, to the number of moves that were abandoned before it.
     abandoned_count_before_rebalance: Option<u64>,
+    hold: Option<Hold>,
+    held_since: Timestamp,
+    logged_hold_reason: Option<HoldReason>,
+    next_check_at: Timestamp,
+    /// When a node last returned to a fleet under load.
+    settling_since: Option<Timestamp>,
+    excessive_pauses: Option<ExcessivePauses>,
 }
 
 impl Rollouts {
+    /// A new leader has no measurements yet, so each rollout that has restarted nodes waits for its settle time.
+    pub fn new(cluster: &ClusterState) -> Self {
+        let started = cluster.iter_active_rollouts().filter(|rollout| rollout.wave > 0);
+        let build_progress = || Progress { settling_since: Some(cluster.now), ..Default::default() };
+        Self {
+            progress: started.map(|rollout| (rollout.id, build_progress())).collect(),
+            ..Default::default()
+        }
+    }
+
     pub fn mark_dirty(&mut self) {
         self.is_dirty = true;
     }
 
-    pub fn build_runner_view(&self, claim: &RunnerClaim) -> api::RolloutRunner {
-        self.claim_timer.build_view(claim)
+    /// Returns the ids of the rollouts that need a pass.
+    pub fn take_dirty_rollouts(&mut self, cluster: &ClusterState) -> Vec<u64> {
+        if !std::mem::take(&mut self.is_dirty) {
+            return Vec::new();
+        }
+        let ids = Vec::from_iter(cluster.iter_active_rollouts().map(|rollout| rollout.id));
+        self.progress.retain(|id, _| ids.contains(id));
+        ids
+    }
+
+    pub fn set_measurements(&mut self, cluster: &ClusterState, measurements: FleetMeasurements) {
+        for rollout in cluster.iter_active_rollouts() {
+            let gate = gate::Gate { cluster, measurements: &measurements };
+            if let Some(pauses) = gate.find_excessive_pauses(rollout) {
+                self.progress.entry(rollout.id).or_default().excessive_pauses = Some(pauses);
+            }
+        }
+        self.measurements = measurements;
+    }
+
+    pub fn build_runner_view(&self, rollout: &RolloutRecord) -> Option<api::RolloutRunner> {
+        let claim = rollout.claim.as_ref()?;
+        let timer = self.progress.get(&rollout.id).map(|progress| &progress.claim_timer);
+        Some(timer.unwrap_or(&ClaimTimer::default()).build_view(claim))
+    }
+
+    pub fn get_hold(&self, rollout: &RolloutRecord) -> Option<&Hold> {
+        self.progress.get(&rollout.id)?.hold.as_ref().filter(|_| !rollout.has_wave_in_progress())
     }
 }
 
@@ -69,10 +135,11 @@ pub(crate) enum Action {
     RemoveLabel { actor: String, node: NodeId, label: String },
     Log { actor: Option<String>, node: Option<NodeId>, message: String },
     Rebalance { tolerance_percent: u64 },
+    MoveReplica { volume: VolumeId, source: NodeId, destination: NodeId },
     Save(Box<RolloutRecord>),
 }
 
-/// One command, or one pass over the active rollout. It works on a copy of the record and collects actions, so
+/// One command, or one pass over an unfinished rollout. It works on a copy of the record and collects actions, so
 /// it does not see their effects, and a refused command has none.
 pub(crate) struct Pass<'a> {
     pub cluster: &'a ClusterState,
@@ -80,7 +147,8 @@ pub(crate) struct Pass<'a> {
     pub recovery: &'a RollbackRecovery,
     pub moves: &'a Moves,
     pub rebalancer: &'a Rebalancer,
-    pub progress: &'a mut Rollouts,
+    pub measurements: &'a FleetMeasurements,
+    pub progress: &'a mut Progress,
     pub actions: Vec<Action>,
 }
 
@@ -124,6 +192,7 @@ impl Pass<'_> {
         self.log(actor, None, format!("rollout {} is {state}{cause}", rollout.label));
         rollout.state = state;
         rollout.message = message;
+        self.progress.hold = None;
         if rollout.is_finished() {
             rollout.claim = None;
         }
@@ -150,11 +219,8 @@ impl Pass<'_> {
         Ok(())
     }
 
-    pub fn advance(mut self) -> Vec<Action> {
-        let is_dirty = std::mem::take(&mut self.progress.is_dirty);
-        let Some(mut rollout) = self.cluster.find_active_rollout().filter(|_| is_dirty).cloned() else {
-            return Vec::new();
-        };
+    pub fn advance(mut self, id: u64) -> Vec<Action> {
+        let mut rollout = self.cluster.rollouts[&id].clone();
         self.progress.timers.start_pass();
         self.expire_claim(&mut rollout);
         for index in 0..rollout.entries.len() {
@@ -166,6 +232,9 @@ impl Pass<'_> {
             } else if entry.step.is_in_progress() {
                 self.advance_entry(&mut rollout, index);
             }
+        }
+        if rollout.state != RolloutState::Running || rollout.is_runner_missing() {
+            rollout.wave_started_at_ms = None;
         }
         let has_hazard = self.check_hazards(&mut rollout);
         if rollout.state == RolloutState::Running && !has_hazard {
@@ -193,17 +262,24 @@ impl Pass<'_> {
 
     fn advance_entry(&mut self, rollout: &mut RolloutRecord, index: usize) {
         let is_unresolved = rollout.get_phase(&rollout.entries[index]) == Phase::Unresolved;
-        let is_suspended = rollout.state == RolloutState::Paused || rollout.is_runner_missing();
+        let is_suspended = rollout.state == RolloutState::Paused
+            || rollout.is_runner_missing()
+            || window::is_wave_too_late(self.cluster, rollout);
+        let step_after_restart = rollout.get_step_after_restart();
         let entry = &mut rollout.entries[index];
         let node = &self.cluster.nodes[&entry.node];
         match entry.step {
-            RolloutStep::Draining | RolloutStep::Ready if is_suspended => {
+            RolloutStep::Draining | RolloutStep::Ready
+                if is_suspended || schedule::describe_foreign_label(node, &rollout.label).is_some() =>
+            {
                 entry.step = RolloutStep::Pending;
+                rollout.wave_started_at_ms = None;
                 self.remove_label(ACTOR, entry.node, &rollout.label);
             }
             // A reboot cuts off the `ssh` that ordered it, so the restart overrules the exit code.
             RolloutStep::Failed { run } if node.record.run != run => {
-                entry.step = RolloutStep::CatchingUp;
+                entry.step = step_after_restart;
+                entry.message = None;
                 let has_failure =
                     rollout.entries.iter().any(|entry| matches!(entry.step, RolloutStep::Failed { .. }));
                 if rollout.state == RolloutState::Failed && !has_failure {
@@ -231,15 +307,21 @@ impl Pass<'_> {
                 let is_restarting = matches!(entry.step, RolloutStep::Restarting { .. });
                 if node.record.run != run {
                     // The label stays, so the node catches up and gets no target yet.
-                    self.actions
-                        .push(Action::ReleaseRetirement { node: entry.node, label: rollout.label.clone() });
+                    if step_after_restart == RolloutStep::CatchingUp {
+                        self.actions.push(Action::ReleaseRetirement {
+                            node: entry.node,
+                            label: rollout.label.clone(),
+                        });
+                    }
                     if is_restarting || is_unresolved {
-                        entry.step = RolloutStep::CatchingUp;
+                        entry.step = step_after_restart;
                     }
                 } else if is_restarting || (is_unresolved && !node.is_reachable()) {
                     self.skip_late_node(rollout, index, NodeCondition::NotRestarted);
                 }
             }
+            RolloutStep::Checking if node.is_reachable() => entry.step = step_after_restart,
+            RolloutStep::Checking => self.skip_late_node(rollout, index, NodeCondition::OfflineDuringCatchUp),
             RolloutStep::CatchingUp => {
                 // The migration of a store may have marked every label of the node as retiring.
                 self.actions
@@ -262,6 +344,7 @@ impl Pass<'_> {
         entry.message = if !other_labels.is_empty() {
             Some(format!("it restarted, and catches up once these labels are removed: {other_labels}"))
         } else if !self.cluster.is_node_in_sync(node) {
+            entry.message = gate::describe_node_fault(node).filter(|_| !node.is_undecided());
             return;
         } else if self.has_all_host_paths(node) {
             None
@@ -277,6 +360,10 @@ impl Pass<'_> {
             ))
         };
         entry.step = RolloutStep::Done;
+        rollout.baseline.unhealthy_nodes.remove(&entry.node);
+        if self.measurements.has_load {
+            self.progress.settling_since = Some(self.cluster.now);
+        }
         self.remove_label(ACTOR, entry.node, &rollout.label);
     }
 
@@ -307,30 +394,17 @@ impl Pass<'_> {
     }
 
     fn advance_wave(&mut self, rollout: &mut RolloutRecord) {
-        if rollout.entries.iter().any(|entry| entry.step.is_in_progress()) {
+        if rollout.has_wave_in_progress() {
             let mut draining: Vec<_> =
                 rollout.entries.iter_mut().filter(|entry| entry.step == RolloutStep::Draining).collect();
             if draining.iter().all(|entry| self.cluster.nodes[&entry.node].get_state() == NodeState::Retired)
             {
                 draining.iter_mut().for_each(|entry| entry.step = RolloutStep::Ready);
             }
-            return;
+            return self.prepare_next_wave(rollout);
         }
-        let Some(wave) = rollout.find_next_wave() else {
-            return self.set_rollout_state(None, rollout, RolloutState::Rebalancing, None);
-        };
-        if describe_hold(self.cluster, rollout).is_some() {
-            return;
-        }
-        rollout.wave = wave;
-        for entry in rollout
-            .entries
-            .iter_mut()
-            .filter(|entry| entry.wave == wave && entry.step == RolloutStep::Pending)
-        {
-            entry.step = RolloutStep::Draining;
-            self.retire(entry.node, &rollout.label);
-        }
+        window::record_wave_end(self.cluster, rollout);
+        self.start_next_wave(rollout);
     }
 
     fn advance_final_rebalance(&mut self, rollout: &mut RolloutRecord) {

@@ -11,6 +11,7 @@ pub(super) enum NodeCondition {
     OfflineDuringCatchUp,
     HostsNotReconnected,
     Hazard,
+    Unavailable,
 }
 
 /// A timer runs only while every pass over the rollout asks for it, so none outlives its condition.

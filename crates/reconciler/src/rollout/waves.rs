@@ -1,52 +1,52 @@
-//! Groups the nodes of a rollout into waves whose nodes share few volumes, so that few volumes
-//! need a delta replica. With replicas spread over failure domains, a wave is part of one domain.
+//! Groups the nodes of a rollout into waves. In order of priority, a wave has at most one machine of the control
+//! plane, holds no volume wholly, and shares few volumes, so that few need a delta replica. With replicas spread
+//! over failure domains, a wave is part of one domain.
+
+use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use voldrain_types::NodeId;
 
-use crate::state::ClusterState;
+use crate::state::{ClusterState, Volume};
 
 /// Waves whose shares of targets differ by less than one step keep the order of their names.
 const TARGET_SHARE_STEPS: u64 = 50;
+/// Bounds the volumes that the search for swaps visits, because it runs on the reconciler's thread.
+const MAX_SWAP_VISIT_COUNT: usize = 200_000;
 
-pub fn choose_waves(cluster: &ClusterState, mut nodes: Vec<NodeId>, wave_size: usize) -> Vec<Vec<NodeId>> {
-    let get_domain = |id: &NodeId| cluster.nodes[id].record.failure_domain.as_str();
+pub struct WaveRules<'a> {
+    pub wave_size: usize,
+    pub has_canary: bool,
+    pub control_plane_nodes: &'a BTreeSet<NodeId>,
+}
+
+pub fn iter_full_replica_nodes(volume: &Volume) -> impl Iterator<Item = NodeId> {
+    volume.get_record().members.iter().filter(|member| member.is_full()).map(|member| member.node)
+}
+
+pub fn is_volume_inside(volume: &Volume, wave: &[NodeId]) -> bool {
+    iter_full_replica_nodes(volume).all(|node| wave.contains(&node))
+}
+
+pub fn choose_waves(cluster: &ClusterState, mut nodes: Vec<NodeId>, rules: &WaveRules) -> Vec<Vec<NodeId>> {
     // Numbers in names of equal length sort numerically.
-    nodes.sort_by_key(|id| (get_domain(id), cluster.get_node_name(*id).len(), cluster.get_node_name(*id)));
+    nodes.sort_by_key(|id| {
+        let record = &cluster.nodes[id].record;
+        (&record.failure_domain, record.name.len(), &record.name)
+    });
+    // A canary proves something only if it has replicas, and its failure must not cost the control plane a machine.
+    let rank_canary = |id: &NodeId| {
+        let node = &cluster.nodes[id];
+        (!node.is_schedulable(), node.index.volumes.is_empty(), rules.control_plane_nodes.contains(id))
+    };
+    let canary = nodes.iter().copied().min_by_key(rank_canary).filter(|_| rules.has_canary);
+    nodes.retain(|id| Some(*id) != canary);
     let mut waves = Vec::new();
-    while let Some(domain) = nodes.first().map(get_domain) {
-        let mut wave: Vec<NodeId> = Vec::new();
-        // The number of volumes that each node shares with the wave.
-        let mut shared_counts: FxHashMap<NodeId, usize> = FxHashMap::default();
-        let mut needs_no_delta = true;
-        while wave.len() < wave_size {
-            let costs = nodes
-                .iter()
-                .map(|id| (shared_counts.get(id).copied().unwrap_or(0), get_domain(id) != domain));
-            let Some((index, (shared_count, is_other_domain))) =
-                costs.enumerate().min_by_key(|&(_, cost)| cost)
-            else {
-                break;
-            };
-            // A wave of at least half the size that completes a domain is not padded with deltas.
-            let completes_domain = is_other_domain
-                && wave.len() >= wave_size.div_ceil(2).max(2)
-                && wave.iter().all(|id| get_domain(id) == domain)
-                && nodes.iter().all(|id| get_domain(id) != domain);
-            if needs_no_delta && shared_count > 0 && completes_domain {
-                break;
-            }
-            needs_no_delta &= shared_count == 0;
-            let id = nodes.remove(index);
-            for volume in &cluster.nodes[&id].index.volumes {
-                for member in &cluster.volumes[volume].get_record().members {
-                    *shared_counts.entry(member.node).or_default() += 1;
-                }
-            }
-            wave.push(id);
-        }
-        waves.push(wave);
+    while !nodes.is_empty() {
+        waves.push(take_wave(cluster, &mut nodes, rules));
     }
+    swap_nodes(cluster, &mut waves, rules);
     // A target moves twice if none of its other replicas is patched before it. Starting with
     // the nodes that have the fewest targets for their replicas makes that rarer.
     waves.sort_by_cached_key(|wave| {
@@ -54,5 +54,92 @@ pub fn choose_waves(cluster: &ClusterState, mut nodes: Vec<NodeId>, wave_size: u
         let replica_count: u64 = nodes().map(|node| node.index.volumes.len() as u64).sum();
         nodes().map(|node| TARGET_SHARE_STEPS * node.index.target_count).sum::<u64>() / replica_count.max(1)
     });
-    waves
+    canary.map(|id| vec![id]).into_iter().chain(waves).collect()
+}
+
+/// What adding a node to a wave costs.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Cost {
+    /// The volumes whose last full replica outside the wave is on the node.
+    enclosed_count: usize,
+    shared_count: usize,
+}
+
+fn take_wave(cluster: &ClusterState, nodes: &mut Vec<NodeId>, rules: &WaveRules) -> Vec<NodeId> {
+    let get_domain = |id: &NodeId| cluster.nodes[id].record.failure_domain.as_str();
+    let is_control_plane = |id: &NodeId| rules.control_plane_nodes.contains(id);
+    // Each machine of the control plane starts a wave, or they could be left over for one wave each.
+    let first_index = nodes.iter().position(is_control_plane).unwrap_or(0);
+    let domain = get_domain(&nodes[first_index]);
+    let (mut wave, mut costs) = (Vec::new(), FxHashMap::<NodeId, Cost>::default());
+    let (mut next_index, mut needs_no_delta) = (first_index, true);
+    loop {
+        let id = nodes.remove(next_index);
+        wave.push(id);
+        for volume in cluster.iter_node_volumes(&cluster.nodes[&id]) {
+            let outside: SmallVec<[NodeId; 4]> =
+                iter_full_replica_nodes(volume).filter(|node| !wave.contains(node)).collect();
+            for node in &outside {
+                let cost = costs.entry(*node).or_default();
+                cost.shared_count += 1;
+                cost.enclosed_count += usize::from(outside.len() == 1);
+            }
+        }
+        let candidates = nodes.iter().enumerate().filter(|(_, id)| !is_control_plane(id));
+        let best = candidates
+            .map(|(index, id)| (costs.get(id).copied().unwrap_or_default(), get_domain(id) != domain, index))
+            .min();
+        let Some((cost, is_other_domain, index)) = best.filter(|_| wave.len() < rules.wave_size) else {
+            return wave;
+        };
+        // A wave of at least half the size that completes a domain is not padded with deltas.
+        let completes_domain = is_other_domain
+            && wave.len() >= rules.wave_size.div_ceil(2).max(2)
+            && wave.iter().all(|id| get_domain(id) == domain)
+            && nodes.iter().all(|id| get_domain(id) != domain);
+        if needs_no_delta && cost.shared_count > 0 && completes_domain {
+            return wave;
+        }
+        needs_no_delta &= cost.shared_count == 0;
+        next_index = index;
+    }
+}
+
+/// The last waves get the nodes that no other took. This swaps nodes while that encloses fewer volumes.
+fn swap_nodes(cluster: &ClusterState, waves: &mut [Vec<NodeId>], rules: &WaveRules) {
+    let mut visit_count = 0;
+    // The volumes with several replicas that `id` would enclose in `wave`, in place of the node at `index`.
+    let mut count_enclosed = |id: NodeId, wave: &[NodeId], index: usize| {
+        let node = &cluster.nodes[&id];
+        visit_count += node.index.volumes.len();
+        let is_inside = |other: NodeId| other == id || (other != wave[index] && wave.contains(&other));
+        let is_enclosed = |volume: &&Volume| {
+            volume.get_record().replica_count > 1 && iter_full_replica_nodes(volume).all(is_inside)
+        };
+        (visit_count <= MAX_SWAP_VISIT_COUNT)
+            .then(|| cluster.iter_node_volumes(node).filter(is_enclosed).count())
+    };
+    let slots =
+        waves.iter().enumerate().flat_map(|(wave, nodes)| (0..nodes.len()).map(move |index| (wave, index)));
+    let slots = Vec::from_iter(
+        slots.filter(|&(wave, index)| !rules.control_plane_nodes.contains(&waves[wave][index])),
+    );
+    for &(wave, index) in slots.iter().rev() {
+        let id = waves[wave][index];
+        let Some(own_count) = count_enclosed(id, &waves[wave], index) else { return };
+        for &(other_wave, other_index) in slots.iter().filter(|slot| own_count > 0 && slot.0 != wave) {
+            let other = waves[other_wave][other_index];
+            let (Some(other_count), Some(first_count), Some(second_count)) = (
+                count_enclosed(other, &waves[other_wave], other_index),
+                count_enclosed(other, &waves[wave], index),
+                count_enclosed(id, &waves[other_wave], other_index),
+            ) else {
+                return;
+            };
+            if first_count + second_count < own_count + other_count {
+                (waves[wave][index], waves[other_wave][other_index]) = (other, id);
+                break;
+            }
+        }
+    }
 }

@@ -254,8 +254,10 @@ impl ClusterState {
 
     pub fn remove_oldest_rollouts(&mut self, kept_count: usize) {
         while self.rollouts.len() > kept_count
-            && let Some((id, _)) = self.rollouts.0.pop_first()
+            && let Some(id) =
+                self.rollouts.values().find(|rollout| rollout.is_finished()).map(|rollout| rollout.id)
         {
+            self.rollouts.0.remove(&id);
             self.writes.enqueue(RecordKey::Rollout(id), Priority::Command);
         }
     }

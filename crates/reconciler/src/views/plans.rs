@@ -69,7 +69,14 @@ impl Reconciler {
             result.at_risk.push(Blocker { volume: record.name.clone(), reason: reason.to_owned(), message });
         }
         result.rejoin_risks = nodes.iter().filter_map(|&id| describe_rejoin_risk(cluster, id)).collect();
-        result.ok = result.at_risk.is_empty() && result.rejoin_risks.is_empty();
+        result.control_plane_risk = self.rollouts.measurements.describe_control_plane_risk(
+            cluster,
+            nodes,
+            result.pausing_volume_count,
+        );
+        result.ok = result.control_plane_risk.is_none()
+            && result.at_risk.is_empty()
+            && result.rejoin_risks.is_empty();
         Ok(result)
     }
 }

@@ -1,11 +1,13 @@
 //! Rollouts in the API's types.
 
-use voldrain_api::{self as api, ApiError, RolloutNodePhase as Phase};
+use voldrain_api::{self as api, ApiError, HoldReason, RolloutNodePhase as Phase};
 
-use super::blockers::iter_blockers;
-use crate::rollout::{describe_hold, find_rollout};
+use super::blockers::{build_blocker, describe_volume, iter_blockers};
+use crate::rollout::{Hold, VolumeCause, estimate_wave_duration, find_rollout};
 use crate::state::ClusterState;
 use crate::{Reconciler, RolloutEntry, RolloutRecord, RolloutStep};
+
+const MAX_HELD_VOLUME_COUNT: usize = 20;
 
 impl Reconciler {
     /// Returns the latest rollout with this label.
@@ -17,6 +19,21 @@ impl Reconciler {
     pub fn list_rollouts(&self) -> Vec<api::Rollout> {
         let cluster = &self.cluster;
         cluster.rollouts.values().map(|rollout| self.build_rollout_view(rollout)).collect()
+    }
+
+    /// Names the unresolved starts, and the holds that the fleet's health causes.
+    pub(super) fn list_rollout_warnings(&self) -> Vec<String> {
+        use HoldReason::{Blocked, Latency, Pause, Redundancy, UnhealthyNode};
+        let (cluster, mut warnings) = (&self.cluster, Vec::new());
+        for rollout in cluster.iter_active_rollouts() {
+            warnings.extend(describe_unresolved_starts(cluster, rollout));
+            let hold = self.rollouts.get_hold(rollout);
+            let hold = hold
+                .filter(|hold| matches!(hold.reason, UnhealthyNode | Redundancy | Latency | Pause | Blocked));
+            warnings
+                .extend(hold.map(|hold| format!("rollout {}: {}", rollout.label, hold.describe(cluster))));
+        }
+        warnings
     }
 
     fn build_rollout_view(&self, rollout: &RolloutRecord) -> api::Rollout {
@@ -35,13 +52,16 @@ impl Reconciler {
         let draining = in_progress.iter().filter(|entry| entry.step == RolloutStep::Draining);
         let waiting = (!in_progress.is_empty()).then(|| {
             let describe_entry = |entry: &&RolloutEntry| {
-                format!("{} ({})", cluster.get_node_name(entry.node), rollout.get_phase(entry))
+                let detail = entry.message.as_ref().map(|message| format!(": {message}")).unwrap_or_default();
+                format!("{} ({}{detail})", cluster.get_node_name(entry.node), rollout.get_phase(entry))
             };
             let nodes = Vec::from_iter(in_progress.iter().map(describe_entry)).join(", ");
-            let advice =
-                describe_unresolved_starts(cluster).map(|advice| format!(": {advice}")).unwrap_or_default();
+            let advice = describe_unresolved_starts(cluster, rollout)
+                .map(|advice| format!(": {advice}"))
+                .unwrap_or_default();
             format!("waiting for {nodes}{advice}")
         });
+        let hold = self.rollouts.get_hold(rollout).map(|hold| build_hold_view(cluster, hold));
         api::Rollout {
             label: rollout.label.clone(),
             state: rollout.state,
@@ -52,23 +72,54 @@ impl Reconciler {
                 .filter_map(|entry| cluster.nodes.get(&entry.node))
                 .flat_map(|node| iter_blockers(cluster, node))
                 .collect(),
-            message: rollout.message.clone().or(waiting).or_else(|| describe_hold(cluster, rollout)),
+            message: rollout
+                .message
+                .clone()
+                .or(waiting)
+                .or_else(|| hold.as_ref().map(|hold| hold.message.clone())),
             started_at_ms: rollout.started_at_ms,
-            runner: rollout.claim.as_ref().map(|claim| self.rollouts.build_runner_view(claim)),
+            runner: self.rollouts.build_runner_view(rollout),
+            settings: rollout.settings.clone(),
+            hold,
+            expected_wave_duration_ms: estimate_wave_duration(cluster, rollout)
+                .map(|duration| duration.as_millis() as u64),
         }
     }
 }
 
-/// Returns what an operator must decide, if the unfinished rollout has unresolved starts.
-pub fn describe_unresolved_starts(cluster: &ClusterState) -> Option<String> {
-    let rollout = cluster.find_active_rollout()?;
+fn build_hold_view(cluster: &ClusterState, hold: &Hold) -> api::RolloutHold {
+    let volumes = hold.volumes.iter().filter_map(|(id, cause)| {
+        let volume = cluster.volumes.get(id)?;
+        let (reason, message) = match cause {
+            VolumeCause::Blocker(cause) => return Some(build_blocker(cluster, volume, *cause)),
+            VolumeCause::Health => {
+                (volume.health.as_str(), describe_volume(cluster, volume).unwrap_or_default())
+            }
+            VolumeCause::Measured(message) => (hold.reason.as_str(), message.clone()),
+        };
+        Some(api::Blocker { volume: volume.get_record().name.clone(), reason: reason.to_owned(), message })
+    });
+    api::RolloutHold {
+        reason: hold.reason,
+        message: hold.describe(cluster),
+        nodes: hold.nodes.iter().map(|id| cluster.get_node_name(*id).to_owned()).collect(),
+        volume_count: hold.volumes.len() as u64,
+        volumes: volumes.take(MAX_HELD_VOLUME_COUNT).collect(),
+    }
+}
+
+/// Returns what an operator must decide, if `rollout` has unresolved starts.
+fn describe_unresolved_starts(cluster: &ClusterState, rollout: &RolloutRecord) -> Option<String> {
+    if rollout.is_finished() {
+        return None;
+    }
     let unresolved = rollout.entries.iter().filter(|entry| rollout.get_phase(entry) == Phase::Unresolved);
     let names = cluster.abbreviate_node_names(unresolved.map(|entry| entry.node));
     (!names.is_empty()).then(|| {
         format!(
             "rollout {} has no result for the command that a former runner started on {names}, and waits for \
              the restart; once the command is certain not to be running, `voldrain rollout retry` runs it \
-             again, and `voldrain rollout skip` leaves the node behind",
+             again, `voldrain rollout release` returns the node to service, and `voldrain rollout skip` leaves the node behind",
             rollout.label
         )
     })

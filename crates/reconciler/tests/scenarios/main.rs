@@ -17,5 +17,7 @@ mod random_faults;
 mod replica_moves;
 mod retirement;
 mod rollout;
+mod rollout_gate;
+mod rollout_waves;
 mod store_rollback;
 mod unconfirmed_volumes;

@@ -55,10 +55,12 @@ fn generate_command(rng: &mut StdRng) -> Command {
             wave_size: 2,
             nodes: Vec::new(),
             late_node_timeout_ms: Some(500),
-            runner: None,
+            ..Default::default()
         }),
         _ => {
-            let action = match rng.random_range(0..6) {
+            let action = match rng.random_range(0..8) {
+                6 => RolloutAction::Accept,
+                7 => RolloutAction::Release { node },
                 0 => RolloutAction::Abort,
                 1 => RolloutAction::Resume,
                 2 => RolloutAction::Skip { node },

@@ -18,54 +18,59 @@ impl Model {
             wave_size,
             nodes: Vec::new(),
             late_node_timeout_ms: Some(10_000),
-            runner: None,
+            ..Default::default()
         };
         self.execute(Command::StartRollout(request)).unwrap();
     }
 
-    fn claim_rollout(&mut self, runner: &str) -> Result<Reply, ApiError> {
+    pub fn claim_rollout(&mut self, runner: &str) -> Result<Reply, ApiError> {
         let timeout_ms = CLAIM_TIMEOUT.as_millis() as u64;
         self.execute(Command::StartRollout(api::RolloutRequest {
             label: "patch".into(),
             wave_size: 2,
-            runner: Some(api::ClaimRequest { id: runner.into(), description: runner.into(), timeout_ms }),
+            runner: Some(api::ClaimRequest {
+                id: runner.into(),
+                description: runner.into(),
+                timeout_ms,
+                window_ms: None,
+            }),
             ..Default::default()
         }))
     }
 
-    fn start_command(&mut self, index: usize, runner: &str) -> Result<Reply, ApiError> {
+    pub fn start_command(&mut self, index: usize, runner: &str) -> Result<Reply, ApiError> {
         self.update_rollout(RolloutAction::CommandStarted {
             node: get_name(index),
             runner: Some(runner.into()),
         })
     }
 
-    fn report_success(&mut self, index: usize, runner: &str) -> Result<Reply, ApiError> {
+    pub fn report_success(&mut self, index: usize, runner: &str) -> Result<Reply, ApiError> {
         self.update_rollout(RolloutAction::CommandSucceeded {
             node: get_name(index),
             runner: Some(runner.into()),
         })
     }
 
-    fn wait_for_claim_expiry(&mut self) -> Duration {
+    pub fn wait_for_claim_expiry(&mut self) -> Duration {
         self.wait_until("the claim expires", |model| model.get_rollout().runner.is_none())
     }
 
-    fn get_rollout(&self) -> api::Rollout {
+    pub fn get_rollout(&self) -> api::Rollout {
         self.core.get_rollout("patch").unwrap()
     }
 
-    fn update_rollout(&mut self, action: RolloutAction) -> Result<Reply, ApiError> {
+    pub fn update_rollout(&mut self, action: RolloutAction) -> Result<Reply, ApiError> {
         self.execute(Command::UpdateRollout { label: "patch".into(), action })
     }
 
-    fn list_nodes_in_phase(&self, phase: Phase) -> Vec<usize> {
+    pub fn list_nodes_in_phase(&self, phase: Phase) -> Vec<usize> {
         let nodes = self.get_rollout().nodes.into_iter().filter(|node| node.phase == phase);
         nodes.map(|node| node.name["node-".len()..].parse().unwrap()).collect()
     }
 
     /// Returns the next nodes that are ready, or none once the rollout is complete.
-    fn wait_for_wave(&mut self) -> Vec<usize> {
+    pub fn wait_for_wave(&mut self) -> Vec<usize> {
         self.wait_until("a wave is ready", |model| {
             !model.list_nodes_in_phase(Phase::Ready).is_empty()
                 || model.get_rollout().state == RolloutState::Completed
@@ -73,7 +78,7 @@ impl Model {
         self.list_nodes_in_phase(Phase::Ready)
     }
 
-    fn stop_wave(&mut self, wave: &[usize]) {
+    pub fn stop_wave(&mut self, wave: &[usize]) {
         assert!(self.check_ok_to_stop(wave).ok);
         for &index in wave {
             self.update_rollout(RolloutAction::CommandStarted { node: get_name(index), runner: None })
@@ -103,7 +108,7 @@ impl Model {
     }
 }
 
-fn start_small_rollout() -> (Model, Vec<usize>) {
+pub fn start_small_rollout() -> (Model, Vec<usize>) {
     let mut model = Model::new(6, 6);
     model.create_fleet(60);
     model.start_rollout(2);
@@ -235,7 +240,7 @@ fn late_node_is_left_behind() {
     assert_eq!(model.list_nodes_in_phase(Phase::Skipped), [wave[1]]);
 }
 
-fn build_rollout(label: &str, nodes: &[usize]) -> Command {
+pub fn build_rollout(label: &str, nodes: &[usize]) -> Command {
     let request = api::RolloutRequest {
         label: label.into(),
         wave_size: 1,
@@ -354,9 +359,12 @@ fn brief_disconnection_during_the_catch_up_does_not_make_a_node_late() {
 #[test]
 fn rollout_releases_only_its_own_retirement() {
     let (mut model, wave) = start_small_rollout();
+    model.stop_wave(&wave);
     model.drain(&wave[..1], "firmware", true);
     model.drain(&wave[1..], "inspection", false);
-    assert_eq!(model.finish_rollout().concat().len(), 6);
+    wave.iter().for_each(|&index| model.start_node(index));
+    assert_eq!(model.finish_rollout().concat().len(), 4);
+    assert_eq!(model.list_nodes_in_phase(Phase::Done).len(), 6);
     assert_eq!(
         (model.get_node(wave[0]).state, model.get_node(wave[1]).state),
         (NodeState::Retired, NodeState::Drained)

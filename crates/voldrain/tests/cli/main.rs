@@ -17,6 +17,7 @@ mod packaging;
 mod peer_routes;
 mod placement;
 mod rollout;
+mod rollout_gate;
 mod tls;
 mod upgrade;
 mod volumes;

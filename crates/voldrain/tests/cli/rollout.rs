@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use crate::harness::{Workspace, select_field, wait_for_outcome, wait_until};
 
 /// Files in the workspace steer the script: it waits while `hold` exists, and fails if `fail-NODE` does.
-const RESTART_SCRIPT: &str = r#"
+pub const RESTART_SCRIPT: &str = r#"
 set -eu
 echo "$1" >>started
 while [ -e hold ]; do sleep 0.02; done
@@ -22,14 +22,14 @@ voldrain cluster stop --dir cluster "$1"
 [ -e "late-$1" ] || voldrain cluster start --dir cluster "$1"
 "#;
 
-async fn create_cluster(node_count: usize) -> Workspace {
+pub async fn create_cluster(node_count: usize) -> Workspace {
     let workspace = Workspace::with_cluster(&format!("--nodes {node_count}")).await;
     workspace.create_volumes(4 * node_count).await;
     workspace.write_file("restart.sh", RESTART_SCRIPT);
     workspace
 }
 
-fn spawn_rollout(workspace: &Workspace, options: &str) -> Child {
+pub fn spawn_rollout(workspace: &Workspace, options: &str) -> Child {
     workspace.spawn(&format!("rollout run --label patch --exec 'sh restart.sh {{node}}' -o json {options}"))
 }
 
@@ -42,27 +42,27 @@ async fn spawn_held_rollout(workspace: &Workspace, wave_size: usize, options: &s
     rollout
 }
 
-fn remove_file(workspace: &Workspace, name: &str) {
+pub fn remove_file(workspace: &Workspace, name: &str) {
     std::fs::remove_file(workspace.get_path(name)).unwrap();
 }
 
 /// One entry for each execution of the command, sorted.
-fn list_started_nodes(workspace: &Workspace) -> Vec<String> {
+pub fn list_started_nodes(workspace: &Workspace) -> Vec<String> {
     let mut nodes: Vec<String> = workspace.read_file("started").lines().map(str::to_owned).collect();
     nodes.sort();
     nodes
 }
 
-async fn get_rollout(workspace: &Workspace) -> Value {
+pub async fn get_rollout(workspace: &Workspace) -> Value {
     workspace.get_json("rollout status --label patch").await
 }
 
-fn count_nodes_in_phase(rollout: &Value, phase: &str) -> usize {
+pub fn count_nodes_in_phase(rollout: &Value, phase: &str) -> usize {
     rollout["nodes"].as_array().unwrap().iter().filter(|node| node["phase"] == phase).count()
 }
 
 /// Returns the name of a node in `phase`.
-async fn wait_for_node_in_phase(workspace: &Workspace, phase: &str) -> String {
+pub async fn wait_for_node_in_phase(workspace: &Workspace, phase: &str) -> String {
     let mut name = None;
     wait_until(&format!("a node is {phase}"), async || {
         let rollout = get_rollout(workspace).await;
@@ -78,7 +78,7 @@ fn send_signal(child: &Child, signal: Signal) {
     kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), signal).unwrap();
 }
 
-async fn assert_no_labels(workspace: &Workspace) {
+pub async fn assert_no_labels(workspace: &Workspace) {
     assert_eq!(workspace.get_json("get nodes --label patch").await, json!([]));
 }
 
@@ -144,8 +144,12 @@ async fn successor_repeats_an_unresolved_start_only_after_a_retry() {
     workspace.run_ok("cluster start --dir cluster controller-0").await;
     let node = wait_for_node_in_phase(&workspace, "unresolved").await;
 
+    let outcome = workspace.run("rollout run --label patch --wave-size 1 --exec true").await;
+    outcome.expect_error("has the command \"kill -KILL $PPID\"");
     let outcome =
-        wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1 --timeout 2s")).await.expect_exit_code(3);
+        wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1 --timeout 2s --replace-commands"))
+            .await
+            .expect_exit_code(3);
     assert!(outcome.stderr.contains("voldrain rollout retry"), "{outcome:?}");
     assert!(list_started_nodes(&workspace).is_empty());
     assert!(workspace.get_json("status").await["warnings"].to_string().contains(&node));
@@ -257,8 +261,10 @@ async fn interrupted_runner_releases_its_claim() {
 async fn node_stays_retired_for_another_team_through_a_rollout_and_a_restart() {
     let workspace = create_cluster(5).await;
     let load = workspace.start_load().await;
+    let rollout = spawn_held_rollout(&workspace, 2, "node-0 node-1").await;
     workspace.run_ok("drain node-0 --label firmware --retire").await;
-    wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1 node-0 node-1")).await.expect_exit_code(0);
+    remove_file(&workspace, "hold");
+    wait_for_outcome(rollout).await.expect_exit_code(0);
     workspace.run_ok("cluster kill --dir cluster node-0").await;
     workspace.run_ok("cluster start --dir cluster node-0").await;
     let outcome = workspace.run("wait node-0 --timeout 2s").await.expect_exit_code(3);
@@ -376,7 +382,7 @@ async fn rollout_over_two_windows_and_a_controller_crash_restarts_each_node_once
     assert_no_labels(&workspace).await;
     assert_eq!(count_nodes_in_phase(&get_rollout(&workspace).await, "pending"), 3);
 
-    wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_exit_code(0);
+    wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1 --replace-commands")).await.expect_exit_code(0);
     assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-2", "node-3"]);
     workspace.finish_load(load).await;
 }

@@ -60,6 +60,13 @@ pub struct EtcdBackend {
 }
 
 impl EtcdBackend {
+    async fn read_member_statuses(&self) -> Vec<Result<StatusResponse, Status>> {
+        futures::future::join_all(
+            self.members.iter().map(|member| self.call_member(member, STATUS_METHOD, ())),
+        )
+        .await
+    }
+
     /// Checks the configuration without connecting.
     pub fn new(config: EtcdConfig) -> Result<Self, StoreError> {
         if config.endpoints.is_empty() {
@@ -268,11 +275,7 @@ impl Backend for EtcdBackend {
 
     /// Returns the member that is nearest to its quota, because one full member stops all writes.
     async fn measure_usage(&self) -> Result<Option<Usage>, StoreError> {
-        let calls = self
-            .members
-            .iter()
-            .map(|member| self.call_member::<_, StatusResponse>(member, STATUS_METHOD, ()));
-        let results = futures::future::join_all(calls).await;
+        let results = self.read_member_statuses().await;
         if let Some(Err(status)) = results.first().filter(|_| results.iter().all(Result::is_err)) {
             return Err(StoreError::Unavailable(describe_status(status)));
         }
@@ -284,6 +287,11 @@ impl Backend for EtcdBackend {
             Some(Usage { size_bytes: status.size_bytes.try_into().ok()?, quota_bytes })
         });
         Ok(usages.min_by_key(|usage| usage.quota_bytes.saturating_sub(usage.size_bytes)))
+    }
+
+    async fn is_quorum_at_risk(&self) -> bool {
+        let answer_count = self.read_member_statuses().await.iter().flatten().count();
+        answer_count < self.members.len() && answer_count <= self.members.len() / 2 + 1
     }
 
     async fn compact_history(&self) -> Result<Compaction, StoreError> {

@@ -232,6 +232,10 @@ fn convert_rollout(rollout: v1::RolloutRecord) -> RolloutRecord {
         started_at_ms: rollout.started_at_ms,
         claim: None,
         requires_claim: false,
+        settings: Default::default(),
+        baseline: Default::default(),
+        wave_started_at_ms: None,
+        wave_durations: Vec::new(),
     }
 }
 

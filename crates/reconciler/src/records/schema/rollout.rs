@@ -15,6 +15,33 @@ define_schema! {
         9 => started_at_ms: u64,
         10 => claim: Option<RunnerClaim>,
         11 => requires_claim: bool,
+        12 => settings: OrDefault<RolloutSettings>,
+        13 => baseline: OrDefault<HealthBaseline>,
+        14 => wave_started_at_ms: Option<u64>,
+        15 => wave_durations: Vec<u64>,
+    }
+
+    message RolloutSettings for voldrain_api::RolloutSettings {
+        1 => command: Option<String>,
+        2 => check_command: Option<String>,
+        3 => command_timeout_ms: Option<u64>,
+        4 => check_timeout_ms: Option<u64>,
+        5 => canary: bool,
+        6 => wave_time_ms: Option<u64>,
+        7 => settle_time_ms: Option<u64>,
+        8 => max_pause_ms: Option<u64>,
+        9 => max_latency_ms: Option<u64>,
+        10 => max_degraded_volumes: Option<u64>,
+        11 => health_gate_disabled: bool,
+        12 => control_plane_hosts: Vec<String>,
+    }
+
+    message HealthBaseline for crate::HealthBaseline {
+        1 => unhealthy_nodes: Vec<u32>,
+        2 => slow_disk_nodes: Vec<u32>,
+        3 => degraded_volumes: Vec<u64>,
+        4 => pausing_volumes: Vec<u64>,
+        5 => latency: u64,
     }
 
     message RunnerClaim for crate::RunnerClaim {
@@ -22,6 +49,7 @@ define_schema! {
         2 => description: String,
         3 => actor: String,
         4 => timeout: u64,
+        5 => window_ends_at_ms: Option<u64>,
     }
 
     enum RolloutState for voldrain_api::RolloutState {
@@ -57,5 +85,6 @@ define_schema! {
         7 => CatchingUp,
         8 => Done,
         9 => Skipped,
+        10 => Checking,
     }
 }

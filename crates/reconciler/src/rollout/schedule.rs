@@ -1,0 +1,281 @@
+//! Decides which nodes form the next wave, and whether it may start now.
+//!
+//! A node that is not available in its turn stays pending with its wave's number. Such nodes form further waves
+//! at the end.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use voldrain_api::{HoldReason, RolloutState};
+use voldrain_types::NodeId;
+
+use super::gate::Gate;
+use super::hold::{Hold, VolumeCause};
+use super::measurements::FleetMeasurements;
+use super::timers::NodeCondition;
+use super::waves::{WaveRules, choose_waves};
+use super::window::check_window;
+use super::{ACTOR, Pass};
+use crate::drain::blockers::BlockerCause;
+use crate::drain::dry_run::forecast_drain;
+use crate::state::{ClusterState, Node};
+use crate::{RolloutEntry, RolloutRecord, RolloutStep};
+
+/// The checks visit many volumes, so a hold and the copies for the next wave are reconsidered only this often.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A shorter hold is not logged.
+const HOLD_LOG_DELAY: Duration = Duration::from_secs(2);
+
+/// Returns the drain label by which somebody other than the rollout `label` holds `node`, with its details.
+pub(super) fn describe_foreign_label(node: &Node, label: &str) -> Option<String> {
+    let name = node.record.drain_labels.keys().find(|name| *name != label)?;
+    let details = node.record.label_details.get(name);
+    let owner = details.map(|details| format!(" of {}", details.owner)).unwrap_or_default();
+    let reason = details.and_then(|details| details.reason.as_ref()).map(|reason| format!(" ({reason})"));
+    Some(format!("it has the label {name}{owner}{}", reason.unwrap_or_default()))
+}
+
+/// Tells which pending nodes a rollout must pass over now.
+pub(crate) struct Availability<'a> {
+    cluster: &'a ClusterState,
+    measurements: &'a FleetMeasurements,
+    pub control_plane_nodes: BTreeSet<NodeId>,
+}
+
+impl<'a> Availability<'a> {
+    pub fn new(
+        cluster: &'a ClusterState,
+        measurements: &'a FleetMeasurements,
+        rollout: &RolloutRecord,
+    ) -> Self {
+        let rollouts = cluster.iter_active_rollouts().chain([rollout]);
+        let hosts = Vec::from_iter(rollouts.flat_map(|rollout| rollout.settings.control_plane_hosts.clone()));
+        Self {
+            cluster,
+            measurements,
+            control_plane_nodes: measurements.find_control_plane_nodes(cluster, &hosts),
+        }
+    }
+
+    pub fn describe_obstacle(&self, rollout: &RolloutRecord, id: NodeId) -> Option<String> {
+        let node = self.cluster.nodes.get(&id)?;
+        let is_down = |node: &Node| node.is_offline() || node.record.is_shutdown_requested;
+        if let Some(description) = describe_foreign_label(node, &rollout.label) {
+            Some(description)
+        } else if is_down(node) {
+            Some("it is offline or stopping".into())
+        } else if !self.control_plane_nodes.contains(&id) || rollout.settings.health_gate_disabled {
+            None
+        } else if self.measurements.is_store_quorum_at_risk {
+            Some("it runs part of the control plane, and an etcd member does not answer".into())
+        } else {
+            let mut others = self.control_plane_nodes.iter().map(|other| &self.cluster.nodes[other]);
+            let other =
+                others.find(|other| other.record.id != id && (is_down(other) || other.is_retiring()))?;
+            Some(format!(
+                "it runs part of the control plane, like {}, which is down or retired",
+                other.record.name
+            ))
+        }
+    }
+
+    pub fn choose_waves(&self, nodes: Vec<NodeId>, wave_size: u32, has_canary: bool) -> Vec<Vec<NodeId>> {
+        let control_plane_nodes = &self.control_plane_nodes;
+        choose_waves(
+            self.cluster,
+            nodes,
+            &WaveRules { wave_size: wave_size as usize, has_canary, control_plane_nodes },
+        )
+    }
+
+    /// Returns the number and the nodes of the next wave, unless no pending node is available.
+    fn select_wave(&self, rollout: &RolloutRecord) -> Option<(u32, Vec<NodeId>)> {
+        let available = rollout
+            .iter_pending_entries()
+            .filter(|entry| self.describe_obstacle(rollout, entry.node).is_none());
+        // Of the current wave, a released node keeps its turn. One that was passed over has a message.
+        let is_planned =
+            |entry: &&RolloutEntry| (entry.wave, entry.message.is_none()) > (rollout.wave, false);
+        let planned_wave = available.clone().filter(is_planned).map(|entry| entry.wave).min();
+        let nodes = available.filter(|entry| planned_wave.is_none_or(|wave| wave == entry.wave));
+        let nodes = Vec::from_iter(nodes.map(|entry| entry.node));
+        // This splits a planned wave only if its canary was passed over, or the control plane has changed.
+        let wave_size = if planned_wave.is_some() { nodes.len() as u32 } else { rollout.wave_size };
+        let has_canary =
+            rollout.settings.canary && rollout.entries.iter().all(|entry| entry.step != RolloutStep::Done);
+        let is_whole = planned_wave.is_some()
+            && !has_canary
+            && nodes.iter().filter(|node| self.control_plane_nodes.contains(node)).count() <= 1;
+        let nodes = if is_whole {
+            nodes
+        } else {
+            self.choose_waves(nodes, wave_size, has_canary).into_iter().next()?
+        };
+        Some((planned_wave.unwrap_or(rollout.get_last_wave() + 1), nodes))
+    }
+}
+
+impl Pass<'_> {
+    pub(super) fn get_gate(&self) -> Gate<'_> {
+        Gate { cluster: self.cluster, measurements: self.measurements }
+    }
+
+    fn is_check_due(&mut self) -> bool {
+        let is_due = self.cluster.now >= self.progress.next_check_at;
+        if is_due {
+            self.progress.next_check_at = self.cluster.now + CHECK_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Prepares the wave after the one in progress.
+    pub(super) fn prepare_next_wave(&mut self, rollout: &RolloutRecord) {
+        if !rollout.is_runner_missing()
+            && self.is_check_due()
+            && let Some(wave) = rollout.find_pending_wave(rollout.wave + 1)
+        {
+            let entries = rollout.iter_pending_entries().filter(|entry| entry.wave == wave);
+            self.copy_enclosed_volumes(rollout, &Vec::from_iter(entries.map(|entry| entry.node)));
+        }
+    }
+
+    /// Starts the next wave, or records what holds it. No wave is in progress.
+    pub(super) fn start_next_wave(&mut self, rollout: &mut RolloutRecord) {
+        if rollout.iter_pending_entries().next().is_none() {
+            return self.set_rollout_state(None, rollout, RolloutState::Rebalancing, None);
+        }
+        let hold = self.progress.hold.as_ref();
+        if hold.is_some_and(|hold| hold.reason == HoldReason::NodesUnavailable) {
+            self.skip_unavailable_nodes(rollout);
+        }
+        if self.progress.hold.is_some() && !self.is_check_due() {
+            return;
+        }
+        let result = self.check_next_wave(rollout);
+        self.record_hold(rollout, result.as_ref().err().cloned());
+        let Ok((wave, nodes)) = result else { return };
+        rollout.wave = wave;
+        rollout.wave_started_at_ms = Some(self.cluster.get_unix_time_ms());
+        let availability = Availability::new(self.cluster, self.measurements, rollout);
+        for index in 0..rollout.entries.len() {
+            let entry = &rollout.entries[index];
+            if nodes.contains(&entry.node) {
+                let entry = &mut rollout.entries[index];
+                (entry.step, entry.wave, entry.message) = (RolloutStep::Draining, wave, None);
+                self.retire(entry.node, &rollout.label);
+            } else if entry.step == RolloutStep::Pending
+                && entry.wave <= wave
+                && entry.message.is_none()
+                && let Some(obstacle) = availability.describe_obstacle(rollout, entry.node)
+            {
+                self.log(
+                    None,
+                    Some(entry.node),
+                    format!("rollout {} passes over the node: {obstacle}", rollout.label),
+                );
+                rollout.entries[index].message = Some(format!("passed over: {obstacle}"));
+            }
+        }
+    }
+
+    /// Leaves the last nodes behind once the rollout has waited for them for its `late_node_timeout`.
+    fn skip_unavailable_nodes(&mut self, rollout: &mut RolloutRecord) {
+        let Some(timeout) = rollout.late_node_timeout else { return };
+        for entry in rollout.entries.iter_mut().filter(|entry| entry.step == RolloutStep::Pending) {
+            let duration = self.progress.timers.measure_duration(
+                entry.node,
+                NodeCondition::Unavailable,
+                self.cluster.now,
+            );
+            if duration >= timeout {
+                let result = self.skip_node(ACTOR, &rollout.label, entry);
+                entry.message = Some(
+                    result.map_or_else(|error| error.message, |()| "it was not available in time".into()),
+                );
+            }
+        }
+    }
+
+    fn check_next_wave(&mut self, rollout: &RolloutRecord) -> Result<(u32, Vec<NodeId>), Hold> {
+        let cluster = self.cluster;
+        if rollout.is_runner_missing() {
+            let message = "the rollout has no runner; `voldrain rollout run` continues it";
+            return Err(Hold::new(HoldReason::NoRunner, message.into()));
+        }
+        check_window(cluster, rollout)?;
+        let undecided = cluster.nodes.values().filter(|node| node.is_undecided() && !node.is_cordoned());
+        let names = cluster.abbreviate_node_names(undecided.map(|node| node.record.id));
+        if !names.is_empty() {
+            return Err(Hold::new(HoldReason::Settling, format!("these nodes have yet to report: {names}")));
+        }
+        let availability = Availability::new(cluster, self.measurements, rollout);
+        let Some((wave, nodes)) = availability.select_wave(rollout) else {
+            let nodes = Vec::from_iter(rollout.iter_pending_entries().map(|entry| entry.node));
+            let obstacle =
+                nodes.first().and_then(|&id| Some((id, availability.describe_obstacle(rollout, id)?)));
+            let cause = obstacle.map(|(id, obstacle)| format!("{}: {obstacle}; ", cluster.get_node_name(id)));
+            let names = cluster.abbreviate_node_names(nodes.iter().copied());
+            let message =
+                format!("{}the rollout waits for its last nodes: {names}", cause.unwrap_or_default());
+            return Err(Hold::new(HoldReason::NodesUnavailable, message).with_nodes(nodes));
+        };
+        if !rollout.settings.health_gate_disabled {
+            self.get_gate()
+                .find_hold(rollout, &nodes, self.progress.excessive_pauses.as_ref())
+                .map_or(Ok(()), Err)?;
+        }
+        let copying = self.copy_enclosed_volumes(rollout, &nodes);
+        if !copying.is_empty() {
+            let message = format!("{} volumes lie wholly inside it, and are being copied", copying.len());
+            let cause = VolumeCause::Measured("a replica is being moved out of the wave".into());
+            return Err(Hold::new(HoldReason::Copying, message)
+                .with_volumes(copying.into_iter().map(|id| (id, cause.clone()))));
+        }
+        let settle_time = rollout.settings.get_settle_time();
+        if !rollout.settings.health_gate_disabled
+            && self.progress.settling_since.is_some_and(|since| cluster.now - since < settle_time)
+        {
+            let message = format!("the restarted nodes first serve load for {settle_time:?}");
+            return Err(Hold::new(HoldReason::Settling, message));
+        }
+        check_wave_can_retire(cluster, &nodes).map(|()| (wave, nodes))
+    }
+
+    pub(super) fn record_hold(&mut self, rollout: &RolloutRecord, hold: Option<Hold>) {
+        let (now, progress) = (self.cluster.now, &mut *self.progress);
+        let reason = hold.as_ref().map(|hold| hold.reason);
+        if progress.hold.as_ref().map(|hold| hold.reason) != reason {
+            progress.held_since = now;
+        }
+        progress.hold = hold;
+        let message = match &progress.hold {
+            Some(hold) if matches!(hold.reason, HoldReason::NoRunner | HoldReason::Settling) => return,
+            _ if progress.logged_hold_reason == reason => return,
+            Some(hold) if now - progress.held_since < HOLD_LOG_DELAY && hold.reason != HoldReason::Window => {
+                return;
+            }
+            Some(hold) => hold.describe(self.cluster),
+            None => "the hold has ended".into(),
+        };
+        progress.logged_hold_reason = reason;
+        self.log(None, None, format!("rollout {}: {message}", rollout.label));
+    }
+}
+
+/// Other blockers end while the drain is in progress.
+fn check_wave_can_retire(cluster: &ClusterState, nodes: &[NodeId]) -> Result<(), Hold> {
+    let mut blockers = forecast_drain(cluster, nodes, true).blockers;
+    blockers.retain(|(_, cause)| {
+        matches!(
+            cause,
+            BlockerCause::VolumeUnavailable | BlockerCause::NoDestination | BlockerCause::NoDeltaNode
+        )
+    });
+    if blockers.is_empty() {
+        return Ok(());
+    }
+    let names = cluster.abbreviate_node_names(nodes.iter().copied());
+    let message = format!("{} volumes cannot do without {names}", blockers.len());
+    let causes = blockers.into_iter().map(|(id, cause)| (id, VolumeCause::Blocker(cause)));
+    Err(Hold::new(HoldReason::Blocked, message).with_volumes(causes))
+}

@@ -1,0 +1,75 @@
+//! Runs a rollout's command and its check for one node, each under its timeout.
+
+use std::process::ExitStatus;
+use std::time::{Duration, Instant};
+
+use tokio::process::{Child, Command};
+
+/// What ssh returns when it loses its connection, as it does when the node reboots.
+const SSH_DISCONNECT_EXIT_CODE: i32 = 255;
+const CHECK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+pub enum CommandResult {
+    Succeeded,
+    /// Until `restart_deadline`, the node may still restart because of the command.
+    Failed {
+        message: String,
+        restart_deadline: Option<Instant>,
+    },
+    /// A remote part may still run, so nothing is reported, and the start becomes unresolved.
+    TimedOut,
+    CheckPassed,
+    CheckFailed {
+        message: String,
+    },
+}
+
+pub fn spawn_shell(command: &mut Command) -> std::io::Result<Child> {
+    // stdout is reserved for the result of `rollout run`.
+    command.stdout(std::io::stderr()).spawn()
+}
+
+/// Returns `None` if the shell was killed at `deadline`.
+async fn wait_for_shell(
+    child: std::io::Result<Child>,
+    deadline: Instant,
+) -> std::io::Result<Option<ExitStatus>> {
+    let mut child = child?;
+    let Ok(status) = tokio::time::timeout_at(deadline.into(), child.wait()).await else {
+        // The result is unknown whether or not the kill succeeds.
+        let _ = child.start_kill();
+        return Ok(None);
+    };
+    status.map(Some)
+}
+
+pub async fn wait_for_command(child: std::io::Result<Child>, deadline: Instant) -> CommandResult {
+    match wait_for_shell(child, deadline).await {
+        Err(error) => {
+            CommandResult::Failed { message: format!("cannot run sh: {error}"), restart_deadline: None }
+        }
+        Ok(None) => CommandResult::TimedOut,
+        Ok(Some(status)) if status.success() => CommandResult::Succeeded,
+        Ok(Some(status)) => CommandResult::Failed {
+            message: format!("the command ended with {status}"),
+            restart_deadline: (status.code() == Some(SSH_DISCONNECT_EXIT_CODE)).then_some(deadline),
+        },
+    }
+}
+
+/// Repeats the check until it passes, because a machine's other services may start after its node.
+pub async fn run_check(mut command: Command, timeout: Duration) -> CommandResult {
+    let deadline = Instant::now() + timeout;
+    loop {
+        let message = match wait_for_shell(spawn_shell(&mut command), deadline).await {
+            Ok(Some(status)) if status.success() => return CommandResult::CheckPassed,
+            Ok(Some(status)) => format!("the check ended with {status}"),
+            Ok(None) => format!("the check had not passed after {}", humantime::format_duration(timeout)),
+            Err(error) => format!("cannot run sh: {error}"),
+        };
+        if Instant::now() + CHECK_RETRY_INTERVAL >= deadline {
+            return CommandResult::CheckFailed { message };
+        }
+        tokio::time::sleep(CHECK_RETRY_INTERVAL).await;
+    }
+}
