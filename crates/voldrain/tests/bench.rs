@@ -112,6 +112,12 @@ fn a_frozen_node_shows_as_a_pause_of_its_volumes() {
     // Nothing can detect a frozen node sooner than the interval of its heartbeats.
     assert!(report["run"]["worst_pause_ms"].as_f64() > Some(250.0));
     assert_eq!(report["run"]["slowest_volumes"][0]["cause"], "failure");
+    // The other targets waited for their replicas on the frozen node.
+    let volumes = report["run"]["slowest_volumes"].as_array().unwrap();
+    assert!(
+        volumes.iter().any(|volume| volume["wait"]["node"] == report["waves"][0]["nodes"][0]),
+        "{volumes:?}"
+    );
 }
 
 #[test]

@@ -14,7 +14,8 @@ use super::args::CycleArgs;
 use super::counters::{CounterSampler, Counts};
 use super::fault_report::FaultReport;
 use super::layout::{self, Group};
-use super::report::{Report, Settings, Setup, WaveReport};
+use super::report::{Measurements, Report, Settings, Setup, WaveReport};
+use super::slow_volumes::add_waits;
 use super::statistics::summarize_phases;
 use crate::load::{Load, PhasePlan, VolumePhasePlan, Workload};
 use crate::testbed::{DaemonUsage, FaultLog, Testbed, log_progress};
@@ -256,6 +257,10 @@ impl<'a> Run<'a> {
             settings,
             setup,
         };
+        let Measurements { run, control } = &mut report.measurements;
+        let slow_volumes =
+            control.iter_mut().chain([run]).flat_map(|measurement| &mut measurement.slowest_volumes);
+        add_waits(&self.testbed.client, slow_volumes).await;
         report.complete_waves(&self.phases, &result.phases);
         report.failures.extend(result.list_failures());
         report.check_pause_limit();

@@ -2,17 +2,23 @@
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
-use voldrain_api::Event;
+use voldrain_api::{Client, Event, LongWait, LongWaitQuery};
 
 use super::layout::Group;
 use super::run::Phase;
 use super::statistics::PhaseData;
 use crate::load::SlowRequest;
+use crate::testbed::log_progress;
 
 const SLOW_VOLUME_COUNT: usize = 20;
+/// Nodes record no shorter wait.
+const MIN_WAIT_MS: f64 = 100.0;
+/// A wait reaches the leader within this time after its end.
+const WAIT_REPORT_DELAY: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "cause", rename_all = "kebab-case")]
@@ -52,6 +58,10 @@ pub struct SlowVolume {
     pub request: SlowRequest,
     #[serde(flatten)]
     pub cause: Cause,
+    /// The longest wait that the volume's targets recorded in that phase.
+    pub wait: Option<LongWait>,
+    #[serde(skip)]
+    unix_period: Range<Duration>,
 }
 
 impl std::fmt::Display for SlowVolume {
@@ -71,7 +81,9 @@ impl std::fmt::Display for SlowVolume {
                 write!(formatter, "with a {kind} event of {}", node.as_deref().unwrap_or("its node"))
             }
             Cause::Service => write!(formatter, "in the cluster or the network, with no failure logged"),
-        }
+        }?;
+        let Some(LongWait { duration_us, message, .. }) = &self.wait else { return Ok(()) };
+        write!(formatter, "; its target waited {} ms for {message}", duration_us / 1000)
     }
 }
 
@@ -110,9 +122,30 @@ pub fn list_slowest_volumes(phases: &[PhaseData], fault_events: &[Event]) -> Vec
             target_node: volume.target_node.clone(),
             request,
             cause: Cause::classify(request, failure),
+            wait: None,
+            unix_period: period,
         }
     };
     requests.into_iter().map(describe_request).collect()
+}
+
+/// Asks the cluster what each of `volumes` waited for. Release 0.2.0 does not know.
+pub async fn add_waits(client: &Client, volumes: impl Iterator<Item = &mut SlowVolume>) {
+    for volume in volumes.filter(|volume| volume.latency_ms >= MIN_WAIT_MS) {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        tokio::time::sleep((volume.unix_period.end + WAIT_REPORT_DELAY).saturating_sub(now)).await;
+        let query = LongWaitQuery {
+            volume: Some(volume.volume.clone()),
+            since_ms: Some(volume.unix_period.start.as_millis() as u64),
+            until_ms: Some(volume.unix_period.end.as_millis() as u64),
+            limit: Some(1),
+            ..LongWaitQuery::default()
+        };
+        match client.list_long_waits(&query).await {
+            Ok(mut waits) => volume.wait = waits.pop(),
+            Err(error) => return log_progress(format_args!("cannot list the long waits: {error}")),
+        }
+    }
 }
 
 #[cfg(test)]

@@ -102,6 +102,23 @@ impl Fixture {
         self.wait_for_paths();
     }
 
+    /// Copies `ip` and `ss` to /share. BusyBox has no routing rules by port, and shows no timeouts.
+    pub fn share_iproute2(&mut self) {
+        let list_files = "for path in $(command -v ip) $(command -v ss); do echo $path; ldd $path | grep -o '/[^ ]*'; done";
+        let share = self.guest.get_share_path("");
+        self.run(&format!("cp $({list_files} | sort -u) '{}'", share.display()));
+        // Rules for received packets must come before the local table.
+        self.guest.run("export LD_LIBRARY_PATH=/share; /share/ip rule add pref 9 table local; /share/ip rule delete pref 0");
+    }
+
+    /// Drops the guest's packets to and from `port`, or stops that. Must follow `share_iproute2`.
+    pub fn set_port_cut(&mut self, port: u16, is_cut: bool) {
+        let verb = if is_cut { "add" } else { "delete" };
+        self.guest.run(&format!(
+            "printf 'rule {verb} pref 1 %s {port} blackhole\\n' sport dport | LD_LIBRARY_PATH=/share /share/ip -batch -"
+        ));
+    }
+
     /// Connects with nvme-cli alone and waits for every path.
     pub fn connect_all(&mut self, flags: &str) {
         let port = self.get_discovery_port();

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use crate::fixture::{Fixture, describe_volume, get_standby_node};
+use crate::fixture::{Fixture, describe_volume, get_port, get_standby_node};
 use crate::guest::Kernel;
 
 crate::test_on_both_kernels!(
@@ -12,6 +12,7 @@ crate::test_on_both_kernels!(
     drain_of_a_host_with_150_volumes_is_measured,
     target_failure_with_nvme_cli_is_measured,
     target_failure_with_the_agent_is_measured,
+    cut_path_with_the_agent_is_measured,
 );
 
 /// Surrounds each action, so that a window holds its whole effect despite the error of the clock offset.
@@ -133,6 +134,30 @@ fn target_failure_with_the_agent_is_measured(kernel: Kernel) {
     fixture.start_agent("");
     measure_target_failures(&mut fixture, &format!("{kernel:?}, agent"));
     println!("{}", fixture.list_aborts().join("\n"));
+}
+
+/// A target that is cut off and killed stands for a power loss, except that the controller notices it at once.
+fn cut_path_with_the_agent_is_measured(kernel: Kernel) {
+    let mut fixture = Fixture::start(kernel, 3, &[describe_volume("volume", "16MiB")]);
+    fixture.share_iproute2();
+    fixture.start_agent("");
+    let device = fixture.find_device("volume");
+    let mut probe = Probe::start(&mut fixture, &format!("--filename={device} --iodepth=1"));
+    for (trial, is_killed) in (0..3).flat_map(|trial| [(trial, false), (trial, true)]) {
+        std::thread::sleep(get_settling_time(trial));
+        let volume = fixture.get_volume("volume");
+        let (node, port) = (&volume.target_node, get_port(&volume, &volume.target_node));
+        probe.record_window(if is_killed { "cut and killed target" } else { "cut path" }, || {
+            fixture.set_port_cut(port, true);
+            if is_killed {
+                fixture.run(&format!("voldrain cluster kill --dir $DIR {node}"));
+            }
+            fixture.guest.run("wait_for_writes");
+        });
+        fixture.set_port_cut(port, false);
+        restart_node(&mut fixture, node);
+    }
+    probe.finish(&mut fixture, &format!("{kernel:?}, agent"));
 }
 
 fn restart_node(fixture: &mut Fixture, node: &str) {

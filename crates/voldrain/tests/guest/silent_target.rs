@@ -45,17 +45,9 @@ fn agent_aborts_a_silent_target_and_nothing_in_switchovers(kernel: Kernel) {
     fixture.assert_consistent();
 }
 
-/// BusyBox has no routing rules by port, and shows no timeouts.
-fn share_iproute2(fixture: &mut Fixture) {
-    let share = fixture.guest.get_share_path("");
-    let list_files =
-        "for path in $(command -v ip) $(command -v ss); do echo $path; ldd $path | grep -o '/[^ ]*'; done";
-    fixture.run(&format!("cp $({list_files} | sort -u) '{}'", share.display()));
-}
-
 fn agent_lowers_the_retransmission_timeout_until_it_stops(kernel: Kernel) {
     let mut fixture = Fixture::start(kernel, 3, &[describe_volume("volume", "4MiB")]);
-    share_iproute2(&mut fixture);
+    fixture.share_iproute2();
     let functions = "export LD_LIBRARY_PATH=/share
         has_route() { /share/ip route show proto 218 | grep -q '^127.0.0.1 .*rto_min lock 5ms'; }
         has_no_route() { [ -z \"$(/share/ip route show proto 218)\" ]; }
@@ -77,17 +69,17 @@ fn agent_lowers_the_retransmission_timeout_until_it_stops(kernel: Kernel) {
 
 fn agent_reports_a_silent_path(kernel: Kernel) {
     let mut fixture = Fixture::start(kernel, 3, &[describe_volume("volume", "4MiB")]);
-    share_iproute2(&mut fixture);
+    fixture.share_iproute2();
     fixture.start_agent("");
     let (device, volume) = (fixture.find_device("volume"), fixture.get_volume("volume"));
     fixture.guest.run(&format!("start_loop fio verify_device {device}; wait_for_loops; stop_loops"));
     let port = crate::fixture::get_port(&volume, &volume.target_node);
-    let format_rule = |verb| format!("LD_LIBRARY_PATH=/share /share/ip rule {verb} dport {port} blackhole");
-    let duration = fixture.guest.run(&format!("{}; time write_block {device} A", format_rule("add")));
-    println!("{kernel:?}, a write after the cut: {duration}");
+    fixture.set_port_cut(port, true);
+    fixture.guest.run(&format!("write_block {device} A"));
     assert_ne!(fixture.get_volume("volume").target_node, volume.target_node);
     assert!(fixture.run("voldrain get events --kind silent-path").contains("gets no answer"));
-    fixture.guest.run(&format!("{}; wait_until are_controllers_live", format_rule("delete")));
+    fixture.set_port_cut(port, false);
+    fixture.guest.run("wait_until are_controllers_live");
     assert_eq!(fixture.guest.run(&format!("read_block {device}")), "A");
     fixture.assert_consistent();
 }
