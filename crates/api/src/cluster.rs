@@ -86,6 +86,9 @@ pub struct ClusterSummary {
     pub store_latency: Distribution,
     /// Set while volumes wait for nodes after a restore of the store. Says what to do next.
     pub store_rollback: Option<String>,
+    /// The nodes that have not reported since a restore or rebuild, and may know newer records.
+    #[serde(default)]
+    pub unreported_nodes: Vec<String>,
     /// Conditions that need an operator's attention.
     pub warnings: Vec<String>,
 }
@@ -128,6 +131,9 @@ pub struct RecoverStoreRequest {
     /// The store was only moved or copied, so no volume need wait for a missing member.
     #[serde(default)]
     pub assume_current: bool,
+    /// The store is lost and now empty, so it is rebuilt from the records that the nodes have saved.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub from_nodes: bool,
 }
 
 /// An entry of the durable event log.

@@ -223,7 +223,7 @@ impl Supervisor {
                 Ok(Election::Won(leadership, records)) => return Ok((leadership, records)),
                 Ok(Election::Following { leader_name }) => {
                     if let Some(records) = standby.get_records().filter(|_| standby.has_seen_live_leader()) {
-                        self.detector.observe_records(records);
+                        standby.should_depose_leader = !self.detector.accept_records(records);
                     }
                     self.set_role(Role::Standby { leader_name });
                 }

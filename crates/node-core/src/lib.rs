@@ -146,6 +146,7 @@ impl NodeCore {
             has_ephemeral_disks: self.config.has_ephemeral_disks,
             seen_revision: self.inventory.get_seen_revision(),
             has_snapshot: self.has_snapshot(),
+            is_record_holder: self.inventory.get_inventory().is_record_holder(),
             inventory: self
                 .streams
                 .take_refusal(stream)

@@ -12,7 +12,6 @@ use crate::drain::{
 use crate::failover::reconcile_target;
 use crate::failure_detector::{FailureDetector, apply_verdicts};
 use crate::moves::rebalance::{FinishedRebalance, Requester};
-use crate::rollback::RecoveryEvent;
 use crate::rollback::confirmation::confirm_volume_by_members;
 use crate::{Reconciler, Reply, rollout};
 
@@ -96,7 +95,9 @@ impl Reconciler {
             self.moves.plan_wave(&mut self.cluster);
             self.reconcile_waiting_volumes();
             self.reconcile_changed_nodes();
-            for id in self.rollouts.take_dirty_rollouts(&self.cluster) {
+            // An outdated rollout would remove the label of a node that is about to lose power.
+            let is_current = !self.cluster.record.history.has_unheard_nodes();
+            for id in self.rollouts.take_dirty_rollouts(&self.cluster).into_iter().filter(|_| is_current) {
                 let actions = self.start_rollout_pass(id).advance(id);
                 self.apply_rollout_actions(actions);
             }
@@ -105,18 +106,20 @@ impl Reconciler {
             }
         }
         self.cluster.flush_updates(&mut self.outputs);
+        self.finish_saved_commands();
     }
 
     fn run_periodic_checks(&mut self) {
         if self.recovery.end_listening(&self.cluster) {
             self.admit_joining_nodes();
         }
-        if self.recovery.advance(&mut self.cluster) == Some(RecoveryEvent::InventoriesAdopted) {
+        if self.recovery.advance(&mut self.cluster) {
             // The collection refused every node, which is no evidence of a failure.
             self.detector.restart(&self.cluster);
         }
         self.detector.schedule_next_check(self.cluster.now);
         self.send_heartbeats();
+        self.recovery.settle_revision(&mut self.cluster);
         if self.recovery.is_collecting() {
             return;
         }
@@ -129,6 +132,8 @@ impl Reconciler {
             self.degradation.exclude_node(&mut self.cluster, id, evidence);
         }
         self.degradation.run_periodic_checks(&mut self.cluster);
+        crate::record_holders::update_holders(&mut self.cluster);
+        self.cluster.expire_tombstones();
         self.cluster.work.retry_unplaced_volumes();
         self.membership.resyncs.expire_slots(self.cluster.now);
         let stopping = self.cluster.nodes.values().filter(|node| is_awaiting_shutdown(node));

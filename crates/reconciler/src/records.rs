@@ -2,7 +2,9 @@
 
 mod history;
 mod rollout;
+mod saved;
 mod schema;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -46,6 +48,8 @@ pub struct ClusterRecord {
     pub is_background_paused: bool,
     /// An operator has asked for even allocation, which is not reached yet.
     pub is_balancing_replicas: bool,
+    /// The version of all fields but the counters and `history`.
+    pub settings_revision: StoreRevision,
     pub history: StoreHistory,
 }
 
@@ -79,6 +83,12 @@ pub struct NodeRecord {
     pub has_unverified_disk: bool,
     /// Its disks are lost at each reboot.
     pub has_ephemeral_disks: bool,
+    /// The version of each label, also of the latest ones that were removed.
+    pub label_revisions: BTreeMap<String, StoreRevision>,
+    /// The version of `is_evacuating`.
+    pub evacuation_revision: StoreRevision,
+    /// The version of the other fields.
+    pub revision: StoreRevision,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -146,6 +156,8 @@ pub struct HostRecord {
     pub initiator: Option<voldrain_types::Initiator>,
     /// The instance identifiers of its latest predecessors, which are never admitted again.
     pub fenced_initiators: Vec<Uuid>,
+    /// The version of all fields but the secret and `last_nsid`.
+    pub revision: StoreRevision,
 }
 
 impl HostRecord {
@@ -161,6 +173,7 @@ impl HostRecord {
             last_nsid: 0,
             initiator: None,
             fenced_initiators: Vec::new(),
+            revision: StoreRevision::default(),
         }
     }
 
@@ -296,6 +309,31 @@ pub struct DeletionRecord {
     pub replicas: BTreeMap<ReplicaId, NodeId>,
 }
 
+/// What a tombstone stands for. Identifiers are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum DeletedId {
+    Node(NodeId),
+    Host(HostId),
+    Volume(VolumeId),
+}
+
+impl DeletedId {
+    pub(crate) fn get_record_key(self) -> RecordKey {
+        match self {
+            Self::Node(id) => RecordKey::Node(id),
+            Self::Host(id) => RecordKey::Host(id),
+            Self::Volume(id) => RecordKey::Volume(id),
+        }
+    }
+}
+
+/// The version of a deletion. It overrides every record of `id` that is not newer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tombstone {
+    pub id: DeletedId,
+    pub revision: StoreRevision,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
     Cluster(ClusterRecord),
@@ -304,6 +342,7 @@ pub enum Record {
     Volume(StoredVolume),
     Rollout(RolloutRecord),
     Deletion(DeletionRecord),
+    Tombstone(Tombstone),
 }
 
 /// Its `Display` form is the key in the store.
@@ -315,6 +354,7 @@ pub enum RecordKey {
     Volume(VolumeId),
     Rollout(u64),
     Deletion(VolumeId),
+    Tombstone(DeletedId),
 }
 
 impl fmt::Display for RecordKey {
@@ -326,6 +366,7 @@ impl fmt::Display for RecordKey {
             Self::Volume(id) => write!(formatter, "volume/{id:020}"),
             Self::Deletion(id) => write!(formatter, "deletion/{id:020}"),
             Self::Rollout(id) => write!(formatter, "rollout/{id:010}"),
+            Self::Tombstone(id) => write!(formatter, "tombstone/{}", id.get_record_key()),
         }
     }
 }
@@ -339,6 +380,7 @@ impl Record {
             Self::Volume(volume) => RecordKey::Volume(volume.record.id),
             Self::Deletion(deletion) => RecordKey::Deletion(deletion.volume),
             Self::Rollout(rollout) => RecordKey::Rollout(rollout.id),
+            Self::Tombstone(tombstone) => RecordKey::Tombstone(tombstone.id),
         }
     }
 

@@ -35,6 +35,9 @@ struct Arguments {
     /// Restore the control store from a backup in every phase, not in a quarter of them.
     #[arg(long, group = "scenario")]
     store_rollbacks: bool,
+    /// In place of a restore that is detected, delete the store and rebuild it from the nodes.
+    #[arg(long)]
+    rebuilds: bool,
     /// Swap disks and issue recovery commands at random. Odd seeds accept the loss of data.
     #[arg(long, group = "scenario")]
     recovery_commands: bool,
@@ -60,7 +63,7 @@ fn main() -> ExitCode {
     let run_seed = |index| {
         let seed = arguments.first_seed.wrapping_add(index);
         CURRENT_SEED.set(Some(seed));
-        run(Settings::from_seed(seed))
+        run(Settings { rebuilds_store: arguments.rebuilds, ..Settings::from_seed(seed) })
     };
     let results: Vec<_> = (0..arguments.seed_count).into_par_iter().map(run_seed).collect();
     let mut coverage = Coverage::default();

@@ -147,6 +147,7 @@ impl World {
                 Some(Command::Evacuate(api::EvacuateRequest { nodes: vec![node], cancel: is_variant }))
             }
             (Step::RecoverStore, _) => Some(Command::RecoverStore(api::RecoverStoreRequest {
+                from_nodes: false,
                 accept_rollback: is_variant,
                 assume_current: !is_variant,
             })),

@@ -26,6 +26,8 @@ pub struct Settings {
     /// Replaces the smallest flow control window that follows from `window_entry_count`.
     pub min_window_bytes: Option<usize>,
     pub rebuild_after: Duration,
+    /// A store that would be restored from a backup is deleted and rebuilt instead.
+    pub rebuilds_store: bool,
     pub removed_safeguard: Option<Safeguard>,
     pub removed_rollback_safeguard: Option<RollbackSafeguard>,
 }
@@ -50,6 +52,7 @@ impl Settings {
             volume_count: random.random_range(1..=4),
             min_window_bytes: None,
             window_entry_count: if random.random_bool(0.3) { 4 } else { 512 },
+            rebuilds_store: false,
             removed_safeguard: None,
             removed_rollback_safeguard: None,
         }

@@ -19,6 +19,8 @@ pub enum RestoreKind {
     Detected,
     /// A snapshot of the machines that hold the store. Only nodes can reveal it.
     InPlace,
+    /// There is no backup: the store is deleted, and rebuilt from the nodes.
+    Rebuild,
 }
 
 /// A part of the protection against rollbacks that a test removes, to see the simulator fail.
@@ -40,7 +42,10 @@ impl World {
         tracing::info!(time = ?self.environment.now, ?kind, "the store is restored");
         let settings = self.environment.settings;
         (0..settings.controller_count).for_each(|index| self.kill_controller(index));
-        let mut records = self.store_backup.clone().expect("the store was backed up");
+        let mut records = match kind {
+            RestoreKind::Rebuild => Default::default(),
+            _ => self.store_backup.clone().expect("the store was backed up"),
+        };
         if kind == RestoreKind::Detected
             && settings.removed_rollback_safeguard != Some(RollbackSafeguard::RestoreDetection)
             && let Some(bytes) = records.get_mut(&RecordKey::Cluster)
@@ -152,11 +157,13 @@ impl World {
         });
         // An undetected rollback is safe only while the members that know better are not down.
         let present_count = match kind {
-            RestoreKind::Detected => self.environment.random.random_range(1..=nodes.len()),
+            RestoreKind::Detected | RestoreKind::Rebuild => {
+                self.environment.random.random_range(1..=nodes.len())
+            }
             RestoreKind::InPlace => nodes.len(),
         };
         self.heal_network();
-        for (position, index) in nodes.into_iter().enumerate() {
+        for (position, index) in nodes.iter().copied().enumerate() {
             if self.environment.random.random_bool(restart_probability) {
                 self.cut_power(index);
             }
@@ -165,7 +172,34 @@ impl World {
             }
             self.set_paused(Machine::Node(index), position >= present_count);
         }
-        self.restore_store(kind);
+        if kind == RestoreKind::Detected && self.environment.settings.rebuilds_store {
+            self.rebuild_store(&nodes[..present_count])?;
+        } else {
+            self.restore_store(kind);
+        }
         self.run_for(away_duration)
+    }
+
+    /// Rebuilds the store beside `present_nodes`. The operator stops those that are not of this cluster until
+    /// then, and restores a backup instead if none is.
+    fn rebuild_store(&mut self, present_nodes: &[usize]) -> Result<(), Failure> {
+        let Ok(Record::Cluster(cluster)) =
+            Record::decode(&self.environment.store.records[&RecordKey::Cluster])
+        else {
+            unreachable!("the key has the cluster's record")
+        };
+        let (members, others): (Vec<usize>, Vec<usize>) = present_nodes.iter().partition(|index| {
+            self.nodes.get(index).is_some_and(|node| node.disk.identity.get_cluster() == Some(cluster.id))
+        });
+        if members.is_empty() {
+            self.restore_store(RestoreKind::Detected);
+            return Ok(());
+        }
+        others.iter().for_each(|index| self.set_paused(Machine::Node(*index), true));
+        self.restore_store(RestoreKind::Rebuild);
+        self.run_for(Duration::from_secs(1))?;
+        self.recover_store(api::RecoverStoreRequest { from_nodes: true, ..Default::default() })?;
+        others.iter().for_each(|index| self.set_paused(Machine::Node(*index), false));
+        Ok(())
     }
 }

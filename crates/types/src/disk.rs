@@ -103,9 +103,9 @@ impl NodeDisks {
         self.current.iter().find(|disk| disk.id == id)
     }
 
-    /// Whether `self` was recorded later than `other`, for the same node.
-    pub fn is_newer_than(&self, other: &Self) -> bool {
-        (self.replacement_number, self.last_generation) > (other.replacement_number, other.last_generation)
+    /// Orders the records of one node's disks, also across restores.
+    pub fn get_version(&self) -> (u64, DiskGeneration) {
+        (self.replacement_number, self.last_generation)
     }
 
     /// Makes `claims` the current disks. Each new token starts a generation above all earlier ones.

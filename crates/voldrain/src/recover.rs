@@ -1,10 +1,15 @@
 //! `recover`: the operator's overrides of the checks that protect data.
 
-use anyhow::Result;
-use voldrain_api::{RecoverRequest, RecoverStoreRequest};
+use std::time::{Duration, Instant};
 
-use crate::context::{Context, WaitOptions};
+use anyhow::{Result, bail};
+use voldrain_api::{Client, ClusterSummary, RecoverRequest, RecoverStoreRequest};
+
+use crate::Incomplete;
+use crate::context::{Context, WaitOptions, parse_duration};
 use crate::volume::print_ready_volume;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub enum RecoverCommand {
@@ -21,7 +26,7 @@ pub enum RecoverCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
-    /// Tell the controller whether its store is a backup, if it cannot tell
+    /// Tell the controller whether its store is a backup, if it cannot tell, or rebuild a lost store
     Store {
         /// It is a backup: make each volume wait until its members confirm its record
         #[arg(long)]
@@ -29,6 +34,12 @@ pub enum RecoverCommand {
         /// It was only moved or copied: continue the volumes that wait for missing members
         #[arg(long, conflicts_with = "accept_rollback")]
         assume_current: bool,
+        /// It is lost and now empty: rebuild it from the nodes, and name those that are absent
+        #[arg(long, conflicts_with_all = ["accept_rollback", "assume_current"])]
+        from_nodes: bool,
+        /// Exit with code 3 if a node is still absent after this long. The rebuild itself continues
+        #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = parse_duration)]
+        timeout: Duration,
     },
 }
 
@@ -40,11 +51,51 @@ impl RecoverCommand {
                 client.recover_volume(&name, &RecoverRequest { from_node, accept_data_loss }).await?;
                 print_ready_volume(context, client, &wait, &name).await
             }
-            Self::Store { accept_rollback, assume_current } => {
-                let summary =
-                    client.recover_store(&RecoverStoreRequest { accept_rollback, assume_current }).await?;
+            Self::Store { accept_rollback, assume_current, from_nodes, timeout } => {
+                let request = RecoverStoreRequest { accept_rollback, assume_current, from_nodes };
+                if from_nodes {
+                    return rebuild_store(context, client, &request, timeout).await;
+                }
+                let summary = client.recover_store(&request).await?;
                 context.output.print(&summary, || format!("the store is at revision {}", summary.revision))
             }
         }
+    }
+}
+
+/// Repeats `request`, which is idempotent, until every node has reported.
+async fn rebuild_store(
+    context: &Context,
+    client: &Client,
+    request: &RecoverStoreRequest,
+    timeout: Duration,
+) -> Result<()> {
+    let deadline = Instant::now() + timeout;
+    let is_complete = |summary: &ClusterSummary| {
+        summary.node_count > 0 && summary.unreported_nodes.is_empty() && summary.store_rollback.is_none()
+    };
+    let summary = loop {
+        let is_last_attempt = Instant::now() >= deadline;
+        match client.recover_store(request).await {
+            Ok(summary) if is_last_attempt || is_complete(&summary) => break summary,
+            Err(error) if is_last_attempt || !error.is_transient() => return Err(error.into()),
+            _ => tokio::time::sleep(POLL_INTERVAL).await,
+        }
+    };
+    let ClusterSummary { cluster_id, node_count, host_count, volumes, .. } = &summary;
+    context.output.print(&summary, || {
+        format!(
+            "the store of cluster {cluster_id} has {node_count} nodes, {} volumes and {host_count} hosts",
+            volumes.total
+        )
+    })?;
+    match &summary.store_rollback {
+        _ if !summary.unreported_nodes.is_empty() => bail!(Incomplete(format!(
+            "these nodes are absent, and may know further records: {}; start each, or run `voldrain replace \
+             node` for a disk that is lost",
+            summary.unreported_nodes.join(", ")
+        ))),
+        Some(description) => bail!(Incomplete(description.clone())),
+        None => Ok(()),
     }
 }

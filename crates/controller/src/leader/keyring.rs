@@ -30,7 +30,6 @@ enum StreamKeys {
 
 #[derive(Default)]
 pub struct Keyring {
-    cluster: Uuid,
     /// The first one encrypts.
     ciphers: Vec<SecretCipher>,
     /// The keys that the store refers to and that no node has offered.
@@ -54,9 +53,6 @@ impl Keyring {
     pub fn new(records: &[Record]) -> Self {
         let mut keyring = Self::default();
         for record in records {
-            if let Record::Cluster(cluster) = record {
-                keyring.cluster = cluster.id;
-            }
             let Record::Host(HostRecord { id, host_nqn, secret: Some(secrets), .. }) = record else {
                 continue;
             };
@@ -93,7 +89,7 @@ impl Keyring {
         if let Some(&key) = keys.first() {
             self.streams.insert(stream, StreamKeys::Offered(key));
             // An empty or foreign disk may never join, and its key would be lost with it.
-            if cluster == Some(self.cluster) {
+            if cluster == Some(reconciler.get_cluster_id()) {
                 self.latest_offer = Some(key);
             }
         }
@@ -227,17 +223,8 @@ mod tests {
             keyring.handle_offer(StreamId(index.into()), cluster, &[SecretKey([index; 32])], &mut reconciler);
         }
         let secrets = AcceptedSecrets { current: HostSecret("secret".to_owned()), previous: None };
-        let mut host = HostRecord {
-            initiator: None,
-            fenced_initiators: Vec::new(),
-            secret_revision: Default::default(),
-            is_secret_lost: false,
-            id: HostId(1),
-            host_nqn: String::new(),
-            subsystem_nqn: String::new(),
-            secret: Some(secrets),
-            last_nsid: 0,
-        };
+        let mut host =
+            HostRecord { secret: Some(secrets), ..HostRecord::new(HostId(1), String::new(), String::new()) };
         keyring.encrypt_host(&mut host);
         let expected_key_id = SecretCipher::new(SecretKey([0; 32])).key_id;
         assert_eq!(get_key_id(&host.secret.unwrap().current), Some(&*expected_key_id));

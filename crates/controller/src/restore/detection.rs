@@ -5,6 +5,7 @@
 //! | `controller restore`, `controller mark-restored` | The command has set `is_restored` |
 //! | The embedded store's file, or etcd's data directories | The store is behind the watermark |
 //! | Either, with a copy of `data_dir` or on a new machine | The watermark is a copy, or is missing |
+//! | etcd's data directories, and a spare controller | The watermark is behind the store's settled revision |
 //! | An etcd snapshot | Raft restarts at index 1, so the index has fallen behind the revision |
 //!
 //! The verdict is committed with the leader's first transaction, and the evidence lasts until then. A false
@@ -50,11 +51,16 @@ impl RestoreDetector {
         cluster.history.origin = Some(convert_position(position));
     }
 
-    /// Notes a revision that a standby has read beside a live leader, which has examined the store.
-    pub fn observe_records(&self, records: &Records) {
-        if let Ok(Some(cluster)) = decode_cluster(records) {
-            self.raise_watermark(Watermark { cluster: cluster.id, revision: cluster.revision });
+    /// Notes a revision that a standby has read beside a live leader, which has examined the store. Returns
+    /// false, and keeps the watermark, if that proves a restore which the leader has missed.
+    pub fn accept_records(&self, records: &Records) -> bool {
+        let Ok(Some(cluster)) = decode_cluster(records) else { return true };
+        let watermark = self.watermark.borrow().get_watermark().filter(|mark| mark.cluster == cluster.id);
+        if watermark.is_some_and(|watermark| cluster.history.is_rollback_proven_by(watermark.revision)) {
+            return false;
         }
+        self.raise_watermark(Watermark { cluster: cluster.id, revision: cluster.revision });
+        true
     }
 
     /// Notes a committed revision.
@@ -120,9 +126,9 @@ fn find_evidence(
     position: LogPosition,
 ) -> Option<String> {
     let watermark = saved.get_watermark().filter(|watermark| watermark.cluster == cluster.id);
-    if let Some(Watermark { revision, .. }) =
-        watermark.filter(|watermark| watermark.revision > cluster.revision)
-    {
+    if let Some(Watermark { revision, .. }) = watermark.filter(|mark| {
+        mark.revision > cluster.revision || cluster.history.is_rollback_proven_by(mark.revision)
+    }) {
         return Some(format!(
             "it has revision {}, and this controller has seen {revision}",
             cluster.revision
@@ -132,6 +138,11 @@ fn find_evidence(
     let origin = cluster.history.origin?;
     if has_file && watermark.map(SavedWatermark::Original) != Some(saved) {
         return Some("the file store-watermark is missing or is a copy".to_owned());
+    }
+    if watermark.is_some_and(|watermark| watermark.revision < cluster.history.settled_revision) {
+        return Some(
+            "it has changed while this controller was away, and no leader vouches for it".to_owned(),
+        );
     }
     match (origin, position) {
         (StoreOrigin::Embedded, LogPosition::Local) => None,

@@ -46,6 +46,8 @@ pub struct Standby {
     own_terms: Vec<u64>,
     is_first_observation: bool,
     has_seen_live_leader: bool,
+    /// Takes over from a live leader, once.
+    pub should_depose_leader: bool,
     /// The latest observation, and since when all observations have succeeded and equalled it.
     unchanged_since: Option<(Observation, Instant)>,
     mirror: Option<(Head, Records)>,
@@ -63,6 +65,7 @@ impl Standby {
             own_terms: Vec::new(),
             is_first_observation: true,
             has_seen_live_leader: false,
+            should_depose_leader: false,
             unchanged_since: None,
             mirror: None,
         }
@@ -93,13 +96,17 @@ impl Standby {
         let is_leader_silent = start_time.saturating_duration_since(unchanged_since) >= self.leader_timeout;
         let leader_name = leader.map_or("", |(_, name)| name).to_owned();
         self.update_mirror(observation.head).await?;
-        let takeover =
-            if is_leader_gone || is_leader_silent { self.take_over(&observation).await } else { Ok(None) };
+        let takeover = if is_leader_gone || is_leader_silent || self.should_depose_leader {
+            self.take_over(&observation).await
+        } else {
+            Ok(None)
+        };
         if let Ok(Some((leadership, records))) = takeover {
             self.is_first_observation = false;
             if !is_leader_gone {
                 self.wait_for_previous_lease(&observation, &leadership).await?;
             }
+            self.should_depose_leader = false;
             return Ok(Election::Won(Arc::new(leadership), records));
         }
         // A full store keeps failing the takeover, so that this controller never passes for a standby.
@@ -119,7 +126,10 @@ impl Standby {
         leadership: &Leadership,
     ) -> Result<(), StoreError> {
         let wait = async {
-            if self.read_heartbeat(observation.leader.as_deref()).await.ok() != Some(observation.heartbeat) {
+            if self.should_depose_leader
+                || self.read_heartbeat(observation.leader.as_deref()).await.ok()
+                    != Some(observation.heartbeat)
+            {
                 tokio::time::sleep(self.leader_timeout).await;
             }
         };

@@ -61,6 +61,7 @@ pub fn apply_volumes(
         })
         .collect();
     let mut steps = steps?;
+    claims.attachment_counts.keys().try_for_each(|nqn| super::recover::check_host_confirmed(cluster, nqn))?;
     let new_hosts =
         claims.attachment_counts.keys().filter(|nqn| !cluster.index.host_names.contains_key(**nqn));
     check_host_count(cluster, new_hosts.count())?;

@@ -43,7 +43,8 @@ pub fn set_host_secret(
         return reject_argument(format!("the secret is invalid: {error}"));
     }
     let is_new = !cluster.index.host_names.contains_key(&request.host_nqn);
-    if is_new && request.secret.is_none() {
+    // After a rollback the record says that the host needs no secret.
+    if is_new && request.secret.is_none() && !cluster.record.history.has_unheard_nodes() {
         let reply = Reply::Host(api::Host { host_nqn: request.host_nqn, ..api::Host::default() });
         return Ok(Accepted { reply: PendingReply::Fixed(reply), keys: cluster.list_queued_removals() });
     }

@@ -20,6 +20,7 @@ use self::recover::{check_records_confirmed, recover_store, recover_volume};
 use self::volumes::{attach_volume, delete_volume, detach_volume, grow_volume, move_volume, set_volume};
 use crate::disks::replacement::{Replacement, supersede_disks};
 use crate::moves::rebalance::Requester;
+use crate::record_holders::{MAX_COMMAND_DELAY, are_records_saved};
 use crate::state::ClusterState;
 use crate::validation::{check_nodes_decided, find_host, find_node};
 use crate::views::build_drain_view;
@@ -155,6 +156,8 @@ fn accept_deletion(cluster: &ClusterState, existed: bool) -> Accepted {
 pub(crate) struct PendingCommands {
     /// With the index of the first transaction that begins after the command.
     uncommitted: Vec<(CommandId, u64, Accepted)>,
+    /// Committed, with the revision that the record holders must save, and the deadline for that.
+    unsaved: Vec<(CommandId, voldrain_types::StoreRevision, Timestamp, Result<Reply, ApiError>)>,
     pub verifications: verify::Verifications,
 }
 
@@ -189,7 +192,9 @@ impl Reconciler {
         actor: &str,
         command: Command,
     ) -> Result<Option<Accepted>, ApiError> {
-        if self.commands.uncommitted.len() + self.commands.verifications.count_pending()
+        if self.commands.uncommitted.len()
+            + self.commands.unsaved.len()
+            + self.commands.verifications.count_pending()
             >= MAX_PENDING_COMMANDS
         {
             let message = format!("{MAX_PENDING_COMMANDS} commands are pending already; try again later");
@@ -246,7 +251,9 @@ impl Reconciler {
                 return Ok(None);
             }
             Command::RecoverStore(request) => {
-                if let Some(rollback) = recover_store(cluster, &self.recovery, actor, &request)? {
+                if let Some(rollback) =
+                    recover_store(cluster, &self.recovery, &mut self.disks, actor, &request)?
+                {
                     self.start_recovery(rollback);
                 }
                 Ok(Accepted::with_reply(Reply::Done))
@@ -310,8 +317,17 @@ impl Reconciler {
             .collect();
         for (id, _, accepted) in finished {
             let result = self.build_reply(accepted.reply);
-            self.finish_command(id, result);
+            let revision = self.cluster.publisher.saved.shared_revision;
+            self.commands.unsaved.push((id, revision, self.cluster.now + MAX_COMMAND_DELAY, result));
         }
+        self.finish_saved_commands();
+    }
+
+    pub(crate) fn finish_saved_commands(&mut self) {
+        let saved = self.commands.unsaved.extract_if(.., |(_, revision, deadline, _)| {
+            self.cluster.now >= *deadline || are_records_saved(&self.cluster, *revision)
+        });
+        self.outputs.extend(saved.map(|(id, .., result)| Output::CommandFinished { id, result }));
     }
 
     fn build_reply(&self, reply: PendingReply) -> Result<Reply, ApiError> {

@@ -76,6 +76,7 @@ pub fn evacuate_nodes(
 ) -> Result<Accepted, ApiError> {
     let ids = find_nodes(cluster, &request.nodes)?;
     for &id in &ids {
+        cluster.reaffirm_node(id, |record| &mut record.evacuation_revision);
         if cluster.update_node(id, |record| record.is_evacuating = !request.cancel) {
             let message =
                 if request.cancel { "evacuation cancelled" } else { "rebuilding its replicas elsewhere" };

@@ -1,14 +1,16 @@
 //! `recover volume` gives up the replicas that cannot be read, and continues with all the others. `recover store`
-//! tells the leader whether its store is a backup.
+//! tells the leader whether its store is a backup, or rebuilds a lost one.
 
-use voldrain_api::{self as api, ApiError, ErrorKind, RecoverStoreRequest, VolumeHealth};
+use voldrain_api::{self as api, ApiError, ErrorKind, RecoverStoreRequest, RolloutAction, VolumeHealth};
 use voldrain_types::{Member, NodeId, Role};
 
 use super::volumes::accept_volume;
 use super::{Accepted, Command};
+use crate::ClusterRecord;
+use crate::disks::DiskAdmission;
 use crate::redundancy::is_retirement_final;
 use crate::rollback::confirmation::{adopt_known_orphans, assume_store_current};
-use crate::rollback::{Rollback, RollbackRecovery};
+use crate::rollback::{Rollback, RollbackRecovery, describe_unheard_nodes};
 use crate::state::{ClusterState, Priority, Volume};
 use crate::validation::{find_node, find_volume, reject_argument};
 use crate::views::plans::check_nodes_collected;
@@ -117,15 +119,25 @@ fn check_recoverable(
 pub fn recover_store(
     cluster: &mut ClusterState,
     recovery: &RollbackRecovery,
+    disks: &mut DiskAdmission,
     actor: &str,
     request: &RecoverStoreRequest,
 ) -> Result<Option<Rollback>, ApiError> {
-    if request.accept_rollback == request.assume_current {
+    if [request.accept_rollback, request.assume_current, request.from_nodes]
+        .iter()
+        .filter(|&&is_set| is_set)
+        .count()
+        != 1
+    {
         return Err(ApiError::new(
             ErrorKind::Unsafe,
-            "exactly one of accept_rollback and assume_current must be true: the first makes each volume \
-             wait for its members, and the second serves old data if the store is a backup",
+            "exactly one of accept_rollback, assume_current and from_nodes must be true: the first makes each \
+             volume wait for its members, the second serves old data if the store is a backup, and the third \
+             rebuilds an empty store",
         ));
+    }
+    if request.from_nodes {
+        return start_rebuild(cluster, disks, actor);
     }
     if request.accept_rollback {
         let is_new = recovery.get_evidence().is_none() && cluster.index.unconfirmed_volumes.is_empty();
@@ -134,7 +146,10 @@ pub fn recover_store(
             highest_seen: None,
         }));
     }
-    let Some(description) = describe_rollback(cluster, recovery) else { return Ok(None) };
+    let Some(description) = describe_rollback(cluster, recovery).or_else(|| describe_unheard_nodes(cluster))
+    else {
+        return Ok(None);
+    };
     if cluster.record.history.recovery.is_some_and(|recovery| recovery.is_proven) {
         let message = format!("a node has seen a revision that the store lacks, so {description}");
         return Err(ApiError::new(ErrorKind::Conflict, message));
@@ -147,6 +162,83 @@ pub fn recover_store(
     }
     assume_store_current(cluster, actor);
     Ok(None)
+}
+
+/// Makes an empty store a backup, of nothing, of the cluster whose nodes are connecting.
+fn start_rebuild(
+    cluster: &mut ClusterState,
+    disks: &mut DiskAdmission,
+    actor: &str,
+) -> Result<Option<Rollback>, ApiError> {
+    let foreign_clusters = disks.list_foreign_clusters();
+    let (kind, message) = match Vec::from_iter(&foreign_clusters)[..] {
+        [] if cluster.record.history.recovery.is_some() => return Ok(None),
+        _ if !cluster.volumes.is_empty() || !cluster.hosts.is_empty() => (
+            ErrorKind::Unsafe,
+            "the control store has volumes or hosts, and only an empty one is rebuilt".to_owned(),
+        ),
+        _ if !cluster.nodes.is_empty() => (
+            ErrorKind::Unsafe,
+            format!(
+                "{} joined this store, and only an empty one is rebuilt; stop each, and run `voldrain delete node`",
+                cluster.abbreviate_node_names(cluster.index.node_names.values().copied())
+            ),
+        ),
+        [] => (ErrorKind::Unavailable, "no node is connecting; start the nodes, and try again".to_owned()),
+        [_] if !cluster.list_queued_removals().is_empty() => {
+            (ErrorKind::Unavailable, "a deletion is not committed yet; try again".to_owned())
+        }
+        [(&id, (_, seen_revision))] => {
+            let highest_seen = Some(cluster.record.revision.max(*seen_revision).0);
+            let origin = cluster.record.history.origin;
+            cluster.record = ClusterRecord::new(id);
+            cluster.record.history.origin = origin;
+            cluster.clear_tombstones();
+            cluster.remove_oldest_rollouts(0);
+            *disks = DiskAdmission::default();
+            return Ok(Some(Rollback {
+                evidence: format!("{actor} rebuilds it from the nodes"),
+                highest_seen,
+            }));
+        }
+        ref clusters => {
+            let names = Vec::from_iter(clusters.iter().map(|(id, (name, _))| format!("{id} ({name})")));
+            let names = names.join(", ");
+            (
+                ErrorKind::Conflict,
+                format!("nodes of the clusters {names} are connecting; stop all but those of one"),
+            )
+        }
+    };
+    Err(ApiError::new(kind, message))
+}
+
+/// Refuses a host whose secret may have changed in a lost history, which no confirmed volume rules out.
+pub fn check_host_confirmed(cluster: &ClusterState, nqn: &str) -> Result<(), ApiError> {
+    let is_confirmed = |id| {
+        let host = &cluster.hosts[id];
+        !cluster.record.history.is_before_recovery(host.record.secret_revision)
+            || host.namespaces.values().any(|volume| !cluster.is_unconfirmed(*volume))
+    };
+    if cluster.index.host_names.get(nqn).is_some_and(is_confirmed) {
+        return Ok(());
+    }
+    check_all_nodes_heard(cluster).map_err(|error| {
+        let remedy = "set or remove its secret with `voldrain host-secret` to attach it now";
+        ApiError::new(
+            error.kind,
+            format!("host {nqn} may have a secret that is not known yet ({remedy}): {error}"),
+        )
+    })
+}
+
+fn check_all_nodes_heard(cluster: &ClusterState) -> Result<(), ApiError> {
+    if !cluster.record.history.has_unheard_nodes() {
+        return Ok(());
+    }
+    let message =
+        describe_unheard_nodes(cluster).unwrap_or_else(|| "nodes are still reporting; try again".into());
+    Err(ApiError::new(ErrorKind::Unavailable, message))
 }
 
 /// Refuses a command while the records that it reads or changes may still be replaced by newer ones.
@@ -165,9 +257,25 @@ pub fn check_records_confirmed(
         }
         None => Ok(()),
     };
+    let is_unknown = |name: &String| !cluster.index.volume_names.contains_key(name);
+    let history = &cluster.record.history;
+    let is_rebuild =
+        history.has_unheard_nodes() && history.recovery.is_some_and(|recovery| recovery.last_node.0 == 0);
     match command {
         Command::RecoverStore(_) => Ok(()),
         _ if recovery.is_collecting() => check_nodes_collected(cluster, recovery),
+        Command::StartRollout(_)
+        | Command::UpdateRollout {
+            action: RolloutAction::Resume | RolloutAction::Release { .. } | RolloutAction::Skip { .. },
+            ..
+        } => check_all_nodes_heard(cluster),
+        // The volume may exist on the nodes that are absent.
+        Command::DeleteVolume { volume, .. } if is_unknown(volume) => check_all_nodes_heard(cluster),
+        Command::Apply(request)
+            if is_rebuild && request.volumes.iter().any(|spec| is_unknown(&spec.name)) =>
+        {
+            check_all_nodes_heard(cluster)
+        }
         Command::Apply(request) => request.volumes.iter().try_for_each(|spec| check_volume(&spec.name)),
         Command::Grow { volume, .. }
         | Command::Attach { volume, .. }

@@ -203,6 +203,16 @@ impl DiskAdmission {
         Some(describe_refusal(cluster, refusal))
     }
 
+    /// Returns each other cluster whose nodes are kept out, with the one that has seen its highest revision.
+    pub fn list_foreign_clusters(&self) -> BTreeMap<uuid::Uuid, (String, voldrain_types::StoreRevision)> {
+        let mut refusals = Vec::from_iter(self.refusals.values());
+        refusals.sort_by_key(|refusal| refusal.hello.seen_revision);
+        BTreeMap::from_iter(refusals.into_iter().filter_map(|Refusal { hello, mismatch, .. }| {
+            let Mismatch::OtherCluster(id) = mismatch else { return None };
+            Some((*id, (hello.name.clone(), hello.seen_revision)))
+        }))
+    }
+
     pub fn list_disk_warnings(&self, cluster: &ClusterState) -> Vec<String> {
         let mut refusals = self.refusals.values().filter(|refusal| refusal.is_reported);
         let mut warnings = Vec::from_iter(
@@ -273,8 +283,8 @@ fn describe_refusal(cluster: &ClusterState, refusal: &Refusal) -> String {
             )
         }
         None if indicates_lost_store(cluster, refusal) => "the control store may be lost: keep the node's data, \
-            check the controller's data_dir or etcd_prefix and the node's controller endpoints, or restore a \
-            backup with `voldrain controller restore`".to_owned(),
+            check the controller's data_dir or etcd_prefix and the node's controller endpoints; then restore a \
+            backup with `voldrain controller restore`, or run `voldrain recover store --from-nodes`".to_owned(),
         None => "check the node's name and controller endpoints and the controller's store, or give a new node an \
             empty data directory".to_owned(),
     };

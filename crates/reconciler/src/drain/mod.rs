@@ -53,6 +53,7 @@ pub fn add_label(
         }
         record.merge_label_details(label, details);
     });
+    cluster.reaffirm_node(id, |record| record.label_revisions.entry(label.to_owned()).or_default());
     let (event_kind, action) = match kind {
         LabelKind::Cordon => ("cordon", "cordoned"),
         LabelKind::Drain => ("drain", "draining"),
@@ -70,6 +71,7 @@ pub fn remove_label(cluster: &mut ClusterState, actor: &str, id: NodeId, label: 
         record.drain_labels.remove(label);
         record.label_details.remove(label);
     });
+    cluster.reaffirm_node(id, |record| record.label_revisions.entry(label.to_owned()).or_default());
     if is_changed {
         cluster.log_event("uncordon", Some(actor), Some(id), None, format!("removed label {label}"));
     }

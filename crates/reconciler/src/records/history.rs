@@ -20,6 +20,8 @@ pub struct StoreHistory {
     /// In ascending order.
     pub skipped_ranges: Vec<SkippedRange>,
     pub recovery: Option<StoreRecovery>,
+    /// Was committed so long ago that every controller which was running has seen it.
+    pub settled_revision: StoreRevision,
 }
 
 /// Only the controller daemon interprets it.
@@ -69,6 +71,16 @@ impl StoreHistory {
     /// Whether a record with `revision` predates the latest recovery.
     pub(crate) fn is_before_recovery(&self, revision: StoreRevision) -> bool {
         self.recovery.is_some_and(|recovery| revision < recovery.first_revision)
+    }
+
+    /// Whether whoever has seen `revision` proves a rollback that no recovery has handled.
+    pub fn is_rollback_proven_by(&self, revision: StoreRevision) -> bool {
+        self.find_skipped_range(revision).is_some() && !self.is_before_recovery(revision)
+    }
+
+    /// Whether a node that has not reported since a rollback may know a newer version of any record.
+    pub(crate) fn has_unheard_nodes(&self) -> bool {
+        self.recovery.is_some_and(|recovery| recovery.has_unheard_nodes)
     }
 
     /// Returns a bound on the epochs, disk generations and replacement numbers of all lost histories.

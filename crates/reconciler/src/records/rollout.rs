@@ -9,6 +9,8 @@ use voldrain_types::{NodeId, RunId, VolumeId};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RolloutRecord {
     pub id: u64,
+    /// The version of the record.
+    pub revision: voldrain_types::StoreRevision,
     pub label: String,
     pub state: RolloutState,
     pub wave_size: u32,

@@ -1,45 +1,61 @@
-//! Repairs a store that was restored from a backup with the records in the nodes' inventories.
-
-use std::collections::BTreeMap;
-use std::sync::Arc;
+//! Repairs a restored or lost store with the records in the nodes' inventories: the newest version wins.
+//!
+//! The order of the inventories does not matter, and an adopted record keeps its version.
 
 use voldrain_api::limits::MAX_NQN_BYTES;
-use voldrain_types::control::{HostEntry, HostSecret, Inventory, Peer};
-use voldrain_types::{HostId, NodeId, Role, StoreRevision, VolumeId, VolumeRecord};
+use voldrain_types::control::Inventory;
+use voldrain_types::{MAX_NAME_BYTES, NodeId, Role, StoreRevision, VolumeRecord};
 
-use super::collection::Inventories;
+use super::reported::list_reported_records;
+use super::{pause_rollout, skip_host_ids, skip_namespace_ids, skip_node_ids};
 use crate::state::{ClusterState, Priority};
-use crate::{HostRecord, NodeRecord, RecordKey};
+use crate::{DeletedId, HostRecord, NodeRecord, Record, RecordKey, StoredVolume, Tombstone};
 
-/// Adopts what the nodes have reported since the detection, before any of them has a snapshot.
-pub(super) fn adopt_inventories(cluster: &mut ClusterState, collected: Inventories) {
-    adopt_nodes(cluster, &collected.peers);
-    let mut inventories = Vec::from_iter(collected.by_node.into_values());
-    inventories.sort_by_key(|inventory| inventory.revision);
-    // A later inventory replaces the hosts of an earlier one.
-    let lost_inventories = inventories.iter().filter(|inventory| is_from_lost_history(cluster, inventory));
-    let hosts = BTreeMap::from_iter(lost_inventories.flat_map(|inventory| &inventory.hosts));
-    hosts.into_values().for_each(|host| adopt_host(cluster, host));
-    for inventory in &inventories {
-        adopt_secrets(cluster, inventory);
-        adopt_deletions(cluster, inventory);
-    }
-    inventories.iter().rev().for_each(|inventory| adopt_volumes(cluster, inventory));
+pub fn is_from_lost_history(cluster: &ClusterState, revision: StoreRevision) -> bool {
+    // Release 0.1.0 gave a volume no revision, which only a rebuild has lost.
+    cluster.record.history.find_skipped_range(revision.max(StoreRevision(1))).is_some()
 }
 
-/// Adopts the hosts and volumes of a node that is admitted, and notes which records it can confirm.
-pub fn accept_inventory(cluster: &mut ClusterState, node: NodeId, inventory: Option<&Inventory>) {
-    if let Some(inventory) = inventory {
-        let is_lost = is_from_lost_history(cluster, inventory);
-        for host in inventory.hosts.values() {
-            if is_lost && !cluster.hosts.contains_key(&host.id) {
-                adopt_host(cluster, host);
-            }
-        }
-        adopt_secrets(cluster, inventory);
-        adopt_deletions(cluster, inventory);
-        adopt_volumes(cluster, inventory);
+/// Returns the nodes whose disks it supersedes.
+pub(super) fn adopt_inventory(cluster: &mut ClusterState, inventory: &Inventory) -> Vec<NodeId> {
+    let mut records = list_reported_records(cluster, inventory);
+    // A node of this history has nothing new, but may have a volume that release 0.1.0 changed.
+    if !is_from_lost_history(cluster, inventory.revision) {
+        records.retain(|record| matches!(record, Record::Volume(_)));
     }
+    for &(id, revision) in &inventory.deleted_volumes {
+        cluster.reported_deletions.insert(id, revision);
+        if cluster.volumes.contains_key(&id) {
+            adopt_tombstone(cluster, Tombstone { id: DeletedId::Volume(id), revision });
+        }
+    }
+    for record in &records {
+        if let Record::Tombstone(tombstone) = record {
+            adopt_tombstone(cluster, *tombstone);
+        }
+    }
+    let mut superseded_nodes = Vec::new();
+    for record in records {
+        let key = record.get_key();
+        match record {
+            Record::Cluster(reported) => cluster.record = cluster.record.merge_newest(&reported),
+            Record::Node(reported) => superseded_nodes.extend(adopt_node(cluster, *reported)),
+            Record::Host(reported) => adopt_host(cluster, reported),
+            Record::Volume(reported) => adopt_volume(cluster, inventory.node, reported),
+            Record::Rollout(reported) => {
+                if cluster.rollouts.get(&reported.id).is_none_or(|known| known.revision < reported.revision) {
+                    pause_rollout(cluster, reported);
+                }
+            }
+            Record::Deletion(_) | Record::Tombstone(_) => continue,
+        }
+        cluster.writes.hold_snapshots_for(key);
+    }
+    superseded_nodes
+}
+
+/// Notes which records a node that is admitted can confirm.
+pub fn accept_inventory(cluster: &mut ClusterState, node: NodeId, inventory: Option<&Inventory>) {
     // A disk that an operator has accepted in place of another may be old.
     let is_current = !cluster.nodes[&node].record.has_unverified_disk;
     let inventory =
@@ -49,150 +65,142 @@ pub fn accept_inventory(cluster: &mut ClusterState, node: NodeId, inventory: Opt
         records.filter_map(|record| Some(record.find_member(node)?.replica)).collect();
 }
 
-pub fn is_from_lost_history(cluster: &ClusterState, inventory: &Inventory) -> bool {
-    cluster.record.history.find_skipped_range(inventory.revision).is_some()
-}
-
-/// Registers the nodes that joined after the backup, running or not, and the disks that replaced others.
-/// Returns the nodes whose disks were replaced.
-pub fn adopt_nodes(cluster: &mut ClusterState, peers: &BTreeMap<NodeId, Peer>) -> Vec<NodeId> {
-    let Some(recovery) = cluster.record.history.recovery else { return Vec::new() };
-    // Of two peers with one name, the higher identifier is the later registration.
-    for peer in peers.values().rev().filter(|peer| peer.id > recovery.last_node) {
-        let Peer { id, name, run, shard_count, replication_endpoint, nvme_endpoint, .. } = peer.clone();
-        cluster.record.last_node = cluster.record.last_node.max(id);
-        if !cluster.nodes.contains_key(&id) && !cluster.index.node_names.contains_key(&name) {
-            let defaults = NodeRecord::default();
-            cluster.insert_node(NodeRecord {
-                id,
-                name,
-                run,
-                shard_count,
-                replication_endpoint,
-                nvme_endpoint,
-                ..defaults
-            });
-            cluster.observe_node(id).is_retirement_deferred = recovery.has_unheard_nodes;
-            cluster.writes.hold_snapshots_for(RecordKey::Node(id));
-        }
-    }
-    peers.values().filter_map(|peer| adopt_disks(cluster, peer)).collect()
-}
-
-fn adopt_disks(cluster: &mut ClusterState, peer: &Peer) -> Option<NodeId> {
-    let node = cluster.nodes.get(&peer.id).filter(|node| peer.disks.is_newer_than(&node.record.disks))?;
-    let is_replacement = peer.disks.replacement_number > node.record.disks.replacement_number;
-    cluster.forget_run(peer.id);
-    cluster.forget_first_report(peer.id);
-    cluster.update_node(peer.id, |record| {
-        record.disks = peer.disks.clone();
-        record.shard_count = peer.shard_count;
-        record.has_unverified_disk |= is_replacement;
-    });
-    cluster.writes.hold_snapshots_for(RecordKey::Node(peer.id));
-    Some(peer.id)
-}
-
-fn adopt_host(cluster: &mut ClusterState, entry: &HostEntry) {
-    let HostEntry { id, host_nqn, subsystem_nqn, secret, secret_revision, .. } = entry.clone();
-    if let Some(host) = cluster.hosts.get(&id) {
-        // Release 0.1.0 gave a secret no revision. `adopt_secrets` orders all others.
-        if host.record.host_nqn != host_nqn || host.record.secret_revision != StoreRevision::default() {
-            return;
-        }
-        cluster.update_host(id, Priority::Urgent, |record| record.set_secret(secret, secret_revision));
-    } else {
-        if cluster.record.history.recovery.is_none_or(|recovery| id <= recovery.last_host) {
-            return;
-        }
-        match cluster.index.host_names.get(&host_nqn) {
-            Some(&other) if other > id => return,
-            Some(&other) => rename_deleted_host(cluster, other),
-            None => {}
-        }
-        cluster.record.last_host = cluster.record.last_host.max(id);
-        let mut record = HostRecord::new(id, host_nqn, subsystem_nqn);
-        record.set_secret(secret, secret_revision);
-        cluster.insert_host(record, Priority::Urgent);
-    }
-    cluster.writes.hold_snapshots_for(RecordKey::Host(id));
-}
-
-/// Replaces each secret that has changed since the backup. A node that has restarted knows only that it has
-/// changed, so the host is refused until an operator or a running node supplies it.
-fn adopt_secrets(cluster: &mut ClusterState, inventory: &Inventory) {
-    for (&id, &revision) in &inventory.secret_revisions {
-        let Some(known) = cluster.hosts.get(&id).map(|host| &host.record) else { continue };
-        let entry = inventory.hosts.get(&id);
-        let is_supplied = known.is_secret_lost && entry.is_some();
-        if revision > known.secret_revision || revision == known.secret_revision && is_supplied {
-            let secret = entry.map_or(Some(HostSecret::create_lost().into()), |entry| entry.secret.clone());
-            cluster.update_host(id, Priority::Urgent, |record| record.set_secret(secret, revision));
-            cluster.writes.hold_snapshots_for(RecordKey::Host(id));
+fn adopt_tombstone(cluster: &mut ClusterState, tombstone: Tombstone) {
+    let Tombstone { id, revision } = tombstone;
+    if is_from_lost_history(cluster, revision)
+        && !cluster.is_deleted(id, revision)
+        && cluster.find_latest_revision(id).is_none_or(|known| known <= revision)
+    {
+        cluster.put_tombstone(tombstone, Priority::Command);
+        cluster.writes.hold_snapshots_for(RecordKey::Tombstone(id));
+        // The removal of a node must not be overtaken by the adoption of its namesake.
+        if !matches!(id, DeletedId::Node(_)) {
+            apply_tombstone(cluster, id);
         }
     }
 }
 
-/// Removes the volumes that were deleted after the backup. A replica that missed the deletion is outdated, and
-/// must not serve. It becomes an orphan.
-fn adopt_deletions(cluster: &mut ClusterState, inventory: &Inventory) {
-    for &(id, revision) in &inventory.deleted_volumes {
-        cluster.adopted_deletions.insert(id, revision);
-        if cluster.is_unconfirmed(id) && is_deleted(cluster, cluster.volumes[&id].get_record()) {
-            let message = "it was deleted after the backup".to_owned();
-            cluster.log_event("delete", None, None, Some(id), message);
+/// Removes a record that was deleted after the backup, once no other refers to it. Replicas become orphans.
+pub(super) fn apply_tombstone(cluster: &mut ClusterState, id: DeletedId) {
+    let known = cluster.find_latest_revision(id).filter(|known| cluster.is_deleted(id, *known));
+    let Some(revision) = known.and(cluster.tombstones.get_revision(id)) else {
+        cluster.tombstones.unapplied.remove(&id);
+        return;
+    };
+    let message = |name: &str| format!("{name} was deleted after the backup");
+    match id {
+        DeletedId::Volume(id) => {
+            cluster.log_event("delete", None, None, Some(id), message("it"));
             cluster.forget_volume(id);
             // No priority is higher, so the store never holds it beside an adopted volume with its name.
             cluster.writes.raise_priority(RecordKey::Volume(id), Priority::Metadata);
         }
+        DeletedId::Host(id)
+            if cluster.hosts[&id].namespaces.is_empty() && !cluster.is_host_referenced_in_store(id) =>
+        {
+            cluster.log_event("delete-host", None, None, None, message(&cluster.hosts[&id].record.host_nqn));
+            cluster.remove_host(id);
+        }
+        // Until its removal is written, no node is adopted. A pending change may free its name.
+        DeletedId::Node(id)
+            if cluster.nodes[&id].index.volumes.is_empty()
+                && cluster.nodes[&id].observed.connection.get_stream().is_none()
+                && !cluster.writes.is_pending(RecordKey::Node(id)) =>
+        {
+            cluster.log_event("remove-node", None, Some(id), None, message("it"));
+            cluster.remove_node(id);
+        }
+        DeletedId::Host(_) | DeletedId::Node(_) => return,
+    }
+    cluster.tombstones.unapplied.remove(&id);
+    cluster.put_tombstone(Tombstone { id, revision }, Priority::Planned);
+}
+
+/// Of two records with one name, the older was deleted, and takes this name until its tombstone is known.
+fn build_deleted_name(name: &str, id: impl std::fmt::Display, max_bytes: usize) -> String {
+    let suffix = format!(".deleted-{id}");
+    format!("{}{suffix}", &name[..name.floor_char_boundary(max_bytes - suffix.len())])
+}
+
+/// Returns the node if its disks were replaced.
+fn adopt_node(cluster: &mut ClusterState, mut reported: NodeRecord) -> Option<NodeId> {
+    let (id, recovery) = (reported.id, cluster.record.history.recovery?);
+    if let Some(known) = cluster.nodes.get(&id).map(|node| &node.record) {
+        let merged = known.merge_newest(&reported);
+        let is_superseded = (merged.run, &merged.disks) != (known.run, &known.disks);
+        if is_superseded {
+            cluster.forget_run(id);
+            cluster.forget_first_report(id);
+        }
+        cluster.replace_node(merged);
+        return is_superseded.then_some(id);
+    }
+    if id > recovery.last_node && !cluster.is_deleted(DeletedId::Node(id), reported.get_latest_revision()) {
+        match cluster.index.node_names.get(&reported.name) {
+            Some(&other) if other < id => {
+                let name = build_deleted_name(&reported.name, other, MAX_NAME_BYTES);
+                cluster.replace_node(NodeRecord { name, ..cluster.nodes[&other].record.clone() });
+            }
+            Some(_) => reported.name = build_deleted_name(&reported.name, id, MAX_NAME_BYTES),
+            None => {}
+        }
+        skip_node_ids(cluster, id);
+        cluster.insert_node(reported);
+        cluster.observe_node(id).is_retirement_deferred = recovery.has_unheard_nodes;
+    }
+    None
+}
+
+fn adopt_host(cluster: &mut ClusterState, mut reported: HostRecord) {
+    let id = reported.id;
+    if let Some(known) = cluster.hosts.get(&id).map(|host| &host.record) {
+        let merged = known.merge_newest(&reported);
+        if merged != *known {
+            cluster.replace_host(merged, Priority::Urgent);
+        }
+    } else if cluster.record.history.recovery.is_some_and(|recovery| id > recovery.last_host)
+        && !cluster.is_deleted(DeletedId::Host(id), reported.get_latest_revision())
+    {
+        match cluster.index.host_names.get(&reported.host_nqn) {
+            Some(&other) if other < id => {
+                let host_nqn = build_deleted_name(&reported.host_nqn, other, MAX_NQN_BYTES);
+                // No priority is higher, so the store never holds two hosts with one NQN.
+                let record = HostRecord { host_nqn, ..cluster.hosts[&other].record.clone() };
+                cluster.replace_host(record, Priority::Metadata);
+            }
+            Some(_) => reported.host_nqn = build_deleted_name(&reported.host_nqn, id, MAX_NQN_BYTES),
+            None => {}
+        }
+        skip_host_ids(cluster, id);
+        cluster.insert_host(reported, Priority::Urgent);
+        skip_namespace_ids(cluster, id);
     }
 }
 
-/// A record that is newer than the deletion belongs to a volume that an operator has brought back.
-fn is_deleted(cluster: &ClusterState, record: &VolumeRecord) -> bool {
-    cluster.adopted_deletions.get(&record.id).is_some_and(|revision| *revision > record.revision)
-}
-
-/// Frees the NQN of a host that was deleted after the backup. An operator deletes it again.
-fn rename_deleted_host(cluster: &mut ClusterState, id: HostId) {
-    let suffix = format!(".deleted-{id}");
-    // No priority is higher, so the store never holds two hosts with one NQN.
-    cluster.update_host(id, Priority::Metadata, |HostRecord { host_nqn, .. }| {
-        host_nqn.truncate(host_nqn.floor_char_boundary(MAX_NQN_BYTES - suffix.len()));
-        host_nqn.push_str(&suffix);
-    });
-    cluster.writes.hold_snapshots_for(RecordKey::Host(id));
-}
-
-/// Whether the latest recovery is known to have adopted an inventory from the current disk of `node`.
-///
-/// `has_unheard_nodes` does not cover a node that joined after the backup, or a replacement disk.
-fn has_reported_since_recovery(cluster: &ClusterState, node: NodeId) -> bool {
-    let recovery = cluster.record.history.recovery;
-    recovery.is_some_and(|recovery| !recovery.has_unheard_nodes && node <= recovery.last_node)
-        && cluster.nodes.get(&node).is_some_and(|node| !node.record.has_unverified_disk)
-}
-
-fn adopt_volumes(cluster: &mut ClusterState, inventory: &Inventory) {
-    for (&id, reported) in &inventory.volumes {
-        // A node's removal changes an unconfirmed record, and not its revision.
-        let get_version = |record: &VolumeRecord| (record.revision, record.epoch, record.membership_version);
-        let history = &cluster.record.history;
-        let lost_range = history.find_skipped_range(reported.revision);
-        let has_diverged = |known: &VolumeRecord| {
-            lost_range.is_some_and(|range| range.may_diverge && known.revision > range.last)
-        };
-        match cluster.volumes.get(&id).map(|volume| volume.get_record()) {
-            Some(known) if has_diverged(known) => isolate_diverged_replica(cluster, inventory.node, reported),
-            Some(known) if get_version(known) >= get_version(reported) => {}
-            Some(_) if !cluster.is_unconfirmed(id) => {}
-            // It was deleted before the backup, or since the restore.
-            None if lost_range.is_none() => {}
-            None if is_deleted(cluster, reported) => {}
-            // The recovery adopted it, so it was deleted since. The node's disk was rolled back.
-            None if has_reported_since_recovery(cluster, inventory.node) => {}
-            None if reported.members.iter().any(|member| cluster.has_deletion_order(id, member.replica)) => {}
-            _ => adopt_volume(cluster, reported),
+/// `node` has reported the record.
+fn adopt_volume(cluster: &mut ClusterState, node: NodeId, saved: StoredVolume) {
+    // A node's removal changes an unconfirmed record, and not its revision.
+    let get_version = |record: &VolumeRecord| (record.revision, record.epoch, record.membership_version);
+    let (reported, id) = (&*saved.record, saved.record.id);
+    let lost_range = cluster.record.history.find_skipped_range(reported.revision);
+    let has_diverged = |known: &VolumeRecord| {
+        lost_range.is_some_and(|range| range.may_diverge && known.revision > range.last)
+    };
+    match cluster.volumes.get(&id).map(|volume| volume.get_record()) {
+        Some(known) if has_diverged(known) => isolate_diverged_replica(cluster, node, reported),
+        // A record of the same version may have lacked fields or hosts.
+        Some(known) if get_version(known) > get_version(reported) || known == reported => {}
+        Some(_) if !cluster.is_unconfirmed(id) => {}
+        // This history has had the record, so it has deleted the volume.
+        None if !is_from_lost_history(cluster, reported.revision) => {}
+        None if cluster.is_deleted(DeletedId::Volume(id), reported.revision) => {}
+        None if cluster.reported_deletions.get(&id).is_some_and(|deletion| *deletion > reported.revision) => {
+        }
+        None if reported.members.iter().any(|member| cluster.has_deletion_order(id, member.replica)) => {}
+        known => {
+            let is_same_version = known.is_some_and(|known| get_version(known) == get_version(reported));
+            let needs_all_nodes = is_same_version && cluster.volumes[&id].stored.needs_all_nodes;
+            replace_volume(cluster, saved, needs_all_nodes)
         }
     }
 }
@@ -218,36 +226,44 @@ fn isolate_diverged_replica(cluster: &mut ClusterState, node: NodeId, reported: 
         tracing::error!(volume = reported.name, node = cluster.get_node_name(node), "{message}");
         cluster.log_event("replica-diverged", None, Some(node), Some(id), message.to_owned());
     }
-    cluster.writes.hold_snapshots_for(RecordKey::Volume(id));
 }
 
-/// Replaces the store's record by `reported`, unless that has no in-sync replica on a known node.
-fn adopt_volume(cluster: &mut ClusterState, reported: &Arc<VolumeRecord>) {
-    let (id, mut record) = (reported.id, VolumeRecord::clone(reported));
+/// Replaces the store's record by `saved`, unless that has no in-sync replica on a known node.
+fn replace_volume(cluster: &mut ClusterState, saved: StoredVolume, needs_all_nodes: bool) {
+    let (id, mut record) = (saved.record.id, VolumeRecord::clone(&saved.record));
     record.members.retain(|member| cluster.nodes.contains_key(&member.node));
     let Some(in_sync) = record.members.iter().find(|member| member.role == Role::InSync) else {
         // The store's record is outdated, so its members must not confirm it.
         if cluster.volumes.contains_key(&id) {
             cluster.set_needs_all_nodes(id, true, Priority::Urgent);
-            cluster.writes.hold_snapshots_for(RecordKey::Volume(id));
         }
         return;
     };
     if record.find_member(record.target_node).is_none() {
         record.target_node = in_sync.node;
     }
-    let has_deleted_member = record.members.len() < reported.members.len();
+    let needs_all_nodes = needs_all_nodes || record.members.len() < saved.record.members.len();
     claim_namespaces(cluster, &mut record);
     if let Some(volume) = cluster.volumes.get(&id) {
         record.name = volume.get_record().name.clone();
         cluster.update_volume(id, Priority::Urgent, |known| *known = record);
     } else {
-        claim_name(cluster, &mut record);
+        match cluster.index.volume_names.get(&record.name) {
+            Some(&other) if other < id => {
+                let name = build_deleted_name(&record.name, other, MAX_NAME_BYTES);
+                cluster.update_volume(other, Priority::Urgent, |other_record| other_record.name = name);
+            }
+            Some(_) => record.name = build_deleted_name(&record.name, id, MAX_NAME_BYTES),
+            None => {}
+        }
         cluster.insert_volume(record, Priority::Urgent);
     }
-    cluster.set_needs_all_nodes(id, has_deleted_member, Priority::Urgent);
-    cluster.writes.hold_snapshots_for(RecordKey::Volume(id));
-    cluster.work.mark_dirty(id);
+    cluster.update_volume_intent(id, Priority::Urgent, |stored| {
+        let StoredVolume { record, previous_targets, .. } = stored.clone();
+        *stored = StoredVolume { record, previous_targets, needs_all_nodes, ..saved };
+    });
+    // Drops the history of the members that were removed above.
+    cluster.update_volume(id, Priority::Urgent, |_| {});
 }
 
 /// Keeps the attachments of known hosts. Of two volumes with one namespace identifier, the one with the
@@ -268,18 +284,5 @@ fn claim_namespaces(cluster: &mut ClusterState, record: &mut VolumeRecord) {
             });
         }
         record.attachments.push(attachment);
-    }
-}
-
-/// Of two volumes with one name, the older was deleted in the lost history. An operator deletes it again.
-fn claim_name(cluster: &mut ClusterState, record: &mut VolumeRecord) {
-    let Some(other) = cluster.index.volume_names.get(&record.name).copied() else { return };
-    let build_name = |id: VolumeId| format!("{}.deleted-{id}", record.name);
-    if other > record.id {
-        record.name = build_name(record.id);
-    } else {
-        let name = build_name(other);
-
-        cluster.update_volume(other, Priority::Urgent, |other_record| other_record.name = name);
     }
 }

@@ -161,6 +161,7 @@ pub fn assume_store_current(cluster: &mut ClusterState, actor: &str) {
     let message = format!("{} volumes continue without the confirmation of their members", volumes.len());
     cluster.log_event("store-assumed-current", Some(actor), None, None, message);
     volumes.into_iter().for_each(|id| start_first_epoch(cluster, id));
+    super::resume_retirements(cluster);
 }
 
 fn has_record(cluster: &ClusterState, member: &Member) -> bool {

@@ -1,4 +1,5 @@
-//! Continues from a control store that was restored from a backup, without serving old data.
+//! Continues from a control store that was restored from a backup, without serving old data. A rebuild is the
+//! restore of an empty store.
 //!
 //! A leader learns of a rollback from its driver, which examines the database, or from a node that has seen
 //! a revision which this history skipped. It then recovers by itself:
@@ -12,30 +13,37 @@
 //! - The leader makes no decision about an unconfirmed volume. A running target keeps serving it, which
 //!   needs every required member and no store.
 //! - No snapshot replaces a node's record before the store has committed that record or a newer one.
+//! - Until every node has reported, no node is retired, no rollout advances and no idle host is attached.
 //! - A recovery orders no deletion.
 //!
-//! This file detects a rollback and does step 1. `collection` and `adoption` do step 2, and `confirmation` step 3.
+//! This file detects a rollback and does step 1. `adoption` does step 2, and `confirmation` step 3.
 
 pub(crate) mod adoption;
-mod collection;
 pub(crate) mod confirmation;
+mod connection_wait;
+mod reported;
+
+use std::time::Duration;
 
 use rand::Rng;
+use voldrain_api::RolloutState;
 use voldrain_nvme::server::MAX_CONTROLLER_ID;
 use voldrain_types::control::Hello;
-use voldrain_types::{Epoch, Member, NodeId, Role, StoreRevision, Timestamp, VolumeId};
+use voldrain_types::{Epoch, HostId, Member, NodeId, Role, StoreRevision, Timestamp, VolumeId};
 
-use self::adoption::{adopt_inventories, adopt_nodes, is_from_lost_history};
-use self::collection::{CONNECTION_TIMEOUT, ConnectionWait, Inventories};
+use self::adoption::{adopt_inventory, apply_tombstone};
 use self::confirmation::{confirm_volumes_by_all_nodes, is_disk_known};
+use self::connection_wait::{CONNECTION_TIMEOUT, ConnectionWait};
 use crate::state::{ClusterState, FirstReport, MAX_NSID, Node, Priority, Volume};
-use crate::{SkippedRange, StoreRecovery};
+use crate::{RolloutRecord, SkippedRange, StoreOrigin, StoreRecovery};
 
 /// If the clock is behind, counters advance this far at an election, and at a recovery.
 const ELECTION_MARGIN: u64 = 1 << 16;
 const RECOVERY_MARGIN: u64 = 1 << 20;
 const NODE_MARGIN: u32 = 1 << 11;
 const HOST_MARGIN: u32 = 1 << 20;
+/// A standby reads the store and saves its watermark well within this time.
+const SETTLE_TIME: Duration = Duration::from_secs(5);
 
 /// A detected rollback. The reconciler disconnects all nodes, and passes it to `RollbackRecovery::start`.
 pub(crate) struct Rollback {
@@ -50,11 +58,6 @@ impl std::fmt::Display for Rollback {
     }
 }
 
-#[derive(PartialEq, Eq)]
-pub(crate) enum RecoveryEvent {
-    InventoriesAdopted,
-}
-
 enum Phase {
     /// After an election: a volume with a silent member is left alone, because that member may be about
     /// to prove a rollback. A node that has restarted stays silent meanwhile: if its disk was rolled back
@@ -67,9 +70,9 @@ enum Phase {
     Admitting {
         deadline: Timestamp,
     },
-    /// After a detection: every node is refused, and its inventory is kept. Adopting them
-    /// together keeps a superseded disk or an old host secret from being used even briefly.
-    Collecting(ConnectionWait, Inventories),
+    /// After a detection: every node is refused once its inventory is adopted, so that no superseded disk or
+    /// old host secret is used even briefly.
+    Collecting(ConnectionWait),
     Running,
 }
 
@@ -77,17 +80,20 @@ pub(crate) struct RollbackRecovery {
     phase: Phase,
     /// Set if this leader has started a recovery.
     evidence: Option<String>,
+    /// A revision, and a time at which it was committed already.
+    settling: (StoreRevision, Timestamp),
 }
 
 impl RollbackRecovery {
     /// Separates this leader's revisions from those of any lost history.
     pub fn start_tenure(cluster: &mut ClusterState) -> Self {
-        let mut recovery = Self { phase: Phase::Running, evidence: None };
+        let mut recovery =
+            Self { phase: Phase::Running, evidence: None, settling: (cluster.record.revision, cluster.now) };
         if cluster.record.revision == StoreRevision::default() && !cluster.record.history.is_restored {
             return recovery;
         }
         skip_counters(cluster, cluster.record.revision.0 + ELECTION_MARGIN);
-        if has_unheard_nodes(cluster) {
+        if cluster.record.history.has_unheard_nodes() {
             await_all_reports(cluster);
         }
         if cluster.record.history.is_restored {
@@ -111,10 +117,12 @@ impl RollbackRecovery {
         record_recovery(cluster, rollback.highest_seen);
         await_all_reports(cluster);
         cluster.unconfirm_volumes();
+        let running = cluster.rollouts.values().filter(|rollout| rollout.state == RolloutState::Running);
+        Vec::from_iter(running.cloned()).into_iter().for_each(|rollout| pause_rollout(cluster, rollout));
         cluster.writes.request_confirmation();
         cluster.log_event("store-rollback", None, None, None, rollback.to_string());
         if !self.is_collecting() {
-            self.phase = Phase::Collecting(ConnectionWait::default(), Inventories::default());
+            self.phase = Phase::Collecting(ConnectionWait::default());
         }
         self.evidence = Some(rollback.evidence);
     }
@@ -142,15 +150,11 @@ impl RollbackRecovery {
 
     /// Returns `None` unless it is collecting.
     pub fn count_collected_inventories(&self) -> Option<usize> {
-        if let Phase::Collecting(_, inventories) = &self.phase {
-            Some(inventories.by_node.len())
-        } else {
-            None
-        }
+        if let Phase::Collecting(wait) = &self.phase { Some(wait.names.len()) } else { None }
     }
 
-    /// Adopts the peers that a node knows from a lost history. Returns the nodes whose disks that supersedes, or
-    /// why the node must connect again.
+    /// Adopts the records that a node knows from a lost history. Returns the nodes whose disks that supersedes,
+    /// or why the node must connect again.
     pub fn handle_hello(
         &mut self,
         cluster: &mut ClusterState,
@@ -164,21 +168,21 @@ impl RollbackRecovery {
             recovery.is_proven |= has_seen_lost_revision;
         }
         let inventory = hello.inventory.as_deref();
-        let lost_inventory = inventory.filter(|inventory| is_from_lost_history(cluster, inventory));
         let needs_inventory = has_seen_lost_revision
-            || has_unheard_nodes(cluster)
+            || cluster.record.history.has_unheard_nodes()
             || !cluster.index.unconfirmed_volumes.is_empty();
         if needs_inventory && inventory.is_none() {
             return Err("the control store was restored, and the controller needs the inventory".to_owned());
         }
+        let is_repeated = matches!(&self.phase, Phase::Collecting(wait) if wait.names.contains(&hello.name));
+        let mut superseded_nodes = Vec::new();
+        if let Some(inventory) = inventory.filter(|_| needs_inventory && !is_repeated) {
+            cluster.check_node_removals_written()?;
+            superseded_nodes = adopt_inventory(cluster, inventory);
+        }
         match &mut self.phase {
-            Phase::Collecting(wait, inventories) => {
+            Phase::Collecting(wait) => {
                 wait.record_node(&hello.name, cluster.now);
-                inventories.add_inventory(
-                    &hello.name,
-                    inventory.expect("checked above"),
-                    lost_inventory.is_some(),
-                );
                 return Err("the control store was restored, and other nodes are still reporting".to_owned());
             }
             Phase::Listening { wait, .. } => {
@@ -187,24 +191,36 @@ impl RollbackRecovery {
             }
             Phase::Admitting { .. } | Phase::Running => {}
         }
-        let Some(inventory) = lost_inventory else { return Ok(Vec::new()) };
-        cluster.check_node_removals_written()?;
-        Ok(adopt_nodes(cluster, &inventory.peers))
+        Ok(superseded_nodes)
     }
 
     /// Returns whether the delayed snapshots are due now. The caller sends them before it calls `advance`.
     pub fn end_listening(&mut self, cluster: &ClusterState) -> bool {
         let Phase::Listening { wait, earliest_end } = &self.phase else { return false };
         let has_ended = wait.has_expired(cluster.now) && cluster.now >= *earliest_end
-            || cluster.nodes.values().all(|node| wait.has_node(&node.record.name));
+            || cluster.nodes.values().all(|node| wait.names.contains(&node.record.name));
         if has_ended {
             self.phase = Phase::Admitting { deadline: cluster.now + CONNECTION_TIMEOUT };
         }
         has_ended
     }
 
-    /// Ends the other waits for nodes, and continues the volumes that needed every node.
-    pub fn advance(&mut self, cluster: &mut ClusterState) -> Option<RecoveryEvent> {
+    /// Lets a controller tell that it has missed changes, and so cannot vouch for a shared store.
+    pub fn settle_revision(&mut self, cluster: &mut ClusterState) {
+        let (history, (revision, time)) = (&mut cluster.record.history, self.settling);
+        if cluster.now >= time + SETTLE_TIME
+            && history.origin.is_some_and(|origin| origin != StoreOrigin::Embedded)
+        {
+            if std::mem::replace(&mut history.settled_revision, revision) != revision {
+                cluster.writes.request_confirmation();
+            }
+            self.settling = (cluster.publisher.get_revision(), cluster.now);
+        }
+    }
+
+    /// Ends the other waits for nodes, and continues the volumes that needed every node. Returns whether the
+    /// collection has just ended.
+    pub fn advance(&mut self, cluster: &mut ClusterState) -> bool {
         let is_report_due =
             |node: &Node| !node.has_reported() && node.observed.connection.get_stream().is_some();
         match std::mem::replace(&mut self.phase, Phase::Running) {
@@ -215,19 +231,19 @@ impl RollbackRecovery {
                     cluster.index.node_ids.iter().copied().filter(|id| !cluster.nodes[id].has_reported());
                 Vec::from_iter(silent_nodes).into_iter().for_each(|id| cluster.mark_node_dirty(id));
             }
-            Phase::Collecting(wait, inventories)
-                if wait.has_expired(cluster.now) && cluster.check_node_removals_written().is_ok() =>
-            {
-                adopt_inventories(cluster, inventories);
-                return Some(RecoveryEvent::InventoriesAdopted);
-            }
+            Phase::Collecting(wait) if wait.has_expired(cluster.now) => return true,
             Phase::Running => {
+                cluster.tombstones.unapplied.clone().into_iter().for_each(|id| apply_tombstone(cluster, id));
                 confirm_volumes_by_all_nodes(cluster);
-                resume_retirements(cluster);
+                // A rebuild has no node until the first one reports.
+                let is_complete = !cluster.nodes.is_empty() && cluster.nodes.values().all(is_disk_known);
+                if is_complete && cluster.record.history.has_unheard_nodes() {
+                    resume_retirements(cluster);
+                }
             }
             phase => self.phase = phase,
         }
-        None
+        false
     }
 
     /// Whether the leader must leave the volume's record as it is.
@@ -288,35 +304,39 @@ pub fn detect_by_epoch(
     })
 }
 
-fn has_unheard_nodes(cluster: &ClusterState) -> bool {
-    cluster.record.history.recovery.is_some_and(|recovery| recovery.has_unheard_nodes)
+/// Returns the nodes that may know newer records, and have not reported since the rollback.
+pub fn iter_unheard_nodes(cluster: &ClusterState) -> impl Iterator<Item = NodeId> {
+    let is_unheard = |node: &&Node| cluster.record.history.has_unheard_nodes() && !is_disk_known(node);
+    cluster.iter_nodes().filter(is_unheard).map(|node| node.record.id)
 }
 
-/// Returns a warning while nodes that may know newer volumes have not reported since the rollback.
 pub fn describe_unheard_nodes(cluster: &ClusterState) -> Option<String> {
-    if !has_unheard_nodes(cluster) {
-        return None;
-    }
-    let nodes = cluster.index.node_names.values().copied().filter(|id| !is_disk_known(&cluster.nodes[id]));
-    let names = cluster.abbreviate_node_names(nodes);
+    let names = cluster.abbreviate_node_names(iter_unheard_nodes(cluster));
     (!names.is_empty()).then(|| {
         format!(
-            "no node is retired, because volumes that the restored store lacks may be known to {names}; start \
-             each, or run `voldrain replace node` or `voldrain delete node --force` for a disk that is lost"
+            "no node is retired and some commands are refused, because records that the restored store lacks may be \
+             known to {names}; start each, or run `voldrain replace node` or `voldrain delete node --force` for a \
+             disk that is lost"
         )
     })
 }
 
 fn resume_retirements(cluster: &mut ClusterState) {
-    if !has_unheard_nodes(cluster) || !cluster.nodes.values().all(is_disk_known) {
-        return;
-    }
     cluster.record.history.recovery.iter_mut().for_each(|recovery| recovery.has_unheard_nodes = false);
     cluster.writes.request_confirmation();
     for id in cluster.index.node_ids.clone() {
         cluster.observe_node(id).is_retirement_deferred = false;
         cluster.mark_node_dirty(id);
     }
+}
+
+/// Stores `rollout` with the version that it has, and paused if it was running.
+fn pause_rollout(cluster: &mut ClusterState, mut rollout: RolloutRecord) {
+    if rollout.state == RolloutState::Running {
+        rollout.state = RolloutState::Paused;
+        rollout.message = Some("the control store was restored; check its nodes, and resume it".to_owned());
+    }
+    cluster.replace_rollout(rollout);
 }
 
 fn await_all_reports(cluster: &mut ClusterState) {
@@ -361,11 +381,23 @@ fn record_recovery(cluster: &mut ClusterState, highest_seen: Option<u64>) {
     // controller identifier is its own modulo `MAX_CONTROLLER_ID`, and must stay unique too.
     record.last_node.0 += NODE_MARGIN + MAX_CONTROLLER_ID * cluster.rng.random_range(0..256);
     record.last_host.0 += cluster.rng.random_range(HOST_MARGIN..16 * HOST_MARGIN);
-    for id in Vec::from_iter(cluster.hosts.keys().copied()) {
-        // A host may still hold a namespace identifier of the lost history. They are allocated in a cycle.
-        let step = cluster.rng.random_range(MAX_NSID / 4..MAX_NSID / 2);
-        cluster.update_host(id, Priority::Planned, |record| {
-            record.last_nsid = (record.last_nsid + step) % MAX_NSID
-        });
-    }
+    Vec::from_iter(cluster.hosts.keys().copied()).into_iter().for_each(|id| skip_namespace_ids(cluster, id));
+}
+
+/// Keeps the margin above the identifier of an adopted node, in the NVMe controller identifier too.
+fn skip_node_ids(cluster: &mut ClusterState, id: NodeId) {
+    let [last, min] = [cluster.record.last_node.0, id.0 + NODE_MARGIN];
+    cluster.record.last_node.0 = last.max(min) / MAX_CONTROLLER_ID * MAX_CONTROLLER_ID
+        + (last % MAX_CONTROLLER_ID).max(min % MAX_CONTROLLER_ID);
+}
+
+fn skip_host_ids(cluster: &mut ClusterState, id: HostId) {
+    cluster.record.last_host.0 = cluster.record.last_host.0.max(id.0 + HOST_MARGIN);
+}
+
+/// A host may still hold a namespace identifier of the lost history. They are allocated in a cycle.
+fn skip_namespace_ids(cluster: &mut ClusterState, id: HostId) {
+    let step = cluster.rng.random_range(MAX_NSID / 4..MAX_NSID / 2);
+    cluster
+        .update_host(id, Priority::Planned, |record| record.last_nsid = (record.last_nsid + step) % MAX_NSID);
 }

@@ -77,6 +77,7 @@ fn build_rollout(
     let build_entry = |node| RolloutEntry { node, wave: 1, step: RolloutStep::Pending, message: None };
     RolloutRecord {
         id: cluster.record.last_rollout + 1,
+        revision: Default::default(),
         label: request.label.clone(),
         state: RolloutState::Running,
         wave_size: 0,

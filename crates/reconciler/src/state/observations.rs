@@ -272,6 +272,14 @@ impl ClusterState {
         self.publisher.0.unsubscribe(id);
     }
 
+    /// A node that has no snapshot yet gets the shared records with it.
+    pub fn set_record_holder(&mut self, id: NodeId, is_holder: bool) {
+        self.publisher.0.set_holder(id, is_holder);
+        if self.publisher.saved.holders.get(&id).is_some_and(|due| *due > self.publisher.get_revision()) {
+            self.writes.enqueue(crate::RecordKey::Cluster, super::Priority::Planned);
+        }
+    }
+
     pub fn publish_host_probe(&mut self, host: HostId, probe: Option<super::HostProbe>) {
         self.publisher.0.set_host_probe(host, probe);
     }

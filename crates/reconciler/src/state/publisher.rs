@@ -10,6 +10,7 @@ use uuid::Uuid;
 use voldrain_types::control::{Assignment, ControllerMessage, DeletionOrder, HostEntry, Peer, Update};
 use voldrain_types::{HostAdmission, HostId, NodeId, ReplicaId, StoreRevision, VolumeId, VolumeRecord};
 
+use super::saved_records::{Recipients, SavedRecords};
 use crate::{HostRecord, NodeRecord, Output, Record, RecordKey, StreamId};
 
 #[derive(Default)]
@@ -17,6 +18,8 @@ struct Selection {
     volumes: BTreeSet<VolumeId>,
     hosts: BTreeSet<HostId>,
     deletions: BTreeSet<DeletionOrder>,
+    /// Shared records, which are sent or removed. `contents` has none.
+    records: BTreeSet<RecordKey>,
 }
 
 /// Asks the nodes of a host's paths whether its initiator answers. Needs no commit, because it grants nothing.
@@ -82,6 +85,8 @@ pub(crate) struct Publisher {
     changed_peers: BTreeSet<NodeId>,
     changed_hosts: BTreeSet<HostId>,
     changes: BTreeMap<NodeId, Selection>,
+    pub saved: SavedRecords,
+    has_shared_changes: bool,
 }
 
 fn list_paths(record: &VolumeRecord) -> impl Iterator<Item = (HostId, NodeId)> {
@@ -116,15 +121,51 @@ impl Publisher {
         self.hosts.get(&host)?.secret_revision
     }
 
+    fn replace_saved_record(&mut self, key: RecordKey, record: Option<&Record>) {
+        let own_node = if let RecordKey::Node(id) = key { Some(id) } else { None };
+        let nodes = match self.saved.replace_record(key, record) {
+            Recipients::Nobody => return,
+            Recipients::Holders => Vec::from_iter(self.saved.holders.keys().copied().chain(own_node)),
+            Recipients::All => Vec::from_iter(self.subscribers.keys().copied()),
+        };
+        self.has_shared_changes = true;
+        for node in nodes.into_iter().filter(|node| self.subscribers.contains_key(node)) {
+            self.changes.entry(node).or_default().records.insert(key);
+        }
+    }
+
+    /// Sends the shared records to `node`, or removes them. A new holder confirms them with the next revision.
+    pub fn set_holder(&mut self, node: NodeId, is_holder: bool) {
+        let is_subscribed = self.subscribers.contains_key(&node);
+        match is_holder {
+            true if is_subscribed => self.saved.holders.insert(node, self.revision.next()),
+            true => self.saved.holders.insert(node, self.revision),
+            false => self.saved.holders.remove(&node),
+        };
+        if is_subscribed {
+            self.changes.entry(node).or_default().records.extend(self.saved.list_shared_keys());
+        }
+    }
+
     pub fn apply_put(&mut self, record: &Record) {
+        self.replace_saved_record(record.get_key(), Some(record));
         match record {
-            Record::Cluster(cluster) => self.revision = cluster.revision,
+            Record::Cluster(cluster) => {
+                for (node, _) in self.saved.holders.iter().filter(|(_, due)| **due > self.revision) {
+                    self.changes.entry(*node).or_default();
+                }
+                (self.cluster, self.revision) = (cluster.id, cluster.revision);
+            }
             Record::Node(node) => self.replace_peer(node),
             Record::Host(host) => {
                 let published = self.hosts.entry(host.id).or_default();
                 let previous = published.record.replace(host.clone());
                 if previous.as_ref().is_some_and(|previous| previous.initiator != host.initiator) {
                     published.probe = None;
+                }
+                if previous.as_ref().is_some_and(|previous| {
+                    (&previous.initiator, previous.revision) != (&host.initiator, host.revision)
+                }) {
                     self.changed_hosts.insert(host.id);
                 }
                 if previous.is_none_or(|previous| {
@@ -136,11 +177,12 @@ impl Publisher {
             }
             Record::Volume(stored) => self.replace_volume(stored.record.id, Some(&stored.record)),
             Record::Deletion(record) => self.replace_deletions(record.volume, Some(&record.replicas)),
-            Record::Rollout(_) => {}
+            Record::Rollout(_) | Record::Tombstone(_) => {}
         }
     }
 
     pub fn apply_delete(&mut self, key: RecordKey) {
+        self.replace_saved_record(key, None);
         match key {
             RecordKey::Node(id) => {
                 self.peers.remove(&id);
@@ -153,7 +195,7 @@ impl Publisher {
                 self.changed_hosts.remove(&id);
             }
             RecordKey::Deletion(id) => self.replace_deletions(id, None),
-            RecordKey::Cluster | RecordKey::Rollout(_) => {}
+            RecordKey::Cluster | RecordKey::Rollout(_) | RecordKey::Tombstone(_) => {}
         }
     }
 
@@ -283,16 +325,21 @@ impl Publisher {
     pub fn subscribe(&mut self, node: NodeId, stream: StreamId) -> Output {
         self.subscribers.insert(node, stream);
         self.contents.entry(node).or_default();
-        let update = self.build_update(node, &self.contents[&node], self.peers.keys());
+        let mut update = self.build_update(node, &self.contents[&node], self.peers.keys());
+        self.saved.list_keys(node).into_iter().for_each(|key| self.add_saved_record(&mut update, key));
         Output::Send { stream, message: ControllerMessage::Snapshot { cluster: self.cluster, node, update } }
     }
 
     pub fn unsubscribe(&mut self, node: NodeId) {
         self.subscribers.remove(&node);
+        self.saved.holders.remove(&node);
     }
 
     /// Sends one update to each node that is affected by the changes since the last call.
     pub fn flush(&mut self, outputs: &mut VecDeque<Output>) {
+        if std::mem::take(&mut self.has_shared_changes) {
+            self.saved.shared_revision = self.revision;
+        }
         for host in std::mem::take(&mut self.changed_hosts) {
             self.hosts.entry(host).or_default().secret_revision.get_or_insert(self.revision);
             for node in self.hosts[&host].path_nodes.iter().filter(|node| self.subscribers.contains_key(node))
@@ -312,6 +359,37 @@ impl Publisher {
                 outputs.push_back(Output::Send { stream, message: ControllerMessage::Update(update) });
             }
         }
+    }
+
+    fn add_saved_record(&self, update: &mut Update, key: RecordKey) {
+        match self.saved.find_bytes(key) {
+            Some(bytes) => update.records.push((key.get_saved_key(), bytes.clone())),
+            None => update.removed_records.push(key.get_saved_key()),
+        }
+    }
+
+    /// Adds the saved form of everything in `update`, and of the shared records `keys`.
+    fn add_saved_records(&self, node: NodeId, update: &mut Update, keys: &BTreeSet<RecordKey>) {
+        let mut needed = Vec::from_iter(update.hosts.iter().map(|host| RecordKey::Host(host.id)));
+        for record in update.assignments.iter().map(|assignment| &assignment.record) {
+            needed.push(RecordKey::Volume(record.id));
+            // A delta is no path, and its record may be the only one that names the host.
+            if record.find_member(node).is_some_and(|member| !member.is_full()) {
+                needed.extend(record.attachments.iter().map(|attachment| RecordKey::Host(attachment.host)));
+            }
+        }
+        let removed_hosts = Vec::from_iter(update.removed_hosts.iter().map(|id| RecordKey::Host(*id)));
+        for &key in keys.iter().chain(&removed_hosts) {
+            let is_path = |id| self.contents.get(&node).is_some_and(|contents| contents.hosts.contains(&id));
+            if self.saved.is_listed(node, key) || matches!(key, RecordKey::Host(id) if is_path(id)) {
+                needed.push(key);
+            } else if !needed.contains(&key) {
+                update.removed_records.push(key.get_saved_key());
+            }
+        }
+        needed.into_iter().for_each(|key| self.add_saved_record(update, key));
+        let removed_volumes = update.removed_volumes.iter().map(|id| RecordKey::Volume(*id));
+        update.removed_records.extend(removed_volumes.map(RecordKey::get_saved_key));
     }
 
     fn build_update<'a>(
@@ -363,6 +441,7 @@ impl Publisher {
         let unassigned = update.deletions.iter().map(|order| &order.volume).chain(&update.removed_volumes);
         let deleted = BTreeSet::from_iter(unassigned.copied().filter(|id| !self.volumes.contains_key(id)));
         update.deleted_volumes.extend(deleted);
+        self.add_saved_records(node, &mut update, &selection.records);
         update
     }
 }

@@ -2,13 +2,13 @@
 
 use smallvec::SmallVec;
 use voldrain_types::control::AcceptedSecrets;
-use voldrain_types::{Epoch, HostId, Member, NodeId, ReplicaId, Role, VolumeId, VolumeRecord};
+use voldrain_types::{Epoch, HostId, Member, NodeId, ReplicaId, Role, StoreRevision, VolumeId, VolumeRecord};
 
 use super::ClusterState;
 use super::indexes::rename;
 use super::volume::Volume;
 use super::writes::Priority;
-use crate::{HostRecord, NodeRecord, RecordKey, RolloutRecord, StoredVolume};
+use crate::{DeletedId, HostRecord, NodeRecord, RecordKey, RolloutRecord, StoredVolume};
 
 impl ClusterState {
     pub fn allocate_replica_id(&mut self) -> ReplicaId {
@@ -23,10 +23,36 @@ impl ClusterState {
 
     /// Changes a node's record, and reconsiders its volumes if anything changed. Returns whether it did.
     pub fn update_node(&mut self, id: NodeId, change: impl FnOnce(&mut NodeRecord)) -> bool {
+        let before = &self.nodes[&id].record;
+        let mut record = before.clone();
+        change(&mut record);
+        if record == *before {
+            return false;
+        }
+        record.stamp_changes(before, self.record.revision.next());
+        self.replace_node(record)
+    }
+
+    /// Gives a part of a node's record a new version although a command has not changed it, as long as a node
+    /// may report a change from a lost history that the command must override.
+    pub fn reaffirm_node(
+        &mut self,
+        id: NodeId,
+        get_version: impl FnOnce(&mut NodeRecord) -> &mut StoreRevision,
+    ) {
+        if self.record.history.has_unheard_nodes() {
+            let mut record = self.nodes[&id].record.clone();
+            *get_version(&mut record) = self.record.revision.next();
+            self.replace_node(record);
+        }
+    }
+
+    /// Like `update_node`, for a `record` that keeps its versions.
+    pub fn replace_node(&mut self, record: NodeRecord) -> bool {
+        let id = record.id;
         let node = self.nodes.0.get_mut(&id).expect("the caller found the node");
-        let (before, was_draining, was_retiring) =
-            (node.record.clone(), node.is_draining(), node.is_retiring());
-        change(&mut node.record);
+        let (was_draining, was_retiring) = (node.is_draining(), node.is_retiring());
+        let before = std::mem::replace(&mut node.record, record);
         if node.record == before {
             return false;
         }
@@ -63,6 +89,7 @@ impl ClusterState {
         self.index.0.node_ids.retain(|&other| other != id);
         self.index.0.node_names.remove(&node.record.name);
         self.writes.enqueue_last(RecordKey::Node(id), Priority::Command);
+        self.record_deletion(DeletedId::Node(id));
     }
 
     pub fn insert_host(&mut self, record: HostRecord, priority: Priority) {
@@ -71,10 +98,19 @@ impl ClusterState {
     }
 
     pub fn update_host(&mut self, id: HostId, priority: Priority, change: impl FnOnce(&mut HostRecord)) {
-        let record = &mut self.hosts.0.get_mut(&id).expect("the caller found the host").record;
-        let previous_nqn = record.host_nqn.clone();
-        change(record);
-        rename(&mut self.index.0.host_names, id, &previous_nqn, &record.host_nqn);
+        let before = &self.hosts[&id].record;
+        let mut record = before.clone();
+        change(&mut record);
+        record.stamp_changes(before, self.record.revision.next());
+        self.replace_host(record, priority);
+    }
+
+    /// Like `update_host`, for a `record` that keeps its versions.
+    pub fn replace_host(&mut self, record: HostRecord, priority: Priority) {
+        let id = record.id;
+        let known = &mut self.hosts.0.get_mut(&id).expect("the caller found the host").record;
+        rename(&mut self.index.0.host_names, id, &known.host_nqn, &record.host_nqn);
+        *known = record;
         self.index_host_secrets(id);
         self.writes.enqueue(RecordKey::Host(id), priority);
     }
@@ -98,6 +134,7 @@ impl ClusterState {
         self.work.changed_hosts.remove(&id);
         // No priority is higher, so the store never holds this record beside a later one with its NQN.
         self.writes.enqueue(RecordKey::Host(id), Priority::Metadata);
+        self.record_deletion(DeletedId::Host(id));
     }
 
     pub fn insert_volume(&mut self, record: VolumeRecord, priority: Priority) {
@@ -108,10 +145,6 @@ impl ClusterState {
     /// Also orders the deletion of the volume's replicas.
     pub fn remove_volume(&mut self, id: VolumeId) {
         let record = self.volumes[&id].stored.record.clone();
-        // A disk that is rolled back later may report this volume's record from a lost history.
-        if id.0 <= self.record.history.get_counter_floor() {
-            self.adopted_deletions.insert(id, self.record.revision);
-        }
         self.forget_volume(id);
         self.delete_former_members(&record);
     }
@@ -128,6 +161,7 @@ impl ClusterState {
             }
         }
         self.writes.enqueue(RecordKey::Volume(id), Priority::Command);
+        self.record_deletion(DeletedId::Volume(id));
         // Lets the components discard what they keep about it.
         self.work.mark_dirty(id);
     }
@@ -240,16 +274,25 @@ impl ClusterState {
     }
 
     /// Returns whether `rollout` differs from its previous version.
-    pub fn put_rollout(&mut self, rollout: RolloutRecord) -> bool {
+    pub fn put_rollout(&mut self, mut rollout: RolloutRecord) -> bool {
         let has_changed = self.rollouts.get(&rollout.id) != Some(&rollout);
         if has_changed {
-            // Queued after the labels that it refers to, so it is never committed before them.
-            self.writes.enqueue_last(RecordKey::Rollout(rollout.id), Priority::Command);
-            self.record.last_rollout = self.record.last_rollout.max(rollout.id);
-            self.rollouts.0.insert(rollout.id, rollout);
-            self.change_count += 1;
+            // A record that may be outdated must not override the one that a node may still report.
+            if !self.record.history.has_unheard_nodes() || rollout.is_finished() {
+                rollout.revision = self.record.revision.next();
+            }
+            self.replace_rollout(rollout);
         }
         has_changed
+    }
+
+    /// Like `put_rollout`, for a `rollout` that keeps its version.
+    pub fn replace_rollout(&mut self, rollout: RolloutRecord) {
+        // Queued after the labels that it refers to, so it is never committed before them.
+        self.writes.enqueue_last(RecordKey::Rollout(rollout.id), Priority::Command);
+        self.record.last_rollout = self.record.last_rollout.max(rollout.id);
+        self.rollouts.0.insert(rollout.id, rollout);
+        self.change_count += 1;
     }
 
     pub fn remove_oldest_rollouts(&mut self, kept_count: usize) {

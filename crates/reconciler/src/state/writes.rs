@@ -12,7 +12,7 @@ use voldrain_api::{self as api, limits};
 use voldrain_types::{HostId, NodeId, StoreRevision, Timestamp, VolumeId};
 
 use super::ClusterState;
-use crate::{DeletionRecord, Record, RecordKey};
+use crate::{ClusterRecord, DeletedId, DeletionRecord, Record, RecordKey, Tombstone};
 
 /// Only writes that I/O waits for fill a transaction to this size.
 pub const MAX_TRANSACTION_OPERATIONS: usize = 4096;
@@ -59,6 +59,8 @@ pub(crate) struct WriteQueue {
     /// Records that a recovery has adopted or confirmed, and that are not committed. A snapshot without them
     /// would erase the node's own copy.
     snapshot_holds: BTreeSet<RecordKey>,
+    /// As in the latest transaction.
+    pub(super) written_settings: ClusterRecord,
     pub next_batch_at: Timestamp,
 }
 
@@ -96,8 +98,9 @@ impl WriteQueue {
         self.in_flight.iter().flat_map(|(transaction, _)| &transaction.puts)
     }
 
+    /// Does nothing unless a write of `key` is queued.
     pub fn hold_snapshots_for(&mut self, key: RecordKey) {
-        self.snapshot_holds.insert(key);
+        self.snapshot_holds.extend(self.pending.contains_key(&key).then_some(key));
     }
 
     pub fn are_snapshots_held(&self) -> bool {
@@ -171,7 +174,9 @@ impl ClusterState {
             RecordKey::Node(id) => !self.nodes.contains_key(&id),
             RecordKey::Host(id) => !self.hosts.contains_key(&id),
             RecordKey::Volume(id) => !self.volumes.contains_key(&id),
-            RecordKey::Cluster | RecordKey::Rollout(_) | RecordKey::Deletion(_) => false,
+            RecordKey::Cluster | RecordKey::Rollout(_) | RecordKey::Deletion(_) | RecordKey::Tombstone(_) => {
+                false
+            }
         })
     }
 
@@ -199,6 +204,15 @@ impl ClusterState {
             self.fill_transaction(&mut transaction);
             self.writes.next_batch_at = self.now + self.config.batch_interval;
         }
+        let written = &self.writes.written_settings;
+        // Settings that were adopted from a node have a version already.
+        if self.record.settings_revision == written.settings_revision
+            && self.record.id == written.id
+            && self.record.clone_settings() != *written
+        {
+            self.record.settings_revision = self.record.revision;
+        }
+        self.writes.written_settings = self.record.clone_settings();
         transaction.revision = self.record.revision;
         transaction.puts.push(Record::Cluster(self.record.clone()));
         self.writes.is_confirmation_requested = false;
@@ -291,7 +305,16 @@ impl ClusterState {
     /// Returns `key` and the queued keys that must be in its transaction. A deletion order must neither
     /// precede the record that stops naming the replica, nor be lost after it.
     fn list_atomic_keys(&self, key: RecordKey) -> Vec<RecordKey> {
-        let (RecordKey::Volume(id) | RecordKey::Deletion(id)) = key else { return vec![key] };
+        let add_tombstone = |id: DeletedId| {
+            let keys = [id.get_record_key(), RecordKey::Tombstone(id)];
+            Vec::from_iter(keys.into_iter().filter(|&key| self.writes.is_pending(key)))
+        };
+        let id = match key {
+            RecordKey::Node(id) => return add_tombstone(DeletedId::Node(id)),
+            RecordKey::Host(id) => return add_tombstone(DeletedId::Host(id)),
+            RecordKey::Volume(id) | RecordKey::Deletion(id) => id,
+            RecordKey::Cluster | RecordKey::Rollout(_) | RecordKey::Tombstone(_) => return vec![key],
+        };
         if !self.writes.is_pending(RecordKey::Volume(id)) {
             return vec![key];
         }
@@ -299,7 +322,11 @@ impl ClusterState {
             self.volumes.get(&id).into_iter().flat_map(|volume| &volume.get_record().attachments);
         attachments
             .map(|attachment| RecordKey::Host(attachment.host))
-            .chain([RecordKey::Volume(id), RecordKey::Deletion(id)])
+            .chain([
+                RecordKey::Volume(id),
+                RecordKey::Deletion(id),
+                RecordKey::Tombstone(DeletedId::Volume(id)),
+            ])
             .filter(|&key| self.writes.is_pending(key))
             .collect()
     }
@@ -315,6 +342,9 @@ impl ClusterState {
                 replicas: self.deletion_orders.get(&id)?.clone(),
             }),
             RecordKey::Rollout(id) => Record::Rollout(self.rollouts.get(&id)?.clone()),
+            RecordKey::Tombstone(id) => {
+                Record::Tombstone(Tombstone { id, revision: self.tombstones.get_revision(id)? })
+            }
             RecordKey::Volume(id) => {
                 self.stamp_revision(id);
                 let volume = self.volumes.0.get_mut(&id)?;

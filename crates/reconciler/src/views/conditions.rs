@@ -102,6 +102,8 @@ impl Reconciler {
                             as u64,
                         count => count,
                     };
+                // The store may still lack volumes.
+                let remaining_count = remaining_count.max(self.recovery.is_collecting().into());
                 build_result(remaining_count, explain_unhealthy(cluster, volumes))
             }
         })

@@ -141,7 +141,7 @@ fn store_recovery_adopts_a_host_that_was_deleted_and_attached_again() {
     model.restart_controller();
     assert_eq!(model.get_volume().attachments, expected);
     let hosts = Vec::from_iter(list_hosts(&model).into_iter().map(|host| (host.host_nqn, host.has_secret)));
-    assert_eq!(hosts, [(get_host_nqn(0), false), (get_host_nqn(0) + ".deleted-1", true)]);
+    assert_eq!(hosts, [(get_host_nqn(0), false)]);
 }
 
 #[test]

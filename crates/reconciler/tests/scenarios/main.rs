@@ -19,5 +19,6 @@ mod retirement;
 mod rollout;
 mod rollout_gate;
 mod rollout_waves;
+mod saved_records;
 mod store_rollback;
 mod unconfirmed_volumes;

@@ -80,6 +80,11 @@ pub fn build_disk(index: usize, cluster: Option<Uuid>) -> DiskClaim {
     }
 }
 
+/// A recovery may have added a suffix to `node_name`.
+fn parse_index(node_name: &str) -> usize {
+    node_name.split(['-', '.']).nth(1).unwrap().parse().unwrap()
+}
+
 pub struct Model {
     pub core: Reconciler,
     pub config: Config,
@@ -329,15 +334,16 @@ impl Model {
         self.events.extend(transaction.events);
     }
 
-    fn deliver(&mut self, stream: StreamId, message: ControllerMessage) {
+    fn deliver(&mut self, stream: StreamId, mut message: ControllerMessage) {
         let Some(&index) = self.streams.get(&stream) else { return };
         let node = &mut self.nodes[index];
+        if let ControllerMessage::Snapshot { update, .. } | ControllerMessage::Update(update) = &mut message {
+            update.records.retain(|_| !node.is_old_release);
+        }
         let is_snapshot = matches!(message, ControllerMessage::Snapshot { .. });
         let update = match message {
             ControllerMessage::Snapshot { cluster, node: id, update } => {
-                self.indexes.extend(
-                    update.peers.iter().map(|peer| (peer.id, peer.name["node-".len()..].parse().unwrap())),
-                );
+                self.indexes.extend(update.peers.iter().map(|peer| (peer.id, parse_index(&peer.name))));
                 (node.cluster, node.id, node.refusal) = (Some(cluster), Some(id), None);
                 node.inventory.apply_snapshot(id, &update);
                 node.snapshot_run = Some(node.run);
@@ -347,9 +353,7 @@ impl Model {
                 update
             }
             ControllerMessage::Update(update) => {
-                self.indexes.extend(
-                    update.peers.iter().map(|peer| (peer.id, peer.name["node-".len()..].parse().unwrap())),
-                );
+                self.indexes.extend(update.peers.iter().map(|peer| (peer.id, parse_index(&peer.name))));
                 update
             }
             ControllerMessage::Refused { reason } => return node.refusal = Some(reason),
@@ -457,6 +461,7 @@ impl Model {
                 replication_endpoint: node.replication_endpoint.clone(),
                 nvme_endpoint: Endpoint::default(),
                 software_version: "model".into(),
+                is_record_holder: node.inventory.is_record_holder(),
                 feature_level: if node.is_old_release { 0 } else { FEATURE_LEVEL },
                 disks: vec![node.disk.clone().unwrap_or_else(|| build_disk(index, node.cluster))],
                 has_ephemeral_disks: node.has_ephemeral_disks,

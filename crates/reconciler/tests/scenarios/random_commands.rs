@@ -47,9 +47,11 @@ fn generate_command(rng: &mut StdRng) -> Command {
         14 => Command::Uncordon(api::LabelRequest { nodes, label, reason: None }),
         15 => Command::Evacuate(api::EvacuateRequest { nodes, cancel: force }),
         16 => Command::Rebalance(api::RebalanceRequest { dry_run: false }),
-        17 => {
-            Command::RecoverStore(api::RecoverStoreRequest { accept_rollback: force, assume_current: !force })
-        }
+        17 => Command::RecoverStore(api::RecoverStoreRequest {
+            accept_rollback: force,
+            assume_current: !force,
+            from_nodes: false,
+        }),
         18 => Command::StartRollout(api::RolloutRequest {
             label,
             wave_size: 2,
@@ -119,7 +121,7 @@ fn assert_store_loads(model: &Model) {
             Record::Node(node) => &node.name,
             Record::Host(host) => &host.host_nqn,
             Record::Volume(stored) => &stored.record.name,
-            Record::Cluster(_) | Record::Rollout(_) | Record::Deletion(_) => continue,
+            Record::Cluster(_) | Record::Rollout(_) | Record::Deletion(_) | Record::Tombstone(_) => continue,
         };
         assert!(names.insert(name), "two records are named {name}");
     }

@@ -14,10 +14,10 @@ fn create_cluster(node_count: usize) -> Model {
 }
 
 fn build_override() -> Command {
-    Command::RecoverStore(api::RecoverStoreRequest { accept_rollback: false, assume_current: true })
+    Command::RecoverStore(api::RecoverStoreRequest { assume_current: true, ..Default::default() })
 }
 
-fn wait_for_recovery(model: &mut Model) {
+pub fn wait_for_recovery(model: &mut Model) {
     model.run_for(Duration::from_secs(1));
     model.wait_until("the recovery ends", |model| model.core.get_summary().store_rollback.is_none());
     model.wait_until_healthy();
@@ -229,7 +229,7 @@ fn volume_resumes_after_a_power_loss_whichever_other_nodes_are_missing() {
 #[test]
 fn operator_declares_a_rollback_that_nothing_shows_and_can_take_that_back() {
     let mut model = create_cluster(6);
-    let request = api::RecoverStoreRequest { accept_rollback: true, assume_current: false };
+    let request = api::RecoverStoreRequest { accept_rollback: true, ..Default::default() };
     model.kill_node(0);
     model.execute(Command::RecoverStore(request)).unwrap();
     model.run_for(Duration::from_secs(10));
@@ -333,6 +333,9 @@ fn second_recovery_from_one_backup_reuses_no_identifier_that_no_node_reports() {
         model.restore_store(&backup);
         nodes.into_iter().for_each(|index| model.start_node(index));
         model.run_for(Duration::from_secs(10));
+        let request =
+            api::HostSecretRequest { host_nqn: get_host_nqn(0), secret: None, revoke_previous: false };
+        model.execute(Command::SetHostSecret(request)).unwrap();
         model.apply(vec![build_spec("new", &nodes)]).unwrap();
         model.run_for(Duration::from_secs(1));
         let record = &model.nodes[nodes[0]].assignments.values().last().unwrap().record;
@@ -385,7 +388,7 @@ fn no_node_is_retired_before_every_node_has_reported_to_one_leader() {
     model.wait_for_state(&[3], NodeState::Retired);
 }
 
-fn has_warning(model: &Model, fragment: &str) -> bool {
+pub fn has_warning(model: &Model, fragment: &str) -> bool {
     model.core.get_summary().warnings.iter().any(|warning| warning.contains(fragment))
 }
 

@@ -36,6 +36,12 @@ fn every_promise_holds_under_random_faults_and_volumes_heal() {
 }
 
 #[test]
+fn every_promise_holds_while_the_store_is_rebuilt_beside_random_nodes() {
+    let run = |settings| voldrain_sim::run_store_rollbacks(Settings { rebuilds_store: true, ..settings });
+    assert!(run_seeds(100, run).store_rollback_count >= 200);
+}
+
+#[test]
 fn every_volume_heals_without_loss_after_any_one_disk_is_lost() {
     let coverage = run_seeds(200, run_disk_loss);
     assert!(coverage.awaited_declaration_count >= 10 && coverage.restore_count >= 10, "{coverage:?}");

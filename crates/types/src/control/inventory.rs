@@ -3,11 +3,24 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::{HostEntry, Peer, Update};
 use crate::{HostId, NodeId, StoreRevision, VolumeId, VolumeRecord};
 
 /// Bounds `Inventory::deleted_volumes`.
 const MAX_DELETED_VOLUME_COUNT: usize = 4096;
+
+/// Names a record of the control store. Only controllers interpret it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SavedKey {
+    pub kind: u32,
+    pub id: u64,
+}
+
+impl SavedKey {
+    pub const CLUSTER: Self = Self { kind: 0, id: 0 };
+}
 
 /// The records that a node last received. They confirm and repair a store that was restored from a backup.
 ///
@@ -27,6 +40,8 @@ pub struct Inventory {
     /// Former entries of `volumes` that were deleted, oldest first, each with the revision at which the node
     /// learned that. A snapshot does not replace them.
     pub deleted_volumes: Vec<(VolumeId, StoreRevision)>,
+    /// As in `Update::records`. A node of release 0.2.0 has none.
+    pub records: BTreeMap<SavedKey, Bytes>,
 }
 
 impl Inventory {
@@ -41,8 +56,13 @@ impl Inventory {
             volumes: self.volumes.clone(),
             secret_revisions: self.secret_revisions.clone(),
             deleted_volumes: self.deleted_volumes.clone(),
+            records: self.records.clone(),
             ..*self
         }
+    }
+
+    pub fn is_record_holder(&self) -> bool {
+        self.records.contains_key(&SavedKey::CLUSTER)
     }
 
     /// Returns whether the result must be saved.
@@ -68,6 +88,7 @@ impl Inventory {
     fn has_same_saved_part(&self, other: &Self) -> bool {
         (self.node, self.is_outdated, &self.volumes) == (other.node, other.is_outdated, &other.volumes)
             && self.secret_revisions == other.secret_revisions
+            && self.records == other.records
             && self.peers.len() == other.peers.len()
             && self.peers.values().zip(other.peers.values()).all(|(own, other)| own.has_same_identity(other))
     }
@@ -100,6 +121,13 @@ impl Inventory {
         for id in &update.removed_hosts {
             self.hosts.remove(id);
             has_changes |= self.secret_revisions.remove(id).is_some();
+        }
+        for (key, value) in &update.records {
+            // The update's buffer would otherwise live as long as any of its records.
+            has_changes |= self.records.insert(*key, Bytes::copy_from_slice(value)).as_ref() != Some(value);
+        }
+        for key in &update.removed_records {
+            has_changes |= self.records.remove(key).is_some();
         }
         has_changes
     }

@@ -106,6 +106,35 @@ async fn rollout_under_load_restarts_each_node_once_with_whole_waves_down_togeth
 }
 
 #[tokio::test]
+async fn store_that_is_deleted_during_a_rollout_is_rebuilt_and_no_node_restarts_twice() {
+    let workspace = create_cluster(6).await;
+    let load = workspace.start_load().await;
+    let volume_uuids = select_field(&workspace.get_json("get volumes").await, "uuid");
+    let first_runner = spawn_held_rollout(&workspace, 2, "").await;
+    workspace.run_ok("cluster kill --dir cluster controller-0").await;
+    let store_directory = workspace.open_cluster().get_daemon("controller-0").unwrap().get_data_directory();
+    std::fs::remove_dir_all(store_directory).unwrap();
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    wait_until("wait fails", async || workspace.run("wait").await.stderr.contains("may be lost")).await;
+    // Its rollout is gone, and its commands go on to restart their nodes.
+    workspace.run_ok("recover store --from-nodes --timeout 2m").await;
+    assert_eq!(select_field(&workspace.get_json("get volumes").await, "uuid"), volume_uuids);
+    assert_eq!(get_rollout(&workspace).await["state"], "paused");
+    let wave = list_started_nodes(&workspace).join(" ");
+    let states = select_field(&workspace.get_json(&format!("get nodes {wave}")).await, "state");
+    assert_eq!(states, json!(["retired", "retired"]));
+    remove_file(&workspace, "hold");
+    wait_for_outcome(first_runner).await;
+
+    workspace.run_ok("rollout resume --label patch").await;
+    wait_for_outcome(spawn_rollout(&workspace, "--wave-size 2")).await.expect_exit_code(0);
+    assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-2", "node-3", "node-4", "node-5"]);
+    workspace.run_ok("rollout run --label next --wave-size 2 --exec 'sh restart.sh {node}'").await;
+    assert_eq!(list_started_nodes(&workspace).len(), 12);
+    workspace.finish_load(load).await;
+}
+
+#[tokio::test]
 async fn completed_rollout_is_not_repeated() {
     let workspace = create_cluster(4).await;
     for _ in 0..2 {

@@ -67,6 +67,7 @@ fn convert_history(cluster: &v1::ClusterRecord) -> StoreHistory {
     StoreHistory {
         is_restored: !recovery.is_complete,
         origin: None,
+        settled_revision: Default::default(),
         skipped_ranges: Vec::from_iter(has_started.then_some(range)),
         recovery: has_started.then_some(StoreRecovery {
             has_unheard_nodes: true,
@@ -93,6 +94,7 @@ fn convert_cluster(cluster: v1::ClusterRecord) -> ClusterRecord {
     let history = convert_history(&cluster);
     ClusterRecord {
         is_background_paused: false,
+        settings_revision: Default::default(),
         is_balancing_replicas: false,
         id: cluster.id,
         revision: cluster.revision,
@@ -118,6 +120,9 @@ fn convert_node(node: v1::NodeRecord) -> NodeRecord {
         nvme_endpoint: convert_endpoint(node.nvme_endpoint),
         software_version: node.software_version,
         feature_level: 0,
+        label_revisions: Default::default(),
+        evacuation_revision: Default::default(),
+        revision: Default::default(),
         cordon_labels: node.cordon_labels,
         // Format 1 does not say which label asked for the retirement, so the owner of each may rely on it.
         drain_labels: (node.drain_labels.into_iter())
@@ -136,6 +141,7 @@ fn convert_host(host: v1::HostRecord) -> HostRecord {
     HostRecord {
         secret_revision: Default::default(),
         is_secret_lost: false,
+        revision: Default::default(),
         id: host.id,
         host_nqn: host.host_nqn,
         subsystem_nqn: host.subsystem_nqn,
@@ -215,6 +221,7 @@ fn convert_member(member: v1::Member) -> Member {
 fn convert_rollout(rollout: v1::RolloutRecord) -> RolloutRecord {
     RolloutRecord {
         id: rollout.id,
+        revision: Default::default(),
         label: rollout.label,
         state: match rollout.state {
             v1::RolloutState::Running => RolloutState::Running,

@@ -43,6 +43,7 @@ pub fn build_hello(name: &str) -> Hello {
         replication_endpoint: endpoint.clone(),
         nvme_endpoint: endpoint,
         software_version: "test".to_owned(),
+        is_record_holder: false,
         feature_level: voldrain_types::FEATURE_LEVEL,
     }
 }

@@ -161,6 +161,7 @@ fn find_changes(saved: &Inventory, current: &Inventory) -> Option<Inventory> {
         volumes: find_changed_entries(&saved.volumes, &current.volumes)?,
         secret_revisions: find_changed_entries(&saved.secret_revisions, &current.secret_revisions)?,
         deleted_volumes: current.deleted_volumes.strip_prefix(&saved.deleted_volumes[..])?.to_vec(),
+        records: find_changed_entries(&saved.records, &current.records)?,
         ..*current
     })
 }
@@ -198,6 +199,7 @@ fn decode_log(bytes: &[u8], owner: DiskId) -> Option<(Inventory, u64)> {
         inventory.volumes.append(&mut changes.volumes);
         inventory.secret_revisions.append(&mut changes.secret_revisions);
         inventory.deleted_volumes.append(&mut changes.deleted_volumes);
+        inventory.records.append(&mut changes.records);
         let Inventory { node, revision, is_outdated, .. } = changes;
         inventory = Inventory { node, revision, is_outdated, ..inventory };
         (offset, save_count) = (offset + frame_bytes, save_count + 1);
@@ -221,7 +223,7 @@ mod tests {
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
     use uuid::Uuid;
-    use voldrain_types::control::Peer;
+    use voldrain_types::control::{Peer, SavedKey};
     use voldrain_types::{NodeId, StoreRevision};
 
     use super::*;
@@ -239,6 +241,7 @@ mod tests {
         if random.random_bool(0.3) {
             inventory.secret_revisions.insert(voldrain_types::HostId(id.0), inventory.revision);
             inventory.deleted_volumes.push((voldrain_types::VolumeId(id.0.into()), inventory.revision));
+            inventory.records.insert(SavedKey { kind: 1, id: id.0.into() }, vec![random.random(); 9].into());
         }
         files.save(inventory).unwrap();
     }

@@ -124,6 +124,7 @@ fn convert_inventory(inventory: Inventory) -> control::Inventory {
         node,
         revision,
         is_outdated: true,
+        records: Default::default(),
         peers: peers.into_iter().map(|(id, peer)| (id, convert_peer(peer))).collect(),
         hosts: BTreeMap::new(),
         secret_revisions: BTreeMap::new(),

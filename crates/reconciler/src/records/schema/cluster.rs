@@ -1,4 +1,4 @@
-//! The cluster's record.
+//! The cluster's record, and tombstones.
 
 use voldrain_schema::define_schema;
 
@@ -13,7 +13,19 @@ define_schema! {
         7 => last_rollout: u64,
         20 => is_background_paused: bool,
         40 => is_balancing_replicas: bool,
+        51 => settings_revision: u64,
         8 => history: StoreHistory,
+    }
+
+    message Tombstone for crate::Tombstone {
+        1 => id: DeletedId,
+        2 => revision: u64,
+    }
+
+    oneof DeletedId for crate::DeletedId {
+        1 => Node(u32),
+        2 => Host(u32),
+        3 => Volume(u64),
     }
 
     message StoreHistory for crate::StoreHistory {
@@ -21,6 +33,7 @@ define_schema! {
         2 => origin: Option<StoreOrigin>,
         3 => skipped_ranges: Vec<SkippedRange>,
         4 => recovery: Option<StoreRecovery>,
+        5 => settled_revision: u64,
     }
 
     oneof StoreOrigin for crate::StoreOrigin {

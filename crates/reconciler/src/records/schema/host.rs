@@ -13,6 +13,7 @@ define_schema! {
         7 => is_secret_lost: bool,
         20 => initiator: Option<Initiator>,
         21 => fenced_initiators: Vec<Bytes>,
+        51 => revision: u64,
     }
 
     message Initiator for voldrain_types::Initiator {

@@ -9,7 +9,7 @@ mod volume;
 
 use voldrain_schema::define_schema;
 
-use self::cluster::ClusterRecord;
+use self::cluster::{ClusterRecord, Tombstone};
 use self::disk::DeletionRecord;
 use self::host::HostRecord;
 use self::node::NodeRecord;
@@ -24,5 +24,6 @@ define_schema! {
         4 => Volume(StoredVolume),
         5 => Rollout(RolloutRecord),
         6 => Deletion(DeletionRecord),
+        51 => Tombstone(Tombstone),
     }
 }

@@ -25,6 +25,14 @@ define_schema! {
         16 => has_unverified_disk: bool,
         17 => label_details: Vec<LabelDetailsEntry>,
         35 => has_ephemeral_disks: bool,
+        51 => revision: u64,
+        52 => label_revisions: Vec<LabelRevision>,
+        53 => evacuation_revision: u64,
+    }
+
+    entry LabelRevision for (String, voldrain_types::StoreRevision) {
+        1 => name: String,
+        2 => revision: u64,
     }
 
     entry DrainLabelEntry for (String, crate::DrainLabel) {

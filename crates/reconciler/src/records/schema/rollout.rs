@@ -5,6 +5,7 @@ use voldrain_schema::define_schema;
 define_schema! {
     message RolloutRecord for crate::RolloutRecord {
         1 => id: u64,
+        51 => revision: u64,
         2 => label: String,
         3 => state: enum RolloutState,
         4 => wave_size: u32,

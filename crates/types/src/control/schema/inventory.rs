@@ -19,6 +19,17 @@ define_schema! {
         6 => volumes: Vec<VolumeById>,
         7 => secret_revisions: Vec<SecretRevision>,
         8 => deleted_volumes: Vec<DeletedVolume>,
+        9 => records: Vec<SavedRecord>,
+    }
+
+    entry SavedRecord for (control::SavedKey, bytes::Bytes) {
+        1 => key: SavedKey,
+        2 => value: Bytes,
+    }
+
+    message SavedKey for control::SavedKey {
+        1 => kind: u32,
+        2 => id: u64,
     }
 
     entry DeletedVolume for (VolumeId, StoreRevision) {

@@ -4,6 +4,7 @@ use voldrain_schema::define_schema;
 
 use super::disk::DeletionOrder;
 use super::host::HostEntry;
+use super::inventory::{SavedKey, SavedRecord};
 use super::node::Peer;
 use super::volume::VolumeRecord;
 use crate::control;
@@ -21,6 +22,8 @@ define_schema! {
         7 => removed_hosts: Vec<u32>,
         9 => secret_keys: Vec<Bytes>,
         8 => deletions: Vec<DeletionOrder>,
+        51 => records: Vec<SavedRecord>,
+        52 => removed_records: Vec<SavedKey>,
     }
 
     message Assignment for control::Assignment {

@@ -269,6 +269,65 @@ async fn volume_serves_after_a_power_loss_of_etcd_whichever_other_nodes_are_miss
     check_power_loss("etcd").await;
 }
 
+/// Copies etcd's directories while `controller-1` is stopped, and puts them back after a write that `node-0` and
+/// `node-1` miss. `controller-1` then leads.
+async fn lead_restored_store_by_spare(has_missed_changes: bool) -> Fixture {
+    let mut fixture = Fixture::new("--nodes 5 --store etcd --controllers 2").await;
+    fixture.control("kill", "controller-1").await;
+    if has_missed_changes {
+        fixture.workspace.run_ok("cordon node-4 --label unseen").await;
+        fixture.workspace.run_ok("uncordon node-4 --label unseen").await;
+        // Two of the leader's periods of 5 s, after which a running standby would have seen that.
+        tokio::time::sleep(Duration::from_secs(11)).await;
+    }
+    Method::EtcdDirectories.back_up_store(&fixture).await;
+    fixture.control("freeze", "node-0 node-1").await;
+    fixture.host.write(0..100).await;
+    fixture.control("kill", "controller-0 node-2 node-3 node-4").await;
+    Method::EtcdDirectories.restore_store(&fixture).await;
+    fixture.control("start", "controller-1").await;
+    fixture.workspace.run_ok("status").await;
+    fixture
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn spare_controller_serves_no_old_data_from_copied_etcd_directories() {
+    for has_missed_changes in [true, false] {
+        let fixture = lead_restored_store_by_spare(has_missed_changes).await;
+        if !has_missed_changes {
+            spawn_daemons(&fixture, CONTROLLER);
+        }
+        wait_for_message(&fixture, "was rolled back").await;
+        fixture.control("thaw", "node-0 node-1").await;
+        wait_for_message(&fixture, "may be on node-2").await;
+        fixture.host.check_stall().await;
+        spawn_daemons(&fixture, "node-2 node-3 node-4");
+        fixture.check_recovery().await;
+    }
+}
+
+#[tokio::test]
+async fn rebuilt_store_waits_for_the_holders_of_the_newest_record() {
+    let mut fixture = Fixture::new("--nodes 5").await;
+    fixture.control("freeze", "node-0 node-1").await;
+    fixture.host.write(0..100).await;
+    fixture.workspace.run_ok("cordon node-1 --label suspect").await;
+    fixture.control("kill", "controller-0 node-2 node-3 node-4").await;
+    fixture.erase_disk(CONTROLLER);
+    fixture.control("start", CONTROLLER).await;
+    fixture.control("thaw", "node-0 node-1").await;
+    wait_for_message(&fixture, "recover store --from-nodes").await;
+    let outcome = fixture.workspace.run("recover store --from-nodes --timeout 8s").await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("node-2, node-3, node-4"), "{outcome:?}");
+    fixture.host.check_stall().await;
+    spawn_daemons(&fixture, "node-2 node-3 node-4");
+    fixture.workspace.run_ok("recover store --from-nodes --timeout 2m").await;
+    assert_eq!(fixture.workspace.get_node("node-1").await["cordon_labels"][0], "suspect");
+    fixture.workspace.run_ok("uncordon node-1 --label suspect").await;
+    fixture.check_recovery().await;
+}
+
 async fn restart_on_backup(fixture: &Fixture) {
     fixture.control("kill", CONTROLLER).await;
     Method::EmbeddedDirectory.restore_store(fixture).await;
@@ -280,12 +339,18 @@ async fn restored_store_recovers_by_itself_and_reuses_no_epoch() {
     let mut fixture = Fixture::new("--nodes 4").await;
     Method::EmbeddedDirectory.back_up_store(&fixture).await;
     // After the backup its target moves, and its replica on node-0 falls behind without restarting.
-    fixture.workspace.run_ok("drain node-0 --label patch --retire").await;
     for _ in 0..2 {
+        fixture.workspace.run_ok("drain node-0 --label patch --retire").await;
         fixture.host.write(0..100).await;
         let used_epoch = get_volume(&fixture.workspace).await["epoch"].as_u64().unwrap();
         restart_on_backup(&fixture).await;
         fixture.host.write(50..150).await;
+        wait_until("node-0 is retired again", async || {
+            let outcome = fixture.workspace.run("get nodes node-0").await;
+            outcome.stdout.contains("retired")
+        })
+        .await;
+        fixture.workspace.run_ok("uncordon node-0 --label patch").await;
         fixture.check_recovery().await;
         assert!(get_volume(&fixture.workspace).await["epoch"].as_u64().unwrap() > used_epoch);
     }
@@ -325,9 +390,8 @@ async fn restored_store_adopts_a_newer_volume_after_all_its_nodes_restarted() {
     fixture.control("kill", "node-0 node-1 node-2").await;
     restart_on_backup(&fixture).await;
     fixture.control("start", "node-0 node-1 node-2").await;
-    // The host is newer than the backup too, so it is attached again.
-    let host = TestHost::connect(&fixture.workspace, OTHER_HOST_NQN).await;
-    fixture.host = TestHost { expected_bytes: fixture.host.expected_bytes, ..host };
+    // The host is newer than the backup too, and stays attached.
+    fixture.host.write(0..100).await;
     fixture.check_recovery().await;
 }
 

@@ -1,0 +1,42 @@
+//! The form in which nodes save records.
+
+use bytes::Bytes;
+use voldrain_types::control::{HostSecret, SavedKey};
+
+use super::{DeletedId, HostRecord, Record, RecordKey};
+
+impl RecordKey {
+    pub(crate) fn get_saved_key(self) -> SavedKey {
+        let (kind, id) = match self {
+            Self::Cluster => return SavedKey::CLUSTER,
+            Self::Node(id) => (1, id.0.into()),
+            Self::Host(id) => (2, id.0.into()),
+            Self::Volume(id) => (3, id.0),
+            Self::Rollout(id) => (4, id),
+            Self::Deletion(id) => (5, id.0),
+            Self::Tombstone(DeletedId::Node(id)) => (6, id.0.into()),
+            Self::Tombstone(DeletedId::Host(id)) => (7, id.0.into()),
+            Self::Tombstone(DeletedId::Volume(id)) => (8, id.0),
+        };
+        SavedKey { kind, id }
+    }
+}
+
+impl Record {
+    /// Omits the secrets, and the counters that a recovery skips, whose changes then cost no save. Returns
+    /// `None` for deletion orders, because a recovery orders no deletion.
+    pub(crate) fn encode_for_nodes(&self) -> Option<Bytes> {
+        let bytes = match self {
+            Self::Cluster(cluster) => Self::Cluster(cluster.clone_settings()).encode(),
+            Self::Host(host) => {
+                let mut saved = HostRecord { last_nsid: 0, ..host.clone() };
+                let secret = host.secret.as_ref().map(|_| HostSecret::create_lost().into());
+                saved.set_secret(secret, host.secret_revision);
+                Self::Host(saved).encode()
+            }
+            Self::Deletion(_) => return None,
+            Self::Node(_) | Self::Volume(_) | Self::Rollout(_) | Self::Tombstone(_) => self.encode(),
+        };
+        Some(bytes.into_boxed_slice().into())
+    }
+}

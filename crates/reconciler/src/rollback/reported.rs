@@ -1,0 +1,65 @@
+//! Turns a node's inventory into store records. Release 0.2.0 saves none, so they are derived from the rest.
+
+use voldrain_types::control::{HostEntry, HostSecret, Inventory, Peer};
+use voldrain_types::{StoreRevision, VolumeRecord};
+
+use crate::state::ClusterState;
+use crate::{HostRecord, NodeRecord, Record, StoredVolume};
+
+/// Returns the records in the order of their keys, which puts each after those that it refers to.
+pub(super) fn list_reported_records(cluster: &ClusterState, inventory: &Inventory) -> Vec<Record> {
+    let mut records = Vec::from_iter(inventory.records.values().filter_map(|bytes| {
+        let result = Record::decode_known(bytes);
+        result.inspect_err(|error| tracing::warn!(%error, "ignoring a record that a node saved")).ok()?
+    }));
+    records.extend(inventory.peers.values().map(|peer| Record::Node(convert_peer(peer).into())));
+    records
+        .extend(inventory.hosts.values().map(|entry| Record::Host(convert_host(cluster, inventory, entry))));
+    // A node that has restarted knows only that the secret has changed.
+    records.extend(inventory.secret_revisions.iter().filter_map(|(id, revision)| {
+        let mut host = cluster.hosts.get(id)?.record.clone();
+        host.set_secret(Some(HostSecret::create_lost().into()), *revision);
+        Some(Record::Host(host))
+    }));
+    let is_saved = |id| inventory.records.contains_key(&crate::RecordKey::Volume(id).get_saved_key());
+    let unsaved = inventory.volumes.values().filter(|record| !is_saved(record.id));
+    records.extend(unsaved.map(|record| Record::Volume(convert_volume(cluster, record))));
+    records.sort_by_key(Record::get_key);
+    records
+}
+
+fn convert_peer(peer: &Peer) -> NodeRecord {
+    let Peer { id, name, run, shard_count, replication_endpoint, nvme_endpoint, disks, .. } = peer.clone();
+    let (has_unverified_disk, defaults) = (disks.replacement_number > 0, NodeRecord::default());
+    NodeRecord {
+        id,
+        name,
+        run,
+        shard_count,
+        replication_endpoint,
+        nvme_endpoint,
+        disks,
+        has_unverified_disk,
+        ..defaults
+    }
+}
+
+/// Only a process that has kept running has `entry`, and with it the secret.
+fn convert_host(cluster: &ClusterState, inventory: &Inventory, entry: &HostEntry) -> HostRecord {
+    let HostEntry { id, host_nqn, subsystem_nqn, secret, secret_revision, .. } = entry.clone();
+    // Release 0.1.0 gave a secret no revision. It was current at that of the inventory.
+    let is_unordered = secret_revision == StoreRevision::default()
+        && cluster.hosts.get(&id).is_some_and(|known| known.record.secret != secret);
+    let mut host = HostRecord::new(id, host_nqn, subsystem_nqn);
+    host.set_secret(secret, if is_unordered { inventory.revision } else { secret_revision });
+    host
+}
+
+/// Keeps what the store knows of the fields that the node has dropped.
+fn convert_volume(cluster: &ClusterState, reported: &VolumeRecord) -> StoredVolume {
+    let Some(known) = cluster.volumes.get(&reported.id) else { return StoredVolume::new(reported.clone()) };
+    let VolumeRecord { rate_limits, history_epoch, .. } = *known.get_record();
+    let mut stored = known.stored.clone();
+    stored.replace_record(VolumeRecord { rate_limits, history_epoch, ..reported.clone() });
+    stored
+}

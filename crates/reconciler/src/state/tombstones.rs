@@ -1,0 +1,88 @@
+//! The versions of deletions. Each is committed with its deletion, so no older record is adopted again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use voldrain_types::StoreRevision;
+
+use super::ClusterState;
+use super::writes::Priority;
+use crate::{DeletedId, RecordKey, Tombstone};
+
+const MAX_TOMBSTONE_COUNT: usize = 16_384;
+/// A removal makes a holder rewrite its whole inventory, so tombstones expire in batches.
+const EXPIRY_BATCH_SIZE: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Tombstones {
+    revisions: BTreeMap<DeletedId, StoreRevision>,
+    /// Those whose records still exist, because a record that may be outdated refers to them.
+    pub unapplied: BTreeSet<DeletedId>,
+}
+
+impl Tombstones {
+    pub fn get_revision(&self, id: DeletedId) -> Option<StoreRevision> {
+        self.revisions.get(&id).copied()
+    }
+}
+
+impl ClusterState {
+    /// Returns the version of the newest part of a record.
+    pub fn find_latest_revision(&self, id: DeletedId) -> Option<StoreRevision> {
+        Some(match id {
+            DeletedId::Node(id) => self.nodes.get(&id)?.record.get_latest_revision(),
+            DeletedId::Host(id) => self.hosts.get(&id)?.record.get_latest_revision(),
+            DeletedId::Volume(id) => self.volumes.get(&id)?.get_record().revision,
+        })
+    }
+
+    /// Whether a deletion overrides the record of `id` with version `revision`.
+    pub fn is_deleted(&self, id: DeletedId, revision: StoreRevision) -> bool {
+        self.tombstones.get_revision(id).is_some_and(|deletion| deletion >= revision)
+    }
+
+    pub(super) fn index_tombstone(&mut self, Tombstone { id, revision }: Tombstone) {
+        self.tombstones.revisions.insert(id, revision);
+        if self.find_latest_revision(id).is_some() {
+            self.tombstones.unapplied.insert(id);
+        }
+    }
+
+    pub fn put_tombstone(&mut self, tombstone: Tombstone, priority: Priority) {
+        self.index_tombstone(tombstone);
+        self.writes.enqueue(RecordKey::Tombstone(tombstone.id), priority);
+    }
+
+    /// Call it after the removal of the record, whose transaction takes the tombstone along.
+    pub(super) fn record_deletion(&mut self, id: DeletedId) {
+        self.put_tombstone(Tombstone { id, revision: self.record.revision.next() }, Priority::Planned);
+    }
+
+    /// Forgets the deletions of a cluster whose identifiers no longer apply.
+    pub fn clear_tombstones(&mut self) {
+        for id in std::mem::take(&mut self.tombstones).revisions.into_keys() {
+            self.writes.enqueue(RecordKey::Tombstone(id), Priority::Metadata);
+        }
+    }
+
+    /// Removes the oldest tombstones beyond the limit, except those of volumes that still have a replica.
+    pub fn expire_tombstones(&mut self) {
+        if self.tombstones.revisions.len() < MAX_TOMBSTONE_COUNT + EXPIRY_BATCH_SIZE
+            || self.record.history.has_unheard_nodes()
+        {
+            return;
+        }
+        let is_needed = |id: &DeletedId| {
+            matches!(id, DeletedId::Volume(id) if self.deletion_orders.contains_key(id))
+                || self.tombstones.unapplied.contains(id)
+        };
+        let mut oldest =
+            Vec::from_iter(self.tombstones.revisions.iter().map(|(id, revision)| (*revision, *id)));
+        oldest.sort_unstable();
+        oldest.truncate(oldest.len() - MAX_TOMBSTONE_COUNT);
+        oldest.retain(|(_, id)| !is_needed(id));
+        for (_, id) in oldest {
+            self.tombstones.revisions.remove(&id);
+            self.writes.enqueue(RecordKey::Tombstone(id), Priority::Planned);
+        }
+    }
+}

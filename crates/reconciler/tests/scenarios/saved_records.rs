@@ -1,0 +1,341 @@
+//! The newest version of every record survives a restore and a rebuild, or the cluster fails closed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use voldrain_api::{self as api, ErrorKind, NodeState, RolloutAction, RolloutState};
+use voldrain_reconciler::{Command, HostRecord, Record, RecordKey};
+use voldrain_types::control::HostSecret;
+
+use crate::model::Model;
+use crate::operator::*;
+use crate::store_rollback::{has_warning, wait_for_recovery};
+
+type Store = BTreeMap<RecordKey, Vec<u8>>;
+
+const SECRET: &str = "DHHC-1:00:ia6zGodOr4SEG0Zzaw398rpY0wqipUWj4jWjUh4HWUz6aQ2n:";
+const SETTLE_TIME: Duration = Duration::from_secs(10);
+
+fn build_rebuild() -> Command {
+    Command::RecoverStore(api::RecoverStoreRequest { from_nodes: true, ..Default::default() })
+}
+
+/// Restores `backup`, or rebuilds the store without one.
+fn lose_store(model: &mut Model, backup: Option<&Store>) {
+    if let Some(backup) = backup {
+        model.restore_store(backup);
+    } else {
+        model.store.clear();
+        model.restart_controller();
+        model.run_for(Duration::from_secs(1));
+        model.execute(build_rebuild()).unwrap();
+    }
+    model.run_for(SETTLE_TIME);
+}
+
+/// Runs `scenario` with a restore and with a rebuild. The volume is on the nodes 3 to 5, and 0 to 2 are holders.
+fn run_with_and_without_backup(scenario: impl Fn(&mut Model, Option<&Store>)) {
+    for has_backup in [true, false] {
+        let mut model = Model::new(7, 7);
+        model.create_volume(&[3, 4, 5]);
+        assert_eq!(list_holders(&model), [0, 1, 2]);
+        let backup = model.store.clone();
+        scenario(&mut model, has_backup.then_some(&backup));
+    }
+}
+
+fn list_holders(model: &Model) -> Vec<usize> {
+    (0..model.nodes.len()).filter(|index| model.nodes[*index].inventory.is_record_holder()).collect()
+}
+
+fn kill_nodes(model: &mut Model, nodes: impl IntoIterator<Item = usize>) {
+    nodes.into_iter().for_each(|index| model.kill_node(index));
+}
+
+fn restart_nodes(model: &mut Model, nodes: impl IntoIterator<Item = usize>) {
+    for index in nodes {
+        model.kill_node(index);
+        model.start_node(index);
+    }
+    model.run_for(SETTLE_TIME);
+}
+
+fn iter_records(model: &Model) -> impl Iterator<Item = Record> {
+    model.store.values().map(|bytes| Record::decode(bytes).unwrap())
+}
+
+fn find_host(model: &Model, index: usize) -> Option<HostRecord> {
+    iter_records(model).find_map(|record| match record {
+        Record::Host(host) if host.host_nqn == get_host_nqn(index) => Some(host),
+        _ => None,
+    })
+}
+
+fn set_secret(model: &mut Model, host: usize) {
+    let secret = Some(HostSecret(SECRET.to_owned()));
+    let request = api::HostSecretRequest { host_nqn: get_host_nqn(host), secret, revoke_previous: true };
+    model.execute(Command::SetHostSecret(request)).unwrap();
+}
+
+fn detach_host(model: &mut Model) {
+    let request = api::DetachRequest { host_nqn: get_host_nqn(0), force: true };
+    model.execute(Command::Detach { volume: "volume".into(), request }).unwrap();
+}
+
+#[test]
+fn volume_on_nodes_that_were_reinstalled_under_their_old_names_survives() {
+    run_with_and_without_backup(|model, backup| {
+        for index in 0..3 {
+            model.kill_node(index);
+            model.run_for(SETTLE_TIME);
+            model.execute(Command::RemoveNode { node: get_name(index), force: true }).unwrap();
+            model.erase_node(index);
+            restart_nodes(model, [index]);
+        }
+        model.create_volumes(vec![build_spec("newer", &[0, 1, 2])]);
+        let expected = model.core.get_volume("newer").unwrap();
+        lose_store(model, backup);
+        model.wait_until_healthy();
+        assert_eq!(model.core.get_volume("newer").unwrap().replicas, expected.replicas);
+        let summary = model.core.get_summary();
+        assert_eq!((summary.node_count, summary.warnings), (7, Vec::new()));
+    });
+}
+
+#[test]
+fn idle_host_is_not_attached_until_the_holders_of_its_secret_report() {
+    run_with_and_without_backup(|model, backup| {
+        set_secret(model, 0);
+        detach_host(model);
+        model.run_for(Duration::from_secs(1));
+        kill_nodes(model, 0..3);
+        lose_store(model, backup);
+        let error = model.apply(vec![build_spec("volume", &[])]).unwrap_err();
+        assert!(error.kind == ErrorKind::Unavailable && error.message.contains("node-0, node-1"), "{error}");
+        restart_nodes(model, 0..3);
+        model.apply(vec![build_spec("volume", &[])]).unwrap();
+        assert!(find_host(model, 0).unwrap().is_secret_lost);
+        set_secret(model, 0);
+        assert!(!find_host(model, 0).unwrap().is_secret_lost);
+    });
+}
+
+#[test]
+fn new_host_keeps_its_attachment_and_is_refused_if_its_nodes_have_restarted() {
+    run_with_and_without_backup(|model, backup| {
+        model.create_volumes(vec![api::VolumeSpec {
+            hosts: vec![get_host_nqn(1)],
+            ..build_spec("newer", &[3, 4, 5])
+        }]);
+        set_secret(model, 1);
+        let expected = model.core.get_volume("newer").unwrap().attachments;
+        restart_nodes(model, 3..6);
+        let mut saved_records = model.nodes.iter().flat_map(|node| node.inventory.records.values());
+        assert!(saved_records.all(|bytes| !String::from_utf8_lossy(bytes).contains(SECRET)));
+        kill_nodes(model, 0..3);
+        (3..6).for_each(|index| model.start_node(index));
+        lose_store(model, backup);
+        assert_eq!(model.core.get_volume("newer").unwrap().attachments, expected);
+        assert!(find_host(model, 1).unwrap().is_secret_lost);
+        assert!(has_warning(model, "its secret changed after the backup"));
+    });
+}
+
+#[test]
+fn running_node_supplies_the_secret_and_the_admitted_machine() {
+    run_with_and_without_backup(|model, backup| {
+        set_secret(model, 0);
+        let initiator = voldrain_types::Initiator { id: uuid::Uuid::max(), addresses: Vec::new() };
+        let host = find_host(model, 0).unwrap().id;
+        let status =
+            voldrain_types::HostStatus { candidates: vec![initiator.clone()], host, ..Default::default() };
+        let report = voldrain_types::control::Report { hosts: vec![status], ..Default::default() };
+        model.send_message(3, voldrain_types::control::NodeMessage::Report(report));
+        model.run_for(Duration::from_secs(1));
+        kill_nodes(model, 0..3);
+        lose_store(model, backup);
+        let host = find_host(model, 0).unwrap();
+        assert_eq!((host.initiator, host.secret), (Some(initiator), Some(HostSecret(SECRET.into()).into())));
+    });
+}
+
+#[test]
+fn retired_node_stays_retired_although_the_holders_are_down() {
+    run_with_and_without_backup(|model, backup| {
+        model.kill_node(3);
+        model.drain(&[3], "patch", true);
+        model.wait_for_state(&[3], NodeState::Retired);
+        kill_nodes(model, 0..3);
+        lose_store(model, backup);
+        restart_nodes(model, [3]);
+        assert_eq!(model.get_node(3).drain_labels, ["patch"]);
+        restart_nodes(model, 0..3);
+        assert_eq!(model.get_node(3).state, NodeState::Retired);
+        assert_eq!(model.get_role(3), Some(api::Role::Stale));
+    });
+}
+
+#[test]
+fn labels_that_change_before_the_holders_report_merge_with_theirs() {
+    let mut model = Model::new(7, 7);
+    model.cordon(&[6], "removed");
+    let backup = model.store.clone();
+    model.kill_node(6);
+    model.uncordon(&[6], "removed");
+    model.cordon(&[6], "added");
+    model.cordon(&[6], "superseded");
+    kill_nodes(&mut model, 0..3);
+    lose_store(&mut model, Some(&backup));
+    restart_nodes(&mut model, [6]);
+    model.cordon(&[6], "latest");
+    model.uncordon(&[6], "superseded");
+    model.restart_controller();
+    restart_nodes(&mut model, 0..3);
+    assert_eq!(model.get_node(6).cordon_labels, ["added", "latest"]);
+}
+
+#[test]
+fn deleted_volume_host_and_node_stay_deleted() {
+    run_with_and_without_backup(|model, backup| {
+        // No member hears of the deletion.
+        kill_nodes(model, 3..7);
+        model.run_for(SETTLE_TIME);
+        model.execute(Command::DeleteVolume { volume: "volume".into(), force: true }).unwrap();
+        model.execute(Command::DeleteHost { host_nqn: get_host_nqn(0), force: true }).unwrap();
+        model.execute(Command::RemoveNode { node: get_name(6), force: true }).unwrap();
+        for _ in 0..2 {
+            lose_store(model, backup);
+            model.restart_controller();
+            restart_nodes(model, 3..6);
+            let summary = model.core.get_summary();
+            assert_eq!((summary.volumes.total, summary.host_count, summary.node_count), (0, 0, 6));
+        }
+    });
+}
+
+#[test]
+fn volume_that_is_deleted_after_a_recovery_is_not_adopted_from_an_old_disk_by_a_later_leader() {
+    run_with_and_without_backup(|model, backup| {
+        model.create_volumes(vec![build_spec("newer", &[3, 4, 5])]);
+        let old_inventory = model.nodes[3].inventory.clone();
+        model.kill_node(6);
+        lose_store(model, backup);
+        model.execute(Command::DeleteVolume { volume: "newer".into(), force: true }).unwrap();
+        model.run_for(SETTLE_TIME);
+        model.kill_node(3);
+        model.restart_controller();
+        model.nodes[3].inventory = old_inventory;
+        restart_nodes(model, [3]);
+        assert_eq!(model.list_volumes().len(), 1);
+    });
+}
+
+#[test]
+fn fields_that_an_older_node_drops_are_kept() {
+    run_with_and_without_backup(|model, backup| {
+        model.nodes[3].is_old_release = true;
+        restart_nodes(model, [3]);
+        model.apply(vec![api::VolumeSpec { max_iops: Some(500), ..build_spec("volume", &[]) }]).unwrap();
+        model.execute(Command::SetBackground(api::BackgroundRequest { paused: true })).unwrap();
+        model.run_for(Duration::from_secs(1));
+        for record in model.nodes[3].inventory.volumes.values_mut() {
+            std::sync::Arc::make_mut(record).rate_limits = Default::default();
+        }
+        let find_volume = |model: &Model| {
+            iter_records(model).find_map(|record| match record {
+                Record::Volume(stored) => Some((stored.record.rate_limits, stored.verified_at_ms)),
+                _ => None,
+            })
+        };
+        let expected = find_volume(model);
+        kill_nodes(model, 4..6);
+        lose_store(model, backup);
+        restart_nodes(model, 4..6);
+        assert_eq!(find_volume(model), expected);
+        assert!(expected.unwrap().0.max_iops.is_some() && model.core.get_background().paused);
+    });
+}
+
+#[test]
+fn rollout_is_paused_until_the_holders_report_and_restarts_no_node_twice() {
+    run_with_and_without_backup(|model, backup| {
+        let update = |action| Command::UpdateRollout { label: "patch".into(), action };
+        let start = || {
+            Command::StartRollout(api::RolloutRequest {
+                label: "patch".into(),
+                wave_size: 1,
+                nodes: get_names(&[3]),
+                ..Default::default()
+            })
+        };
+        let get_phase = |model: &Model| model.core.get_rollout("patch").unwrap().nodes[0].phase;
+        model.execute(start()).unwrap();
+        model.wait_until("the node is ready", |model| get_phase(model) == api::RolloutNodePhase::Ready);
+        let backup = backup.map(|_| model.store.clone());
+        let build_start = || update(RolloutAction::CommandStarted { node: get_name(3), runner: None });
+        model.execute(build_start()).unwrap();
+        model.execute(update(RolloutAction::CommandSucceeded { node: get_name(3), runner: None })).unwrap();
+        kill_nodes(model, 0..4);
+        lose_store(model, backup.as_ref());
+        restart_nodes(model, [3]);
+        for command in [start(), update(RolloutAction::Resume), build_start()] {
+            model.execute(command).unwrap_err();
+        }
+        assert_eq!(model.get_node(3).drain_labels, ["patch"]);
+        restart_nodes(model, 0..3);
+        assert_eq!(model.core.get_rollout("patch").unwrap().state, RolloutState::Paused);
+        model.execute(update(RolloutAction::Resume)).unwrap();
+        model.wait_until("the rollout completes", |model| {
+            assert_ne!(get_phase(model), api::RolloutNodePhase::Ready);
+            model.core.get_rollout("patch").unwrap().state == RolloutState::Completed
+        });
+    });
+}
+
+#[test]
+fn rebuild_names_the_absent_nodes_and_their_volumes_wait() {
+    let mut model = Model::new(7, 7);
+    model.create_volumes(vec![
+        build_spec("volume", &[3, 4, 5]),
+        build_spec("hidden", &[0, 1, 2]),
+        build_spec("waiting", &[2, 3, 4]),
+    ]);
+    let (expected, cluster_id) = (model.list_volumes(), model.core.get_cluster_id());
+    assert_eq!(model.execute(build_rebuild()).unwrap_err().kind, ErrorKind::Unsafe);
+    kill_nodes(&mut model, 0..3);
+    lose_store(&mut model, None);
+    model.execute(build_rebuild()).unwrap();
+    let summary = model.core.get_summary();
+    assert_eq!((summary.cluster_id, summary.unreported_nodes), (cluster_id, get_names(&[0, 1, 2])));
+    assert!(model.get_volume().ready && !model.core.get_volume("waiting").unwrap().ready);
+    assert_eq!(model.apply(vec![build_spec("hidden", &[])]).unwrap_err().kind, ErrorKind::Unavailable);
+    let deletion = Command::DeleteVolume { volume: "hidden".into(), force: true };
+    assert_eq!(model.execute(deletion).unwrap_err().kind, ErrorKind::Unavailable);
+    restart_nodes(&mut model, 0..3);
+    wait_for_recovery(&mut model);
+    assert_eq!(model.list_volumes().len(), expected.len());
+    for (actual, expected) in model.list_volumes().into_iter().zip(expected) {
+        assert!(actual.epoch > expected.epoch);
+        assert_eq!(
+            (actual.uuid, actual.replicas, actual.attachments),
+            (expected.uuid, expected.replicas, expected.attachments)
+        );
+    }
+}
+
+#[test]
+fn holders_are_in_different_failure_domains_and_no_command_waits_for_a_silent_one() {
+    let mut model = Model::new(9, 3);
+    model.change_node(0, |node| node.is_cut_off = true);
+    let start_time = model.now;
+    model.cordon(&[8], "patch");
+    assert!(model.now - start_time < Duration::from_millis(50));
+    model.drain(&[1], "patch", true);
+    model.run_for(SETTLE_TIME);
+    model.change_node(0, |node| node.is_cut_off = false);
+    model.restart_controller();
+    model.run_for(SETTLE_TIME);
+    let mut domains = Vec::from_iter(list_holders(&model).into_iter().map(|index| index % 3));
+    domains.sort_unstable();
+    assert!(domains == [0, 1, 2] && !list_holders(&model).contains(&1), "{:?}", list_holders(&model));
+}
