@@ -14,6 +14,7 @@ mod listings;
 mod moves;
 mod overload;
 mod packaging;
+mod patch_night;
 mod peer_routes;
 mod placement;
 mod rollout;

@@ -83,39 +83,3 @@ async fn operator_releases_a_node_whose_command_hung() {
     assert_no_labels(&workspace).await;
     assert_eq!(count_nodes_in_phase(&get_rollout(&workspace).await, "pending"), 1);
 }
-
-/// Restarts the node, and delays its disk writes by 30 ms while the file `slow` exists.
-const SLOW_DISK_SCRIPT: &str = r#"
-sh restart.sh "$1"
-[ -e slow ] || exit 0
-pid=$(voldrain cluster status --dir cluster | awk -v node="$1" '$1 == node { print $3 }')
-strace -fqq -o /dev/null -p "$pid" -e trace=pwritev2,fdatasync -e inject=pwritev2,fdatasync:delay_exit=30000 &
-tracer=$!
-(while [ -e slow ]; do sleep 0.1; done; kill $tracer) &
-"#;
-
-#[tokio::test]
-#[ignore = "needs strace"]
-async fn node_that_returns_with_a_slow_disk_holds_the_rollout_and_is_named() {
-    let workspace = Workspace::with_cluster("--nodes 5 --node-setting io_backend=threads").await;
-    workspace.create_volumes(20).await;
-    workspace.write_file("restart.sh", RESTART_SCRIPT);
-    workspace.write_file("slow.sh", SLOW_DISK_SCRIPT);
-    workspace.write_file("slow", "");
-    let load = workspace.start_load().await;
-    wait_until("the load is reported", async || workspace.get_json("top volumes").await != json!([])).await;
-    let runner =
-        workspace.spawn("rollout run --label patch --wave-size 2 --canary --exec 'sh slow.sh {node}'");
-    wait_until("the rollout names the slow disk", async || {
-        let message = workspace.get_json("rollout status").await[0]["message"].to_string();
-        message.contains("disk") && list_started_nodes(&workspace).iter().any(|node| message.contains(node))
-    })
-    .await;
-    // Longer than the settle time, which would be all that delays the next wave without the gate.
-    tokio::time::sleep(std::time::Duration::from_secs(15)).await;
-    assert_eq!(list_started_nodes(&workspace).len(), 1);
-    remove_file(&workspace, "slow");
-    wait_for_outcome(runner).await.expect_exit_code(0);
-    assert_eq!(list_started_nodes(&workspace).len(), 5);
-    workspace.finish_load(load).await;
-}
