@@ -14,6 +14,70 @@ pub struct Disk {
     pub generation: u64,
 }
 
+/// Names the disk of a node's data directory, in place of a path.
+pub const DATA_DIRECTORY_NAME: &str = "data_dir";
+
+define_string_enum! {
+    DiskState {
+        Working = "working",
+        /// It is admitted, and its node is recovering its stores.
+        Opening = "opening",
+        /// Its node cannot open it.
+        Missing = "missing",
+        /// The disk at its path is not the recorded one.
+        KeptOut = "kept-out",
+        Hung = "hung",
+        Failed = "failed",
+        /// An operator has given it up.
+        Lost = "lost",
+        /// Its node is offline.
+        Offline = "offline",
+    }
+}
+
+/// One disk of a node, or a path of its `disks` setting that has none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiskStatus {
+    pub node: String,
+    /// `data_dir` for the data directory.
+    pub path: String,
+    pub id: Option<Uuid>,
+    pub state: DiskState,
+    pub evacuating: bool,
+    pub replica_count: u64,
+    pub capacity_bytes: u64,
+    pub allocated_bytes: u64,
+    pub placeable_bytes: u64,
+    pub used_bytes: Option<u64>,
+    pub free_bytes: Option<u64>,
+    /// The cause of its fault, and the remedy.
+    pub message: Option<String>,
+}
+
+define_string_enum! {
+    DiskAction {
+        /// Moves its replicas away, and places no new one on it.
+        Evacuate = "evacuate",
+        CancelEvacuation = "cancel-evacuation",
+        /// Gives it up: the node closes it, and its replicas are rebuilt.
+        Delete = "delete",
+        /// Gives it up, and accepts the disk that is kept out at its path.
+        Replace = "replace",
+    }
+}
+
+/// `POST /v1/nodes/{name}/disks`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DiskRequest {
+    /// Its path or id, or `data_dir`.
+    pub disk: String,
+    pub action: DiskAction,
+    /// Proceeds although the disk may hold the only current copy of some volume.
+    #[serde(default)]
+    pub accept_data_loss: bool,
+}
+
 define_string_enum! {
     RefusalReason {
         Empty = "empty",
@@ -106,4 +170,11 @@ pub fn parse_orphan_name(name: &str) -> Result<(String, u64), ApiError> {
             format!("orphan name {name:?} is not of the form NODE:REPLICA_ID"),
         )
     })
+}
+
+/// Splits `NODE:PATH`, `NODE:ID` or `NODE:data_dir`. A node's name may contain a colon, but no slash.
+pub fn split_disk_name(name: &str) -> Option<(&str, &str)> {
+    let is_label = |(_, disk): &(&str, &str)| *disk == DATA_DIRECTORY_NAME || disk.parse::<Uuid>().is_ok();
+    let with_path = name.find(":/").map(|index| (&name[..index], &name[index + 1..]));
+    with_path.or(name.rsplit_once(':').filter(is_label)).filter(|(node, _)| !node.is_empty())
 }

@@ -83,6 +83,9 @@ pub struct Node {
     /// Empty if its disk is declared lost.
     #[serde(default)]
     pub disks: Vec<Disk>,
+    /// Its data directory, and each path of its `disks` setting.
+    #[serde(default)]
+    pub disk_statuses: Vec<crate::DiskStatus>,
     /// The ids of its latest former disks.
     #[serde(default)]
     pub superseded_disks: Vec<Uuid>,

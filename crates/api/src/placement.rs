@@ -52,7 +52,7 @@ pub struct Background {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Capacity {
-    /// `cluster`, `failure-domain` or `node`.
+    /// `cluster`, `failure-domain`, `node` or `disk`. A disk is named `NODE:PATH`, and listed if its node has several.
     pub scope: String,
     pub name: String,
     pub capacity_bytes: u64,

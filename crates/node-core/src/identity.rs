@@ -15,9 +15,6 @@ use voldrain_types::{DiskClaim, DiskOrigin, GenerationToken, NodeId};
 
 use crate::{Exit, Output, Save};
 
-/// Bounds the tokens of a disk whose starts reach no controller. The confirmed one is always kept.
-const MAX_TOKEN_COUNT: usize = 64;
-
 /// The progress of an `AdvanceGeneration` request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Advance {
@@ -56,10 +53,7 @@ impl Identity {
 
     fn add_tokens(&mut self) {
         for disk in &mut self.latest {
-            if disk.tokens.len() >= MAX_TOKEN_COUNT {
-                disk.tokens.remove(MAX_TOKEN_COUNT / 2);
-            }
-            disk.tokens.push(GenerationToken(self.random.random()));
+            disk.add_token(GenerationToken(self.random.random()));
         }
         self.has_changes = true;
     }

@@ -4,6 +4,7 @@
 //! `NodeCore` owns no socket, file, clock or random source, so the daemon and the simulator both run it.
 //! A driver passes events to the `handle_*` methods, then calls `process`, and carries out each `Output`.
 
+mod found_disks;
 mod identity;
 mod inventory;
 mod messages;
@@ -22,8 +23,9 @@ use uuid::Uuid;
 use voldrain_types::control::{
     ControllerMessage, CredentialStatus, Endpoint, Hello, Inventory, NodeMessage, NodeStatistics, Update,
 };
-use voldrain_types::{DiskClaim, NodeId, RunId, Timestamp, VolumeId};
+use voldrain_types::{DiskClaim, FoundDisk, NodeId, RunId, Timestamp, VolumeId};
 
+use self::found_disks::FoundDisks;
 use self::identity::Identity;
 use self::inventory::InventoryKeeper;
 use self::outbox::Outbox;
@@ -77,6 +79,8 @@ pub enum Output {
     Transmit(StreamId),
     Close(StreamId),
     Shards(ShardCommand),
+    /// The additional disks that the shards may use, with the claims to save on them before they hold a replica.
+    AdmittedDisks(Vec<DiskClaim>),
     /// Carry out the write, then call `handle_save_result`.
     Save(Save),
     /// One line for the service manager.
@@ -102,6 +106,7 @@ pub struct NodeCore {
     inbox: VecDeque<ControllerMessage>,
     outbox: Outbox,
     identity: Identity,
+    found_disks: FoundDisks,
     inventory: InventoryKeeper,
     shutdown: Shutdown,
     /// With the stream on which it was last sent. `None` without TLS.
@@ -118,6 +123,7 @@ impl NodeCore {
             outbox: Outbox::new(config.shard_count),
             identity: Identity::new(disks, random.random()),
             inventory: InventoryKeeper::new(inventory),
+            found_disks: FoundDisks::default(),
             shutdown: Shutdown::NotRequested,
             credentials: None,
             outputs: VecDeque::new(),
@@ -144,6 +150,7 @@ impl NodeCore {
             cluster: self.identity.get_cluster(),
             disks: self.identity.get_claims().expect("no stream opens before the first save").to_vec(),
             has_ephemeral_disks: self.config.has_ephemeral_disks,
+            found_disks: self.found_disks.get_disks().to_vec(),
             seen_revision: self.inventory.get_seen_revision(),
             has_snapshot: self.has_snapshot(),
             is_record_holder: self.inventory.get_inventory().is_record_holder(),
@@ -161,6 +168,12 @@ impl NodeCore {
 
     pub fn handle_shard_report(&mut self, report: ShardReport) {
         self.outbox.add_report(report);
+        self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
+    }
+
+    /// Takes what is at the path of each additional disk. Each claim must be durable.
+    pub fn handle_found_disks(&mut self, disks: Vec<FoundDisk>) {
+        self.found_disks.set_disks(disks, &mut self.outputs);
         self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
     }
 
@@ -234,6 +247,7 @@ impl NodeCore {
         {
             messages.push(NodeMessage::Credentials(status.clone()));
         }
+        messages.extend(self.found_disks.take_message(stream));
         messages.extend(self.outbox.take_messages());
         if let Some(statistics) = self.streams.take_due_heartbeat().then(get_statistics).flatten() {
             let volume_loads = self.outbox.take_volume_loads();

@@ -97,6 +97,7 @@ impl NodeCore {
             let command = match message {
                 ControllerMessage::Snapshot { cluster, node, update } => {
                     self.outputs.push_back(Output::Status("Serving".to_owned()));
+                    self.found_disks.set_membership(cluster, node);
                     let (snapshot_number, update) = (self.outbox.start_snapshot(), Arc::new(update));
                     ShardCommand::Snapshot { cluster, node, snapshot_number, update }
                 }
@@ -106,6 +107,9 @@ impl NodeCore {
                 }
                 message => unreachable!("{message:?} is not for the shards"),
             };
+            if let ShardCommand::Snapshot { update, .. } | ShardCommand::Update(update) = &command {
+                self.found_disks.apply_update(update, &mut self.outputs);
+            }
             self.outputs.push_back(Output::Shards(command));
         }
     }

@@ -16,6 +16,7 @@ use voldrain_types::{MAX_NAME_BYTES, check_name_characters};
 
 use crate::data_directory::read_node_name;
 use crate::disk::DiskConfig;
+use crate::disk_paths::DiskPaths;
 
 const DEFAULT_REPLICATION_PORT: u16 = 7422;
 const DEFAULT_NVME_PORT: u16 = 4420;
@@ -46,6 +47,11 @@ pub struct NodeArgs {
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
 
+    /// One existing directory on each disk that takes replicas. List data_dir too if it is to take any. A change
+    /// in the file applies while the node runs [default: data_dir]
+    #[arg(long, value_name = "DIR", value_delimiter = ',')]
+    pub disks: Option<Vec<PathBuf>>,
+
     /// data_dir is lost at each reboot. An empty one is then accepted without `replace node`, while each
     /// of the node's volumes serves with min_copies elsewhere [default: false]
     // Off, because it cannot tell a disk that is lost from one that is not mounted. See journal/disk-identity.md.
@@ -60,7 +66,7 @@ pub struct NodeArgs {
     #[arg(long, value_name = "NAME")]
     pub failure_domain: Option<String>,
 
-    /// The total size of the replicas that may be placed here [default: what the file system can store,
+    /// The total size of the replicas that may be placed on each disk [default: what the file system can store,
     /// less 5% for delta replicas, times the overcommit ratio]
     #[arg(long, value_name = "SIZE")]
     pub capacity: Option<ByteSize>,
@@ -131,12 +137,12 @@ pub struct NodeArgs {
     #[serde(default, with = "humantime_serde")]
     pub time_slice: Option<Duration>,
 
-    /// The most disk space for each shard's write-ahead log, and the most memory for the writes in it. A
+    /// The most disk space for each shard's write-ahead log on each disk, and the most memory for the writes in it. A
     /// smaller log restarts faster and checkpoints more often [default: 128MiB]
     #[arg(long, value_name = "SIZE")]
     pub max_log_size: Option<ByteSize>,
 
-    /// The most memory for cached blocks and their checksums, over all shards [default: 1GiB]
+    /// The most memory for cached blocks and their checksums, over all shards and disks [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     pub cache_size: Option<ByteSize>,
 
@@ -159,6 +165,9 @@ pub struct NodeArgs {
 pub(crate) struct NodeConfig {
     pub name: String,
     pub data_directory: PathBuf,
+    pub disk_paths: DiskPaths,
+    /// The configuration file, unless a flag overrides its `disks`.
+    disk_paths_file: Option<PathBuf>,
     pub has_ephemeral_disk: bool,
     pub controllers: Vec<Endpoint>,
     pub failure_domain: String,
@@ -226,6 +235,8 @@ impl NodeConfig {
         }
         let make_loopback_address = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         let data_directory = get_setting!(data_dir).context("data_dir is not set: pass --data-dir DIR")?;
+        let disk_paths_file = flags.config_file.filter(|_| flags.disks.is_none());
+        let disk_paths = DiskPaths::new(get_setting!(disks), &data_directory)?;
         let tls_directory = get_setting!(tls_dir);
         let name =
             get_setting!(name).unwrap_or_else(|| get_default_name(&data_directory, tls_directory.as_deref()));
@@ -240,11 +251,14 @@ impl NodeConfig {
         let config = Self {
             disk: DiskConfig {
                 max_log_bytes: max_log_size.as_u64(),
-                cache_bytes: get_setting!(cache_size).unwrap_or(DEFAULT_CACHE_SIZE).as_u64(),
+                cache_bytes: get_setting!(cache_size).unwrap_or(DEFAULT_CACHE_SIZE).as_u64()
+                    / (disk_paths.additional.len() as u64 + 1),
                 backend: get_setting!(io_backend).unwrap_or_default(),
                 is_direct: !get_setting!(buffered_log).unwrap_or(false),
             },
             data_directory,
+            disk_paths,
+            disk_paths_file,
             has_ephemeral_disk: get_setting!(ephemeral_disk).unwrap_or(false),
             controllers: (controllers.iter().map(|text| parse_endpoint(text)).collect::<Result<_>>())
                 .context("invalid controllers")?,
@@ -276,6 +290,14 @@ impl NodeConfig {
         };
         config.validate()?;
         Ok(config)
+    }
+
+    /// Blocks on the file system.
+    pub fn reload_disk_paths(&self) -> Result<DiskPaths> {
+        match &self.disk_paths_file {
+            Some(path) => DiskPaths::new(read_file(path)?.disks, &self.data_directory),
+            None => Ok(self.disk_paths.clone()),
+        }
     }
 
     fn validate(&self) -> Result<()> {

@@ -2,11 +2,13 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Context, Result};
 use voldrain_disk_io::{Backend, DiskQueue, RealDirectory};
 use voldrain_engine::migration::{Migration, check_free_space};
 use voldrain_engine::{Disk, Store, StoreConfig};
+use voldrain_types::control::DiskHealth;
 
 use crate::control::service_manager::extend_start_during;
 use crate::shard::convert_panic;
@@ -21,10 +23,36 @@ pub(crate) struct DiskConfig {
     pub is_direct: bool,
 }
 
+/// What the shards and the control thread share of one disk.
+pub(crate) struct SharedDisk {
+    pub path: PathBuf,
+    pub scheduler: Arc<Disk>,
+    pub failed_store_count: AtomicU32,
+    pub hung_store_count: AtomicU32,
+}
+
+impl SharedDisk {
+    pub fn new(path: PathBuf) -> Arc<Self> {
+        Arc::new(Self {
+            path,
+            scheduler: Disk::new(),
+            failed_store_count: 0.into(),
+            hung_store_count: 0.into(),
+        })
+    }
+
+    pub fn get_health(&self) -> DiskHealth {
+        let [has_failed_store, has_hung_store] =
+            [&self.failed_store_count, &self.hung_store_count].map(|count| count.load(Ordering::Relaxed) > 0);
+        DiskHealth::new(has_failed_store, has_hung_store)
+    }
+}
+
 /// A store, and the queue that runs its requests.
 pub(crate) struct OpenStore {
     pub store: Store,
     pub queue: DiskQueue,
+    pub disk: Arc<SharedDisk>,
 }
 
 impl DiskConfig {
@@ -43,7 +71,7 @@ impl DiskConfig {
 
 /// Opens or creates a store in each of `paths`, which lie on `disk`.
 pub(crate) fn open_stores(
-    disk: &Arc<Disk>,
+    disk: &Arc<SharedDisk>,
     paths: &[PathBuf],
     config: &DiskConfig,
 ) -> Result<Vec<OpenStore>> {
@@ -51,8 +79,9 @@ pub(crate) fn open_stores(
     let stores = map_in_parallel(config.open_directories(paths)?, "open", |directory, ()| {
         let queue = DiskQueue::new(directory, config.backend)?;
         Ok(OpenStore {
-            store: Store::open_or_create(directory.clone(), disk.clone(), store_config.clone())?,
+            store: Store::open_or_create(directory.clone(), disk.scheduler.clone(), store_config.clone())?,
             queue,
+            disk: disk.clone(),
         })
     })?;
     if let Some(OpenStore { queue, .. }) = stores.first() {

@@ -1,13 +1,15 @@
 //! The node daemon: the sockets, threads and clocks around the NVMe target, replication and storage.
 //!
-//! Each shard is an event loop that owns a replication engine, a store and an NVMe
+//! Each shard is an event loop that owns a replication engine, a store on each disk and an NVMe
 //! target. A volume belongs to one shard and so do all connections of one host; a request for another
 //! shard's volume crosses by an ordered mailbox. The control thread does everything else.
 
+mod additional_disks;
 mod config;
 mod control;
 mod data_directory;
 mod disk;
+mod disk_paths;
 mod disk_space;
 mod latency_histogram;
 mod metrics;
@@ -20,21 +22,24 @@ use voldrain_node_core::Exit;
 use voldrain_transport::{Credentials, Identity, TlsFiles};
 use voldrain_types::RunId;
 
+use additional_disks::AdditionalDisks;
 pub use config::NodeArgs;
 use config::NodeConfig;
-use data_directory::DataDirectory;
+use data_directory::{DataDirectory, NodeLayout};
 
 /// How long the end of a run waits for its last writes to the data directory.
 const SAVE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// Runs a node until SIGTERM or SIGINT, and then until the controller has retired it.
 pub fn run(arguments: NodeArgs) -> Result<()> {
-    let config = NodeConfig::load(arguments)?;
+    let mut config = NodeConfig::load(arguments)?;
     loop {
         match run_once(&config)? {
             Exit::Stop => return Ok(()),
             Exit::Failed(reason) => bail!(reason),
-            Exit::Restart | Exit::SetDataAside => {}
+            Exit::Restart | Exit::SetDataAside => {
+                config.disk_paths = config.reload_disk_paths().unwrap_or(config.disk_paths)
+            }
         }
     }
 }
@@ -52,7 +57,7 @@ fn run_once(config: &NodeConfig) -> Result<Exit> {
         control::controller_probe::wait_for_controller(&config.controllers, credentials.as_ref())?;
     }
     let directory =
-        DataDirectory::open(&config.data_directory, &config.name, config.shard_count, endpoint)
+        DataDirectory::open(&config.data_directory, &config.name, config.shard_count, endpoint.clone())
             .with_context(|| format!("cannot use data directory {}", config.data_directory.display()))?;
     disk::run_migrations(migrations, &config.disk)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -60,12 +65,21 @@ fn run_once(config: &NodeConfig) -> Result<Exit> {
 
     let run = RunId(rand::random());
     let (event_sender, events) = tokio::sync::mpsc::unbounded_channel();
+    let layout = NodeLayout {
+        node_name: config.name.clone(),
+        shard_count: directory.get_shard_count(),
+        replication_endpoint: endpoint,
+    };
+    let (mut disks, mut disk_events) =
+        AdditionalDisks::start(&config.disk_paths.additional, layout, config.disk.clone())?;
     let (shards, threads) = shard::start_shards(config, &directory, run, event_sender)?;
+    disks.wait_for_start(&mut disk_events, &shards);
+    let disks = std::rc::Rc::new(std::cell::RefCell::new(disks));
     let directory = std::sync::Arc::new(directory);
     let service = control::serve(
         config.clone(),
         credentials,
-        directory.clone(),
+        control::Storage { directory: directory.clone(), additional_disks: disks.clone(), disk_events },
         listeners,
         run,
         shards.clone(),
@@ -75,6 +89,7 @@ fn run_once(config: &NodeConfig) -> Result<Exit> {
     let result = tasks.block_on(&runtime, service);
     let stop_result = shard::stop_shards(&shards, threads);
     drop(tasks);
+    disks.borrow_mut().stop(SAVE_TIMEOUT);
     runtime.shutdown_timeout(SAVE_TIMEOUT);
     tracing::info!("node stopped");
     let exit = result?;

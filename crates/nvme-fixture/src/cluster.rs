@@ -114,6 +114,7 @@ impl MemoryCluster {
 
     pub fn set_replicas(&mut self, nsid: u32, nodes: &[usize]) {
         let create_member = |&node: &usize| Member {
+            disk: Default::default(),
             replica: ReplicaId(node as u64),
             node: NodeId(node as u32),
             role: Role::InSync,

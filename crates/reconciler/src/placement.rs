@@ -1,4 +1,4 @@
-//! Chooses nodes for new replicas: in distinct failure domains, within capacity, least full first.
+//! Chooses nodes and disks for new replicas: in distinct failure domains, within capacity, least full first.
 //!
 //! A choice compares a small random sample, so its cost does not grow with the fleet. It scans all
 //! nodes only if the sample has no node without a drawback.
@@ -6,7 +6,7 @@
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use voldrain_types::{Member, MemberKind, NodeId, Role, VolumeId};
+use voldrain_types::{DiskKey, Member, MemberKind, NodeId, ReplicaId, Role, VolumeId};
 
 use crate::state::{ClusterState, Node, Volume};
 
@@ -23,19 +23,40 @@ pub(crate) struct Placement {
     pub peer_nodes: SmallVec<[NodeId; 8]>,
     /// Nodes on which the volume recently failed.
     pub avoided_nodes: SmallVec<[NodeId; 2]>,
+    /// The disk that the member leaves for another one of its node.
+    pub excluded_disk: Option<DiskKey>,
+}
+
+/// Where a new member goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Location {
+    pub node: NodeId,
+    pub disk: DiskKey,
+}
+
+impl Location {
+    pub fn of_member(member: &Member) -> Self {
+        Self { node: member.node, disk: member.disk }
+    }
+
+    pub fn build_member(self, replica: ReplicaId, role: Role, kind: MemberKind) -> Member {
+        Member { replica, node: self.node, disk: self.disk, role, kind }
+    }
 }
 
 /// What earlier choices of one request or plan will add to the nodes, before any record shows it.
 #[derive(Default)]
 pub(crate) struct Reservations {
-    bytes: FxHashMap<NodeId, u64>,
+    node_bytes: FxHashMap<NodeId, u64>,
+    disk_bytes: FxHashMap<(NodeId, DiskKey), u64>,
     released_bytes: FxHashMap<NodeId, u64>,
     target_counts: FxHashMap<NodeId, u64>,
 }
 
 impl Reservations {
-    pub fn reserve_bytes(&mut self, node: NodeId, size_bytes: u64) {
-        *self.bytes.entry(node).or_default() += size_bytes;
+    pub fn reserve_bytes(&mut self, location: Location, size_bytes: u64) {
+        *self.node_bytes.entry(location.node).or_default() += size_bytes;
+        *self.disk_bytes.entry((location.node, location.disk)).or_default() += size_bytes;
     }
 
     /// Lowers the node's fill. The space is not free until the replica is deleted.
@@ -47,41 +68,71 @@ impl Reservations {
         *self.target_counts.entry(node).or_default() += 1;
     }
 
-    fn get_allocated_bytes(&self, node: &Node) -> u64 {
-        node.index.allocated_bytes + node.index.delta_bytes + self.bytes.get(&node.record.id).unwrap_or(&0)
+    fn get_allocated_bytes(&self, node: &Node, disk: DiskKey) -> u64 {
+        let allocation = node.get_disk_allocation(disk);
+        let reserved_bytes = self.disk_bytes.get(&(node.record.id, disk)).unwrap_or(&0);
+        allocation.allocated_bytes + allocation.delta_bytes + reserved_bytes
     }
 
-    pub fn get_free_bytes(&self, node: &Node) -> u64 {
-        let space = node.observed.statistics.disk_space.filter(|space| !space.is_overcommitted());
-        let limit = node.record.capacity_bytes.min(space.map_or(u64::MAX, |space| space.storable_bytes));
-        limit.saturating_sub(self.get_allocated_bytes(node))
+    pub fn get_free_bytes(&self, node: &Node, disk: DiskKey) -> u64 {
+        let space = node.get_disk_space(disk).filter(|space| !space.is_overcommitted());
+        let limit = node.get_disk_capacity(disk).min(space.map_or(u64::MAX, |space| space.storable_bytes));
+        limit.saturating_sub(self.get_allocated_bytes(node, disk))
     }
 
     /// Returns the share of the node's capacity that is allocated with `added_bytes` more.
     pub fn get_fill(&self, node: &Node, added_bytes: u64) -> f64 {
-        let released_bytes = self.released_bytes.get(&node.record.id).unwrap_or(&0);
-        (self.get_allocated_bytes(node) + added_bytes - released_bytes) as f64
-            / node.record.capacity_bytes as f64
+        let [reserved_bytes, released_bytes] =
+            [&self.node_bytes, &self.released_bytes].map(|bytes| *bytes.get(&node.record.id).unwrap_or(&0));
+        let allocated_bytes = node.index.allocated_bytes + node.index.delta_bytes + reserved_bytes;
+        (allocated_bytes + added_bytes - released_bytes) as f64 / node.record.capacity_bytes.max(1) as f64
     }
 
     pub fn get_target_count(&self, node: &Node) -> u64 {
         node.get_projected_target_count() + self.target_counts.get(&node.record.id).unwrap_or(&0)
     }
 
-    /// Whether `node` can take a new member that needs `size_bytes`.
-    pub fn is_eligible(&self, node: &Node, size_bytes: u64) -> bool {
-        node.is_schedulable() && self.get_free_bytes(node) >= size_bytes
+    /// Whether `disk` of `node` can take a new member that needs `size_bytes`.
+    pub fn is_eligible(&self, node: &Node, disk: DiskKey, size_bytes: u64) -> bool {
+        node.is_schedulable()
+            && node.is_disk_schedulable(disk)
+            && self.get_free_bytes(node, disk) >= size_bytes
     }
 
-    fn can_place(&self, node: &Node, placement: &Placement) -> bool {
-        let storable_bytes = node.observed.statistics.disk_space.map_or(0, |space| space.storable_bytes);
-        let fits_in_headroom = self.get_allocated_bytes(node) + placement.size_bytes <= storable_bytes;
-        self.is_eligible(node, if placement.is_delta && fits_in_headroom { 0 } else { placement.size_bytes })
+    /// Returns whether the disk lacks the free space now, whether it would be allocated beyond what it can
+    /// store, and its fill. Positive floats are ordered like their bits.
+    fn get_disk_cost(&self, node: &Node, disk: DiskKey, size_bytes: u64) -> (bool, bool, u64) {
+        let space = node.get_disk_space(disk);
+        let allocated_bytes = self.get_allocated_bytes(node, disk) + size_bytes;
+        let fill = allocated_bytes as f64 / node.get_disk_capacity(disk) as f64;
+        // Only an overcommitted disk is eligible without the space.
+        let lacks_space =
+            space.is_some_and(|space| space.is_overcommitted() && space.free_bytes < size_bytes);
+        let is_overfull = fill > 1.0 || space.is_some_and(|space| allocated_bytes > space.storable_bytes);
+        (lacks_space, is_overfull, fill.to_bits())
+    }
+
+    /// Returns the least full disk of `node` that can take the member, whether or not the node is schedulable.
+    pub fn choose_disk(&self, node: &Node, placement: &Placement) -> Option<DiskKey> {
+        let size_bytes = placement.size_bytes;
+        let can_place = |&disk: &DiskKey| {
+            let storable_bytes = node.get_disk_space(disk).map_or(0, |space| space.storable_bytes);
+            let fits_in_headroom = self.get_allocated_bytes(node, disk) + size_bytes <= storable_bytes;
+            node.is_disk_schedulable(disk)
+                && placement.excluded_disk != Some(disk)
+                && ((placement.is_delta && fits_in_headroom) || self.get_free_bytes(node, disk) >= size_bytes)
+        };
+        node.iter_disks().filter(can_place).min_by_key(|&disk| self.get_disk_cost(node, disk, size_bytes))
     }
 }
 
+pub fn get_placeable_disk_bytes(node: &Node, disk: DiskKey) -> u64 {
+    let reservations = Reservations::default();
+    if reservations.is_eligible(node, disk, 0) { reservations.get_free_bytes(node, disk) } else { 0 }
+}
+
 pub fn get_placeable_bytes(node: &Node) -> u64 {
-    if node.is_schedulable() { Reservations::default().get_free_bytes(node) } else { 0 }
+    node.iter_disks().map(|disk| get_placeable_disk_bytes(node, disk)).fold(0, u64::saturating_add)
 }
 
 /// Counts the other nodes of `peer_nodes` that are in the failure domain of `node`.
@@ -98,7 +149,7 @@ pub fn choose_node(
     cluster: &mut ClusterState,
     placement: &Placement,
     reservations: &Reservations,
-) -> Option<NodeId> {
+) -> Option<Location> {
     let node_count = cluster.index.node_ids.len();
     if node_count > 2 * SAMPLE_SIZE {
         let sample: [NodeId; SAMPLE_SIZE] =
@@ -113,38 +164,34 @@ pub fn choose_node(
     find_best_node(cluster, placement, reservations, ids.into_iter()).map(|(node, _)| node)
 }
 
-/// Returns the best eligible node among `ids`, and its penalty.
+/// Returns the best eligible node among `ids` with its best disk, and its penalty.
 pub fn find_best_node(
     cluster: &ClusterState,
     placement: &Placement,
     reservations: &Reservations,
     ids: impl Iterator<Item = NodeId>,
-) -> Option<(NodeId, usize)> {
+) -> Option<(Location, usize)> {
     let peer_count = placement.peer_nodes.len();
-    let get_penalty = |node: &Node| {
-        // Only an overcommitted node is eligible without the space. Any node that has it is better.
-        let lacks_space = (node.observed.statistics.disk_space)
-            .is_some_and(|space| space.is_overcommitted() && space.free_bytes < placement.size_bytes);
-        count_shared_domains(cluster, &placement.peer_nodes, node.record.id)
-            + peer_count * usize::from(placement.avoided_nodes.contains(&node.record.id))
-            + (2 * peer_count + 1) * usize::from(lacks_space)
-    };
-    let get_cost = |node: &Node| {
-        let space = node.observed.statistics.disk_space;
-        let allocated_bytes = reservations.get_allocated_bytes(node) + placement.size_bytes;
+    let rank_node = |node: &Node| {
+        let (id, disk) = (node.record.id, reservations.choose_disk(node, placement)?);
+        let (lacks_space, is_overfull, _) = reservations.get_disk_cost(node, disk, placement.size_bytes);
+        // Any node that has the space is better than one that lacks it.
+        let penalty = count_shared_domains(cluster, &placement.peer_nodes, id)
+            + peer_count * usize::from(placement.avoided_nodes.contains(&id))
+            + (2 * peer_count + 1) * usize::from(lacks_space);
         let fill = reservations.get_fill(node, placement.size_bytes);
-        let is_overfull = fill > 1.0 || space.is_some_and(|space| allocated_bytes > space.storable_bytes);
         let delta_count = if placement.is_delta { node.index.delta_count } else { 0 };
-        // Positive floats are ordered like their bits.
-        (is_overfull, delta_count, fill.to_bits(), node.index.load_iops)
+        Some((
+            Location { node: id, disk },
+            penalty,
+            (is_overfull, delta_count, fill.to_bits(), node.index.load_iops),
+        ))
     };
     ids.filter_map(|id| cluster.nodes.get(&id))
-        .filter(|node| {
-            !placement.excluded_nodes.contains(&node.record.id) && reservations.can_place(node, placement)
-        })
-        .map(|node| (node.record.id, get_penalty(node), get_cost(node)))
+        .filter(|node| node.is_schedulable() && !placement.excluded_nodes.contains(&node.record.id))
+        .filter_map(rank_node)
         .min_by_key(|&(_, penalty, cost)| (penalty, cost))
-        .map(|(id, penalty, _)| (id, penalty))
+        .map(|(location, penalty, _)| (location, penalty))
 }
 
 /// Returns the constraints on a new member of `volume` beside `members`.
@@ -160,7 +207,12 @@ pub fn build_placement(
     let is_peer = |member: &&Member| {
         let node = &cluster.nodes[&member.node];
         match is_full {
-            true => member.is_full() && !node.is_rebuild_due() && !node.record.is_evacuating,
+            true => {
+                member.is_full()
+                    && !node.is_rebuild_due()
+                    && !node.is_disk_abandoned(member.disk)
+                    && !node.record.is_evacuating
+            }
             false => member.role != Role::Stale && !node.is_offline() && !node.is_retiring(),
         }
     };
@@ -184,6 +236,7 @@ pub fn build_placement(
             .collect(),
         peer_nodes: members.iter().filter(is_peer).map(|member| member.node).collect(),
         avoided_nodes: recent_failures.map(|&(node, _)| node).collect(),
+        excluded_disk: None,
     }
 }
 
@@ -193,7 +246,7 @@ pub fn place_member(
     id: VolumeId,
     members: &[Member],
     kind: MemberKind,
-) -> Option<NodeId> {
+) -> Option<Location> {
     let volume = &cluster.volumes[&id];
     let (placement, reservations) =
         (build_placement(cluster, volume, members, kind), Reservations::default());

@@ -79,6 +79,7 @@ pub struct NodeRecord {
     pub is_shutdown_requested: bool,
     pub is_evacuating: bool,
     pub disks: NodeDisks,
+    pub evacuating_disks: BTreeSet<voldrain_types::DiskKey>,
     /// Its disks were replaced, and not all its replicas have been made identical to the others since.
     pub has_unverified_disk: bool,
     /// Its disks are lost at each reboot.

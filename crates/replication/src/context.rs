@@ -10,7 +10,7 @@ use voldrain_types::{
     Epoch, HostError, HostResponse, Member, NodeId, Position, SequenceNumber, Timestamp, VolumeId,
 };
 
-use crate::disk_monitor::DiskMonitor;
+use crate::disk_monitor::DiskMonitors;
 use crate::flow::{Charge, Credits, Grants};
 use crate::health_meter::HealthMeter;
 use crate::links::Links;
@@ -50,7 +50,7 @@ pub(crate) struct Context<S: ?Sized = dyn ReplicaStore> {
     pub grants: Grants,
     pub links: Links,
     pub waits: WaitLog,
-    pub disk_monitor: DiskMonitor,
+    pub disk_monitors: DiskMonitors,
     pub health_meter: HealthMeter,
     pub outputs: VecDeque<Output>,
     /// Requests and replies between this shard's own targets and replicas.
@@ -76,7 +76,7 @@ impl<S> Context<S> {
             credits: Credits::new(&config),
             grants: Grants::default(),
             waits: WaitLog::default(),
-            disk_monitor: DiskMonitor::default(),
+            disk_monitors: DiskMonitors::default(),
             health_meter: HealthMeter::default(),
             config,
             node: NodeId::default(),

@@ -106,6 +106,16 @@ impl CopyScheduler {
         self.has_pending_event |= self.undurable_indexes.len() < previous_count;
     }
 
+    /// Frees the slots of copies that wait for a hung disk, so that the other disks catch up.
+    pub fn release_hung_installs(&mut self, context: &Context) {
+        let previous_count = self.undurable_indexes.len();
+        if context.disk_monitors.has_hung_disk() && context.store.list_disks().len() > 1 {
+            self.undurable_indexes
+                .retain(|(id, _)| !context.disk_monitors.is_hung(context.store.get_disk(*id)));
+        }
+        self.has_pending_event |= self.undurable_indexes.len() < previous_count;
+    }
+
     /// Installs and requests copies as far as the limits allow. Returns the volumes whose catch-up state changed.
     pub fn advance_copies(
         &mut self,
@@ -130,9 +140,10 @@ impl CopyScheduler {
         changed_volumes: &mut Vec<VolumeId>,
     ) {
         while let Some(copy) = self.received_copies.pop_front_if(|copy| {
+            let disk = volumes.get(&copy.volume).and_then(|volume| volume.replica.disk);
             copy.is_urgent
                 || (self.undurable_indexes.len() < limits.install_count
-                    && (!context.store.is_congested()
+                    && (!disk.is_some_and(|disk| context.store.is_disk_congested(disk))
                         || context.now >= self.last_install_at + MAX_INSTALL_INTERVAL))
         }) {
             self.requested_tags.retain(|requested| *requested != copy.tag);

@@ -1,9 +1,10 @@
-//! Judges this shard's disk: whether it works, whether load explains its latency, and whether it hangs.
+//! Judges each disk of this shard: whether it works, whether load explains its latency, and whether it hangs.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use voldrain_storage::DiskActivity;
-use voldrain_types::Timestamp;
+use voldrain_storage::{DiskActivity, ReplicaStore};
+use voldrain_types::{DiskKey, Timestamp};
 
 use crate::EngineConfig;
 
@@ -13,7 +14,40 @@ const WINDOW_DURATION: Duration = Duration::from_millis(200);
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(crate) struct DiskMonitor {
+pub(crate) struct DiskMonitors(BTreeMap<DiskKey, DiskMonitor>);
+
+impl DiskMonitors {
+    pub fn update(
+        &mut self,
+        config: &EngineConfig,
+        now: Timestamp,
+        running_time: Duration,
+        store: &dyn ReplicaStore,
+    ) {
+        for disk in store.list_disks() {
+            self.0.entry(disk).or_default().update(config, now, running_time, store.get_disk_activity(disk));
+        }
+    }
+
+    pub fn remove_disk(&mut self, disk: DiskKey) {
+        self.0.remove(&disk);
+    }
+
+    pub fn is_hung(&self, disk: DiskKey) -> bool {
+        self.0.get(&disk).is_some_and(DiskMonitor::is_hung)
+    }
+
+    pub fn has_hung_disk(&self) -> bool {
+        self.0.values().any(DiskMonitor::is_hung)
+    }
+
+    pub fn is_busy(&self, disk: DiskKey, was_delayed: bool) -> bool {
+        self.0.get(&disk).is_some_and(|monitor| monitor.is_busy(was_delayed))
+    }
+}
+
+#[derive(Default)]
+struct DiskMonitor {
     window_start: Timestamp,
     /// `DiskActivity::transferred_bytes` at `window_start`.
     transferred_bytes: u64,

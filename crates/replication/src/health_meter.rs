@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use voldrain_storage::DiskActivity;
 use voldrain_types::health::{HealthSample, LATE_ROUND_TRIP_TIME, LinkSample};
-use voldrain_types::{HostOperation, NodeId, Timestamp};
+use voldrain_types::{DiskKey, HostOperation, NodeId, Timestamp};
 
 /// Half the heartbeat interval, so that every heartbeat of a working shard has a recent sample.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(125);
@@ -16,7 +16,7 @@ const ROUND_TRIP_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub(crate) struct HealthMeter {
     sample_start: Timestamp,
-    activity_at_start: DiskActivity,
+    activities_at_start: BTreeMap<DiskKey, DiskActivity>,
     host_bytes: u64,
     links: BTreeMap<NodeId, LinkSample>,
     next_round_trip_at: Timestamp,
@@ -51,13 +51,31 @@ impl HealthMeter {
         now >= self.sample_start + SAMPLE_INTERVAL
     }
 
-    pub fn finish_sample(&mut self, now: Timestamp, activity: DiskActivity) -> HealthSample {
-        let previous = replace(&mut self.activity_at_start, activity);
+    pub fn remove_disk(&mut self, disk: DiskKey) {
+        self.activities_at_start.remove(&disk);
+    }
+
+    /// Of several disks, the sample describes the one whose requests were late the longest.
+    pub fn finish_sample(
+        &mut self,
+        now: Timestamp,
+        activities: impl Iterator<Item = (DiskKey, DiskActivity)>,
+    ) -> HealthSample {
+        let (mut work_bytes, mut worst) = (take(&mut self.host_bytes), (Duration::ZERO, 0));
+        let previous_activities = take(&mut self.activities_at_start);
+        for (disk, activity) in activities {
+            self.activities_at_start.insert(disk, activity);
+            let default = if disk == DiskKey::DataDirectory { DiskActivity::default() } else { activity };
+            let previous = previous_activities.get(&disk).unwrap_or(&default);
+            work_bytes += activity.transferred_bytes - previous.transferred_bytes;
+            let late_request_count = activity.late_request_count - previous.late_request_count;
+            worst = worst.max((activity.late_time - previous.late_time, late_request_count));
+        }
         HealthSample {
             duration_us: (now - replace(&mut self.sample_start, now)).as_micros() as u64,
-            work_bytes: activity.transferred_bytes - previous.transferred_bytes + take(&mut self.host_bytes),
-            late_disk_request_count: activity.late_request_count - previous.late_request_count,
-            late_disk_time_us: (activity.late_time - previous.late_time).as_micros() as u64,
+            work_bytes,
+            late_disk_request_count: worst.1,
+            late_disk_time_us: worst.0.as_micros() as u64,
             links: take(&mut self.links).into_values().collect(),
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use voldrain_types::control::Peer;
-use voldrain_types::{Backoff, NodeId, RunId, Timestamp, VolumeId};
+use voldrain_types::{Backoff, Member, NodeDisks, NodeId, RunId, Timestamp, VolumeId};
 
 use crate::{LinkClass, LinkKey, Output, Request};
 
@@ -51,7 +51,7 @@ struct PeerState {
     name: String,
     run: RunId,
     is_online: bool,
-    is_disk_lost: bool,
+    disks: NodeDisks,
     shard_count: u16,
 }
 
@@ -90,8 +90,12 @@ impl Links {
         self.degraded_peers.contains(&node)
     }
 
-    pub fn is_peer_disk_lost(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.is_disk_lost)
+    pub fn is_peer_disk_lost(&self, member: &Member) -> bool {
+        self.peers.get(&member.node).is_some_and(|peer| peer.disks.is_disk_lost(member.disk))
+    }
+
+    pub fn get_peer_disks(&self, node: NodeId) -> Option<&NodeDisks> {
+        self.peers.get(&node).map(|peer| &peer.disks)
     }
 
     pub fn is_up(&self, key: LinkKey) -> bool {
@@ -120,7 +124,7 @@ impl Links {
             name: peer.name.clone(),
             run: peer.run,
             is_online: peer.is_online,
-            is_disk_lost: peer.disks.is_lost(),
+            disks: peer.disks.clone(),
             shard_count: peer.shard_count,
         };
         let previous = self.peers.insert(peer.id, state);
@@ -407,7 +411,7 @@ mod tests {
                 name: String::new(),
                 run: RunId(2),
                 is_online: true,
-                is_disk_lost: false,
+                disks: NodeDisks::default(),
                 shard_count: 1,
             };
             links.peers.insert(key.node, peer);

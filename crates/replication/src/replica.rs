@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 
 use voldrain_storage::{ALL_BLOCKS, Gap, LogIndex, Record, ReplicaState, ScanMode, ScanResult};
 use voldrain_types::{
-    BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Timestamp, VolumeId, VolumeRecord,
+    BLOCK_SIZE, DiskKey, Epoch, Member, Position, ReplicaId, SequenceNumber, Timestamp, VolumeId,
+    VolumeRecord,
 };
 
 use crate::block_limit::BlockLimit;
@@ -70,6 +71,8 @@ struct PendingReply {
 pub(crate) struct Replica {
     pub id: ReplicaId,
     pub volume: VolumeId,
+    /// `None` while its disk is absent.
+    pub disk: Option<DiskKey>,
     condition: Condition,
     /// Whether anything in its `ReplicaStatus` or its gaps may have changed.
     pub has_status_change: bool,
@@ -87,17 +90,16 @@ impl Replica {
     /// fenced at `epoch`, which the controller read after this process started (I9).
     pub fn open(
         context: &mut Context,
-        id: ReplicaId,
+        member: &Member,
         record: &VolumeRecord,
         epoch: Epoch,
         is_failed: bool,
     ) -> Self {
-        let volume = record.id;
-        if context.store.get_state(id).is_none() {
-            context.store.create_replica(id, volume);
-        }
+        let (id, volume) = (member.replica, record.id);
+        context.store.open_replica(id, volume, member.disk);
         let mut replica = Self {
             id,
+            disk: context.store.get_state(id).map(|_| context.store.get_disk(id)),
             volume,
             condition: match is_failed || context.store.get_state(id).is_none() {
                 true => Condition::Failed,
@@ -124,6 +126,23 @@ impl Replica {
         tracing::warn!(volume = %self.volume, replica = %self.id, "the replica belongs to an abandoned history");
         self.condition = Condition::Diverged { has_storage_failed: self.is_failed(), is_forked };
         self.has_status_change = true;
+    }
+
+    /// Opens the replica after its disk has returned. The disk may be old, so it is fenced at every epoch that
+    /// it has answered in this run.
+    pub fn reopen(
+        &mut self,
+        context: &mut Context,
+        member: &Member,
+        record: &VolumeRecord,
+        epoch: Epoch,
+        is_failed: bool,
+    ) {
+        let newest_session = self.newest_session;
+        *self = Self {
+            newest_session,
+            ..Self::open(context, member, record, epoch.max(newest_session.0), is_failed)
+        };
     }
 
     pub fn is_in_history(&self, context: &Context, record: &VolumeRecord) -> bool {
@@ -427,7 +446,7 @@ impl Replica {
     }
 
     pub fn handle_durable(&mut self, context: &mut Context, durable: LogIndex) {
-        let Some(session) = &mut self.session else { return };
+        let (Some(session), Some(disk)) = (&mut self.session, self.disk) else { return };
         let send_reply = |context: &mut Context, body| {
             context.send_reply(
                 session.connection,
@@ -436,7 +455,7 @@ impl Replica {
         };
         while let Some(reply) = session.pending_replies.pop_front_if(|reply| reply.index <= durable) {
             let was_delayed = context.now > reply.queued_at + context.config.slow_latency / 2;
-            if context.now >= session.next_busy_notice && context.disk_monitor.is_busy(was_delayed) {
+            if context.now >= session.next_busy_notice && context.disk_monitors.is_busy(disk, was_delayed) {
                 session.next_busy_notice = context.now + context.config.slow_duration / 4;
                 send_reply(context, SessionReply::Busy);
             }
@@ -459,19 +478,19 @@ impl Replica {
     /// Tells the target that a late reply waits behind other work. A disk that finishes nothing says nothing,
     /// and so runs into the member timeout.
     pub fn report_progress(&mut self, context: &mut Context) {
-        let Some(session) = &mut self.session else { return };
+        let (Some(session), Some(disk)) = (&mut self.session, self.disk) else { return };
         let Some(oldest) = session.pending_replies.front() else { return };
         let interval = context.config.member_timeout / 4;
-        let write_count = context.store.get_activity().write_count;
+        let write_count = context.store.get_disk_activity(disk).write_count;
         if context.now < oldest.queued_at + interval / 2 {
             session.write_count = write_count;
         } else if context.now >= session.last_working_notice + interval
             && write_count > session.write_count
-            && !context.disk_monitor.is_hung()
+            && !context.disk_monitors.is_hung(disk)
             && !context.store.is_waiting_for_space(self.id)
         {
             (session.write_count, session.last_working_notice) = (write_count, context.now);
-            let body = SessionReply::Working { is_busy: context.disk_monitor.is_busy(true) };
+            let body = SessionReply::Working { is_busy: context.disk_monitors.is_busy(disk, true) };
             context.send_reply(
                 session.connection,
                 Reply::Session { volume: self.volume, session: session.id, body },

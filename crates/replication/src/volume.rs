@@ -22,6 +22,8 @@ pub(crate) struct Volume {
     pub record: Arc<VolumeRecord>,
     pub replica: Replica,
     pub catch_up: CatchUp,
+    /// For a replica whose disk arrives later. It follows the record.
+    pub startup_fence: Epoch,
     /// Kept when stopped, until the record has a newer epoch, so that it never starts twice (I1).
     target: Option<Box<Target>>,
     /// When a target that the record has replaced stops waiting for the handoff request.
@@ -47,8 +49,9 @@ impl Volume {
         is_failed: bool,
     ) -> Self {
         Self {
-            replica: Replica::open(context, member.replica, &record, fence, is_failed),
+            replica: Replica::open(context, member, &record, fence, is_failed),
             record,
+            startup_fence: fence,
             catch_up: CatchUp::default(),
             target: None,
             handoff_deadline: None,
@@ -59,6 +62,21 @@ impl Volume {
             indexed_nodes: Vec::new(),
             is_woken: false,
             is_ticking: false,
+        }
+    }
+
+    /// Opens a replica whose disk was absent. Its target stops,
+    /// so the volume gets a new epoch.
+    pub fn reopen_replica(&mut self, context: &mut Context, is_failed: bool) {
+        let record = self.record.clone();
+        let Some(member) = record.find_member(context.node).filter(|_| self.replica.disk.is_none()) else {
+            return;
+        };
+        if context.store.list_disks().contains(&member.disk) {
+            self.shut_down(context, Revocation::StorageFailed);
+            self.replica.reopen(context, member, &record, self.startup_fence, is_failed);
+            self.catch_up = CatchUp::default();
+            self.apply_assignment(context, &Assignment { record, should_prepare: false });
         }
     }
 

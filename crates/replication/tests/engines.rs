@@ -57,6 +57,7 @@ struct SlowLink {
 
 fn build_record(id: u64) -> VolumeRecord {
     let build_member = |node| Member {
+        disk: Default::default(),
         replica: ReplicaId(id * 10 + u64::from(node)),
         node: NodeId(node),
         role: Role::InSync,

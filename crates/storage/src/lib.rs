@@ -6,8 +6,10 @@ mod lineage;
 mod log_damage;
 mod state;
 mod store;
+mod store_set;
 
 pub use lineage::Lineage;
 pub use log_damage::LogDamage;
 pub use state::*;
 pub use store::*;
+pub use store_set::StoreSet;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use voldrain_types::{ReplicaId, SequenceNumber, VolumeId};
+use voldrain_types::{DiskKey, ReplicaId, SequenceNumber, VolumeId};
 
 use crate::{Extent, Record, ReplicaState};
 
@@ -132,4 +132,29 @@ pub trait ReplicaStore {
     fn is_waiting_for_space(&self, replica: ReplicaId) -> bool;
 
     fn poll_event(&mut self) -> Option<StoreEvent>;
+
+    // The defaults of the remaining methods are those of a store on one disk.
+
+    /// Creates the replica on `disk` unless it exists. If that disk is absent, the replica has no state.
+    fn open_replica(&mut self, replica: ReplicaId, volume: VolumeId, _disk: DiskKey) {
+        if self.get_state(replica).is_none() {
+            self.create_replica(replica, volume);
+        }
+    }
+
+    fn list_disks(&self) -> Vec<DiskKey> {
+        vec![DiskKey::DataDirectory]
+    }
+
+    fn get_disk(&self, _replica: ReplicaId) -> DiskKey {
+        DiskKey::DataDirectory
+    }
+
+    fn is_disk_congested(&self, _disk: DiskKey) -> bool {
+        self.is_congested()
+    }
+
+    fn get_disk_activity(&self, _disk: DiskKey) -> DiskActivity {
+        self.get_activity()
+    }
 }

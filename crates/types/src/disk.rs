@@ -3,10 +3,12 @@
 use uuid::Uuid;
 use voldrain_schema::{DecodeError, Scalar};
 
-use crate::{DiskGeneration, GenerationToken};
+use crate::{AdditionalDisk, DiskGeneration, DiskKey, GenerationToken};
 
 /// Bounds `NodeDisks::superseded`. A disk that has left the list is unknown, and so still refused.
 const MAX_SUPERSEDED_COUNT: usize = 8;
+/// Bounds the tokens of a disk whose starts reach no controller. The confirmed one is always kept.
+const MAX_TOKEN_COUNT: usize = 64;
 
 /// Identifies a data directory. Chosen at random when it is formatted, so its copies share it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -70,9 +72,23 @@ pub struct NodeDisks {
     pub replacement_number: u64,
     /// The highest generation of any of its disks. It outlasts a replacement, so no earlier copy is ahead.
     pub last_generation: DiskGeneration,
+    /// The other fields describe the data directory. Each change of these raises `last_generation`.
+    pub additional: Vec<AdditionalDisk>,
 }
 
 impl DiskClaim {
+    pub fn add_token(&mut self, token: GenerationToken) {
+        if self.tokens.len() >= MAX_TOKEN_COUNT {
+            self.tokens.remove(MAX_TOKEN_COUNT / 2);
+        }
+        self.tokens.push(token);
+    }
+
+    /// Whether both are of one disk and one proposed generation, which no other copy of the disk is.
+    pub fn has_last_token_of(&self, other: &Self) -> bool {
+        self.id == other.id && self.tokens.last() == other.tokens.last()
+    }
+
     pub fn get_cluster(&self) -> Option<Uuid> {
         match self.origin {
             DiskOrigin::Joined { cluster, .. } => Some(cluster),
@@ -92,6 +108,15 @@ impl NodeDisks {
     /// Whether the node's disks were superseded, and no successor has been admitted.
     pub fn is_lost(&self) -> bool {
         self.current.is_empty() && self.replacement_number > 0
+    }
+
+    /// Whether an operator has given up the disk, or the whole node.
+    pub fn is_disk_lost(&self, key: DiskKey) -> bool {
+        self.is_lost() || self.find_additional(key).is_some_and(|disk| disk.is_lost)
+    }
+
+    pub fn find_additional(&self, key: DiskKey) -> Option<&AdditionalDisk> {
+        self.additional.iter().find(|disk| disk.get_key() == key)
     }
 
     /// Whether no disk has ever been recorded for the node.

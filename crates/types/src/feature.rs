@@ -7,6 +7,8 @@ pub enum Feature {
     HostProbes,
     /// It saves `Update::records`.
     SavedRecords,
+    /// It keeps `Member::disk` and `NodeDisks::additional` in its inventory.
+    AdditionalDisks,
 }
 
 /// The level of this release. Release 0.2.0 sends none, which is 0.
@@ -15,7 +17,7 @@ pub const FEATURE_LEVEL: u32 = 1;
 impl Feature {
     pub const fn get_level(self) -> u32 {
         match self {
-            Self::HostProbes | Self::SavedRecords => 1,
+            Self::AdditionalDisks | Self::HostProbes | Self::SavedRecords => 1,
         }
     }
 }

@@ -7,7 +7,8 @@ use voldrain_api::{
     RemoveNodeQuery,
 };
 
-use crate::context::Context;
+use crate::context::{Context, WaitOptions};
+use crate::disks::{DiskName, update_disk};
 
 /// Concurrent deletions share store transactions.
 const DELETE_CONCURRENCY: usize = 64;
@@ -42,6 +43,17 @@ pub enum DeleteCommand {
         #[arg(long)]
         force: bool,
     },
+    /// Give up one of a node's `disks`. The node closes it without erasing it, and its replicas are rebuilt
+    #[command(
+        after_help = "Example:\n  voldrain evacuate node-3:/mnt/b/voldrain\n  voldrain delete disk node-3:/mnt/b/voldrain"
+    )]
+    Disk {
+        #[arg(value_name = "NODE:PATH")]
+        name: DiskName,
+        /// Proceed although the disk may hold the only current copy of some volume
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     /// Forget a node that has been evacuated and stopped
     #[command(
         after_help = "Example:\n  voldrain evacuate node-3\n  ssh node-3 systemctl disable --now voldrain-node\n  voldrain delete node node-3"
@@ -67,6 +79,17 @@ impl DeleteCommand {
             Self::Host { nqn: None, .. } => return delete_unused_hosts(context, &client).await,
             Self::Orphan { name, force } => {
                 ("orphan", client.delete_orphan(&name, &DeleteOrphanQuery { force }).await?, name)
+            }
+            Self::Disk { name, accept_data_loss } => {
+                let wait = WaitOptions { no_wait: true, timeout: Default::default() };
+                return update_disk(
+                    context,
+                    &name,
+                    voldrain_api::DiskAction::Delete,
+                    accept_data_loss,
+                    &wait,
+                )
+                .await;
             }
             Self::Node { name, force } => {
                 ("node", client.remove_node(&name, &RemoveNodeQuery { force }).await?, name)

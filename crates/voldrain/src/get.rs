@@ -13,8 +13,8 @@ use voldrain_api::{
 
 use crate::context::{Context, parse_past_time};
 use crate::output::{
-    OutputFormat, TableRow, format_boolean, format_list, format_rows, format_section, print_message,
-    write_stdout,
+    OutputFormat, TableRow, format_boolean, format_list, format_rows, format_section, format_size,
+    print_message, write_stdout,
 };
 use crate::tables::define_table;
 
@@ -103,6 +103,9 @@ pub enum GetCommand {
     /// Hosts by NQN, with their paths
     #[command(alias = "host")]
     Hosts(ListOptions),
+    /// The disks of nodes, with their space and faults. Each NAME is NODE:PATH or a node
+    #[command(alias = "disk")]
+    Disks(ListOptions),
     /// Replicas that no volume record names, which nodes keep. Each NAME is an orphan or a node
     #[command(alias = "orphan")]
     Orphans(ListOptions),
@@ -126,6 +129,17 @@ define_table!(ControllerRow, |controller| {
     "LEADER" => format_boolean(controller.is_leader),
     "VERSION" => format_list(&controller.software_version),
     "MESSAGE" => format_list(&controller.message),
+});
+
+define_table!(voldrain_api::DiskStatus, |disk| {
+    "NAME" => format!("{}:{}", disk.node, disk.path),
+    "STATE" => format!("{}{}", disk.state, if disk.evacuating { ",evacuating" } else { "" }),
+    "REPLICAS" => disk.replica_count,
+    "CAPACITY" => format_size(disk.capacity_bytes),
+    "ALLOCATED" => format_size(disk.allocated_bytes),
+    "USED" => format_list(disk.used_bytes.map(format_size)),
+    "FREE" => format_list(disk.free_bytes.map(format_size)),
+    "MESSAGE" => format_list(&disk.message),
 });
 
 define_table!(Orphan, |orphan| {
@@ -186,6 +200,11 @@ impl GetCommand {
                     Ok(hosts)
                 };
                 options.print_listing(output, list_rows).await
+            }
+            Self::Disks(options) => {
+                options
+                    .print_listing(output, async || crate::disks::list_disks(&client, &options.names).await)
+                    .await
             }
             Self::Orphans(options) => {
                 let is_selected = |orphan: &Orphan| {

@@ -10,6 +10,7 @@ mod command;
 mod context;
 mod delete;
 mod describe;
+mod disks;
 mod drain;
 mod failure;
 mod get;

@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use voldrain_api::{Client, Condition, EvacuateRequest, RebalanceRequest, WaitResult};
+use voldrain_api::{
+    ApiError, Client, Condition, DiskAction, ErrorKind, EvacuateRequest, RebalanceRequest, WaitResult,
+};
 
 use crate::Incomplete;
 use crate::context::{Context, WaitOptions, parse_duration};
+use crate::disks::update_disk;
 use crate::drain::print_plan;
 use crate::moves::wait_for_rebalance;
 
@@ -26,8 +29,11 @@ pub enum NodeMaintenanceCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
-    /// Rebuild all replicas of nodes elsewhere, online or not, so that the nodes can be removed
-    #[command(after_help = "Example:\n  voldrain evacuate node-3 --timeout 6h")]
+    /// Rebuild all replicas of nodes elsewhere, online or not, so that the nodes can be removed. NODE:PATH
+    /// or NODE:data_dir names one disk instead
+    #[command(
+        after_help = "Example:\n  voldrain evacuate node-3 --timeout 6h\n  voldrain evacuate node-3:/mnt/b/voldrain"
+    )]
     #[command(mut_arg("timeout", |timeout| timeout.default_value("1h")))]
     Evacuate {
         #[arg(value_name = "NODE", required = true)]
@@ -69,6 +75,16 @@ impl NodeMaintenanceCommand {
                     context.output.print(&plan, || format!("planned moves: {}", plan.moves.len()))?;
                 }
                 result
+            }
+            Self::Evacuate { nodes, cancel, wait }
+                if nodes.iter().any(|name| voldrain_api::split_disk_name(name).is_some()) =>
+            {
+                let refuse = |message| ApiError::new(ErrorKind::InvalidArgument, message);
+                let [name] = &nodes[..] else {
+                    bail!(refuse("evacuate takes either nodes or one disk".to_owned()))
+                };
+                let action = if cancel { DiskAction::CancelEvacuation } else { DiskAction::Evacuate };
+                update_disk(context, &name.parse().map_err(refuse)?, action, false, &wait).await
             }
             Self::Evacuate { nodes, cancel, wait } => {
                 let mut states = client.evacuate(&EvacuateRequest { nodes: nodes.clone(), cancel }).await?;

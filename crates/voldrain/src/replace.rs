@@ -3,10 +3,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use voldrain_api::{Client, ReplaceNodeRequest, ReplacementOutcome};
+use voldrain_api::{Client, DiskAction, ReplaceNodeRequest, ReplacementOutcome};
 
 use crate::Incomplete;
 use crate::context::{Context, WaitOptions};
+use crate::disks::{DiskName, update_disk};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -23,11 +24,28 @@ pub enum ReplaceCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
+    /// Accept the empty disk that is kept out at the path of one of a node's `disks`. The replicas of the
+    /// recorded disk are rebuilt
+    #[command(after_help = "Example:\n  voldrain replace disk node-3:/mnt/b/voldrain")]
+    Disk {
+        #[arg(value_name = "NODE:PATH")]
+        name: DiskName,
+        /// Proceed although the recorded disk may hold the only current copy of some volume
+        #[arg(long)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
 }
 
 impl ReplaceCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Self::Node { name, accept_data_loss, wait } = self;
+        let (name, accept_data_loss, wait) = match self {
+            Self::Node { name, accept_data_loss, wait } => (name, accept_data_loss, wait),
+            Self::Disk { name, accept_data_loss, wait } => {
+                return update_disk(context, &name, DiskAction::Replace, accept_data_loss, &wait).await;
+            }
+        };
         let client = context.create_client()?;
         let replacement = client.replace_node(&name, &ReplaceNodeRequest { accept_data_loss }).await?;
         if replacement.outcome == ReplacementOutcome::Accepted && !wait.no_wait {

@@ -233,6 +233,10 @@ impl Client {
         self.post_json(&["nodes", name, "replace"], request).await
     }
 
+    pub async fn update_disk(&self, node: &str, request: &DiskRequest) -> Result<Vec<Node>> {
+        self.post_json(&["nodes", node, "disks"], request).await
+    }
+
     pub async fn list_orphans(&self, query: &OrphanQuery) -> Result<Vec<Orphan>> {
         let limit = query.limit.or(Some(limits::MAX_PAGE_SIZE));
         self.list_all_pages("orphans", |after| OrphanQuery {

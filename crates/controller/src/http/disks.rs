@@ -13,6 +13,7 @@ use super::paging::build_page;
 pub fn build_router() -> OpenApiRouter<ServerState> {
     OpenApiRouter::new()
         .routes(routes!(replace_node))
+        .routes(routes!(update_disk))
         .routes(routes!(list_orphans))
         .routes(routes!(delete_orphan))
 }
@@ -26,6 +27,17 @@ async fn replace_node(
     Body(request): Body<ReplaceNodeRequest>,
 ) -> HttpResult<NodeReplacement> {
     respond_to_command!(access, Command::ReplaceNode { node, request }, Replaced)
+}
+
+/// Evacuate, delete or replace one disk of a node
+#[utoipa::path(post, path = "/v1/nodes/{name}/disks", tag = "nodes", params(("name" = String, Path)),
+    request_body = DiskRequest, responses((status = OK, body = Vec<Node>)))]
+async fn update_disk(
+    access: LeaderAccess,
+    Name(node): Name,
+    Body(request): Body<DiskRequest>,
+) -> HttpResult<Vec<Node>> {
+    respond_to_command!(access, Command::UpdateDisk { node, request }, Nodes)
 }
 
 /// List the replicas that no volume record names

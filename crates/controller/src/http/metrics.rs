@@ -3,7 +3,7 @@
 //! No label holds a volume, a host or an operator's text. Only draining nodes and the slowest and fullest
 //! few have series of their own, so the series count follows the wave and not the fleet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use axum::extract::State;
@@ -150,7 +150,7 @@ impl ClusterMetrics {
             ("placeable", capacity.placeable_bytes),
             ("used", capacity.used_bytes),
         ])?;
-        writer.write_gauges("disk_used_percent", "The 10 fullest disks that are at least half full.", "node", self.list_full_nodes())?;
+        writer.write_labelled_gauges("disk_used_percent", "The 10 fullest disks that are at least half full.", self.list_full_disks())?;
         writer.write_gauges("drain_remaining", "Targets and replicas that a drain has yet to move or retire.", "node",
             self.drains.iter().map(|drain| (drain.node.as_str(), drain.remaining_count)))?;
         writer.write_gauges("drain_blockers", "Blockers of drains by reason.", "reason", self.count_blockers())
@@ -160,10 +160,20 @@ impl ClusterMetrics {
         select_highest(self.slow_volumes.by_node.iter().map(|(name, count)| (name.as_str(), *count)))
     }
 
-    fn list_full_nodes(&self) -> Vec<(&str, u64)> {
-        let nodes = self.capacities.iter().filter(|row| row.scope == "node");
-        let series = nodes.map(|row| {
-            (row.name.as_str(), 100 * row.used_bytes / row.used_bytes.saturating_add(row.free_bytes).max(1))
+    fn list_full_disks(&self) -> Vec<([(&str, &str); 2], u64)> {
+        let disk_rows = self.capacities.iter().filter(|row| row.scope == "disk");
+        let mut disks = Vec::from_iter(
+            disk_rows.filter_map(|row| Some((voldrain_api::split_disk_name(&row.name)?, row))),
+        );
+        let nodes_with_disks = BTreeSet::from_iter(disks.iter().map(|((node, _), _)| *node));
+        let other_nodes = self
+            .capacities
+            .iter()
+            .filter(|row| row.scope == "node" && !nodes_with_disks.contains(&*row.name));
+        disks.extend(other_nodes.map(|row| ((row.name.as_str(), voldrain_api::DATA_DIRECTORY_NAME), row)));
+        let series = disks.into_iter().map(|((node, disk), row)| {
+            let percent = 100 * row.used_bytes / row.used_bytes.saturating_add(row.free_bytes).max(1);
+            ([("node", node), ("disk", disk)], percent)
         });
         select_highest(series.filter(|(_, percent)| *percent >= MIN_REPORTED_DISK_PERCENT))
     }
@@ -177,7 +187,7 @@ impl ClusterMetrics {
     }
 }
 
-fn select_highest<'a>(series: impl Iterator<Item = (&'a str, u64)>) -> Vec<(&'a str, u64)> {
+fn select_highest<Key>(series: impl Iterator<Item = (Key, u64)>) -> Vec<(Key, u64)> {
     let mut series = Vec::from_iter(series);
     series.sort_by_key(|(_, value)| std::cmp::Reverse(*value));
     series.truncate(MAX_NODE_SERIES_COUNT);
@@ -247,10 +257,19 @@ impl MetricWriter<'_> {
         label: &str,
         series: impl IntoIterator<Item = (&'a str, u64)>,
     ) -> fmt::Result {
+        self.write_labelled_gauges(name, help, series.into_iter().map(|(key, value)| ([(label, key)], value)))
+    }
+
+    fn write_labelled_gauges<'a, const LABEL_COUNT: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        series: impl IntoIterator<Item = ([(&'a str, &'a str); LABEL_COUNT], u64)>,
+    ) -> fmt::Result {
         let mut encoder = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
         series
             .into_iter()
-            .try_for_each(|(key, value)| encoder.encode_family(&[(label, key)])?.encode_gauge(&value))
+            .try_for_each(|(labels, value)| encoder.encode_family(&labels)?.encode_gauge(&value))
     }
 
     fn write_counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {

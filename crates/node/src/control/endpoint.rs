@@ -9,6 +9,7 @@ use hyper::server::conn::http1;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
+use voldrain_types::control::DiskHealth;
 
 use super::Node;
 
@@ -27,11 +28,13 @@ pub(super) async fn serve_connection(node: &Node, socket: TcpStream) -> Result<(
 }
 
 fn build_response(node: &Node, path: &str) -> Response<String> {
+    // A restart for one additional disk would interrupt the replicas of all others.
+    let disk_health = node.shards.get_data_directory_disk().get_health();
     let (status, body) = match path {
         "/metrics" => {
             let metrics = node.shards.get_metrics();
             metrics.controller_connected.set(node.core.borrow().has_controller().into());
-            metrics.set_disk_status(&node.shards.get_disk_status());
+            metrics.set_disk_status(&node.get_disk_status());
             let mut response = Response::new(metrics.encode());
             response.headers_mut().insert(CONTENT_TYPE, METRICS_CONTENT_TYPE.parse().expect("it is ASCII"));
             return response;
@@ -39,10 +42,10 @@ fn build_response(node: &Node, path: &str) -> Response<String> {
         "/healthz" | "/readyz" if !node.shards.is_making_progress() => {
             (StatusCode::SERVICE_UNAVAILABLE, "a shard makes no progress")
         }
-        "/healthz" | "/readyz" if node.shards.get_metrics().failed_stores.get() > 0 => {
+        "/healthz" | "/readyz" if disk_health == DiskHealth::Failed => {
             (StatusCode::SERVICE_UNAVAILABLE, "a store has failed")
         }
-        "/healthz" | "/readyz" if node.shards.get_metrics().hung_stores.get() > 0 => {
+        "/healthz" | "/readyz" if disk_health == DiskHealth::Hung => {
             (StatusCode::SERVICE_UNAVAILABLE, "the disk hangs")
         }
         "/readyz" if node.view.borrow().node.is_none() => {

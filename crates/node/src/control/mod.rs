@@ -4,6 +4,7 @@
 //! it hands them to shards, and runs the shutdown. Shards never wait for it.
 
 pub(crate) mod controller_probe;
+mod disks;
 mod endpoint;
 mod hosts;
 mod links;
@@ -31,9 +32,11 @@ use voldrain_types::{HostId, NodeId, RunId, Timestamp};
 pub(crate) use self::listeners::Listeners;
 use self::listeners::accept_connections;
 use self::stream::StreamTask;
+use crate::additional_disks::{AdditionalDisks, DiskEvents};
 use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
-use crate::disk_space::SpaceMeter;
+use crate::disk_paths::DiskPaths;
+use crate::disk_space::{FileSystemUsage, SpacePolicy, measure_usage};
 use crate::secret_keys::SecretKeyFile;
 use crate::shard::{ShardEvent, ShardMessage, ShardSet};
 
@@ -70,7 +73,10 @@ struct Node {
     view: watch::Sender<ClusterView>,
     core: RefCell<NodeCore>,
     core_changed: Notify,
-    disk_space: Cell<voldrain_types::control::DiskSpace>,
+    additional_disks: Rc<RefCell<AdditionalDisks>>,
+    disk_paths: RefCell<DiskPaths>,
+    data_directory_usage: Cell<FileSystemUsage>,
+    space_policy: SpacePolicy,
     origin: Instant,
 }
 
@@ -82,29 +88,38 @@ impl Node {
     }
 }
 
+pub(crate) struct Storage {
+    pub directory: Arc<DataDirectory>,
+    pub additional_disks: Rc<RefCell<AdditionalDisks>>,
+    pub disk_events: DiskEvents,
+}
+
 /// Serves until the node may exit. Must run inside a `LocalSet`.
 pub(crate) async fn serve(
     config: NodeConfig,
     credentials: Option<Credentials>,
-    directory: Arc<DataDirectory>,
+    Storage { directory, additional_disks, disk_events }: Storage,
     listeners: Listeners,
     run: RunId,
     shards: ShardSet,
     events: mpsc::UnboundedReceiver<ShardEvent>,
 ) -> Result<Exit> {
-    let space_meter = SpaceMeter {
-        data_directory: config.data_directory.clone(),
+    let space_policy = SpacePolicy {
         store_config: config.disk.build_store_config(directory.get_shard_count().into()),
         store_count: directory.get_shard_count(),
         configured_capacity_bytes: config.capacity_bytes,
         overcommit_ratio: config.overcommit_ratio.unwrap_or(1.0),
     };
-    let disk_space = space_meter.measure_space()?;
+    let usage = measure_usage(&config.data_directory)?;
     let core_config = Config {
         name: config.name.clone(),
         run,
         failure_domain: config.failure_domain.clone(),
-        capacity_bytes: disk_space.capacity_bytes,
+        // Heartbeats add the other disks.
+        capacity_bytes: match config.disk_paths.has_data_directory {
+            true => space_policy.compute_space(usage, 1).capacity_bytes,
+            false => 0,
+        },
         shard_count: directory.get_shard_count(),
         replication_endpoint: config
             .replication
@@ -122,7 +137,10 @@ pub(crate) async fn serve(
         view: watch::Sender::default(),
         core: RefCell::new(core),
         core_changed: Notify::new(),
-        disk_space: Cell::new(disk_space),
+        additional_disks,
+        disk_paths: RefCell::new(config.disk_paths.clone()),
+        data_directory_usage: Cell::new(usage),
+        space_policy,
         origin: Instant::now(),
         secret_keys: Arc::new(SecretKeyFile::open(&config.data_directory)?),
         directory,
@@ -136,7 +154,10 @@ pub(crate) async fn serve(
         spawn_local(accept_connections(node.clone(), listener, endpoint::serve_connection));
     }
     spawn_local(report_credentials(node.clone()));
-    spawn_local(measure_disk_space(node.clone(), space_meter));
+    node.report_found_disks();
+    spawn_local(disks::handle_disk_events(node.clone(), disk_events));
+    spawn_local(disks::measure_data_directory(node.clone()));
+    spawn_local(disks::follow_disk_paths(node.clone()));
     service_manager::notify("READY=1\nSTATUS=Waiting for a controller");
     // A signal that has been delivered is handled before an exit, and a later one reaches the next run.
     let is_stop_requested = Cell::new(false);
@@ -164,6 +185,9 @@ async fn drive_core(node: &Rc<Node>) -> Exit {
                 Output::Transmit(stream) => streams.get(&stream).into_iter().for_each(StreamTask::transmit),
                 Output::Close(stream) => drop(streams.remove(&stream)),
                 Output::Shards(command) => send_to_shards(node, command),
+                Output::AdmittedDisks(claims) => {
+                    node.additional_disks.borrow_mut().set_admitted_disks(claims, &node.shards)
+                }
                 Output::Save(save) => drop(spawn_local(run_save(node.clone(), save))),
                 Output::Status(status) => service_manager::notify(&format!("STATUS={status}")),
                 Output::Exit(exit) => return exit,
@@ -195,17 +219,6 @@ async fn report_credentials(node: Rc<Node>) {
     while let Some(credentials) = &node.credentials {
         node.core.borrow_mut().handle_credential_status(credentials.get_status());
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-    }
-}
-
-/// Heartbeats carry the latest result, so they never wait for the file system.
-async fn measure_disk_space(node: Rc<Node>, meter: SpaceMeter) {
-    loop {
-        tokio::time::sleep(crate::disk_space::MEASUREMENT_INTERVAL).await;
-        let meter = meter.clone();
-        if let Ok(Ok(space)) = spawn_blocking(move || meter.measure_space()).await {
-            node.disk_space.set(space);
-        }
     }
 }
 

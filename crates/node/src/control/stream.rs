@@ -66,12 +66,7 @@ async fn run_stream(
             node.update_core(|core, now| core.handle_message(now, id, message));
         }
     };
-    let get_statistics = || {
-        node.shards.is_making_progress().then(|| voldrain_types::control::NodeStatistics {
-            disk_space: Some(node.disk_space.get()),
-            ..node.shards.get_metrics().get_statistics(&node.shards.get_disk_status())
-        })
-    };
+    let get_statistics = || node.shards.is_making_progress().then(|| node.build_statistics());
     let send_messages = async {
         loop {
             has_messages.notified().await;

@@ -101,6 +101,20 @@ impl Contents {
         }
     }
 
+    fn get_claim(&self) -> DiskClaim {
+        let Contents { disk_id, node_name, origin, tokens, .. } = self;
+        let origin = match *origin {
+            Origin::Empty => DiskOrigin::Empty,
+            Origin::Unidentified => DiskOrigin::Unidentified,
+            Origin::Joined { cluster, generation } => {
+                DiskOrigin::Joined { cluster, generation: DiskGeneration(generation) }
+            }
+        };
+        let tokens =
+            tokens.iter().filter_map(|token| u64::from_str_radix(token, 16).ok()).map(GenerationToken);
+        DiskClaim { id: DiskId(*disk_id), node_name: node_name.clone(), origin, tokens: tokens.collect() }
+    }
+
     fn encode(&self) -> Result<Vec<u8>> {
         let mut fields = serde_json::to_value(self)?;
         fields["checksum"] = compute_checksum(&fields).into();
@@ -160,6 +174,11 @@ fn choose_copy(path: &Path, copies: &[Vec<u8>], node_name: &str) -> Result<Optio
 pub(crate) fn read_node_name(path: &Path, host_name: &str) -> Option<String> {
     let contents = choose_copy(path, &read_copies(path).ok()?, host_name).ok()??;
     matches!(contents.origin, Origin::Joined { .. }).then_some(contents.node_name)
+}
+
+/// Reads the identity of the directory at `path` without changing it.
+pub(super) fn read_claim(path: &Path, node_name: &str) -> Option<DiskClaim> {
+    Some(choose_copy(path, &read_copies(path).ok()?, node_name).ok()??.get_claim())
 }
 
 fn get_default_shard_count() -> u16 {
@@ -235,17 +254,7 @@ impl IdentityFiles {
     }
 
     pub fn get_claim(&self) -> DiskClaim {
-        let Contents { disk_id, node_name, origin, tokens, .. } = &self.contents;
-        let origin = match *origin {
-            Origin::Empty => DiskOrigin::Empty,
-            Origin::Unidentified => DiskOrigin::Unidentified,
-            Origin::Joined { cluster, generation } => {
-                DiskOrigin::Joined { cluster, generation: DiskGeneration(generation) }
-            }
-        };
-        let tokens =
-            tokens.iter().filter_map(|token| u64::from_str_radix(token, 16).ok()).map(GenerationToken);
-        DiskClaim { id: DiskId(*disk_id), node_name: node_name.clone(), origin, tokens: tokens.collect() }
+        self.contents.get_claim()
     }
 
     pub fn save_claim(&mut self, claim: &DiskClaim) -> Result<()> {

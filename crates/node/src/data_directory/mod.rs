@@ -4,6 +4,7 @@
 //! The identity is written before any shard directory exists, and names its cluster before any replica
 //! exists. One process at a time holds a lock on the directory.
 
+mod additional;
 mod identity;
 mod inventory;
 
@@ -18,6 +19,7 @@ use voldrain_node_core::Save;
 use voldrain_types::control::Inventory;
 use voldrain_types::{DiskClaim, DiskOrigin};
 
+pub(crate) use self::additional::{DiskDirectory, NodeLayout};
 use self::identity::IdentityFiles;
 pub(crate) use self::identity::read_node_name;
 use self::inventory::InventoryFiles;
@@ -44,11 +46,7 @@ impl DataDirectory {
         replication_endpoint: String,
     ) -> Result<Self> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-        let locked_directory = File::open(path)?;
-        match locked_directory.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another node process is using it"),
-            result => result?,
-        }
+        let locked_directory = lock_directory(path)?;
         let identity = Mutex::new(IdentityFiles::open(path, node_name, shard_count, replication_endpoint)?);
         let inventory = Mutex::new(InventoryFiles::new(path, identity.lock().get_claim().id));
         Ok(Self { path: path.to_owned(), identity, inventory, locked_directory })
@@ -106,6 +104,14 @@ impl DataDirectory {
         let claim =
             DiskClaim { node_name: node_name.to_owned(), origin: DiskOrigin::Empty, ..self.get_claim() };
         self.identity.lock().save_claim(&claim)
+    }
+}
+
+fn lock_directory(path: &Path) -> Result<File> {
+    let directory = File::open(path)?;
+    match directory.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another node process is using it"),
+        result => Ok(result.map(|()| directory)?),
     }
 }
 

@@ -4,7 +4,6 @@
 use std::mem::{replace, take};
 use std::time::Duration;
 
-use voldrain_disk_io::IoCounts;
 use voldrain_replication::EngineStatistics;
 use voldrain_types::{HostOperation, Timestamp};
 
@@ -15,10 +14,8 @@ const REQUEST_PUBLISH_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub(super) struct Counters {
     published_statistics: EngineStatistics,
-    published_io_counts: IoCounts,
     io_counts_published_at: Timestamp,
     published_connection_count: usize,
-    is_published_as_hung: bool,
     published_buffer_bytes: usize,
     requests_published_at: Timestamp,
     /// This and the following are the amounts since `requests_published_at`.
@@ -73,34 +70,12 @@ impl Counters {
         }
     }
 
-    pub fn are_io_counts_due(&self, now: Timestamp) -> bool {
-        now >= self.io_counts_published_at + REQUEST_PUBLISH_INTERVAL
-    }
-
-    pub fn publish_io_counts(&mut self, metrics: &Metrics, current: IoCounts, now: Timestamp) {
-        self.io_counts_published_at = now;
-        let previous = replace(&mut self.published_io_counts, current);
-        if current != previous {
-            metrics.disk_reads.inc_by(current.read_count - previous.read_count);
-            metrics.disk_read_bytes.inc_by(current.read_bytes - previous.read_bytes);
-            metrics.disk_writes.inc_by(current.write_count - previous.write_count);
-            metrics.disk_written_bytes.inc_by(current.written_bytes - previous.written_bytes);
-            metrics.disk_flushes.inc_by(current.flush_count - previous.flush_count);
+    pub fn take_due_io_counts(&mut self, now: Timestamp) -> bool {
+        let is_due = now >= self.io_counts_published_at + REQUEST_PUBLISH_INTERVAL;
+        if is_due {
+            self.io_counts_published_at = now;
         }
-    }
-
-    pub fn publish_hung_disk(&mut self, metrics: &Metrics, is_hung: bool) {
-        match (replace(&mut self.is_published_as_hung, is_hung), is_hung) {
-            (false, true) => {
-                tracing::error!("the disk hangs: a request has not finished");
-                metrics.hung_stores.inc();
-            }
-            (true, false) => {
-                tracing::info!("the disk works again");
-                metrics.hung_stores.dec();
-            }
-            _ => {}
-        }
+        is_due
     }
 
     pub fn publish_connection_count(&mut self, metrics: &Metrics, connection_count: usize) {

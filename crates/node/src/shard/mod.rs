@@ -3,6 +3,7 @@
 mod activity_meter;
 mod connections;
 mod counters;
+mod disks;
 mod event_loop;
 mod host_side;
 mod load_meter;
@@ -20,16 +21,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use tokio::sync::mpsc::UnboundedSender;
-use voldrain_engine::{Disk, DiskStatus};
 use voldrain_node_core::{ShardCommand, ShardReport};
 use voldrain_nvme::server::{ConnectionOptions, Handshake};
 use voldrain_replication::{EngineConfig, LinkKey};
-use voldrain_types::{HostId, HostRequest, HostResponse, NodeId, PathState, RunId, Timestamp, VolumeId};
+use voldrain_types::{
+    DiskId, HostId, HostRequest, HostResponse, NodeId, PathState, RunId, Timestamp, VolumeId,
+};
 
 use self::event_loop::Shard;
 use self::mailbox::Mailbox;
 use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
+use crate::disk::{OpenStore, SharedDisk};
 use crate::metrics::Metrics;
 use crate::socket::Socket;
 
@@ -59,6 +62,8 @@ pub(crate) enum ShardMessage {
         socket: Option<Box<Socket>>,
     },
     HostConnection(Box<HostConnection>),
+    AddDisk(DiskId, Box<OpenStore>),
+    RemoveDisk(DiskId),
     Stop,
     // The remaining messages pass between shards.
     HostRequest {
@@ -104,7 +109,8 @@ struct ShardHandle {
 
 struct SharedState {
     handles: Vec<ShardHandle>,
-    disk: Arc<Disk>,
+    /// That of the data directory.
+    disk: Arc<SharedDisk>,
     metrics: Metrics,
     origin: Instant,
 }
@@ -134,8 +140,8 @@ impl ShardSet {
         &self.0.metrics
     }
 
-    pub fn get_disk_status(&self) -> DiskStatus {
-        self.0.disk.get_status(self.get_time())
+    pub fn get_data_directory_disk(&self) -> &SharedDisk {
+        &self.0.disk
     }
 
     /// Whether no shard is stuck. It wakes no shard, so an idle node stays idle.
@@ -145,7 +151,7 @@ impl ShardSet {
         start_times.all(|start| start == 0 || start >= oldest_allowed)
     }
 
-    fn get_time(&self) -> Timestamp {
+    pub fn get_time(&self) -> Timestamp {
         self.0.origin.elapsed()
     }
 
@@ -181,7 +187,7 @@ pub(crate) fn start_shards(
         polls.push(poll);
     }
     let paths: Vec<_> = (0..shard_count).map(|index| directory.get_shard_path(index)).collect();
-    let disk = Disk::new();
+    let disk = SharedDisk::new(config.data_directory.clone());
     let stores = crate::disk::open_stores(&disk, &paths, &config.disk)?;
     let shards = ShardSet(Arc::new(SharedState {
         handles,

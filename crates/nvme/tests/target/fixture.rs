@@ -65,6 +65,7 @@ pub fn create_record(id: VolumeId, host: HostId, nsid: u32) -> VolumeRecord {
         handoff_node: None,
         membership_version: MembershipVersion(1),
         members: vec![Member {
+            disk: Default::default(),
             replica: ReplicaId(1),
             node: NODE,
             role: Role::InSync,

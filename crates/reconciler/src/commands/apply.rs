@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ApplyRequest, ApplyResult, ErrorKind, VolumeSpec, limits};
 use voldrain_types::{
-    Attachment, BLOCK_SIZE, Epoch, Lifecycle, Member, MemberKind, MembershipVersion, NodeId, Role, VolumeId,
+    Attachment, BLOCK_SIZE, Epoch, Lifecycle, MemberKind, MembershipVersion, NodeId, Role, VolumeId,
     VolumeRecord,
 };
 
@@ -17,7 +17,8 @@ use super::replicas::{DEFAULT_MIN_COPIES, validate_redundancy};
 use super::writers::{check_writers, list_attached_nqns, set_shared};
 use super::{Accepted, PendingReply, Reply};
 use crate::RecordKey;
-use crate::placement::{Placement, Reservations, choose_node};
+use crate::disks::views::describe_disk;
+use crate::placement::{Location, Placement, Reservations, choose_node};
 use crate::replica_moves::{build_move_placement, list_nodes_without_space};
 use crate::state::{ClusterState, MAX_VOLUMES_PER_HOST, Priority, generate_uuid};
 use crate::validation::{
@@ -28,7 +29,7 @@ use crate::validation::{
 const DEFAULT_REPLICA_COUNT: u8 = 3;
 
 enum Step {
-    Create { nodes: Vec<NodeId>, target: NodeId, min_copies: u8 },
+    Create { locations: Vec<Location>, target: NodeId, min_copies: u8 },
     Update(VolumeId),
 }
 
@@ -73,9 +74,9 @@ pub fn apply_volumes(
     for (spec, step) in steps {
         let (counter, id) = match step {
             Step::Create { .. } if request.dry_run => (&mut result.created_count, None),
-            Step::Create { nodes, target, min_copies } => (
+            Step::Create { locations, target, min_copies } => (
                 &mut result.created_count,
-                Some(create_volume(cluster, actor, spec, &nodes, target, min_copies)),
+                Some(create_volume(cluster, actor, spec, &locations, target, min_copies)),
             ),
             Step::Update(id) if is_satisfied(cluster, id, spec) => (&mut result.unchanged_count, Some(id)),
             Step::Update(id) => (&mut result.updated_count, Some(id)),
@@ -162,14 +163,16 @@ fn plan_update(
     };
     let mut destinations = Vec::new();
     for member in record.members.iter().filter(|member| member.is_full() || member.is_backfilling()) {
-        let Err(error) = reserve_capacity(cluster, member.node, growth_bytes, claims) else { continue };
+        let Err(error) = reserve_capacity(cluster, Location::of_member(member), growth_bytes, claims) else {
+            continue;
+        };
         // The replica moves first, so some other node must have the capacity.
         let mut placement = build_move_placement(cluster, &cluster.volumes[&id], member.node);
         placement.size_bytes = spec.size.0;
         placement.excluded_nodes.extend_from_slice(&destinations);
         let destination = choose_node(cluster, &placement, &claims.nodes).ok_or(error)?;
         claims.nodes.reserve_bytes(destination, spec.size.0);
-        destinations.push(destination);
+        destinations.push(destination.node);
     }
     Ok(Step::Update(id))
 }
@@ -205,9 +208,21 @@ fn plan_creation(
     if nodes.is_empty() {
         nodes.extend(target);
     }
+    let mut locations = Vec::new();
     for &id in &nodes {
         check_schedulable(cluster, id)?;
-        reserve_capacity(cluster, id, spec.size.0, claims)?;
+        let node = &cluster.nodes[&id];
+        let placement = Placement { size_bytes: spec.size.0, ..Placement::default() };
+        // If no disk fits, the error names the most free capacity that one has.
+        let disks = node.iter_disks().filter(|&disk| node.is_disk_schedulable(disk));
+        let disk = (claims.nodes.choose_disk(node, &placement))
+            .or_else(|| disks.max_by_key(|&disk| claims.nodes.get_free_bytes(node, disk)));
+        let Some(disk) = disk else {
+            return reject_capacity(format!("no disk of node {} takes new replicas", node.record.name));
+        };
+        let location = Location { node: id, disk };
+        reserve_capacity(cluster, location, spec.size.0, claims)?;
+        locations.push(location);
     }
     while nodes.len() < usize::from(replica_count) {
         let placement = Placement {
@@ -216,7 +231,7 @@ fn plan_creation(
             peer_nodes: nodes.as_slice().into(),
             ..Placement::default()
         };
-        let Some(id) = choose_node(cluster, &placement, &claims.nodes) else {
+        let Some(location) = choose_node(cluster, &placement, &claims.nodes) else {
             check_nodes_decided(cluster)?;
             let schedulable_count = cluster.nodes.values().filter(|node| node.is_schedulable()).count();
             return reject_capacity(format!(
@@ -226,28 +241,31 @@ fn plan_creation(
                 nodes.len()
             ));
         };
-        reserve_capacity(cluster, id, spec.size.0, claims)?;
-        nodes.push(id);
+        reserve_capacity(cluster, location, spec.size.0, claims)?;
+        nodes.push(location.node);
+        locations.push(location);
     }
     let least_busy = nodes.iter().copied().min_by_key(|id| claims.nodes.get_target_count(&cluster.nodes[id]));
     let target = target.or(least_busy).expect("a volume has a replica");
     claims.nodes.reserve_target(target);
-    Ok(Step::Create { nodes, target, min_copies })
+    Ok(Step::Create { locations, target, min_copies })
 }
 
 fn reserve_capacity(
     cluster: &ClusterState,
-    id: NodeId,
+    location: Location,
     size_bytes: u64,
     claims: &mut Claims,
 ) -> Result<(), ApiError> {
-    let node = &cluster.nodes[&id];
-    if claims.nodes.get_free_bytes(node) < size_bytes {
-        let (name, free, size) =
-            (&node.record.name, ByteSize(claims.nodes.get_free_bytes(node)), ByteSize(size_bytes));
-        return reject_capacity(format!("node {name} has {free} of free capacity, and {size} is needed"));
+    let node = &cluster.nodes[&location.node];
+    let free_bytes = claims.nodes.get_free_bytes(node, location.disk);
+    if free_bytes < size_bytes {
+        let (subject, free, size) =
+            (describe_disk(node, location.disk), ByteSize(free_bytes), ByteSize(size_bytes));
+        let subject = subject.trim_start_matches("the disk of ");
+        return reject_capacity(format!("{subject} has {free} of free capacity, and {size} is needed"));
     }
-    claims.nodes.reserve_bytes(id, size_bytes);
+    claims.nodes.reserve_bytes(location, size_bytes);
     Ok(())
 }
 
@@ -255,26 +273,23 @@ fn create_volume(
     cluster: &mut ClusterState,
     actor: &str,
     spec: &VolumeSpec,
-    nodes: &[NodeId],
+    locations: &[Location],
     target: NodeId,
     min_copies: u8,
 ) -> VolumeId {
     cluster.record.last_volume = cluster.record.last_volume.next();
     let id = cluster.record.last_volume;
-    let create_member = |&node| Member {
-        replica: cluster.allocate_replica_id(),
-        node,
-        role: Role::InSync,
-        kind: MemberKind::Full,
+    let create_member = |location: &Location| {
+        location.build_member(cluster.allocate_replica_id(), Role::InSync, MemberKind::Full)
     };
-    let members = nodes.iter().map(create_member).collect();
+    let members = locations.iter().map(create_member).collect();
     let record = VolumeRecord {
         id,
         name: spec.name.clone(),
         uuid: generate_uuid(&mut cluster.rng),
         size_bytes: spec.size.0,
         logical_block_size: spec.logical_block_size.unwrap_or(BLOCK_SIZE as u32),
-        replica_count: nodes.len() as u8,
+        replica_count: locations.len() as u8,
         min_copies,
         epoch: Epoch(1),
         target_node: target,
@@ -292,7 +307,7 @@ fn create_volume(
     cluster.insert_volume(record, Priority::Command);
     let time_ms = cluster.get_unix_time_ms();
     cluster.update_volume_intent(id, Priority::Command, |stored| stored.verified_at_ms = time_ms);
-    let message = format!("created with size {} and {} replicas", ByteSize(spec.size.0), nodes.len());
+    let message = format!("created with size {} and {} replicas", ByteSize(spec.size.0), locations.len());
     cluster.log_event("create", Some(actor), None, Some(id), message);
     id
 }

@@ -84,6 +84,10 @@ pub enum Command {
         node: String,
         force: bool,
     },
+    UpdateDisk {
+        node: String,
+        request: api::DiskRequest,
+    },
     ReplaceNode {
         node: String,
         request: api::ReplaceNodeRequest,
@@ -239,6 +243,11 @@ impl Reconciler {
             Command::Drain(request) => drain_nodes(cluster, actor, &request),
             Command::Evacuate(request) => evacuate_nodes(cluster, actor, &request),
             Command::RemoveNode { node, force } => delete_node(cluster, actor, &node, force),
+            Command::UpdateDisk { node, request } => {
+                let id = find_node(cluster, &node)?;
+                self.disks.update_disk(cluster, actor, id, &request)?;
+                Ok(Accepted { reply: PendingReply::Nodes(vec![id]), keys: vec![RecordKey::Node(id)] })
+            }
             Command::ReplaceNode { node, request } => self.replace_node(actor, node, request),
             Command::DeleteOrphan { node, replica, force } => {
                 delete_orphan(cluster, actor, &node, replica, force)

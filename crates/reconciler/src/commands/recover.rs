@@ -98,7 +98,10 @@ fn check_recoverable(
     } else if abandoned.iter().any(|member| member.node == source) {
         (ErrorKind::Conflict, format!("the replica on node {source_name} is offline or failed"))
     } else if let Some(node) = find_node_name(&|member| {
-        is_reachable(member) && volume.has_storage_failed(member) && !volume.is_damaged(member)
+        is_reachable(member)
+            && volume.has_storage_failed(member)
+            && !volume.is_damaged(member)
+            && !cluster.is_disk_lost(member)
     }) {
         (
             ErrorKind::Unsafe,

@@ -80,7 +80,8 @@ pub fn request_replica_move(
     requested.map_or(Ok(()), |node| check_schedulable(cluster, node))?;
     let (placement, reservations) = (build_move_placement(cluster, volume, source), Reservations::default());
     let destination = match requested {
-        Some(node) => find_best_node(cluster, &placement, &reservations, [node].into_iter()).map(|_| node),
+        Some(node) => find_best_node(cluster, &placement, &reservations, [node].into_iter())
+            .map(|(location, _)| location),
         None => choose_node(cluster, &placement, &reservations),
     };
     let Some(destination) = destination else {
@@ -101,7 +102,12 @@ pub fn rebalance_replicas(
     check_nodes_decided(cluster)?;
     let planned = background.plan_all_moves(cluster).into_iter();
     let moves = Vec::from_iter(planned.map(|planned| {
-        build_replica_move(cluster, &cluster.volumes[&planned.volume], planned.source, planned.destination)
+        build_replica_move(
+            cluster,
+            &cluster.volumes[&planned.volume],
+            planned.source,
+            planned.destination.node,
+        )
     }));
     let total_bytes = moves.iter().map(|planned| planned.size_bytes).sum();
     if !request.dry_run {

@@ -6,8 +6,12 @@
 //!
 //! A process that is kept out keeps connecting, so the refusals need no record in the store.
 
+pub(crate) mod additional;
 mod claims;
+mod commands;
+pub(crate) mod evacuation;
 pub(crate) mod replacement;
+pub(crate) mod views;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -65,6 +69,7 @@ impl From<String> for Rejection {
 pub(crate) struct DiskAdmission {
     /// The processes that are kept out, by node name and replication endpoint.
     refusals: BTreeMap<(String, String), Refusal>,
+    evacuations: evacuation::Evacuations,
 }
 
 fn get_refusal_key(hello: &Hello) -> (String, String) {
@@ -98,6 +103,7 @@ impl DiskAdmission {
         hello: &Hello,
     ) -> Result<Option<NodeId>, Rejection> {
         validate_claims(&hello.disks)?;
+        additional::validate_found_disks(&hello.found_disks)?;
         let named = cluster.index.node_names.get(&hello.name).copied();
         let Some(other) =
             hello.disks.iter().filter_map(DiskClaim::get_cluster).find(|id| *id != cluster.record.id)
@@ -178,6 +184,9 @@ impl DiskAdmission {
             self.refusals.extract_if(.., |_, refusal| cluster.now >= refusal.last_at + REFUSAL_LIFETIME);
         cluster.change_count += expired.count() as u64;
         finish_replacements(cluster);
+        additional::check_additional_disks(cluster);
+        self.replace_ephemeral_disks(cluster);
+        self.evacuations.advance(cluster);
     }
 
     pub fn list_refused_disks(&self, cluster: &ClusterState, id: NodeId) -> Vec<api::RefusedDisk> {
@@ -230,6 +239,12 @@ impl DiskAdmission {
             warnings.push(format!(
                 "the disk of {names} is declared lost; start the node with an empty disk, or run `voldrain delete node`"
             ));
+        }
+        let mut additional =
+            cluster.iter_nodes().flat_map(|node| views::list_additional_disk_warnings(cluster, node));
+        warnings.extend(additional.by_ref().take(MAX_WARNING_COUNT));
+        if let count @ 1.. = additional.count() {
+            warnings.push(format!("{count} more disks need attention; see `voldrain get disks`"));
         }
         warnings
     }

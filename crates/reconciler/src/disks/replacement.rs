@@ -6,7 +6,7 @@
 
 use voldrain_api::{self as api, ApiError, ErrorKind, ReplacementOutcome, VolumeHealth};
 use voldrain_types::control::Hello;
-use voldrain_types::{DiskOrigin, Member, NodeId};
+use voldrain_types::{DiskKey, DiskOrigin, Member, NodeId};
 
 use super::claims::{Mismatch, check_claims};
 use super::{DiskAdmission, find_disk_owner, is_accepted};
@@ -56,7 +56,12 @@ impl DiskAdmission {
         }
         if !request.accept_data_loss {
             let mut claims = candidate.iter().flat_map(|hello| &hello.disks);
-            self.check_other_copies(cluster, id, claims.any(|claim| claim.origin != DiskOrigin::Empty))?;
+            self.check_other_copies(
+                cluster,
+                id,
+                None,
+                claims.any(|claim| claim.origin != DiskOrigin::Empty),
+            )?;
         }
         Ok(Replacement::Supersede(outcome, candidate.map(Box::new)))
     }
@@ -108,7 +113,8 @@ impl DiskAdmission {
         !(is_kept_out
             || is_defective
             || (node.record.has_ephemeral_disks && !node.is_reachable())
-            || node.record.disks.is_lost()
+            || cluster.is_disk_lost(member)
+            || node.get_disk_health(member.disk).is_none() && node.is_reachable()
             || is_unverified_successor(cluster, volume, member)
             || volume.is_unfinished(member))
     }
@@ -134,14 +140,18 @@ impl DiskAdmission {
         count_write_copies(&volume.stored, is_kept) > 0 && !has_two_old_members
     }
 
-    fn check_other_copies(
+    /// Checks the volumes on `disk` of node `id`, or on all its disks for `None`.
+    pub(super) fn check_other_copies(
         &self,
         cluster: &ClusterState,
         id: NodeId,
+        disk: Option<DiskKey>,
         has_old_successor: bool,
     ) -> Result<(), ApiError> {
         let node = &cluster.nodes[&id];
-        let volumes = cluster.iter_node_volumes(node);
+        let volumes = cluster.iter_node_volumes(node).filter(|volume| {
+            disk.is_none() || disk == volume.get_record().find_member(id).map(|member| member.disk)
+        });
         let endangered =
             volumes.filter(|volume| !self.has_current_copy_elsewhere(cluster, volume, id, has_old_successor));
         let names = Vec::from_iter(endangered.map(|volume| volume.get_record().name.as_str()));
@@ -202,6 +212,7 @@ pub fn supersede_disks(
         record.disks.replace(claims);
         record.shard_count = successor.map_or(record.shard_count, |hello| hello.shard_count);
         record.has_unverified_disk = true;
+        record.evacuating_disks.remove(&DiskKey::DataDirectory);
     });
     let message = match successor {
         Some(hello) => {

@@ -44,10 +44,11 @@ pub fn forecast_drain(cluster: &ClusterState, wave: &[NodeId], should_retire: bo
         let mut members = record.members.clone();
         let mut add_member = |members: &mut Vec<Member>, role, kind| {
             let placement = build_placement(cluster, volume, members, kind);
-            let (node, _) = find_best_node(cluster, &placement, &reservations, other_nodes.iter().copied())?;
-            reservations.reserve_bytes(node, placement.size_bytes);
-            members.push(Member { replica: cluster.record.last_replica.next(), node, role, kind });
-            Some(node)
+            let (location, _) =
+                find_best_node(cluster, &placement, &reservations, other_nodes.iter().copied())?;
+            reservations.reserve_bytes(location, placement.size_bytes);
+            members.push(location.build_member(cluster.record.last_replica.next(), role, kind));
+            Some(location.node)
         };
         let mut cause = None;
         if volume.health == VolumeHealth::Unavailable {

@@ -3,6 +3,8 @@
 use voldrain_types::{FailureReason, Member, MemberHealth, MemberKind, Role, VolumeId};
 
 use super::decision::Change;
+use crate::coverage::count_write_copies;
+use crate::disks::evacuation::{find_other_disk, is_relocating};
 use crate::placement::{Reservations, place_member};
 use crate::state::{ClusterState, PlacementFailure, Priority};
 
@@ -33,7 +35,7 @@ fn backfill_delta(cluster: &mut ClusterState, id: VolumeId, members: &mut [Membe
     let is_eligible = |member: &&mut Member| {
         let needed_bytes = if member.is_backfilling() { 0 } else { size_bytes };
         member.role == Role::Delta
-            && Reservations::default().is_eligible(&cluster.nodes[&member.node], needed_bytes)
+            && Reservations::default().is_eligible(&cluster.nodes[&member.node], member.disk, needed_bytes)
     };
     let Some(member) = members.iter_mut().find(is_eligible) else { return false };
     if let MemberKind::Delta { start: Some(start) } = member.kind {
@@ -70,10 +72,11 @@ fn add_member(
     kind: MemberKind,
     reason: &str,
 ) -> bool {
-    let node = (members.len() < MAX_MEMBER_COUNT).then(|| place_member(cluster, id, members, kind)).flatten();
-    let Some(node) = node else { return false };
+    let location =
+        (members.len() < MAX_MEMBER_COUNT).then(|| place_member(cluster, id, members, kind)).flatten();
+    let Some(location) = location else { return false };
     let replica = cluster.allocate_replica_id();
-    members.push(Member { replica, node, role: Role::Syncing, kind });
+    members.push(location.build_member(replica, Role::Syncing, kind));
     let event_kind = if kind == MemberKind::Full {
         cluster.counters.rebuild_count += 1;
         cluster.mark_unfinished(id, replica);
@@ -82,11 +85,12 @@ fn add_member(
         cluster.counters.delta_count += 1;
         "delta"
     };
-    cluster.log_event(event_kind, None, Some(node), Some(id), format!("added a replica: {reason}"));
+    cluster.log_event(event_kind, None, Some(location.node), Some(id), format!("added a replica: {reason}"));
     true
 }
 
-/// Replaces one damaged member that `is_eligible` by an empty one on the same node. Returns whether it did.
+/// Replaces one member that `is_eligible` by an empty one on the same node, if it is damaged or must leave its
+/// disk. Returns whether it did.
 ///
 /// The damaged replica is deleted only while a full replica elsewhere is ready, and so holds every
 /// acknowledged write. A replica that is intact but unwritable, as on a full disk, is never replaced here.
@@ -107,23 +111,50 @@ fn rebuild_in_place(
     if !members.iter().any(is_source) {
         return false;
     }
-    let can_replace = |member: &&mut Member| {
+    let find_replacement = |member: &Member| {
         let node = &cluster.nodes[&member.node];
-        is_eligible(member)
-            && volume.is_damaged(member)
+        let is_dropped = volume.is_drop_observed(member);
+        let can_replace = is_eligible(member)
             && member.node != record.target_node
-            && (member.role.is_required() || volume.is_drop_observed(member))
+            && (member.role.is_required() || is_dropped)
             && node.is_healthy()
             && !node.is_retiring()
-            && !node.record.is_evacuating
+            && !node.record.is_evacuating;
+        let is_unusable = volume.is_damaged(member) || cluster.is_disk_lost(member);
+        // The blocks of such a replica may be intact, so each write must have `min_copies` copies without it.
+        let is_spare = || {
+            let is_kept = |other: &Member| {
+                other.replica != member.replica
+                    && !volume.has_storage_failed(other)
+                    && !cluster.is_disk_lost(other)
+            };
+            is_dropped
+                && (node.is_disk_abandoned(member.disk) || is_relocating(node, volume, member))
+                && count_write_copies(&volume.stored, is_kept) >= record.min_copies.into()
+        };
+        if !can_replace || !(is_unusable || is_spare()) {
+            None
+        } else if node.is_disk_schedulable(member.disk) {
+            Some(member.disk)
+        } else {
+            find_other_disk(node, volume, member).or(node.is_disk_working(member.disk).then_some(member.disk))
+        }
     };
-    let Some(member) = members.iter_mut().find(can_replace) else { return false };
+    let Some((disk, member)) =
+        members.iter_mut().find_map(|member| Some((find_replacement(member)?, member)))
+    else {
+        return false;
+    };
     let (now, retry_time) =
         (cluster.now, volume.observed.get_member_failures(member.node).get_retry_time(None));
     if now < retry_time {
         cluster.work.set_timer(id, retry_time);
         return false;
     }
+    let message = match std::mem::replace(&mut member.disk, disk) == disk {
+        true => "replaced a damaged replica on the same node",
+        false => "replaced a replica on another disk of its node",
+    };
     member.replica = cluster.allocate_replica_id();
     if member.role.is_required() {
         // Too few members are ready to drop it. It stays required, like a disk that has returned empty.
@@ -139,7 +170,6 @@ fn rebuild_in_place(
         (member.role, member.kind) = (Role::Syncing, MemberKind::Delta { start: None });
     }
     cluster.counters.rebuild_count += 1;
-    let message = "replaced a damaged replica on the same node".to_owned();
-    cluster.log_event("rebuild", None, Some(member.node), Some(id), message);
+    cluster.log_event("rebuild", None, Some(member.node), Some(id), message.to_owned());
     true
 }

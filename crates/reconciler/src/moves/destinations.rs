@@ -11,6 +11,7 @@ pub fn can_host_target(cluster: &ClusterState, volume: &Volume, member: &Member)
     member.role == Role::InSync
         && member.node != volume.get_record().target_node
         && node.is_schedulable()
+        && node.is_disk_working(member.disk)
         && node.has_reported()
         && !volume.is_member_faulty(member)
         && !volume.has_storage_failed(member)

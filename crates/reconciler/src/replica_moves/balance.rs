@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_types::{NodeId, VolumeId};
 
 use super::{build_move_placement, can_move_replica};
-use crate::placement::{Reservations, count_shared_domains, find_best_node};
+use crate::placement::{Location, Reservations, count_shared_domains, find_best_node};
 use crate::state::{ClusterState, Node, Volume};
 
 /// Allocation is even when every node is within this share of the mean.
@@ -16,7 +16,7 @@ const TOLERANCE: f64 = 0.02;
 pub(crate) struct PlannedReplicaMove {
     pub volume: VolumeId,
     pub source: NodeId,
-    pub destination: NodeId,
+    pub destination: Location,
     pub reason: &'static str,
 }
 
@@ -59,9 +59,9 @@ impl<'a> MovePlanner<'a> {
         }
     }
 
-    fn add_move(&mut self, volume: &Volume, source: NodeId, destination: NodeId, reason: &'static str) {
+    fn add_move(&mut self, volume: &Volume, source: NodeId, destination: Location, reason: &'static str) {
         let record = volume.get_record();
-        self.count_move(volume, source, destination);
+        self.count_move(volume, source, destination.node);
         self.reservations.reserve_bytes(destination, record.size_bytes);
         self.planned_volumes.insert(record.id);
         self.moves.push(PlannedReplicaMove { volume: record.id, source, destination, reason });
@@ -122,8 +122,8 @@ impl<'a> MovePlanner<'a> {
                 let found = destinations.find_map(|(index, &(_, destination))| {
                     Some((index, self.find_volume_to_move(source, destination, mean)?))
                 });
-                if let Some((index, volume)) = found {
-                    let destination = fills.remove(index).1.record.id;
+                if let Some((index, (volume, destination))) = found {
+                    fills.remove(index);
                     self.add_move(volume, source.record.id, destination, "allocation is uneven");
                 }
             }
@@ -134,17 +134,24 @@ impl<'a> MovePlanner<'a> {
     }
 
     /// Prefers a volume that takes neither node beyond the tolerance on the other side of `mean`.
-    fn find_volume_to_move(&self, source: &'a Node, destination: &Node, mean: f64) -> Option<&'a Volume> {
+    fn find_volume_to_move(
+        &self,
+        source: &'a Node,
+        destination: &Node,
+        mean: f64,
+    ) -> Option<(&'a Volume, Location)> {
         let (cluster, source_fill) = (self.cluster, self.reservations.get_fill(source, 0));
         let get_new_fill =
             |volume: &Volume| self.reservations.get_fill(destination, volume.get_record().size_bytes);
-        let is_valid = |volume: &&Volume| {
-            get_new_fill(volume) < source_fill && self.can_move(volume) && {
-                let placement = build_move_placement(cluster, volume, source.record.id);
-                let shared_count = count_shared_domains(cluster, &placement.peer_nodes, source.record.id);
-                find_best_node(cluster, &placement, &self.reservations, [destination.record.id].into_iter())
-                    .is_some_and(|(_, penalty)| penalty <= shared_count)
+        let find_location = |volume: &'a Volume| {
+            if get_new_fill(volume) >= source_fill || !self.can_move(volume) {
+                return None;
             }
+            let placement = build_move_placement(cluster, volume, source.record.id);
+            let shared_count = count_shared_domains(cluster, &placement.peer_nodes, source.record.id);
+            let (location, penalty) =
+                find_best_node(cluster, &placement, &self.reservations, [destination.record.id].into_iter())?;
+            (penalty <= shared_count).then_some((volume, location))
         };
         let is_within_tolerance = |volume: &&Volume| {
             let share = volume.get_record().size_bytes as f64 / source.record.capacity_bytes as f64;
@@ -152,6 +159,9 @@ impl<'a> MovePlanner<'a> {
                 && source_fill - share >= mean * (1.0 - TOLERANCE)
         };
         let volumes = || cluster.iter_node_volumes(source);
-        volumes().filter(is_within_tolerance).find(is_valid).or_else(|| volumes().find(is_valid))
+        volumes()
+            .filter(is_within_tolerance)
+            .find_map(find_location)
+            .or_else(|| volumes().find_map(find_location))
     }
 }

@@ -13,7 +13,7 @@ use voldrain_types::{Member, MemberKind, NodeId, Role, VolumeId};
 use crate::ReplicaMove;
 use crate::moves::destinations::{is_movable, list_destinations};
 use crate::moves::start_move;
-use crate::placement::{Placement, Reservations, build_placement, choose_node};
+use crate::placement::{Location, Placement, Reservations, build_placement, choose_node};
 use crate::redundancy::is_member_usable;
 use crate::state::{ClusterState, MoveReason, Priority, Volume};
 
@@ -47,14 +47,14 @@ pub fn start_replica_move(
     placement.excluded_nodes.extend_from_slice(excluded_nodes);
     let destination = choose_node(cluster, &placement, &Reservations::default())?;
     move_replica(cluster, id, source, destination, None, reason);
-    Some(destination)
+    Some(destination.node)
 }
 
 pub fn move_replica(
     cluster: &mut ClusterState,
     id: VolumeId,
     source: NodeId,
-    destination: NodeId,
+    destination: Location,
     actor: Option<&str>,
     reason: &str,
 ) {
@@ -64,23 +64,18 @@ pub fn move_replica(
     let priority = if actor.is_some() { Priority::Command } else { Priority::Planned };
     cluster.mark_unfinished(id, replica);
     cluster.update_volume(id, priority, |record| {
-        record.members.push(Member {
-            replica,
-            node: destination,
-            role: Role::Syncing,
-            kind: MemberKind::Full,
-        });
+        record.members.push(destination.build_member(replica, Role::Syncing, MemberKind::Full));
     });
     cluster.update_volume_intent(id, priority, |stored| {
         stored.replica_move = Some(ReplicaMove { source: source_member.replica, destination: replica });
     });
     cluster.counters.replica_move_count += 1;
-    let [from, to] = [source, destination].map(|node| cluster.get_node_name(node));
+    let [from, to] = [source, destination.node].map(|node| cluster.get_node_name(node));
     let message = format!("moving a replica from {from} to {to}: {reason}");
-    cluster.log_event("replica-move", actor, Some(destination), Some(id), message);
+    cluster.log_event("replica-move", actor, Some(destination.node), Some(id), message);
 }
 
-/// Returns the nodes of `volume` that lack the capacity for `size_bytes`.
+/// Returns the nodes of `volume` whose disks lack the capacity for `size_bytes`.
 pub fn list_nodes_without_space(
     cluster: &ClusterState,
     volume: &Volume,
@@ -90,8 +85,11 @@ pub fn list_nodes_without_space(
     let record = volume.get_record();
     let members = record.members.iter().filter(|member| member.is_full() || member.is_backfilling());
     members
+        .filter(|member| {
+            record.size_bytes + reservations.get_free_bytes(&cluster.nodes[&member.node], member.disk)
+                < size_bytes
+        })
         .map(|member| member.node)
-        .filter(|node| record.size_bytes + reservations.get_free_bytes(&cluster.nodes[node]) < size_bytes)
         .collect()
 }
 

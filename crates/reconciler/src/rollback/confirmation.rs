@@ -12,7 +12,8 @@ use crate::state::{ClusterState, Node, Priority, Volume};
 
 /// Whether no record or replica on the node's disk can be unknown to this leader.
 pub fn is_disk_known(node: &Node) -> bool {
-    node.has_reported() || node.record.disks.is_lost()
+    let is_open = |disk| node.get_disk_health(disk).is_some();
+    (node.has_reported() && node.iter_disks().all(is_open)) || node.record.disks.is_lost()
 }
 
 /// Continues an unconfirmed volume if its members have confirmed its record.
@@ -98,7 +99,13 @@ fn collect_orphans(cluster: &ClusterState) -> BTreeMap<VolumeId, Vec<Member>> {
             None => (Role::InSync, MemberKind::Full),
             start => (Role::Stale, MemberKind::Delta { start }),
         };
-        orphans.entry(orphan.volume).or_default().push(Member { replica: orphan.replica, node, role, kind });
+        orphans.entry(orphan.volume).or_default().push(Member {
+            replica: orphan.replica,
+            node,
+            disk: orphan.disk,
+            role,
+            kind,
+        });
     }
     orphans
 }

@@ -135,7 +135,7 @@ pub(crate) enum Action {
     RemoveLabel { actor: String, node: NodeId, label: String },
     Log { actor: Option<String>, node: Option<NodeId>, message: String },
     Rebalance { tolerance_percent: u64 },
-    MoveReplica { volume: VolumeId, source: NodeId, destination: NodeId },
+    MoveReplica { volume: VolumeId, source: NodeId, destination: crate::placement::Location },
     Save(Box<RolloutRecord>),
 }
 

@@ -46,10 +46,17 @@ fn count_member(
     load_iops: u64,
     adjust: Adjustment,
 ) {
+    let disk = index.disks.entry(member.disk).or_default();
     if member.is_full() || member.is_backfilling() {
         adjust(&mut index.allocated_bytes, record.size_bytes);
+        adjust(&mut disk.allocated_bytes, record.size_bytes);
     } else {
         adjust(&mut index.delta_bytes, record.size_bytes);
+        adjust(&mut disk.delta_bytes, record.size_bytes);
+    }
+    adjust(&mut disk.replica_count, 1);
+    if disk.replica_count == 0 {
+        index.disks.remove(&member.disk);
     }
     adjust(&mut index.out_of_sync_count, u64::from(member.is_full() && member.role != Role::InSync));
     adjust(&mut index.delta_count, u64::from(!member.is_full()));

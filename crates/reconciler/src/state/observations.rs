@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use voldrain_api::NodeState;
 use voldrain_types::control::{CredentialStatus, DeletionOrder, DiskHealth, NodeStatistics, Report};
-use voldrain_types::{HostId, NodeId, ReplicaStatus, TargetPhase, TargetStatus, VolumeId};
+use voldrain_types::{DiskKey, HostId, NodeId, ReplicaStatus, TargetPhase, TargetStatus, VolumeId};
 
 use super::ClusterState;
 use super::node::{Connection, FirstReport, Liveness, NodeObservation};
@@ -86,12 +86,18 @@ impl ClusterState {
     pub fn record_statistics(&mut self, id: NodeId, mut statistics: NodeStatistics) {
         if let Some(space) = statistics.disk_space {
             let node = &self.nodes[&id];
-            let previous = node.observed.statistics.disk_space.unwrap_or_default();
-            // Other programs' files change the free space all the time, so only a gain of 1% counts.
-            self.work.has_new_capacity |=
-                space.storable_bytes.saturating_sub(previous.storable_bytes) > space.usable_bytes / 100;
-            if space.capacity_bytes > 0 && space.capacity_bytes != node.record.capacity_bytes {
-                self.update_node(id, |record| record.capacity_bytes = space.capacity_bytes);
+            let additional =
+                statistics.additional_disks.iter().map(|disk| (DiskKey::Additional(disk.id), disk.space));
+            let mut capacity_bytes = 0u64;
+            for (disk, space) in [(DiskKey::DataDirectory, space)].into_iter().chain(additional) {
+                let previous = node.get_disk_space(disk).unwrap_or_default();
+                // Other programs' files change the free space all the time, so only a gain of 1% counts.
+                self.work.has_new_capacity |=
+                    space.storable_bytes.saturating_sub(previous.storable_bytes) > space.usable_bytes / 100;
+                capacity_bytes = capacity_bytes.saturating_add(space.capacity_bytes);
+            }
+            if capacity_bytes != node.record.capacity_bytes {
+                self.update_node(id, |record| record.capacity_bytes = capacity_bytes);
             }
         }
         for (volume_id, load_iops) in std::mem::take(&mut statistics.volume_loads) {

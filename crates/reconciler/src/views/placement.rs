@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 use voldrain_api as api;
-use voldrain_types::{NodeId, VolumeId};
+use voldrain_types::{DiskKey, NodeId, VolumeId};
 
 use crate::Reconciler;
-use crate::placement::get_placeable_bytes;
+use crate::disks::views::{describe_disk, get_disk_name};
+use crate::placement::{get_placeable_bytes, get_placeable_disk_bytes};
 use crate::replica_moves::background::is_background_work_suspended;
 use crate::state::{ClusterState, Node, Volume};
 
@@ -31,7 +32,7 @@ impl Reconciler {
         self.background_moves.iter_repairable_volumes(&self.cluster, VolumeId::default(), usize::MAX)
     }
 
-    /// Returns the cluster, then its failure domains, then its nodes.
+    /// Returns the cluster, then its failure domains, then its nodes, then the disks of nodes that have several.
     pub fn list_capacities(&self) -> Vec<api::Capacity> {
         let mut rows = BTreeMap::from([(("cluster", ""), api::Capacity::default())]);
         for node in self.cluster.iter_nodes() {
@@ -42,21 +43,25 @@ impl Reconciler {
                 let row = rows.entry(key).or_default();
                 row.capacity_bytes = row.capacity_bytes.saturating_add(record.capacity_bytes);
                 row.placeable_bytes = row.placeable_bytes.saturating_add(get_placeable_bytes(node));
-                if let Some(space) = node.observed.statistics.disk_space {
-                    row.used_bytes += space.used_bytes;
-                    row.free_bytes = row.free_bytes.saturating_add(space.free_bytes);
-                }
+                row.used_bytes += node.sum_disk_space(|space| space.used_bytes).unwrap_or_default();
+                let free_bytes = node.sum_disk_space(|space| space.free_bytes).unwrap_or_default();
+                row.free_bytes = row.free_bytes.saturating_add(free_bytes);
                 row.allocated_bytes += node.index.allocated_bytes;
             }
         }
         let rows = rows.into_iter();
         rows.map(|((scope, name), row)| api::Capacity { scope: scope.into(), name: name.into(), ..row })
+            .chain(self.cluster.iter_nodes().flat_map(iter_disk_capacities))
             .collect()
     }
 
     pub(super) fn list_placement_warnings(&self) -> Vec<String> {
         let cluster = &self.cluster;
-        let mut warnings = Vec::from_iter(cluster.iter_nodes().filter_map(describe_disk_space));
+        let mut warnings = Vec::from_iter(
+            cluster
+                .iter_nodes()
+                .flat_map(|node| node.iter_disks().filter_map(|disk| describe_disk_space(node, disk))),
+        );
         let sum =
             |get_bytes: fn(&Node) -> u64| cluster.nodes.values().map(get_bytes).map(u128::from).sum::<u128>();
         let percent =
@@ -85,20 +90,39 @@ fn describe_volumes<'a>(mut volumes: impl Iterator<Item = &'a Volume>, condition
     (count > 0).then(|| format!("{count} volumes, such as {}, have {condition}", names.join(", ")))
 }
 
-fn describe_disk_space(node: &Node) -> Option<String> {
-    let space = node.observed.statistics.disk_space?;
+fn iter_disk_capacities(node: &Node) -> impl Iterator<Item = api::Capacity> {
+    let disks = node
+        .iter_disks()
+        .filter(|&disk| !node.record.disks.additional.is_empty() && node.is_disk_in_use(disk));
+    disks.map(|disk| {
+        let space = node.get_disk_space(disk).unwrap_or_default();
+        api::Capacity {
+            scope: "disk".into(),
+            name: format!("{}:{}", node.record.name, get_disk_name(node, disk)),
+            capacity_bytes: node.get_disk_capacity(disk),
+            allocated_bytes: node.get_disk_allocation(disk).allocated_bytes,
+            placeable_bytes: get_placeable_disk_bytes(node, disk),
+            used_bytes: space.used_bytes,
+            free_bytes: space.free_bytes,
+        }
+    })
+}
+
+fn describe_disk_space(node: &Node, disk: DiskKey) -> Option<String> {
+    let space = node.get_disk_space(disk).filter(|_| node.is_disk_in_use(disk))?;
+    let allocated_bytes = node.get_disk_allocation(disk).allocated_bytes;
     let used_bytes = u128::from(space.used_bytes);
     let percent = 100 * used_bytes / (used_bytes + u128::from(space.free_bytes)).max(1);
     let condition = if percent >= SPACE_WARNING_PERCENT {
         format!("is {percent}% full, with {} free", ByteSize(space.free_bytes))
-    } else if !space.is_overcommitted() && node.index.allocated_bytes > space.storable_bytes {
-        format!("cannot store all {} of its replicas", ByteSize(node.index.allocated_bytes))
+    } else if !space.is_overcommitted() && allocated_bytes > space.storable_bytes {
+        format!("cannot store all {} of its replicas", ByteSize(allocated_bytes))
     } else {
         return None;
     };
     Some(format!(
-        "the disk of node {} {condition}; remove other files from it, enlarge it, or run `voldrain move-replica`",
-        node.record.name
+        "{} {condition}; remove other files from it, enlarge it, or run `voldrain move-replica`",
+        describe_disk(node, disk)
     ))
 }
 

@@ -18,7 +18,7 @@ pub fn get_listed_role(
 ) -> Role {
     if !member.role.is_required() || volume.health != voldrain_api::VolumeHealth::Unavailable {
         member.role
-    } else if cluster.is_disk_lost(member.node)
+    } else if cluster.is_disk_lost(member)
         || volume.is_damaged(member)
         // The node has returned with an empty or different disk, which is kept out.
 || (!cluster.nodes[&member.node].is_reachable() && disks.describe_refused_disk(cluster, member.node).is_some())
@@ -55,7 +55,7 @@ pub fn list_lossless_remedies(cluster: &ClusterState, volume: &Volume) -> Vec<St
     let record = volume.get_record();
     // A damaged replica that is offline still has the log that the volume must compare.
     let is_lost = |member: &Member| {
-        cluster.is_disk_lost(member.node)
+        cluster.is_disk_lost(member)
             || (volume.is_damaged(member) && cluster.nodes[&member.node].is_reachable())
     };
     let can_return = |member: &&Member| is_absent(cluster, volume, member) && !is_lost(member);

@@ -417,6 +417,7 @@ impl Model {
         }
         let unassigned = node.replicas.iter().filter(|(replica, volume)| !is_assigned(**replica, **volume));
         report.unassigned_replicas.extend(unassigned.map(|(&replica, &volume)| UnassignedReplica {
+            disk: Default::default(),
             volume,
             replica,
             delta_start: None,
@@ -449,6 +450,7 @@ impl Model {
             node.stream = Some(stream);
             node.report = None;
             let hello = Hello {
+                found_disks: Vec::new(),
                 secret_keys: Vec::new(),
                 name: node.name.clone(),
                 run: node.run,

@@ -57,6 +57,9 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         for id in &update.removed_volumes {
             self.remove_volume(*id);
         }
+        if update.peers.iter().any(|peer| peer.id == self.context.node) {
+            self.retry_deferred_deletions();
+        }
         update.deletions.iter().for_each(|order| self.apply_deletion_order(*order));
         self.report_unassigned_replicas(previous_replicas);
     }
@@ -86,7 +89,10 @@ impl<S: ReplicaStore + 'static> Engine<S> {
                 self.failed_replicas.remove(&member.replica),
             )
         });
-        self.with_volume(record.id, |volume, context| volume.apply_assignment(context, assignment));
+        self.with_volume(record.id, |volume, context| {
+            volume.startup_fence = startup_fence;
+            volume.apply_assignment(context, assignment)
+        });
         self.index_volume(record.id, self.volumes[&record.id].list_nodes());
     }
 
@@ -113,7 +119,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
     fn remove_volume(&mut self, id: VolumeId) {
         self.index_volume(id, Vec::new());
         if let Some(mut volume) = self.volumes.remove(&id) {
-            if volume.replica.has_storage_failed() {
+            if volume.replica.has_storage_failed() && volume.replica.disk.is_some() {
                 self.failed_replicas.insert(volume.replica.id);
             }
             volume.shut_down(&mut self.context, Revocation::UnknownReplica);

@@ -20,19 +20,43 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         let EngineConfig { shard_index, shard_count, .. } = self.context.config;
         if stored_volume == Some(volume) {
             self.failed_replicas.remove(&replica);
-            self.pending_deletions.push((order, self.context.store.delete_replica(replica)));
+            let disk = self.context.store.get_disk(replica);
+            self.pending_deletions.push((order, self.context.store.delete_replica(replica), disk));
         } else if volume.get_shard_index(shard_count) == shard_index
-            && self.pending_deletions.iter().all(|(pending, _)| *pending != order)
+            && self.pending_deletions.iter().all(|(pending, ..)| *pending != order)
         {
-            self.context.outputs.push_back(Output::ReplicaDeleted(order));
+            if self.has_absent_disk() {
+                self.deferred_deletions.insert(order);
+            } else {
+                self.context.outputs.push_back(Output::ReplicaDeleted(order));
+            }
+        }
+    }
+
+    /// Whether a recorded disk, which may hold any replica, is not open.
+    fn has_absent_disk(&self) -> bool {
+        let open_disks = self.context.store.list_disks();
+        let mut recorded = self
+            .context
+            .links
+            .get_peer_disks(self.context.node)
+            .into_iter()
+            .flat_map(|disks| &disks.additional);
+        recorded.any(|disk| !disk.is_lost && !open_disks.contains(&disk.get_key()))
+    }
+
+    /// Call it when the open or the recorded disks have changed.
+    pub(super) fn retry_deferred_deletions(&mut self) {
+        for order in std::mem::take(&mut self.deferred_deletions) {
+            self.apply_deletion_order(order);
         }
     }
 
     pub(super) fn confirm_durable_deletions(&mut self, replica: ReplicaId, durable_index: LogIndex) {
-        let durable = self.pending_deletions.extract_if(.., |(order, index)| {
+        let durable = self.pending_deletions.extract_if(.., |(order, index, _)| {
             order.replica == replica && index.is_some_and(|index| index <= durable_index)
         });
-        self.context.outputs.extend(durable.map(|(order, _)| Output::ReplicaDeleted(order)));
+        self.context.outputs.extend(durable.map(|(order, ..)| Output::ReplicaDeleted(order)));
     }
 
     /// Reports each of `replicas` that is in the store and not assigned.
@@ -48,6 +72,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
                 replica,
                 delta_start: state.delta_start,
                 has_data,
+                disk: self.context.store.get_disk(replica),
                 last_epoch: Some(state.get_last_position().epoch),
             };
             self.context.outputs.push_back(Output::UnassignedReplica(report));

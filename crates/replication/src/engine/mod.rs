@@ -3,15 +3,18 @@
 mod access;
 mod assignments;
 mod deletions;
+mod disks;
 mod process;
 mod routing;
 mod schedule;
 mod waits;
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_storage::{LogIndex, ReplicaStore};
 use voldrain_types::control::DeletionOrder;
-use voldrain_types::{LatencySummary, NodeId, ReplicaId, Role, Timestamp, VolumeId, VolumeRecord};
+use voldrain_types::{DiskKey, LatencySummary, NodeId, ReplicaId, Role, Timestamp, VolumeId, VolumeRecord};
 
 pub use self::waits::{ExplainedWait, FinishedRequest};
 use crate::context::Context;
@@ -34,14 +37,16 @@ pub struct Engine<S> {
     ticking_volumes: Vec<VolumeId>,
     next_tick: Option<Timestamp>,
     next_probe: Timestamp,
-    /// The requests that the store had finished at the last probe.
-    probed_request_count: u64,
+    /// The requests that each disk had finished at the last probe.
+    probed_request_counts: BTreeMap<DiskKey, u64>,
     copy_scheduler: CopyScheduler,
     connection_sources: FxHashMap<ConnectionId, NodeId>,
     /// Replicas that failed before they were assigned.
     failed_replicas: FxHashSet<ReplicaId>,
     /// Orders that are carried out and not durable yet. After a store failure they have no index.
-    pending_deletions: Vec<(DeletionOrder, Option<LogIndex>)>,
+    pending_deletions: Vec<(DeletionOrder, Option<LogIndex>, DiskKey)>,
+    /// Orders whose replicas may be on a disk that is not open.
+    deferred_deletions: BTreeSet<DeletionOrder>,
     /// Whether the set of live links may have to change, at the next tick.
     are_links_outdated: bool,
     context: Context<S>,
@@ -56,11 +61,12 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             ticking_volumes: Vec::new(),
             next_tick: None,
             next_probe: Timestamp::ZERO,
-            probed_request_count: 0,
+            probed_request_counts: BTreeMap::new(),
             copy_scheduler: CopyScheduler::default(),
             connection_sources: FxHashMap::default(),
             failed_replicas: FxHashSet::default(),
             pending_deletions: Vec::new(),
+            deferred_deletions: BTreeSet::new(),
             are_links_outdated: false,
             context: Context::new(config, store),
         }
@@ -99,9 +105,9 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         members.all(|member| member.role == Role::Stale)
     }
 
-    /// Whether a request has been on the disk for longer than `EngineConfig::hung_disk_timeout`.
-    pub fn is_disk_hung(&self) -> bool {
-        self.context.disk_monitor.is_hung()
+    /// Whether a request has been on `disk` for longer than `EngineConfig::hung_disk_timeout`.
+    pub fn is_disk_hung(&self, disk: DiskKey) -> bool {
+        self.context.disk_monitors.is_hung(disk)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

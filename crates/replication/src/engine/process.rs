@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_storage::{LogIndex, ReplicaStore, StoreEvent};
-use voldrain_types::{ReplicaId, Timestamp, VolumeId};
+use voldrain_types::{DiskKey, ReplicaId, Timestamp, VolumeId};
 
 use super::Engine;
 use crate::context::Context;
@@ -70,7 +70,13 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         }
         self.context.links.send_barriers(now, &mut self.context.outputs);
         if self.context.health_meter.is_sample_due(now) && !self.volumes.is_empty() {
-            let sample = self.context.health_meter.finish_sample(now, self.context.store.get_activity());
+            let Context { store, health_meter, disk_monitors, .. } = &mut self.context;
+            // The controller leaves a hung additional disk behind, and not its node.
+            let is_sampled =
+                |disk: &DiskKey| *disk == DiskKey::DataDirectory || !disk_monitors.is_hung(*disk);
+            let disks = store.list_disks().into_iter().filter(is_sampled);
+            let sample =
+                health_meter.finish_sample(now, disks.map(|disk| (disk, store.get_disk_activity(disk))));
             self.context.outputs.push_back(Output::HealthSample(sample));
         }
         self.context.grants.send_changes(
@@ -84,7 +90,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             || self.copy_scheduler.has_waiting_work();
         if has_timeouts {
             self.schedule_tick(now + TICK_INTERVAL);
-        } else if !self.volumes.is_empty() || self.is_disk_hung() {
+        } else if !self.volumes.is_empty() || self.context.disk_monitors.has_hung_disk() {
             self.schedule_tick(self.next_probe.max(now + TICK_INTERVAL));
         }
     }
@@ -165,7 +171,8 @@ impl<S: ReplicaStore + 'static> Engine<S> {
     fn handle_replica_failure(&mut self, replica: ReplicaId, reason: &str) {
         tracing::error!(%replica, reason, "replica failed");
         self.copy_scheduler.handle_durable(replica, LogIndex(u64::MAX));
-        if let Some((&id, _)) = self.volumes.iter().find(|(_, volume)| volume.replica.id == replica) {
+        let mut opened = self.volumes.iter().filter(|(_, volume)| volume.replica.disk.is_some());
+        if let Some((&id, _)) = opened.find(|(_, volume)| volume.replica.id == replica) {
             self.with_volume(id, |volume, context| volume.shut_down(context, Revocation::StorageFailed));
         } else {
             self.failed_replicas.insert(replica);
@@ -174,7 +181,8 @@ impl<S: ReplicaStore + 'static> Engine<S> {
 
     fn handle_tick(&mut self) {
         let (running_time, context) = (self.context.get_age(Timestamp::ZERO), &mut self.context);
-        context.disk_monitor.update(&context.config, context.now, running_time, context.store.get_activity());
+        context.disk_monitors.update(&context.config, context.now, running_time, &context.store);
+        self.copy_scheduler.release_hung_installs(context);
         for id in std::mem::take(&mut self.ticking_volumes) {
             let Some(volume) = self.volumes.get_mut(&id) else { continue };
             volume.is_ticking = false;
@@ -217,15 +225,18 @@ impl<S: ReplicaStore + 'static> Engine<S> {
 
     /// Keeps the requesters of paced scans from timing out and repeating them, as long as the disk works.
     fn confirm_pending_scans(&mut self) {
-        let activity = self.context.store.get_activity();
-        let request_count = activity.read_count + activity.write_count;
-        if std::mem::replace(&mut self.probed_request_count, request_count) < request_count
-            && !self.is_disk_hung()
-        {
-            for connection in
-                BTreeSet::from_iter(self.context.served_scans.values().map(|scan| scan.connection))
+        for disk in self.context.store.list_disks() {
+            let activity = self.context.store.get_disk_activity(disk);
+            let request_count = activity.read_count + activity.write_count;
+            if self.probed_request_counts.insert(disk, request_count).unwrap_or_default() < request_count
+                && !self.is_disk_hung(disk)
             {
-                self.context.send_reply(connection, Reply::ScansPending);
+                let scans = self.context.served_scans.values().filter(|scan| {
+                    self.volumes.get(&scan.volume).is_some_and(|volume| volume.replica.disk == Some(disk))
+                });
+                for connection in BTreeSet::from_iter(scans.map(|scan| scan.connection)) {
+                    self.context.send_reply(connection, Reply::ScansPending);
+                }
             }
         }
     }

@@ -58,7 +58,7 @@ impl Target {
                 (SessionState::Described { summary, .. }, _) | (_, Some(summary)) => {
                     logs.push((&member.record, &**summary))
                 }
-                _ => have_all_answered &= env.context.links.is_peer_disk_lost(member.record.node),
+                _ => have_all_answered &= env.context.links.is_peer_disk_lost(&member.record),
             }
         }
         if self.record.is_salvaging() {

@@ -70,7 +70,8 @@ impl NodeProcess {
                 }
                 Output::Transmit(stream) => {
                     let has_failed_store = self.engine.get_store().get_failure().is_some();
-                    let disk_health = DiskHealth::new(has_failed_store, self.engine.is_disk_hung());
+                    let disk_health =
+                        DiskHealth::new(has_failed_store, self.engine.is_disk_hung(Default::default()));
                     let statistics = NodeStatistics { disk_health, ..NodeStatistics::default() };
                     for message in self.core.take_messages(stream, || Some(statistics)) {
                         let message = Message::FromNode(Box::new(message));
@@ -88,7 +89,7 @@ impl NodeProcess {
                     has_command = true;
                 }
                 Output::Save(save) => self.start_save(environment, save),
-                Output::Status(_) => {}
+                Output::Status(_) | Output::AdmittedDisks(_) => {}
                 Output::Exit(exit) => {
                     tracing::info!(?exit, "the run ends");
                     match exit {

@@ -55,6 +55,7 @@ impl ScriptedCluster {
         }
         let node_ids: Vec<_> = (0..streams.len() as u32).map(NodeId).collect();
         let build_member = |node: &NodeId| Member {
+            disk: Default::default(),
             replica: ReplicaId(node.0.into()),
             node: *node,
             role: Role::InSync,

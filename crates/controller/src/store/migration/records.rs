@@ -110,6 +110,7 @@ fn convert_cluster(cluster: v1::ClusterRecord) -> ClusterRecord {
 fn convert_node(node: v1::NodeRecord) -> NodeRecord {
     let convert_endpoint = |(address, port)| Endpoint { address, port };
     NodeRecord {
+        evacuating_disks: Default::default(),
         id: node.id,
         name: node.name,
         run: node.run,
@@ -200,6 +201,7 @@ fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> Stor
 fn convert_member(member: v1::Member) -> Member {
     let convert_position = |(epoch, sequence)| Position { epoch, sequence };
     Member {
+        disk: Default::default(),
         replica: member.replica,
         node: member.node,
         role: match member.role {

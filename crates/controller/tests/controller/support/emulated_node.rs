@@ -28,6 +28,7 @@ pub fn build_hello(name: &str) -> Hello {
         tokens: vec![GenerationToken(1)],
     };
     Hello {
+        found_disks: Vec::new(),
         secret_keys: vec![SecretKey(rand::random())],
         disks: vec![disk],
         has_ephemeral_disks: false,

@@ -197,5 +197,5 @@ fn convert_member((replica, node, role, kind): (ReplicaId, NodeId, Role, MemberK
             types::MemberKind::BackfillingDelta { start: convert_position(start) }
         }
     };
-    Member { replica, node, role, kind }
+    Member { replica, node, disk: Default::default(), role, kind }
 }

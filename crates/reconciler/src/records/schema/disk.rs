@@ -9,6 +9,13 @@ define_schema! {
         2 => superseded: Vec<Bytes>,
         3 => replacement_number: u64,
         4 => last_generation: u64,
+        5 => additional: Vec<AdditionalDisk>,
+    }
+
+    message AdditionalDisk for voldrain_types::AdditionalDisk {
+        1 => identity: DiskRecord,
+        2 => path: String,
+        3 => is_lost: bool,
     }
 
     message DiskRecord for voldrain_types::DiskRecord {

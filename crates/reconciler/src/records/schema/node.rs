@@ -22,6 +22,7 @@ define_schema! {
         13 => is_shutdown_requested: bool,
         14 => is_evacuating: bool,
         15 => disks: NodeDisks,
+        60 => evacuating_disks: Vec<Bytes>,
         16 => has_unverified_disk: bool,
         17 => label_details: Vec<LabelDetailsEntry>,
         35 => has_ephemeral_disks: bool,

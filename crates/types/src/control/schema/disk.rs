@@ -23,12 +23,25 @@ define_schema! {
         2 => superseded: Vec<Bytes>,
         3 => replacement_number: u64,
         4 => last_generation: u64,
+        5 => additional: Vec<AdditionalDisk>,
+    }
+
+    message AdditionalDisk for crate::AdditionalDisk {
+        1 => identity: DiskRecord,
+        2 => path: String,
+        3 => is_lost: bool,
     }
 
     message DiskRecord for crate::DiskRecord {
         1 => id: Bytes,
         2 => generation: u64,
         3 => token: u64,
+    }
+
+    message FoundDisk for crate::FoundDisk {
+        1 => path: String,
+        2 => claim: Option<DiskClaim>,
+        3 => error: Option<String>,
     }
 
     message DeletionOrder for control::DeletionOrder {

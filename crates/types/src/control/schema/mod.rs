@@ -13,7 +13,7 @@ mod volume;
 use voldrain_schema::{DecodeError, Schema, StreamMessage, define_schema};
 
 use self::credentials::CredentialStatus;
-use self::disk::DiskClaim;
+use self::disk::{DiskClaim, FoundDisk};
 use self::node::{Hello, NodeStatistics};
 use self::status::{Report, VerifyResult};
 use self::update::Update;
@@ -31,6 +31,7 @@ define_schema! {
         },
         10 => Credentials(CredentialStatus),
         6 => GenerationAdvanced { 1 => disks: Vec<DiskClaim>, },
+        60 => DisksFound { 1 => disks: Vec<FoundDisk>, },
     }
 
     oneof ControllerMessage for control::ControllerMessage {

@@ -40,6 +40,7 @@ define_schema! {
         2 => node: u32,
         3 => role: enum Role,
         4 => kind: MemberKind,
+        5 => disk: Bytes,
     }
 
     enum Role for crate::Role {

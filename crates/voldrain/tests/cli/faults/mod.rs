@@ -14,6 +14,7 @@ mod orphans;
 mod partitions;
 mod rollback_upgrade;
 mod secrets;
+mod several_disks;
 mod store_rollback;
 
 use std::ops::Range;

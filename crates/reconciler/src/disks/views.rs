@@ -1,0 +1,175 @@
+//! Describes each disk of a node, with the remedy for its fault.
+
+use voldrain_api::{self as api, DiskState};
+use voldrain_types::control::DiskHealth;
+use voldrain_types::{AdditionalDisk, DiskKey, FoundDisk, MAX_ADDITIONAL_DISK_COUNT};
+
+use super::additional::{check_found_disk, find_admitted_path, find_outdated_node};
+use super::claims::Mismatch;
+use super::evacuation::{find_other_disk, has_spare_copy};
+use crate::placement::{Reservations, find_best_node, get_placeable_disk_bytes};
+use crate::replica_moves::build_move_placement;
+use crate::state::{ClusterState, Node};
+
+pub fn get_disk_name(node: &Node, disk: DiskKey) -> String {
+    match (disk, node.record.disks.find_additional(disk)) {
+        (DiskKey::DataDirectory, _) => api::DATA_DIRECTORY_NAME.to_owned(),
+        (_, Some(disk)) => disk.path.clone(),
+        (DiskKey::Additional(id), None) => id.to_string(),
+    }
+}
+
+/// Names the disk as the subject of a sentence.
+pub fn describe_disk(node: &Node, disk: DiskKey) -> String {
+    match node.record.disks.additional.is_empty() {
+        true => format!("the disk of node {}", node.record.name),
+        false => format!("the disk {} of node {}", get_disk_name(node, disk), node.record.name),
+    }
+}
+
+/// Returns the data directory, the recorded disks, and then the listed paths that have none.
+pub fn list_disk_statuses(cluster: &ClusterState, node: &Node) -> Vec<api::DiskStatus> {
+    let disks = &node.record.disks;
+    let build_status = |disk: DiskKey, id, (state, message)| {
+        let (space, allocation) = (node.get_disk_space(disk), node.get_disk_allocation(disk));
+        api::DiskStatus {
+            node: node.record.name.clone(),
+            path: get_disk_name(node, disk),
+            id,
+            state,
+            evacuating: node.record.evacuating_disks.contains(&disk),
+            replica_count: allocation.replica_count,
+            capacity_bytes: node.get_disk_capacity(disk),
+            allocated_bytes: allocation.allocated_bytes,
+            placeable_bytes: get_placeable_disk_bytes(node, disk),
+            used_bytes: space.map(|space| space.used_bytes),
+            free_bytes: space.map(|space| space.free_bytes),
+            message,
+        }
+    };
+    let state = match node.observed.statistics.disk_health {
+        _ if disks.is_lost() => DiskState::Lost,
+        _ if !node.is_reachable() => DiskState::Offline,
+        DiskHealth::Working => DiskState::Working,
+        DiskHealth::Hung => DiskState::Hung,
+        DiskHealth::Failed => DiskState::Failed,
+    };
+    let id = disks.current.first().map(|disk| disk.id.0);
+    let mut statuses = vec![build_status(DiskKey::DataDirectory, id, (state, None))];
+    statuses.extend(disks.additional.iter().map(|disk| {
+        build_status(disk.get_key(), Some(disk.identity.id.0), describe_recorded_disk(cluster, node, disk))
+    }));
+    let found_disks = node.observed.found_disks.iter().flatten().filter(|_| node.is_reachable());
+    for found in found_disks.filter(|found| disks.additional.iter().all(|disk| disk.path != found.path)) {
+        statuses.push(api::DiskStatus {
+            node: node.record.name.clone(),
+            path: found.path.clone(),
+            id: found.claim.as_ref().map(|claim| claim.id.0),
+            state: if found.claim.is_some() { DiskState::KeptOut } else { DiskState::Missing },
+            evacuating: false,
+            replica_count: 0,
+            capacity_bytes: 0,
+            allocated_bytes: 0,
+            placeable_bytes: 0,
+            used_bytes: None,
+            free_bytes: None,
+            message: Some(describe_found_disk(cluster, node, found)),
+        });
+    }
+    statuses
+}
+
+fn describe_recorded_disk(
+    cluster: &ClusterState,
+    node: &Node,
+    disk: &AdditionalDisk,
+) -> (DiskState, Option<String>) {
+    let (key, argument) = (disk.get_key(), format!("{}:{}", node.record.name, disk.path));
+    let found = node.observed.found_disks.iter().flatten().find(|found| found.path == disk.path);
+    let (state, message) = match (node.get_disk_health(key), find_admitted_path(node, disk)) {
+        _ if disk.is_lost && node.index.disks.contains_key(&key) => {
+            (DiskState::Lost, "was superseded, and its replicas are not all rebuilt yet".to_owned())
+        }
+        _ if disk.is_lost => (
+            DiskState::Lost,
+            format!(
+                "was superseded; remove it from `disks`, or mount an empty disk and run `voldrain replace disk {argument}`"
+            ),
+        ),
+        _ if !node.is_reachable() => return (DiskState::Offline, None),
+        (Some(DiskHealth::Working), _) => return (DiskState::Working, None),
+        (Some(DiskHealth::Hung), _) => (DiskState::Hung, "hangs, so it gets no new work".to_owned()),
+        (Some(DiskHealth::Failed), _) => (
+            DiskState::Failed,
+            format!(
+                "has failed; repair it and restart the node, or give it up with `voldrain delete disk {argument}`"
+            ),
+        ),
+        (None, Some(FoundDisk { error: None, .. })) => return (DiskState::Opening, None),
+        (None, _) => {
+            let cause = found
+                .map_or("is not in `disks`".to_owned(), |found| describe_found_disk(cluster, node, found));
+            let is_kept_out = found.is_some_and(|found| found.claim.is_some() && found.error.is_none());
+            let (state, verb) =
+                if is_kept_out { (DiskState::KeptOut, "replace") } else { (DiskState::Missing, "delete") };
+            (state, format!("{cause}; mount the recorded disk, or run `voldrain {verb} disk {argument}`"))
+        }
+    };
+    (state, Some(message))
+}
+
+/// Says why the node does not serve from what it has found.
+fn describe_found_disk(cluster: &ClusterState, node: &Node, found: &FoundDisk) -> String {
+    let Some(claim) = found.claim.as_ref().filter(|_| found.error.is_none()) else {
+        return format!("cannot be opened: {}", found.error.as_deref().unwrap_or_default());
+    };
+    let is_recorded = node.record.disks.find_additional(DiskKey::Additional(claim.id)).is_some();
+    match (check_found_disk(cluster, node, &found.path, claim), find_outdated_node(cluster)) {
+        (Err(mismatch), _) => format!("is kept out, because it {mismatch}"),
+        (Ok(()), _) if is_recorded => format!("is kept out, because it {}", Mismatch::Cloned),
+        (Ok(()), Some(other)) => {
+            format!("is kept out until node {} is upgraded", cluster.get_node_name(other))
+        }
+        (Ok(()), None) => {
+            format!("is kept out, because a node may have {MAX_ADDITIONAL_DISK_COUNT} additional disks")
+        }
+    }
+}
+
+pub fn list_additional_disk_warnings(cluster: &ClusterState, node: &Node) -> Vec<String> {
+    let mut warnings = Vec::new();
+    if node.observed.found_disks.iter().flatten().next().is_some() || !node.record.disks.additional.is_empty()
+    {
+        let statuses = list_disk_statuses(cluster, node).into_iter();
+        warnings.extend(statuses.filter_map(|status| {
+            Some(format!("the disk {} of node {} {}", status.path, status.node, status.message?))
+        }));
+    }
+    let blocked = node
+        .record
+        .evacuating_disks
+        .iter()
+        .filter_map(|disk| describe_blocked_evacuation(cluster, node, *disk));
+    warnings.into_iter().chain(blocked).collect()
+}
+
+/// Names the first volume of the disk, if it has no destination. The others may have one.
+fn describe_blocked_evacuation(cluster: &ClusterState, node: &Node, disk: DiskKey) -> Option<String> {
+    let id = node.record.id;
+    let (volume, member) = cluster.iter_node_volumes(node).find_map(|volume| {
+        let member = volume.get_record().find_member(id).filter(|member| member.disk == disk)?;
+        volume.stored.replica_move.is_none().then_some((volume, member))
+    })?;
+    let (placement, nodes) =
+        (build_move_placement(cluster, volume, id), cluster.index.node_ids.iter().copied());
+    let has_destination = find_best_node(cluster, &placement, &Reservations::default(), nodes).is_some()
+        || (has_spare_copy(volume) && find_other_disk(node, volume, member).is_some());
+    (!has_destination).then(|| {
+        format!(
+            "the evacuation of the disk {} of node {} waits, because no schedulable node can take the replica of volume {}",
+            get_disk_name(node, disk),
+            node.record.name,
+            volume.get_record().name
+        )
+    })
+}

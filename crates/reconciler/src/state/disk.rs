@@ -1,0 +1,120 @@
+//! One disk of a node: its space, its allocation and its condition.
+
+use voldrain_types::control::{DiskHealth, DiskSpace};
+use voldrain_types::{DiskKey, DiskStatistics, Timestamp};
+
+use super::node::Node;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct DiskAllocation {
+    pub replica_count: u64,
+    pub allocated_bytes: u64,
+    pub delta_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FaultStage {
+    /// The disk gets no new work.
+    Reported,
+    /// Its targets fail over.
+    Confirmed,
+    /// Its replicas are rebuilt.
+    Abandoned,
+}
+
+/// What the heartbeats say about an additional disk.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DiskCondition {
+    /// `None` while it is not open.
+    pub health: Option<DiskHealth>,
+    pub since: Timestamp,
+    /// How far the reaction to a disk that hangs or is not open has come.
+    pub stage: FaultStage,
+}
+
+impl Node {
+    /// Returns the data directory, and then the additional disks that are not lost.
+    pub fn iter_disks(&self) -> impl Iterator<Item = DiskKey> {
+        let additional = self.record.disks.additional.iter().filter(|disk| !disk.is_lost);
+        [DiskKey::DataDirectory].into_iter().chain(additional.map(|disk| disk.get_key()))
+    }
+
+    fn find_disk_statistics(&self, disk: DiskKey) -> Option<&DiskStatistics> {
+        let mut statistics = self.observed.statistics.additional_disks.iter();
+        statistics.find(|statistics| DiskKey::Additional(statistics.id) == disk)
+    }
+
+    pub fn get_disk_space(&self, disk: DiskKey) -> Option<DiskSpace> {
+        match disk {
+            DiskKey::DataDirectory => self.observed.statistics.disk_space,
+            DiskKey::Additional(_) => self.find_disk_statistics(disk).map(|statistics| statistics.space),
+        }
+    }
+
+    /// Sums over the disks that take or hold replicas. Returns `None` if none has reported its space.
+    pub fn sum_disk_space(&self, get_bytes: fn(DiskSpace) -> u64) -> Option<u64> {
+        let disks = self.iter_disks().filter(|&disk| self.is_disk_in_use(disk));
+        disks.filter_map(|disk| self.get_disk_space(disk)).map(get_bytes).reduce(u64::saturating_add)
+    }
+
+    /// False for a data directory that is not among the node's `disks`, and holds no replica.
+    pub fn is_disk_in_use(&self, disk: DiskKey) -> bool {
+        self.get_disk_capacity(disk) > 0 || self.index.disks.contains_key(&disk)
+    }
+
+    /// Returns `None` for a disk that is not open.
+    pub fn get_disk_health(&self, disk: DiskKey) -> Option<DiskHealth> {
+        match disk {
+            DiskKey::DataDirectory => Some(self.observed.statistics.disk_health),
+            DiskKey::Additional(_) => self.find_disk_statistics(disk).map(|statistics| statistics.health),
+        }
+    }
+
+    pub fn get_disk_capacity(&self, disk: DiskKey) -> u64 {
+        // Release 0.2.0 reports only the node's capacity.
+        let is_only_disk = disk == DiskKey::DataDirectory && self.record.disks.additional.is_empty();
+        let default_bytes = if is_only_disk { self.record.capacity_bytes } else { 0 };
+        self.get_disk_space(disk).map_or(default_bytes, |space| space.capacity_bytes)
+    }
+
+    pub fn get_disk_allocation(&self, disk: DiskKey) -> DiskAllocation {
+        self.index.disks.get(&disk).copied().unwrap_or_default()
+    }
+
+    pub fn is_disk_working(&self, disk: DiskKey) -> bool {
+        self.get_disk_health(disk) == Some(DiskHealth::Working) && !self.record.disks.is_disk_lost(disk)
+    }
+
+    /// Whether the disk may receive a new replica, if the node may.
+    pub fn is_disk_schedulable(&self, disk: DiskKey) -> bool {
+        self.is_disk_working(disk)
+            && self.get_disk_capacity(disk) > 0
+            && !self.record.evacuating_disks.contains(&disk)
+    }
+
+    fn has_disk_stage(&self, disk: DiskKey, health: Option<DiskHealth>, stage: FaultStage) -> bool {
+        let condition = self.observed.disk_conditions.get(&disk);
+        condition.is_some_and(|condition| condition.health == health && condition.stage >= stage)
+    }
+
+    /// Whether an additional disk has hung for so long that its targets leave.
+    pub fn is_additional_disk_hung(&self, disk: DiskKey) -> bool {
+        self.has_disk_stage(disk, Some(DiskHealth::Hung), FaultStage::Confirmed)
+    }
+
+    /// Whether the replicas of an additional disk are to be rebuilt.
+    pub fn is_disk_abandoned(&self, disk: DiskKey) -> bool {
+        let Some(record) = self.record.disks.find_additional(disk) else {
+            return disk != DiskKey::DataDirectory && self.has_reported();
+        };
+        record.is_lost
+            || self.get_disk_health(disk) == Some(DiskHealth::Failed)
+            || self.has_disk_stage(disk, None, FaultStage::Abandoned)
+            || self.has_disk_stage(disk, Some(DiskHealth::Hung), FaultStage::Abandoned)
+    }
+
+    /// Whether the disk is not open and may still return, like an offline node.
+    pub fn is_disk_awaited(&self, disk: DiskKey) -> bool {
+        self.get_disk_health(disk).is_none() && !self.is_disk_abandoned(disk)
+    }
+}

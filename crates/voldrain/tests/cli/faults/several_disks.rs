@@ -1,0 +1,258 @@
+//! Nodes with additional disks, which are added, evacuated, lost, swapped and replaced.
+
+use std::fs;
+
+use serde_json::json;
+
+use super::*;
+
+const NODES: [&str; 3] = ["node-0", "node-1", "node-2"];
+const OPTIONS: &str =
+    "--node-setting shards=2 --node-setting capacity=64MiB --node-setting max_log_size=32MiB";
+
+fn get_disk_path(workspace: &Workspace, node: &str, disk: &str) -> PathBuf {
+    workspace.get_path(&format!("{node}-{disk}"))
+}
+
+fn get_disk_name(workspace: &Workspace, node: &str, disk: &str) -> String {
+    format!("{node}:{}", get_disk_path(workspace, node, disk).display())
+}
+
+/// Changes the node's configuration file while it runs.
+fn set_disks(workspace: &Workspace, node: &str, disks: &[&str]) {
+    let paths = Vec::from_iter(disks.iter().map(|disk| get_disk_path(workspace, node, disk)));
+    paths.iter().for_each(|path| fs::create_dir_all(path).unwrap());
+    let settings = [("disks".to_owned(), toml::Value::try_from(paths).unwrap())];
+    workspace.open_cluster().update_settings(node, settings.into_iter().collect()).unwrap();
+}
+
+async fn wait_for_disk(workspace: &Workspace, node: &str, disk: &str, state: &str) -> Value {
+    let (name, mut statuses) = (get_disk_name(workspace, node, disk), Value::Null);
+    wait_until(&format!("{name} is {state}"), async || {
+        statuses = workspace.get_json(&format!("get disks {name}")).await;
+        statuses.as_array().unwrap().len() == 1 && statuses[0]["state"] == state
+    })
+    .await;
+    statuses[0].take()
+}
+
+async fn add_disks(workspace: &Workspace, nodes: &[&str], disks: &[&str]) {
+    nodes.iter().for_each(|node| set_disks(workspace, node, disks));
+    for node in nodes {
+        for disk in disks {
+            wait_for_disk(workspace, node, disk, "working").await;
+        }
+    }
+}
+
+impl Fixture {
+    /// Each of three nodes has the disks `a`, with `v`, and `b`, with `other`.
+    async fn with_two_disks(options: &str) -> Self {
+        let workspace = Workspace::with_cluster(&format!("{OPTIONS} {options}")).await;
+        add_disks(&workspace, &NODES, &["a"]).await;
+        let fixture = Self::with_workspace(workspace).await;
+        add_disks(&fixture.workspace, &NODES, &["a", "b"]).await;
+        fixture
+            .workspace
+            .run_ok("create volume other --size 4MiB --replica-nodes node-0,node-1,node-2")
+            .await;
+        fixture
+    }
+
+    async fn count_replicas(&self, node: &str) -> Value {
+        crate::harness::select_field(
+            &self.workspace.get_json(&format!("get disks {node}")).await,
+            "replica_count",
+        )
+    }
+
+    async fn wait_for_replica_counts(&self, node: &str, expected: Value) {
+        wait_until(&format!("the disks of {node} have {expected} replicas"), async || {
+            self.count_replicas(node).await == expected
+        })
+        .await;
+    }
+
+    fn rename_disk(&self, node: &str, from: &str, to: &str) {
+        let [from, to] = [from, to].map(|disk| get_disk_path(&self.workspace, node, disk));
+        fs::rename(from, to).unwrap();
+    }
+
+    async fn run_disk_command(&self, command: &str, node: &str, disk: &str) -> crate::harness::Outcome {
+        self.workspace.run(&format!("{command} {}", get_disk_name(&self.workspace, node, disk))).await
+    }
+
+    async fn wait_for_other_volume(&self) {
+        wait_until("the volume on the other disk is healthy", async || {
+            self.workspace.get_json("get volumes other").await[0]["health"] == "healthy"
+        })
+        .await;
+    }
+
+    async fn count_rebuilds(&self) -> Value {
+        self.workspace.get_json("status").await["counters"]["rebuild_count"].take()
+    }
+}
+
+#[tokio::test]
+async fn replicas_spread_over_disks_and_survive_a_crash_and_swapped_paths() {
+    let mut fixture = Fixture::with_two_disks("--nodes 3").await;
+    assert_eq!(fixture.count_replicas("node-0").await, json!([0, 1, 1]));
+    // The node has 108 MiB left, and neither disk has 62.
+    let outcome = fixture.workspace.run("create volume large --size 62MiB").await;
+    assert!(outcome.exit_code != Some(0) && outcome.stderr.contains("free capacity"), "{outcome:?}");
+    let capacities = fixture.workspace.get_json("get capacity").await;
+    assert_eq!(capacities[0]["capacity_bytes"], 6 * (64 << 20));
+    assert_eq!(capacities.as_array().unwrap().iter().filter(|row| row["scope"] == "disk").count(), 6);
+
+    fixture.host.write(0..300).await;
+    fixture.control("kill", &NODES.join(" ")).await;
+    for (from, to) in [("a", "temporary"), ("b", "a"), ("temporary", "b")] {
+        fixture.rename_disk("node-0", from, to);
+    }
+    fixture.control("start", &NODES.join(" ")).await;
+    fixture.check_recovery().await;
+    assert_eq!(
+        wait_for_disk(&fixture.workspace, "node-0", "b", "working").await["allocated_bytes"],
+        16 << 20
+    );
+    assert_eq!(fixture.count_rebuilds().await, 0);
+    assert_eq!(fixture.workspace.get_json("status").await["warnings"], json!([]));
+}
+
+#[tokio::test]
+async fn unmounted_disk_costs_only_its_replicas_and_catches_up_when_it_returns() {
+    let mut fixture = Fixture::with_two_disks("--nodes 3").await;
+    fixture.control("kill", "node-0").await;
+    fixture.rename_disk("node-0", "a", "unmounted");
+    fs::create_dir(get_disk_path(&fixture.workspace, "node-0", "a")).unwrap();
+    fixture.control("start", "node-0").await;
+    let message = wait_for_disk(&fixture.workspace, "node-0", "a", "kept-out").await["message"].to_string();
+    assert!(message.contains("is empty") && message.contains("replace disk"), "{message}");
+    fixture.wait_for_other_volume().await;
+    fixture.wait_for_role("node-0", "stale").await;
+    fixture.host.write(0..300).await;
+
+    fixture.rename_disk("node-0", "a", "mount-point");
+    fixture.rename_disk("node-0", "unmounted", "a");
+    fixture.check_recovery().await;
+    fixture.workspace.run_ok("move v --to node-0").await;
+
+    // The same while the node runs, and serves from that disk.
+    fixture.rename_disk("node-0", "a", "unmounted");
+    wait_for_disk(&fixture.workspace, "node-0", "a", "missing").await;
+    fixture.host.write(100..400).await;
+    fixture.rename_disk("node-0", "unmounted", "a");
+    fixture.check_recovery().await;
+    assert_eq!(fixture.count_rebuilds().await, 0);
+}
+
+#[tokio::test]
+async fn disk_that_stays_missing_is_rebuilt_on_another_disk_of_its_node() {
+    let mut fixture = Fixture::with_two_disks("--nodes 3 --controller-setting rebuild_after=2s").await;
+    fixture.rename_disk("node-1", "a", "unmounted");
+    fixture.wait_for_replica_counts("node-1", json!([0, 0, 2])).await;
+    fixture.host.write(0..300).await;
+    fixture.check_recovery().await;
+    // The deletion order has waited for the disk.
+    fixture.rename_disk("node-1", "unmounted", "a");
+    wait_for_disk(&fixture.workspace, "node-1", "a", "working").await;
+    assert_eq!(fixture.workspace.get_json("get orphans").await, json!([]));
+}
+
+#[tokio::test]
+async fn disk_is_replaced_online_and_its_predecessor_is_kept_out() {
+    let mut fixture = Fixture::with_two_disks("--nodes 3").await;
+    let run_id = fixture.workspace.get_node("node-0").await["run_id"].take();
+    fixture.run_disk_command("delete disk", "node-0", "a").await.expect_exit_code(0);
+    fixture.host.write(0..300).await;
+    fixture.wait_for_replica_counts("node-0", json!([0, 0, 2])).await;
+    fixture.check_recovery().await;
+
+    fixture.rename_disk("node-0", "a", "old");
+    fs::create_dir(get_disk_path(&fixture.workspace, "node-0", "a")).unwrap();
+    let old_id = wait_for_disk(&fixture.workspace, "node-0", "a", "lost").await["id"].take();
+    let identity_path = get_disk_path(&fixture.workspace, "node-0", "a").join("identity.json");
+    wait_until("the node has found the empty disk", async || identity_path.exists()).await;
+    fixture.run_disk_command("replace disk", "node-0", "a").await.expect_exit_code(0);
+    assert_ne!(wait_for_disk(&fixture.workspace, "node-0", "a", "working").await["id"], old_id);
+    assert_eq!(fixture.workspace.get_node("node-0").await["run_id"], run_id);
+    assert_eq!(fixture.workspace.get_json("status").await["warnings"], json!([]));
+
+    fixture.rename_disk("node-0", "a", "new");
+    fixture.rename_disk("node-0", "old", "a");
+    wait_for_disk(&fixture.workspace, "node-0", "a", "kept-out").await;
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
+async fn old_copy_and_disk_of_another_node_are_kept_out() {
+    let mut fixture = Fixture::with_two_disks("--nodes 3").await;
+    let get_path = |node, disk| get_disk_path(&fixture.workspace, node, disk);
+    fixture.control("kill", "node-0").await;
+    copy_directory(&get_path("node-0", "a"), &get_path("node-0", "copy"));
+    copy_directory(&get_path("node-1", "a"), &get_path("node-0", "foreign"));
+    set_disks(&fixture.workspace, "node-0", &["a", "b", "copy", "foreign"]);
+    fixture.control("start", "node-0").await;
+    for (disk, expected) in [("copy", "clone"), ("foreign", "belongs to node node-1")] {
+        let status = wait_for_disk(&fixture.workspace, "node-0", disk, "kept-out").await;
+        assert!(status["message"].to_string().contains(expected), "{status}");
+    }
+    fixture.host.write(0..300).await;
+    fixture.check_recovery().await;
+
+    fixture.control("kill", "node-0").await;
+    set_disks(&fixture.workspace, "node-0", &["a", "b"]);
+    fixture.rename_disk("node-0", "a", "original");
+    fixture.rename_disk("node-0", "copy", "a");
+    fixture.control("start", "node-0").await;
+    wait_for_disk(&fixture.workspace, "node-0", "a", "kept-out").await;
+    let outcome = fixture.run_disk_command("replace disk", "node-0", "a").await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("outdated copy"), "{outcome:?}");
+    fixture.run_disk_command("replace disk --accept-data-loss", "node-0", "a").await.expect_exit_code(0);
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
+async fn disk_with_the_only_copy_is_not_given_up_and_serves_again_when_it_returns() {
+    let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 1")).await;
+    add_disks(&workspace, &["node-0"], &["a"]).await;
+    workspace.run_ok("create volume v --size 16MiB --replicas 1").await;
+    let mut host = TestHost::connect(&workspace, HOST_NQN).await;
+    host.write(0..BLOCK_COUNT).await;
+    let fixture = Fixture { workspace, host };
+    fixture.rename_disk("node-0", "a", "unmounted");
+    wait_for_disk(&fixture.workspace, "node-0", "a", "missing").await;
+    let outcome = fixture.run_disk_command("delete disk", "node-0", "a").await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("(v)") && outcome.stderr.contains("--accept-data-loss"), "{outcome:?}");
+    fixture.control("kill", "node-0").await;
+    fixture.control("start", "node-0").await;
+    fixture.host.check_stall().await;
+    fixture.rename_disk("node-0", "unmounted", "a");
+    fixture.host.check_contents().await;
+}
+
+#[tokio::test]
+async fn evacuation_uses_another_node_and_else_another_disk() {
+    let mut fixture = Fixture::with_two_disks("--nodes 4").await;
+    fixture.run_disk_command("evacuate", "node-0", "b").await.expect_exit_code(0);
+    assert_eq!(fixture.count_replicas("node-3").await, json!([1]));
+    fixture.run_disk_command("evacuate --cancel", "node-0", "b").await.expect_exit_code(0);
+
+    fixture.workspace.run_ok("evacuate node-3:data_dir").await;
+    assert_eq!(fixture.count_replicas("node-0").await, json!([0, 1, 1]));
+    fixture.run_disk_command("evacuate", "node-0", "a").await.expect_exit_code(0);
+    fixture.host.write(0..300).await;
+    fixture.check_recovery().await;
+    assert_eq!(fixture.count_replicas("node-0").await, json!([0, 0, 2]));
+    assert_eq!(fixture.workspace.get_json("status").await["counters"]["failover_count"], 0);
+
+    let outcome = fixture.run_disk_command("evacuate --timeout 1s", "node-0", "b").await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("still has 2 replicas"), "{outcome:?}");
+    let warnings = fixture.workspace.get_json("status").await["warnings"].to_string();
+    assert!(warnings.contains("no schedulable node can take"), "{warnings}");
+
+    fixture.run_disk_command("delete disk", "node-0", "a").await.expect_exit_code(0);
+    set_disks(&fixture.workspace, "node-0", &["b"]);
+    fixture.wait_for_replica_counts("node-0", json!([0, 2])).await;
+}
