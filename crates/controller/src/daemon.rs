@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use voldrain_transport::{Credentials, Identity, TlsFiles};
 
 use crate::certificates::OwnCertificates;
-use crate::leader::{Leader, LeaderHandle};
+use crate::leader::{Leader, LeaderHandle, wait_for_own_fault};
 use crate::listener::accept_connections;
 use crate::restore::RestoreDetector;
 use crate::store::{Backend, Election, Leadership, Maintenance, Records, Standby, StoreError};
@@ -25,6 +25,8 @@ const WORKER_THREAD_COUNT: usize = 2;
 /// All nodes connect at once after an election.
 const LISTEN_BACKLOG: u32 = 4096;
 const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
+/// A controller resigns at most this often, because its successor may have the same fault or not exist.
+const RESIGNATION_INTERVAL: Duration = Duration::from_secs(600);
 const LEADER_TIMEOUTS_PER_MEASUREMENT: u32 = 5;
 
 #[derive(Clone)]
@@ -182,6 +184,7 @@ impl Supervisor {
     async fn run(self) -> Result<()> {
         let mut standby =
             Standby::new(self.backend.clone(), self.config.name.clone(), self.config.leader_timeout);
+        let mut may_resign_at = Instant::now();
         loop {
             let (leadership, records) = tokio::select! {
                 result = self.win_election(&mut standby) => result?,
@@ -192,11 +195,22 @@ impl Supervisor {
                 error = leadership.renew_until_lost() => Err(error),
                 error = leadership.flush_until_lost() => Err(error),
                 never = self.maintenance.compact_periodically(self.config.compaction_interval) => match never {},
+                reason = self.wait_for_resignation(may_resign_at) => Err(StoreError::Resigned(reason)),
                 () = self.wait_for_stop() => Ok(()),
             };
             match result {
                 Err(error @ (StoreError::Deposed | StoreError::Unavailable(_))) => {
                     self.set_role(Role::Unready { reason: format!("lost the leadership: {error}") });
+                }
+                Err(error @ StoreError::Resigned(_)) => {
+                    self.set_role(Role::Unready { reason: error.to_string() });
+                    may_resign_at = Instant::now() + RESIGNATION_INTERVAL;
+                    _ = timeout(RESIGN_TIMEOUT, leadership.release_leader_key()).await;
+                    // Any standby polls several times before this controller does.
+                    tokio::select! {
+                        () = sleep(self.config.leader_timeout / 2) => {}
+                        () = self.wait_for_stop() => return Ok(()),
+                    }
                 }
                 // etcd still accepts a deletion, which tells the standbys at once.
                 Err(error @ StoreError::Full) => {
@@ -215,6 +229,17 @@ impl Supervisor {
 
     async fn wait_for_stop(&self) {
         _ = self.stop.clone().wait_for(|should_stop| *should_stop).await;
+    }
+
+    /// Returns why this controller should not lead, at `earliest_time` or later.
+    async fn wait_for_resignation(&self, earliest_time: Instant) -> &'static str {
+        tokio::time::sleep_until(earliest_time.into()).await;
+        let mut roles = self.role.subscribe();
+        let role = roles.wait_for(|role| matches!(role, Role::Leader(_))).await.map(|role| role.clone());
+        match role {
+            Ok(Role::Leader(leader)) if self.backend.is_shared() => wait_for_own_fault(&leader).await,
+            _ => std::future::pending().await,
+        }
     }
 
     async fn win_election(&self, standby: &mut Standby) -> Result<(Arc<Leadership>, Records), StoreError> {

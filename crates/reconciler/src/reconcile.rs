@@ -10,7 +10,7 @@ use crate::drain::{
     LabelKind, add_label, find_shutdown_reason, is_awaiting_shutdown, release_retirement, remove_label,
 };
 use crate::failover::reconcile_target;
-use crate::failure_detector::{FailureDetector, apply_verdicts};
+use crate::failure_detector::{FailureDetector, apply_verdicts, is_leader_isolated};
 use crate::moves::rebalance::{FinishedRebalance, Requester};
 use crate::rollback::confirmation::confirm_volume_by_members;
 use crate::{Reconciler, Reply, rollout};
@@ -59,6 +59,11 @@ impl Reconciler {
         self.streams.has_waiting_snapshots
             || self.mode != Mode::Immediate
             || self.cluster.work.has_new_failure
+    }
+
+    /// Whether most nodes have fallen silent, so that another controller may do better.
+    pub fn is_isolated(&self) -> bool {
+        is_leader_isolated(&self.cluster)
     }
 
     /// Returns the latest time at which to call `process` and `poll_transaction` again.

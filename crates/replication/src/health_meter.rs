@@ -8,7 +8,7 @@ use voldrain_storage::DiskActivity;
 use voldrain_types::health::{HealthSample, LATE_ROUND_TRIP_TIME, LinkSample};
 use voldrain_types::{DiskKey, HostOperation, NodeId, Timestamp};
 
-/// Half the heartbeat interval, so that every heartbeat of a working shard has a recent sample.
+/// Under half of the controller's round, so that every round has a recent sample of a working shard.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(125);
 /// A shard that only writes sends no barriers, so it measures one round trip this often.
 const ROUND_TRIP_INTERVAL: Duration = Duration::from_millis(10);

@@ -12,6 +12,7 @@ mod disk_monitor;
 mod engine;
 mod flow;
 mod health_meter;
+mod link_silence;
 mod links;
 pub mod message;
 mod output;
@@ -24,6 +25,7 @@ mod wire;
 
 pub use config::{EngineConfig, Safeguard};
 pub use engine::{Engine, ExplainedWait, FinishedRequest};
+pub use link_silence::LinkSilence;
 pub use message::{Reply, Request};
 pub use output::{ConnectionId, EngineStatistics, LinkClass, LinkKey, Output};
 pub use wire::{CodecError, MAX_FRAME_BYTES, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, WireMessage};

@@ -8,6 +8,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use voldrain_types::control::Peer;
 use voldrain_types::{Backoff, Member, NodeDisks, NodeId, RunId, Timestamp, VolumeId};
 
+use crate::link_silence::SilenceMonitor;
 use crate::{LinkClass, LinkKey, Output, Request};
 
 /// Links that no request waits for open over a period of this much for each peer, within `STANDBY_SPREADS`. All
@@ -70,6 +71,7 @@ pub(crate) struct Links {
     probed_key: Option<LinkKey>,
     degraded_peers: BTreeSet<NodeId>,
     next_degraded_probe_at: Timestamp,
+    pub silences: SilenceMonitor,
 }
 
 impl Links {
@@ -134,7 +136,9 @@ impl Links {
         };
         let is_new_run = previous.as_ref().is_none_or(|previous| previous.run != peer.run);
         let has_come_online = peer.is_online && previous.is_some_and(|previous| !previous.is_online);
-        if !is_new_run && !has_come_online {
+        if is_new_run {
+            self.silences.forget_peer(peer.id);
+        } else if !has_come_online {
             return Vec::new();
         }
         let keys = self.links.keys().copied().filter(|key| key.node == peer.id);
@@ -143,6 +147,7 @@ impl Links {
 
     pub fn remove_peer(&mut self, node: NodeId) {
         self.peers.remove(&node);
+        self.silences.forget_peer(node);
         self.degraded_peers.remove(&node);
     }
 
@@ -250,6 +255,7 @@ impl Links {
         if let Some(link) = self.links.get_mut(&key) {
             link.last_reply_at = now;
         }
+        self.silences.end_silence(now, key);
     }
 
     pub fn get_last_reply_time(&self, key: LinkKey) -> Timestamp {
@@ -268,6 +274,15 @@ impl Links {
     /// Returns when the oldest unanswered barrier of the link was sent.
     pub fn get_oldest_barrier_time(&self, key: LinkKey) -> Option<Timestamp> {
         Some(self.links.get(&key)?.sent_barriers.front()?.1)
+    }
+
+    /// Returns since when the link has owed a barrier and delivered nothing.
+    pub fn get_wait_start(&self, key: LinkKey) -> Option<Timestamp> {
+        Some(self.get_oldest_barrier_time(key)?.max(self.get_last_reply_time(key)))
+    }
+
+    pub fn iter_wait_starts(&self) -> impl Iterator<Item = (LinkKey, Timestamp)> {
+        self.watched.iter().filter_map(|key| Some((*key, self.get_wait_start(*key)?)))
     }
 
     /// Asks for the next barrier on `key`, if it is up, and for `volume` to be woken by its reply.

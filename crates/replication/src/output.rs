@@ -50,6 +50,8 @@ pub enum Output {
         volume: VolumeId,
         state: PathState,
     },
+    /// Pass the state of the link's socket to `Engine::handle_link_silence`.
+    InspectLink(LinkKey),
     /// The daemon adds the segment counts of its sockets.
     HealthSample(HealthSample),
     TargetStatus(TargetStatus),

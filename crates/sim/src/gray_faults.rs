@@ -10,7 +10,7 @@ use voldrain_types::health::LinkSample;
 use crate::World;
 use crate::network::Machine;
 
-const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(10);
+pub(crate) const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(10);
 const MAX_RETRANSMISSION_COUNT: u32 = 8;
 
 /// The loss probability and the segment counts of each pair of source and destination.
@@ -36,6 +36,17 @@ impl PacketLoss {
 impl World {
     pub fn set_packet_loss(&mut self, source: Machine, destination: Machine, probability: f64) {
         self.environment.network.loss.probabilities.insert((source, destination), probability);
+    }
+
+    /// Stops a node's process and its kernel, as a hypervisor does. Its packets wait and are not lost.
+    pub fn set_machine_stalled(&mut self, index: usize, is_stalled: bool) {
+        self.set_paused(Machine::Node(index), is_stalled);
+        let network = &mut self.environment.network;
+        if is_stalled {
+            network.silent_machines.insert(Machine::Node(index));
+        } else if network.silent_machines.remove(&Machine::Node(index)) {
+            network.retransmit_within(Duration::from_millis(1));
+        }
     }
 
     pub fn list_warnings(&self) -> Vec<String> {

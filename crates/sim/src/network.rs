@@ -11,12 +11,13 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use voldrain_replication::message::SessionRequest;
-use voldrain_replication::{Reply, Request};
+use voldrain_replication::{LinkSilence, Reply, Request};
 use voldrain_storage::Extent;
 use voldrain_types::Timestamp;
 use voldrain_types::control::{ControllerMessage, NodeMessage};
 
 use crate::bandwidth::InterfaceBandwidth;
+use crate::gray_faults::RETRANSMISSION_TIMEOUT;
 
 const HEADER_BYTES: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -226,8 +227,12 @@ impl Network {
 
     /// Retries every held packet. Called whenever something may have become reachable.
     pub fn retransmit(&mut self) {
+        self.retransmit_within(Duration::from_millis(200));
+    }
+
+    pub fn retransmit_within(&mut self, max_delay: Duration) {
         for (socket, _) in self.ends.iter().filter(|(_, end)| !end.packets.is_empty()) {
-            let delay = Duration::from_micros(self.random.random_range(0..200_000));
+            let delay = Duration::from_micros(self.random.random_range(0..max_delay.as_micros() as u64));
             self.arrivals.insert((self.now + delay, *socket));
         }
     }
@@ -267,6 +272,16 @@ impl Network {
 
     pub fn get_next_arrival(&self) -> Option<Timestamp> {
         self.arrivals.first().map(|(time, _)| *time)
+    }
+
+    /// Returns what the kernel would know about `socket`, if a packet from it or to it is overdue. A held packet to
+    /// it stands for the acknowledgements that are held with it.
+    pub fn find_silence(&self, socket: Socket) -> Option<LinkSilence> {
+        let arrivals =
+            [socket, socket.get_peer()].map(|socket| Some(self.ends.get(&socket)?.packets.front()?.0));
+        let duration = self.now.checked_sub(arrivals.into_iter().flatten().min()?)?;
+        let timeout_count = (duration.as_millis() / RETRANSMISSION_TIMEOUT.as_millis() + 1).ilog2() as u8;
+        (timeout_count > 0).then_some(LinkSilence { duration, timeout_count })
     }
 
     /// Takes the earliest arrival. Returns the packet, unless it was held or refused.

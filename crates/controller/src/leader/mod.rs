@@ -9,6 +9,7 @@ mod handle;
 mod keyring;
 mod measurement;
 mod secret_cipher;
+mod self_check;
 mod warm_up;
 
 use std::collections::HashMap;
@@ -32,6 +33,7 @@ use self::event_log::EventLog;
 pub use self::handle::{EXPIRED_LEASE_MESSAGE, LeaderHandle, NodeEvent, NodeSender, QueuedMessage};
 use self::handle::{ReplySender, Request};
 use self::keyring::Keyring;
+pub use self::self_check::wait_for_own_fault;
 use self::warm_up::WarmUp;
 use crate::Config;
 use crate::certificates::OwnCertificates;

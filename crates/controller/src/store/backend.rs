@@ -15,6 +15,8 @@ pub enum StoreError {
     Unavailable(String),
     #[error("another controller has taken over, or the store was replaced")]
     Deposed,
+    #[error("resigned, because {0}")]
+    Resigned(&'static str),
     /// As with `Unavailable`, a write may have been applied.
     #[error(
         "etcd has reached its quota and accepts no write, so no controller can lead: as etcd's root user, compact \

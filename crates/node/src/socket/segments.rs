@@ -1,13 +1,16 @@
-//! Counts the segments that a TCP connection has sent and lost, from `TCP_INFO`.
+//! Reads from `TCP_INFO` how many segments a connection has sent and lost, and whether its peer is silent.
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::time::Duration;
 
+use voldrain_replication::LinkSilence;
 use voldrain_types::NodeId;
 use voldrain_types::health::LinkSample;
 
 /// Indexes of 32-bit words in Linux's `struct tcp_info`, which only grows. glibc's definition ends before
 /// the last two.
+const LAST_ACK_RECV_INDEX: usize = 14;
 const TOTAL_RETRANS_INDEX: usize = 25;
 const DATA_SEGS_OUT_INDEX: usize = 39;
 const DSACK_DUPS_INDEX: usize = 54;
@@ -34,6 +37,14 @@ impl SegmentCounter {
             ..LinkSample::default()
         })
     }
+}
+
+/// Returns `None` unless the oldest unacknowledged segment has timed out. A peer whose window is full is not silent.
+pub(crate) fn find_silence(socket: BorrowedFd) -> Option<LinkSilence> {
+    let info = read_tcp_info(socket).ok()?;
+    let [_state, _congestion_state, timeout_count, _probe_count] = info[0].to_ne_bytes();
+    let duration = Duration::from_millis(info[LAST_ACK_RECV_INDEX].into());
+    (timeout_count > 0).then_some(LinkSilence { duration, timeout_count })
 }
 
 #[allow(unsafe_code)]

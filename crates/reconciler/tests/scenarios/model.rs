@@ -473,7 +473,7 @@ impl Model {
         }
         let Some(id) = node.id else { return };
         if self.now >= node.next_message_at {
-            self.nodes[index].next_message_at = self.now + HEARTBEAT_INTERVAL;
+            self.nodes[index].next_message_at = self.now + NODE_HEARTBEAT_INTERVAL;
             let statistics =
                 NodeStatistics { disk_health: self.nodes[index].disk_health, ..Default::default() };
             self.send_message(index, NodeMessage::Heartbeat(statistics));

@@ -9,8 +9,9 @@ use voldrain_types::{DiskKey, ReplicaId, Timestamp, VolumeId};
 use super::Engine;
 use crate::context::Context;
 use crate::flow::{Direction, Resource};
+use crate::link_silence::{INSPECTION_DELAY, LinkSilence};
 use crate::message::{Revocation, ScanReply};
-use crate::{ConnectionId, LinkClass, Output, Reply};
+use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply};
 
 /// The interval between link probes, which is all that an idle engine does.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -205,6 +206,11 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             self.confirm_pending_scans();
             self.context.waits.remove_expired(now);
         }
+        for (key, start) in self.context.links.iter_wait_starts() {
+            if self.context.get_age(start) >= INSPECTION_DELAY {
+                self.context.outputs.push_back(Output::InspectLink(key));
+            }
+        }
         let timeout = self.context.config.link_timeout;
         let is_overdue = |sent_at: Timestamp, timeout| now > sent_at.max(resumed_at) + timeout;
         let mut expired_links = self.context.links.handle_tick(
@@ -218,6 +224,24 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         });
         expired_links.extend(overdue_scans.filter_map(|scan| scan.link));
         for key in expired_links {
+            self.context.outputs.push_back(Output::Disconnect(key));
+            self.handle_link_down(now, key);
+        }
+    }
+
+    /// Answers `Output::InspectLink`. `silence` is `None` while the peer's kernel acknowledges what it is sent.
+    pub fn handle_link_silence(&mut self, now: Timestamp, key: LinkKey, silence: Option<LinkSilence>) {
+        let (Some(silence), Some(start)) = (silence, self.context.links.get_wait_start(key)) else {
+            return self.context.links.silences.end_silence(now, key);
+        };
+        // The time since the last acknowledgement includes any in which the link was idle.
+        let duration = silence.duration.min(self.context.get_age(start));
+        let deadline =
+            self.context.links.silences.record_silence(now, key, LinkSilence { duration, ..silence });
+        let Some(deadline) = deadline else { return };
+        self.schedule_tick(deadline.max(now + Duration::from_millis(1)));
+        if now >= deadline {
+            tracing::warn!(node = %key.node, silence_ms = duration.as_millis(), "closing a silent link");
             self.context.outputs.push_back(Output::Disconnect(key));
             self.handle_link_down(now, key);
         }

@@ -18,7 +18,7 @@ use crate::flow::{Class, Direction};
 /// When no member answers, the fault is probably not in their links, so those get this many member timeouts.
 const SHARED_STALL_FACTOR: u32 = 5;
 /// A wait of this fraction of the member timeout starts barriers on the member's link.
-const BARRIER_DIVISOR: u32 = 10;
+const BARRIER_DIVISOR: u32 = 25;
 const SLOW_LATENCY_FACTOR: u32 = 10;
 /// On a quiet volume, two unrelated latency spikes can be consecutive samples `slow_duration` apart.
 const MIN_SLOW_SAMPLE_COUNT: u8 = 8;
@@ -55,8 +55,8 @@ impl MemberState {
         });
         let is_read_waiting =
             demand.has_reads && self.is_awaited() && matches!(self.state, SessionState::Streaming { .. });
-        let barrier_start = (self.link.filter(|_| is_read_waiting))
-            .and_then(|key| Some(context.links.get_oldest_barrier_time(key)?.max(last_reply_at)));
+        let barrier_start =
+            self.link.filter(|_| is_read_waiting).and_then(|key| context.links.get_wait_start(key));
         let start = request_start.into_iter().chain(barrier_start).min()?;
         Some(Stall { start, duration: context.get_age(start) })
     }

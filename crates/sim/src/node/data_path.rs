@@ -86,6 +86,13 @@ impl NodeProcess {
                         nvme.handle_path_state(now, volume, state);
                     }
                 }
+                Output::InspectLink(key) => {
+                    let silence = self
+                        .link_sockets
+                        .get(&key)
+                        .and_then(|socket| environment.network.find_silence(*socket));
+                    self.engine.handle_link_silence(now, key, silence);
+                }
                 Output::HealthSample(sample) => self.report_health(environment, sample),
                 Output::TargetStatus(status) => {
                     tracing::debug!(volume = %status.volume, epoch = %status.epoch, version = %status.membership_version, phase = ?status.phase,

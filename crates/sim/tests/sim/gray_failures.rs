@@ -9,9 +9,9 @@ use voldrain_sim::{Machine, Settings, VolumeShape, World};
 use crate::script::*;
 
 const SEED_COUNT: u64 = 2;
-const NODE_COUNT: usize = 8;
+pub const NODE_COUNT: usize = 8;
 const FAULTY_NODE: usize = 0;
-const MILLISECOND: Duration = Duration::from_millis(1);
+pub const MILLISECOND: Duration = Duration::from_millis(1);
 const NORMAL_LATENCY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,7 +23,7 @@ enum Fault {
 }
 
 /// Starts one volume for each node, with its replicas on that node and the next two.
-fn check_fleet(node_count: usize, script: impl Fn(&mut World) -> Outcome) {
+pub fn check_fleet(node_count: usize, script: impl Fn(&mut World) -> Outcome) {
     voldrain_sim::init_logging();
     let run_seed = |seed| {
         let mut world =
@@ -56,7 +56,11 @@ fn run_load(world: &mut World, fault: Option<Fault>, second_count: u64) -> Outco
     })
 }
 
-fn send_requests(world: &mut World, second_count: u64, prepare_step: impl Fn(&mut World, u64)) -> Outcome {
+pub fn send_requests(
+    world: &mut World,
+    second_count: u64,
+    prepare_step: impl Fn(&mut World, u64),
+) -> Outcome {
     for step in 0..second_count * 100 {
         prepare_step(world, step);
         let operation = if step % 2 == 0 { Operation::Write } else { Operation::Read };

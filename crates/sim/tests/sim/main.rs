@@ -11,6 +11,7 @@ mod random;
 mod safeguards;
 mod scenarios;
 mod script;
+mod silent_nodes;
 mod silent_paths;
 mod store_rollback;
 mod wrong_disks;

@@ -1,0 +1,62 @@
+//! A power loss and a cut link are found quickly, and a noisy network or a frozen process more slowly.
+
+use voldrain_sim::{Machine, World};
+
+use crate::gray_failures::{MILLISECOND, NODE_COUNT, check_fleet, send_requests};
+use crate::script::*;
+
+/// Sends requests for `second_count` seconds. Each node is cut off while `is_silent` holds for it and the step.
+fn run_with_silences(world: &mut World, second_count: u64, is_silent: impl Fn(u64, u64) -> bool) -> Outcome {
+    send_requests(world, second_count, |world, step| {
+        for node in 0..NODE_COUNT {
+            world.set_machine_stalled(node, is_silent(node as u64, step));
+        }
+    })
+}
+
+#[test]
+fn power_loss_delays_no_request_for_over_400_ms() {
+    check_fleet(NODE_COUNT, |world| {
+        world.cut_power(0);
+        send_requests(world, 3, |_, _| {})?;
+        world.wait_for_idle_hosts()?;
+        world.check_no_error_within(MILLISECOND * 400)
+    });
+}
+
+#[test]
+fn cut_between_two_nodes_delays_no_request_for_over_750_ms() {
+    check_fleet(NODE_COUNT, |world| {
+        world.block_traffic(Machine::Node(0), Machine::Node(1));
+        world.block_traffic(Machine::Node(1), Machine::Node(0));
+        send_requests(world, 20, |_, _| {})?;
+        world.wait_for_idle_hosts()?;
+        assert_eq!((world.get_coverage().failover_count, world.list_degraded_nodes().len()), (0, 0));
+        world.check_no_error_within(MILLISECOND * 750)
+    });
+}
+
+#[test]
+fn process_that_is_frozen_for_700_ms_keeps_its_targets() {
+    check_fleet(NODE_COUNT, |world| {
+        send_requests(world, 3, |world, step| world.set_paused(Machine::Node(0), step < 70))?;
+        world.check_no_failure_handling()
+    });
+}
+
+#[test]
+fn noisy_network_gets_slower_detection_and_no_failover() {
+    check_fleet(NODE_COUNT, |world| {
+        // Each machine stalls once in 4 s: for 150 ms at first, and then for 350 ms.
+        for stall_step_count in [15, 35, 35] {
+            run_with_silences(world, 4, |node, step| {
+                (node * 45..node * 45 + stall_step_count).contains(&step)
+            })?;
+        }
+        world.check_no_failure_handling()?;
+        world.cut_power(0);
+        send_requests(world, 3, |_, _| {})?;
+        world.wait_for_idle_hosts()?;
+        world.check_no_error_within(seconds(2))
+    });
+}
