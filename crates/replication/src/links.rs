@@ -16,6 +16,7 @@ use crate::{LinkClass, LinkKey, Output, Request};
 const STANDBY_SPREAD_PER_PEER: Duration = Duration::from_millis(20);
 const STANDBY_SPREADS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
 const DEGRADED_PROBE_INTERVAL: Duration = Duration::from_millis(20);
+const FULL_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_PROBES: usize = 16;
 const BULK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -71,6 +72,7 @@ pub(crate) struct Links {
     probed_key: Option<LinkKey>,
     degraded_peers: BTreeSet<NodeId>,
     next_degraded_probe_at: Timestamp,
+    next_full_probe_at: Timestamp,
     pub silences: SilenceMonitor,
 }
 
@@ -310,6 +312,18 @@ impl Links {
                 return;
             }
         }
+    }
+
+    /// Finds out whether the silence of one link is this node's own. Returns false if it has done so recently.
+    pub fn probe_all_links(&mut self, now: Timestamp) -> bool {
+        let is_due = now >= self.next_full_probe_at;
+        if is_due {
+            self.next_full_probe_at = now + FULL_PROBE_INTERVAL;
+            for key in Vec::from_iter(self.links.keys().copied().filter(|key| key.class == LinkClass::Live)) {
+                self.probe_link(key);
+            }
+        }
+        is_due
     }
 
     /// Asks for a barrier on `key`, unless it is down or has an unanswered one. Returns whether it did.

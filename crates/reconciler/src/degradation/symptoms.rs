@@ -29,7 +29,7 @@ const USUAL_RATE_WEIGHT: f64 = 0.1;
 /// Queues take this long to empty after an overload, a catch-up or a fleet-wide symptom.
 const EXEMPTION_DURATION: Duration = Duration::from_secs(3);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Ratio {
     part: u64,
     total: u64,
@@ -60,7 +60,7 @@ impl Ratio {
 }
 
 /// The late or lost part of one direction of a node's traffic.
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Traffic {
     ratio: Ratio,
     first_affected_peer: Option<NodeId>,
@@ -82,7 +82,7 @@ impl Traffic {
     }
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct NodeRound {
     /// Bytes per microsecond.
     work: Ratio,
@@ -209,6 +209,7 @@ impl SymptomDetector {
         let mut findings = BTreeMap::new();
         for (&id, node) in &round.nodes {
             let history = self.histories.entry(id).or_default();
+            tracing::trace!(node = %id, measured = ?node, fleet = ?[round.late_disk_time, round.round_trips, round.segments]);
             let Some(evidence) = round.find_symptom(node) else {
                 if node.late_disk_time.get_value() >= MIN_LATE_DISK_SHARE
                     && round.late_disk_time.get_value() >= MIN_LATE_DISK_SHARE

@@ -112,6 +112,7 @@ impl ClusterState {
         let (is_stalled, disk_health) = (statistics.is_inventory_stalled, statistics.disk_health);
         let previous = std::mem::replace(&mut self.observe_node(id).statistics, statistics);
         if previous.disk_health != disk_health {
+            self.mark_node_dirty(id);
             let (kind, message) = match disk_health {
                 DiskHealth::Working => ("node-online", "its disk works again"),
                 DiskHealth::Hung => ("node-degraded", "its disk hangs"),

@@ -72,3 +72,15 @@ fn hang_of_many_disks_causes_no_failover_and_no_rebuild() {
     model.run_for(REBUILD_AFTER * 2);
     assert_eq!((model.get_counters().failover_count, count_lost_nodes(&model)), (0, 0));
 }
+
+#[test]
+fn stale_replicas_rejoin_after_a_hang_that_ends_before_its_verdict() {
+    let mut model = create_cluster();
+    model.kill_node(0);
+    model.run_for(Duration::from_secs(3));
+    model.start_node(0);
+    model.nodes[0].disk_health = DiskHealth::Hung;
+    model.run_for(Duration::from_millis(700));
+    model.nodes[0].disk_health = DiskHealth::Working;
+    model.wait_until_healthy();
+}

@@ -239,7 +239,8 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         let deadline =
             self.context.links.silences.record_silence(now, key, LinkSilence { duration, ..silence });
         let Some(deadline) = deadline else { return };
-        self.schedule_tick(deadline.max(now + Duration::from_millis(1)));
+        let has_probes = self.context.links.probe_all_links(now);
+        self.schedule_tick(if has_probes { now } else { deadline }.max(now + Duration::from_millis(1)));
         if now >= deadline {
             tracing::warn!(node = %key.node, silence_ms = duration.as_millis(), "closing a silent link");
             self.context.outputs.push_back(Output::Disconnect(key));
