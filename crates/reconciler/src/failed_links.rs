@@ -14,9 +14,11 @@ pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(2);
 const FAILED_LINK_LIFETIME: Duration = Duration::from_secs(5);
 /// The time that a link has to reconnect once both of its nodes are known to run.
 const RECONNECTION_TIME: Duration = Duration::from_millis(90);
+const CUT_CONFIRMATION_TIME: Duration = Duration::from_secs(1);
 
 struct FailedLink {
     since: Timestamp,
+    last_reported_at: Timestamp,
     is_closed: bool,
     /// When both nodes had sent a later heartbeat. Until then one may simply have crashed or stalled.
     confirmed_at: Option<Timestamp>,
@@ -28,8 +30,20 @@ pub(crate) struct FailedLinks(BTreeMap<(NodeId, NodeId), FailedLink>);
 
 impl FailedLinks {
     pub fn record_failure(&mut self, now: Timestamp, (target, member): (NodeId, NodeId), is_closed: bool) {
-        let link = FailedLink { since: now, is_closed, confirmed_at: None };
+        let link = FailedLink { since: now, last_reported_at: now, is_closed, confirmed_at: None };
         self.0.entry((member, target)).or_insert(link).is_closed |= is_closed;
+    }
+
+    pub fn record_repetition(&mut self, now: Timestamp, (target, member): (NodeId, NodeId)) {
+        self.0.entry((member, target)).and_modify(|link| link.last_reported_at = now);
+    }
+
+    /// Returns the links that still failed well after both of their nodes were known to run.
+    pub fn list_cut_links(&self) -> Vec<[NodeId; 2]> {
+        let is_cut = |link: &FailedLink| {
+            link.confirmed_at.is_some_and(|time| link.last_reported_at >= time + CUT_CONFIRMATION_TIME)
+        };
+        self.0.iter().filter(|(_, link)| is_cut(link)).map(|(&ends, _)| ends.into()).collect()
     }
 
     pub fn record_recovery(&mut self, (target, member): (NodeId, NodeId)) {

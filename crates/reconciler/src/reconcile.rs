@@ -6,6 +6,7 @@ use voldrain_types::control::ControllerMessage;
 use voldrain_types::{Timestamp, VolumeId};
 
 use crate::commands::Accepted;
+use crate::degradation::links::{LinkEvidence, degrade_link};
 use crate::drain::{
     LabelKind, add_label, find_shutdown_reason, is_awaiting_shutdown, release_retirement, remove_label,
 };
@@ -135,6 +136,9 @@ impl Reconciler {
         }
         for (id, evidence) in self.detector.check_failed_links(&self.cluster) {
             self.degradation.exclude_node(&mut self.cluster, id, evidence);
+        }
+        for ends in self.detector.list_cut_links() {
+            degrade_link(&mut self.cluster, ends, LinkEvidence::Cut);
         }
         self.degradation.run_periodic_checks(&mut self.cluster);
         crate::record_holders::update_holders(&mut self.cluster);

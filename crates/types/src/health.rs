@@ -20,6 +20,24 @@ pub struct HealthSample {
     pub links: Vec<LinkSample>,
 }
 
+impl HealthSample {
+    /// Adds `links`, and keeps one entry for each peer, because a node may have hundreds.
+    pub fn add_links(&mut self, links: impl IntoIterator<Item = LinkSample>) {
+        self.links.extend(links);
+        self.links.sort_by_key(|link| link.peer);
+        self.links.dedup_by(|link, sum| {
+            let is_same_peer = link.peer == sum.peer;
+            if is_same_peer {
+                sum.round_trip_count += link.round_trip_count;
+                sum.late_round_trip_count += link.late_round_trip_count;
+                sum.segment_count = sum.segment_count.saturating_add(link.segment_count);
+                sum.lost_segment_count = sum.lost_segment_count.saturating_add(link.lost_segment_count);
+            }
+            is_same_peer
+        });
+    }
+}
+
 /// The traffic to one peer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LinkSample {

@@ -5,6 +5,7 @@
 //! a catch-up and never data. Verdicts are not stored: a new leader finds the fault again.
 
 mod evidence;
+pub(crate) mod links;
 mod symptoms;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use voldrain_types::{NodeId, Timestamp};
 
 use self::evidence::Stage;
 pub(crate) use self::evidence::{Degradation, Evidence};
+use self::links::{LinkEvidence, degrade_link, expire_link_verdicts};
 use self::symptoms::{Finding, SymptomDetector};
 use crate::state::{ClusterState, Liveness, Node, Volume};
 
@@ -61,6 +63,8 @@ impl DegradationMonitor {
         }
         self.round_end = now + ROUND_DURATION;
         self.last_exclusions.retain(|_, exclusion| now < exclusion.until + RELAPSE_PERIOD);
+        expire_link_verdicts(cluster);
+        let lossy_links = self.symptoms.find_lossy_links();
         let findings =
             self.symptoms.finish_round(now, |id| cluster.nodes.get(&id).is_some_and(Node::is_reachable));
         for (&id, &finding) in &findings {
@@ -69,6 +73,11 @@ impl DegradationMonitor {
                 && (node.is_probing() || (!node.is_degraded() && is_below_cap(cluster)))
             {
                 self.exclude_node(cluster, id, evidence);
+            }
+        }
+        for (ends, percent) in lossy_links {
+            if !ends.iter().any(|id| findings.contains_key(id)) {
+                degrade_link(cluster, ends, LinkEvidence::Loss { percent });
             }
         }
         for id in cluster.index.node_ids.clone() {
@@ -117,7 +126,11 @@ fn is_below_cap(cluster: &ClusterState) -> bool {
             && !node.is_offline()
             && !node.is_retiring()
     };
-    cluster.nodes.values().filter(is_counted).count() < cluster.nodes.len().div_ceil(NODES_PER_VERDICT)
+    cluster.nodes.values().filter(is_counted).count() < get_verdict_cap(cluster)
+}
+
+fn get_verdict_cap(cluster: &ClusterState) -> usize {
+    cluster.nodes.len().div_ceil(NODES_PER_VERDICT)
 }
 
 /// A volume that also waits for another degraded node's rebuild does not count, or that one would never start.

@@ -7,12 +7,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use voldrain_types::control::NodeStatistics;
 use voldrain_types::{NodeId, Timestamp};
 
 use super::Evidence;
 
 const CONFIRMATION_ROUND_COUNT: u32 = 3;
+/// One link has few segments in a round, and a verdict on one of its ends must come first.
+const LINK_ROUND_COUNT: u32 = 7;
 /// The fewest late requests, late round trips or lost segments in a round.
 const MIN_EVENT_COUNT: u64 = 3;
 const MIN_LATE_DISK_SHARE: f64 = 0.3;
@@ -103,7 +106,7 @@ impl NodeRound {
 
 #[derive(Default)]
 struct Round {
-    nodes: BTreeMap<NodeId, NodeRound>,
+    nodes: FxHashMap<NodeId, NodeRound>,
     late_disk_time: Ratio,
     round_trips: Ratio,
     segments: Ratio,
@@ -149,6 +152,8 @@ pub(super) enum Finding {
 pub(super) struct SymptomDetector {
     round: Round,
     histories: BTreeMap<NodeId, NodeHistory>,
+    /// By source and destination, from their first loss: the segments of this round, and the lossy rounds before it.
+    watched_links: FxHashMap<[NodeId; 2], (Ratio, u32)>,
 }
 
 impl SymptomDetector {
@@ -182,6 +187,12 @@ impl SymptomDetector {
                     link.lost_segment_count,
                     link.segment_count,
                 );
+                if link.lost_segment_count > 0 {
+                    self.watched_links.entry([id, link.peer]).or_default();
+                }
+                if let Some((segments, _)) = self.watched_links.get_mut(&[id, link.peer]) {
+                    segments.add(link.lost_segment_count, link.segment_count);
+                }
                 let peer = round.nodes.entry(link.peer).or_default();
                 peer.received_segments.add(id, link.lost_segment_count, link.segment_count);
                 if !is_degraded {
@@ -190,6 +201,20 @@ impl SymptomDetector {
                 }
             }
         }
+    }
+
+    /// Returns the links that have lost segments for long, with the share in percent. Call it before `finish_round`.
+    pub fn find_lossy_links(&mut self) -> Vec<([NodeId; 2], u8)> {
+        let mut lossy_links = Vec::new();
+        self.watched_links.retain(|&ends, (segments, round_count)| {
+            let segments = std::mem::take(segments);
+            let percent = segments.find_outlier(self.round.segments, MIN_LOST_SEGMENT_SHARE);
+            *round_count += 1;
+            lossy_links
+                .extend(percent.filter(|_| *round_count >= LINK_ROUND_COUNT).map(|percent| (ends, percent)));
+            percent.is_some()
+        });
+        lossy_links
     }
 
     /// Returns the nodes that have a symptom. Forgets those for which `is_reachable` is false.

@@ -15,6 +15,8 @@ pub(crate) enum MoveReason {
     Rebalance,
     /// The volume's hosts reach another replica, and not the target.
     HostPath,
+    /// The link from the target to one of its members is cut or lossy.
+    DegradedLink,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -49,7 +49,7 @@ impl NodeProcess {
     pub(super) fn report_health(&mut self, environment: &mut Environment, mut sample: HealthSample) {
         for (&peer, &machine) in &self.peers {
             let counts = environment.network.loss.counts.remove(&(Machine::Node(self.index), machine));
-            sample.links.extend(counts.map(|counts| LinkSample { peer, ..counts }));
+            sample.add_links(counts.map(|counts| LinkSample { peer, ..counts }));
         }
         self.reporter.get_pending().health_samples.push(sample);
     }

@@ -32,7 +32,36 @@ fn cut_between_two_nodes_delays_no_request_for_over_750_ms() {
         send_requests(world, 20, |_, _| {})?;
         world.wait_for_idle_hosts()?;
         assert_eq!((world.get_coverage().failover_count, world.list_degraded_nodes().len()), (0, 0));
-        world.check_no_error_within(MILLISECOND * 750)
+        world.check_no_error_within(MILLISECOND * 750)?;
+        check_link_is_avoided(world, "it delivered nothing")
+    });
+}
+
+/// Requires the link between nodes 0 and 1 to be named, and every volume to have all its copies without using it.
+fn check_link_is_avoided(world: &mut World, expected_evidence: &str) -> Outcome {
+    let warnings = world.list_warnings();
+    assert!(
+        matches!(&warnings[..], [warning] if warning.contains(expected_evidence)
+            && ["the link between", "node-0", "node-1"].iter().all(|text| warning.contains(text))),
+        "{warnings:?}"
+    );
+    world.wait_for_healthy_volumes()?;
+    assert_eq!(world.get_volume(0).unwrap().target_node, "node-2");
+    world.take_max_latency();
+    send_requests(world, 5, |_, _| {})?;
+    world.check_no_error_within(MILLISECOND * 20)?;
+    world.run_for(seconds(60))?;
+    assert_eq!(world.list_warnings(), [""; 0]);
+    Ok(())
+}
+
+#[test]
+fn targets_leave_a_lossy_link_and_drop_no_replica() {
+    check_fleet(NODE_COUNT, |world| {
+        world.set_packet_loss(Machine::Node(0), Machine::Node(1), 0.1);
+        send_requests(world, 10, |_, _| {})?;
+        check_link_is_avoided(world, "packets were lost")?;
+        world.check_no_failure_handling()
     });
 }
 
