@@ -46,8 +46,10 @@ pub fn recover_volume(
     };
     let (mut members, abandoned): (Vec<Member>, Vec<Member>) =
         record.members.iter().partition(|member| is_readable(member));
-    let is_repeated =
-        volume.health != VolumeHealth::Unavailable || (record.is_salvaging() && abandoned.is_empty());
+    // The source's node may have found it diverged only after the previous command.
+    let changes_history = is_source_diverged && record.history_epoch != Default::default();
+    let is_repeated = volume.health != VolumeHealth::Unavailable
+        || (record.is_salvaging() && abandoned.is_empty() && !changes_history);
     if record.target_node == source && is_repeated && !cluster.is_unconfirmed(id) {
         return accept_volume(id, name);
     }
