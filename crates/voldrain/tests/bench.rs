@@ -225,6 +225,13 @@ fn privileged_host_cut_is_reported_and_no_node_goes_offline() {
 }
 
 #[test]
+#[ignore = "needs root and nftables"]
+fn privileged_node_cut_separates_nodes_that_share_volumes() {
+    let fault = run_fault("fault --failure-domains 3", "node-cut");
+    assert!(fault["events"]["replica-dropped"]["count"].as_u64() > Some(0), "{fault}");
+}
+
+#[test]
 fn fault_needs_a_fault_scenario_and_a_temporary_cluster() {
     let directory = TempDir::new().unwrap();
     for (arguments, expected_text) in [

@@ -1,5 +1,6 @@
 //! The fault scenarios: a control period, the fault and its end, alone or while a wave is away.
 
+use std::cmp::Reverse;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +15,12 @@ use crate::testbed::{ActiveFault, Fault, log_progress};
 /// The value of `--victim` that stands for the leading controller.
 const LEADER_NAME: &str = "leader";
 
+fn count_shared_volumes(volumes: &[Volume], nodes: [&str; 2]) -> usize {
+    let has_replica =
+        |volume: &Volume, node: &str| volume.replicas.iter().any(|replica| replica.node == node);
+    volumes.iter().filter(|volume| nodes.iter().all(|node| has_replica(volume, node))).count()
+}
+
 impl Run<'_> {
     /// Returns the daemons that `--victim` names, or else `count` nodes outside `wave`.
     pub async fn choose_victims(
@@ -24,7 +31,13 @@ impl Run<'_> {
     ) -> Result<Vec<String>> {
         let mut victims = self.args.victim.clone();
         if victims.is_empty() {
-            return Ok(rank_victims(volumes, wave).into_iter().take(count).collect());
+            let mut candidates = rank_victims(volumes, wave);
+            // A cut between nodes that share no volume would not be felt.
+            if let Some((first, others)) = candidates.split_first_mut() {
+                others.sort_by_cached_key(|node| Reverse(count_shared_volumes(volumes, [first, node])));
+            }
+            candidates.truncate(count);
+            return Ok(candidates);
         }
         for victim in &mut victims {
             ensure!(!wave.contains(victim), "--victim {victim} is in the wave {wave:?}");

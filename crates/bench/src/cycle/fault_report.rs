@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
-use voldrain_api::{Event, Volume};
+use voldrain_api::{Event, Replica, Volume};
 
 use super::run::Phase;
 use crate::load::{LatencyHistogram, PhaseResult};
@@ -69,8 +69,11 @@ impl FaultReport {
         start_unix_time: Duration,
     ) -> Self {
         let is_dependent = |volume: &&Volume| {
-            let mut full_replicas = volume.replicas.iter().filter(|replica| !replica.is_delta);
-            full_replicas.all(|replica| victims.contains(&replica.node) || wave.contains(&replica.node))
+            let is_present = |replica: &&Replica| !replica.is_delta && !wave.contains(&replica.node);
+            let nodes: Vec<_> =
+                volume.replicas.iter().filter(is_present).map(|replica| &replica.node).collect();
+            // Each side of a cut still works.
+            nodes.iter().all(|node| victims.contains(node)) && (fault != Fault::NodeCut || nodes.len() == 1)
         };
         Self {
             dependent_volumes: volumes
