@@ -9,7 +9,6 @@ use bytesize::ByteSize;
 use ipnet::IpNet;
 use serde::Deserialize;
 use voldrain_disk_io::Backend;
-use voldrain_engine::StoreConfig;
 use voldrain_transport::{Credentials, Identity, TlsFiles};
 use voldrain_types::control::Endpoint;
 use voldrain_types::{MAX_NAME_BYTES, check_name_characters};
@@ -17,6 +16,7 @@ use voldrain_types::{MAX_NAME_BYTES, check_name_characters};
 use crate::data_directory::read_node_name;
 use crate::disk::DiskConfig;
 use crate::disk_paths::DiskPaths;
+use crate::resource_limits::ResourceLimits;
 
 const DEFAULT_REPLICATION_PORT: u16 = 7422;
 const DEFAULT_NVME_PORT: u16 = 4420;
@@ -26,7 +26,7 @@ const TIME_SLICE_RANGE: std::ops::RangeInclusive<Duration> =
 const DEFAULT_BUFFER_MEMORY: ByteSize = ByteSize::gib(1);
 const MIN_BUFFER_MEMORY: ByteSize = ByteSize::mib(32);
 const DEFAULT_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(60);
-const MIN_LOG_SIZE: ByteSize = ByteSize::mib(32);
+pub(crate) const MIN_LOG_SIZE: ByteSize = ByteSize::mib(32);
 const DEFAULT_CACHE_SIZE: ByteSize = ByteSize::gib(1);
 pub(crate) const MAX_SHARD_COUNT: u16 = 64;
 
@@ -117,7 +117,8 @@ pub struct NodeArgs {
     #[serde(default, with = "humantime_serde")]
     pub shutdown_timeout: Option<Duration>,
 
-    /// The most memory for the data of requests in flight. Hosts are slowed down to stay within it [default: 1GiB]
+    /// The most memory for the data of requests in flight. Hosts are slowed down to stay within it
+    /// [default: an eighth of the memory limit, at most 1GiB]
     #[arg(long, value_name = "SIZE")]
     pub buffer_memory: Option<ByteSize>,
 
@@ -138,11 +139,12 @@ pub struct NodeArgs {
     pub time_slice: Option<Duration>,
 
     /// The most disk space for each shard's write-ahead log on each disk, and the most memory for the writes in it. A
-    /// smaller log restarts faster and checkpoints more often [default: 128MiB]
+    /// smaller log restarts faster and checkpoints more often [default: 128MiB, or less under a memory limit]
     #[arg(long, value_name = "SIZE")]
     pub max_log_size: Option<ByteSize>,
 
-    /// The most memory for cached blocks and their checksums, over all shards and disks [default: 1GiB]
+    /// The most memory for cached blocks and their checksums, over all shards and disks
+    /// [default: an eighth of the memory limit, at most 1GiB]
     #[arg(long, value_name = "SIZE")]
     pub cache_size: Option<ByteSize>,
 
@@ -242,16 +244,20 @@ impl NodeConfig {
             get_setting!(name).unwrap_or_else(|| get_default_name(&data_directory, tls_directory.as_deref()));
         let advertised_address = get_setting!(advertise_address);
         let controllers = get_setting!(controllers).unwrap_or_default();
-        let max_log_size =
-            get_setting!(max_log_size).unwrap_or(ByteSize(StoreConfig::default().max_log_bytes));
-        ensure!(
-            max_log_size >= MIN_LOG_SIZE,
-            "max_log_size is {max_log_size}, below the minimum of {MIN_LOG_SIZE}"
-        );
+        let max_log_size = get_setting!(max_log_size);
+        if let Some(size) = max_log_size {
+            ensure!(size >= MIN_LOG_SIZE, "max_log_size is {size}, below the minimum of {MIN_LOG_SIZE}");
+        }
+        let fit_default = |min_size: ByteSize, size: ByteSize| {
+            ByteSize(ResourceLimits::get_current().get_memory_share(1, min_size.as_u64(), size.as_u64()))
+        };
         let config = Self {
             disk: DiskConfig {
-                max_log_bytes: max_log_size.as_u64(),
-                cache_bytes: get_setting!(cache_size).unwrap_or(DEFAULT_CACHE_SIZE).as_u64()
+                max_log_bytes: max_log_size.map(|size| size.as_u64()),
+                disk_count: disk_paths.additional.len() + 1,
+                cache_bytes: get_setting!(cache_size)
+                    .unwrap_or(fit_default(ByteSize::mib(1), DEFAULT_CACHE_SIZE))
+                    .as_u64()
                     / (disk_paths.additional.len() as u64 + 1),
                 backend: get_setting!(io_backend).unwrap_or_default(),
                 is_direct: !get_setting!(buffered_log).unwrap_or(false),
@@ -283,8 +289,9 @@ impl NodeConfig {
             tls_directory,
             trusted_networks: get_setting!(trusted_networks).unwrap_or_default(),
             shutdown_timeout: get_setting!(shutdown_timeout).unwrap_or(DEFAULT_SHUTDOWN_TIMEOUT),
-            buffer_memory_bytes: get_setting!(buffer_memory).unwrap_or(DEFAULT_BUFFER_MEMORY).as_u64()
-                as usize,
+            buffer_memory_bytes: get_setting!(buffer_memory)
+                .unwrap_or(fit_default(MIN_BUFFER_MEMORY, DEFAULT_BUFFER_MEMORY))
+                .as_u64() as usize,
             busy_poll: get_setting!(busy_poll).unwrap_or_default(),
             time_slice: get_setting!(time_slice),
         };

@@ -10,15 +10,19 @@ use voldrain_engine::migration::{Migration, check_free_space};
 use voldrain_engine::{Disk, Store, StoreConfig};
 use voldrain_types::control::DiskHealth;
 
+use crate::config::MIN_LOG_SIZE;
 use crate::control::service_manager::extend_start_during;
+use crate::resource_limits::ResourceLimits;
 use crate::shard::convert_panic;
 
 #[derive(Clone, Debug)]
 pub(crate) struct DiskConfig {
-    /// For each store.
-    pub max_log_bytes: u64,
+    /// For each store. `None` follows the memory limit.
+    pub max_log_bytes: Option<u64>,
     /// For all stores of the disk together.
     pub cache_bytes: u64,
+    /// The node's disks, whose stores share its memory.
+    pub disk_count: usize,
     pub backend: Backend,
     pub is_direct: bool,
 }
@@ -57,10 +61,21 @@ pub(crate) struct OpenStore {
 
 impl DiskConfig {
     pub fn build_store_config(&self, store_count: usize) -> StoreConfig {
+        let (limits, defaults) = (ResourceLimits::get_current(), StoreConfig::default());
+        let default_log_bytes = limits.get_memory_share(
+            store_count * self.disk_count,
+            MIN_LOG_SIZE.as_u64(),
+            defaults.max_log_bytes,
+        );
         StoreConfig {
-            max_log_bytes: self.max_log_bytes,
+            max_log_bytes: self.max_log_bytes.unwrap_or(default_log_bytes),
+            map_cache_bytes: limits.get_memory_share(
+                store_count * self.disk_count,
+                1 << 20,
+                defaults.map_cache_bytes,
+            ),
             cache_bytes: self.cache_bytes / store_count.max(1) as u64,
-            ..StoreConfig::default()
+            ..defaults
         }
     }
 
@@ -145,8 +160,11 @@ fn map_in_parallel<Input: Send, Output: Send>(
     std::thread::scope(|scope| {
         let threads: Vec<_> = inputs
             .into_iter()
-            .map(|(directory, input)| scope.spawn(move || call_function(&directory, input)))
-            .collect();
+            .map(|(directory, input)| {
+                std::thread::Builder::new().spawn_scoped(scope, move || call_function(&directory, input))
+            })
+            .collect::<Result<_, _>>()
+            .with_context(|| format!("cannot start a thread to {verb} a store"))?;
         threads.into_iter().map(|thread| convert_panic(thread.join())).collect()
     })
 }

@@ -13,6 +13,7 @@ mod disk_paths;
 mod disk_space;
 mod latency_histogram;
 mod metrics;
+mod resource_limits;
 mod secret_keys;
 mod shard;
 mod socket;
@@ -26,6 +27,7 @@ use additional_disks::AdditionalDisks;
 pub use config::NodeArgs;
 use config::NodeConfig;
 use data_directory::{DataDirectory, NodeLayout};
+use resource_limits::ResourceLimits;
 
 /// How long the end of a run waits for its last writes to the data directory.
 const SAVE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
@@ -33,6 +35,16 @@ const SAVE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 /// Runs a node until SIGTERM or SIGINT, and then until the controller has retired it.
 pub fn run(arguments: NodeArgs) -> Result<()> {
     let mut config = NodeConfig::load(arguments)?;
+    let limit_bytes = ResourceLimits::get_current().memory_bytes;
+    let used_bytes =
+        config.buffer_memory_bytes as u64 + config.disk.cache_bytes * config.disk.disk_count as u64;
+    if used_bytes > limit_bytes / 2 {
+        tracing::warn!(
+            used_bytes,
+            limit_bytes,
+            "buffer_memory and cache_size exceed half of the memory limit"
+        );
+    }
     loop {
         match run_once(&config)? {
             Exit::Stop => return Ok(()),
@@ -59,6 +71,9 @@ fn run_once(config: &NodeConfig) -> Result<Exit> {
     let directory =
         DataDirectory::open(&config.data_directory, &config.name, config.shard_count, endpoint.clone())
             .with_context(|| format!("cannot use data directory {}", config.data_directory.display()))?;
+    voldrain_disk_io::limit_pool_size(
+        ResourceLimits::get_current().get_pool_size(directory.get_shard_count(), config.disk.disk_count)?,
+    );
     disk::run_migrations(migrations, &config.disk)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listeners = runtime.block_on(async { control::Listeners::bind(config) })?;

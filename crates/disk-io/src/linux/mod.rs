@@ -9,6 +9,7 @@ mod workers;
 pub use directory::RealDirectory;
 pub use queue::{Backend, DiskQueue};
 pub use ring::DurableWriteMethod;
+pub use workers::limit_pool_size;
 
 /// Tells Linux that the calling thread, and the threads that it starts later, serve a block device. Their
 /// allocations then never wait for I/O, which could be I/O to a volume that this node serves. Fails

@@ -91,6 +91,10 @@ impl Ring {
         if !codes.into_iter().all(|code| probe.is_supported(code)) {
             return Err(io::ErrorKind::Unsupported.into());
         }
+        if let Some(thread_count) = super::workers::get_pool_size_limit() {
+            // Linux has this call since 5.15. The first limit is for regular files.
+            let _ = ring.submitter().register_iowq_max_workers(&mut [thread_count as u32, 1]);
+        }
         ring.submit()?;
         Ok(Self {
             ring,

@@ -1,19 +1,34 @@
-//! Runs requests on threads, which start on demand and exit when idle.
+//! Runs requests on threads, which start on demand and exit when idle. The first of each pool always exists,
+//! so that a limit on threads can delay a request but not fail it.
 
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::event::EventfdFlags;
 
+use crate::error::add_context;
 use crate::{Completion, Priority, Request};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// For each priority. Further requests wait in order.
 const MAX_THREAD_COUNT: usize = 64;
+
+static POOL_SIZE_LIMIT: AtomicUsize = AtomicUsize::new(usize::MAX);
+
+/// Limits the threads of each priority, and the kernel's workers of each io_uring that is created later.
+pub fn limit_pool_size(thread_count: usize) {
+    POOL_SIZE_LIMIT.store(thread_count, Ordering::Relaxed);
+}
+
+/// Returns the limit if it is below `MAX_THREAD_COUNT`.
+pub(super) fn get_pool_size_limit() -> Option<usize> {
+    Some(POOL_SIZE_LIMIT.load(Ordering::Relaxed)).filter(|count| *count < MAX_THREAD_COUNT)
+}
 
 #[derive(Default)]
 struct PoolState {
@@ -67,7 +82,12 @@ impl Workers {
         let create_pool = || {
             Arc::new(Pool { state: Mutex::default(), request_added: Condvar::new(), outbox: outbox.clone() })
         };
-        Ok(Self { foreground: create_pool(), background: create_pool(), outbox, in_flight_count: 0 })
+        let workers =
+            Self { foreground: create_pool(), background: create_pool(), outbox, in_flight_count: 0 };
+        for pool in [&workers.foreground, &workers.background] {
+            pool.start_thread(&mut pool.state.lock()).map_err(add_context("start", "a disk I/O thread"))?;
+        }
+        Ok(workers)
     }
 
     pub fn start_request(&mut self, request: Request) {
@@ -78,19 +98,11 @@ impl Workers {
         };
         let mut state = pool.state.lock();
         state.requests.push_back(request);
-        if state.requests.len() > state.available_count && state.thread_count < MAX_THREAD_COUNT {
-            let thread_pool = pool.clone();
-            match std::thread::Builder::new()
-                .name("disk-io".to_owned())
-                .spawn(move || thread_pool.run_thread())
-            {
-                Ok(_) => {
-                    state.thread_count += 1;
-                    state.available_count += 1;
-                }
-                // At a limit on threads, the existing ones do the work.
-                Err(error) => assert!(state.thread_count > 0, "cannot start a disk I/O thread: {error}"),
-            }
+        if state.requests.len() > state.available_count
+            && state.thread_count < get_pool_size_limit().unwrap_or(MAX_THREAD_COUNT)
+        {
+            // At a limit on threads, the existing ones do the work.
+            let _ = pool.start_thread(&mut state);
         }
         drop(state);
         pool.request_added.notify_one();
@@ -130,12 +142,21 @@ impl Drop for Workers {
 }
 
 impl Pool {
+    fn start_thread(self: &Arc<Self>, state: &mut PoolState) -> io::Result<()> {
+        let pool = self.clone();
+        std::thread::Builder::new().name("disk-io".to_owned()).spawn(move || pool.run_thread())?;
+        state.thread_count += 1;
+        state.available_count += 1;
+        Ok(())
+    }
+
     fn run_thread(&self) {
         let mut state = self.state.lock();
         while !state.is_closed {
             let Some(request) = state.requests.pop_front() else {
                 if self.request_added.wait_for(&mut state, IDLE_TIMEOUT).timed_out()
                     && state.requests.is_empty()
+                    && state.thread_count > 1
                 {
                     break;
                 }

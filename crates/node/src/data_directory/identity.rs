@@ -183,7 +183,8 @@ pub(super) fn read_claim(path: &Path, node_name: &str) -> Option<DiskClaim> {
 
 fn get_default_shard_count() -> u16 {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    (core_count / CORES_PER_DEFAULT_SHARD).clamp(1, MAX_DEFAULT_SHARD_COUNT) as u16
+    let max_count = crate::resource_limits::ResourceLimits::get_current().get_max_shard_count();
+    (core_count / CORES_PER_DEFAULT_SHARD).min(max_count).clamp(1, MAX_DEFAULT_SHARD_COUNT) as u16
 }
 
 #[derive(Debug)]
