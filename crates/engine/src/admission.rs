@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use voldrain_disk_io::{Operation, WriteData};
 use voldrain_storage::{LogIndex, Record, ReplicaState};
-use voldrain_types::{BLOCK_SIZE, ReplicaId, VolumeId};
+use voldrain_types::{BLOCK_SIZE, LONG_WAIT_THRESHOLD, ReplicaId, Timestamp, VolumeId};
 
 use crate::changes::Change;
 use crate::context::{Context, SpaceDemand};
@@ -48,6 +48,7 @@ struct QueuedRecord {
     index: LogIndex,
     action: Action,
     route: Route,
+    queued_at: Timestamp,
 }
 
 struct Queue {
@@ -58,6 +59,8 @@ struct Queue {
     pending_bypass_count: usize,
     /// The pages that show whether the first record overwrites existing blocks.
     pins: Pins,
+    /// Why the first record last had to wait.
+    obstacle: Option<Obstacle>,
 }
 
 struct BypassWrite {
@@ -136,7 +139,7 @@ pub fn log_action(
 }
 
 /// Why a record waits.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 enum Obstacle {
     /// Its own data is not durable yet.
     Bypass,
@@ -221,6 +224,7 @@ impl Admission {
                 changes: VecDeque::new(),
                 pending_bypass_count: 0,
                 pins: Pins::default(),
+                obstacle: None,
             }
         });
         let mut add_change = |change| queue.changes.push_back((index, change));
@@ -240,7 +244,7 @@ impl Admission {
         self.throttled_record_count += u64::from(route == Route::Log);
         self.queued_bytes += action.count_data_blocks() * BLOCK_BYTES;
         queue.pending_bypass_count += usize::from(route == Route::BypassPending);
-        queue.records.push_back(QueuedRecord { index, action, route });
+        queue.records.push_back(QueuedRecord { index, action, route, queued_at: context.media.io.now });
     }
 
     /// Drops the records of a replica that is being deleted.
@@ -324,6 +328,7 @@ impl Admission {
                 Ok(()) => self.turns.push_back(id),
                 Err(obstacle) => {
                     waiting.push_back(id);
+                    self.queues.entry(id).and_modify(|queue| queue.obstacle = Some(obstacle));
                     match obstacle {
                         Obstacle::Bypass | Obstacle::Writeback => {}
                         Obstacle::LogRoom => needs_log_room = true,
@@ -364,9 +369,22 @@ impl Admission {
             Some(obstacle) => return Err(obstacle),
         }
         let queue = self.queues.get_mut(&id).expect("a replica with a turn has a queue");
-        let QueuedRecord { index, action, route } = queue.records.pop_front().expect("a queue is not empty");
+        let QueuedRecord { index, action, route, queued_at } =
+            queue.records.pop_front().expect("a queue is not empty");
         while queue.changes.pop_front_if(|(change_index, _)| *change_index == index).is_some() {}
         queue.pins = Pins::default();
+        let wait_time = context.media.io.now.saturating_sub(queued_at);
+        if let Some(obstacle) = queue.obstacle.take().filter(|_| wait_time >= LONG_WAIT_THRESHOLD) {
+            let (wait_ms, generation_bytes) = (wait_time.as_millis(), context.get_generation_bytes());
+            let progress = self.writeback_progress;
+            tracing::debug!(
+                wait_ms,
+                ?obstacle,
+                generation_bytes,
+                progress,
+                "a record waited long for the log"
+            );
+        }
         self.queued_bytes -= action.count_data_blocks() * BLOCK_BYTES;
         let source = match route {
             Route::Bypass { id } => {

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
-use voldrain_types::Timestamp;
+use voldrain_types::{MAX_TRANSFER_BYTES, Timestamp};
 
 use super::{CAPSULE_DATA_BYTES, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_QUEUE_SIZE, NAMESPACE_BUFFER_BYTES};
 use crate::codec::Operation;
@@ -239,7 +239,8 @@ impl BufferPool {
         self.has_released && self.has_waiting_commands()
     }
 
-    /// Reserves memory for waiting commands, one of each lane in turn, and returns their indexes.
+    /// Reserves memory for waiting commands, and returns their indexes. A lane of large ones gets as much in its
+    /// turn as the longest command would take, so that one with shorter commands does not wait a round of long ones for each of them.
     pub fn take_granted_commands(&mut self) -> Vec<usize> {
         let (mut indexes, mut blocked_count) = (Vec::new(), 0);
         if !std::mem::take(&mut self.has_released) {
@@ -251,12 +252,20 @@ impl BufferPool {
                 continue;
             }
             self.waiting_lanes.remove(blocked_count);
-            let lane = self.lanes.get_mut(&key).expect("a waiting lane exists");
-            let (index, length_bytes) = lane.waiting_commands.pop_front().expect("it has a waiting command");
-            lane.reserved_bytes += length_bytes;
-            self.waiting_lanes.extend((!lane.waiting_commands.is_empty()).then_some(key));
-            self.count_reservation(key, length_bytes);
-            indexes.push(index);
+            let mut granted_bytes = 0;
+            let max_bytes = if key.is_large { MAX_TRANSFER_BYTES } else { 0 };
+            while let Some(lane) = self.lanes.get_mut(&key)
+                && let Some((index, length_bytes)) =
+                    lane.waiting_commands.pop_front_if(|(_, length_bytes)| {
+                        granted_bytes == 0 || granted_bytes + *length_bytes <= max_bytes
+                    })
+            {
+                lane.reserved_bytes += length_bytes;
+                granted_bytes += length_bytes;
+                self.count_reservation(key, length_bytes);
+                indexes.push(index);
+            }
+            self.waiting_lanes.extend((!self.lanes[&key].waiting_commands.is_empty()).then_some(key));
         }
         indexes
     }

@@ -192,3 +192,19 @@ fn hosts_that_leave_their_reads_unread_stop_no_other_host() {
         fixture.receive_transfer_request(queues[0]);
     }
 }
+
+#[test]
+fn short_reads_do_not_each_wait_for_a_round_of_long_writes() {
+    let (mut fixture, queues) = connect_hosts(201);
+    let write = |fixture: &mut Fixture, io| send_large_writes(fixture, io, 4);
+    queues[1..].iter().for_each(|io| write(&mut fixture, *io));
+    (0..8).for_each(|_| fixture.send_read(queues[0], 0, 16));
+    assert!(fixture.requests.is_empty(), "the writes have left room");
+    // Each closed association releases the memory of at least one write.
+    let mut writers = queues[1..].iter();
+    while fixture.requests.is_empty() {
+        fixture.target.handle_connection_closed(fixture.now, *writers.next().unwrap());
+        fixture.process();
+    }
+    assert_eq!(fixture.requests.len(), 8);
+}
