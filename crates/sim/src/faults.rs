@@ -200,8 +200,7 @@ impl World {
                 _ = self.submit_drain(&[node, other_node][..1 + usize::from(group_size > 2)], is_variant)
             }
             Fault::UncordonNode => _ = self.submit_uncordon(&[node]),
-            // A rollback brings a deleted volume back without data, and a name may seem free after it.
-            Fault::DeleteVolume if self.store_backup.is_some() => {}
+            // A name may seem free after a rollback.
             Fault::CreateVolume if self.is_recovering_store => {}
             Fault::CreateVolume => {
                 let volume = self.choose_temporary_volume();

@@ -25,8 +25,6 @@ impl World {
         }
         self.retirements.next_check_at = self.environment.now + CHECK_INTERVAL;
         let mut retired_nodes = std::mem::take(&mut self.retirements.retired_nodes);
-        // A store rollback forgets the commands, and may remove their labels.
-        retired_nodes.retain(|index| self.label_commands.contains_key(index));
         let violation = self.find_retirement_violation(&mut retired_nodes);
         self.retirements.retired_nodes = retired_nodes;
         self.environment.monitor.require(violation.is_none(), || violation.unwrap_or_default());

@@ -10,6 +10,7 @@ use voldrain_api as api;
 use voldrain_reconciler::{Command, Record, RecordKey};
 
 use crate::operator::SETTLE_TIMEOUT;
+use crate::process::get_node_name;
 use crate::{Failure, Machine, World};
 
 /// How a backup is put in place of the store.
@@ -66,12 +67,33 @@ impl World {
             let saved_records = disks.flat_map(|disk| disk.inventory.volumes.values().cloned());
             monitor.forget_untraceable_epochs(&Vec::from_iter(saved_records));
         }
+        self.forget_unsaved_labels();
         self.environment.store.records = records;
         self.approve_forgotten_disks();
-        // Labels return to their state in the backup.
-        self.label_commands.clear();
+        // A backup may require a retired node until the nodes have reported.
+        self.retirements.retired_nodes.clear();
         self.forced_detaches.clear();
         (0..settings.controller_count).for_each(|index| self.start_controller(index));
+    }
+
+    /// P5 covers a label command across the restore if two disks have saved it, because one may yet be lost.
+    fn forget_unsaved_labels(&mut self) {
+        let disks = self.nodes.values().map(|node| &node.disk).chain(self.offline_disks.values());
+        let saved = disks.flat_map(|disk| disk.inventory.records.values()).map(|bytes| Record::decode(bytes));
+        let saved_nodes = Vec::from_iter(saved.filter_map(|record| match record {
+            Ok(Record::Node(node)) => Some(node),
+            _ => None,
+        }));
+        let committed =
+            self.environment.store.records.values().filter_map(|bytes| Record::decode(bytes).ok());
+        let saved_names = Vec::from_iter(committed.filter_map(|record| {
+            let Record::Node(node) = record else { return None };
+            let copies = saved_nodes
+                .iter()
+                .filter(|saved| (saved.id, &saved.label_revisions) == (node.id, &node.label_revisions));
+            (copies.count() >= 2).then_some(node.name)
+        }));
+        self.label_commands.retain(|index, _| saved_names.contains(&get_node_name(*index)));
     }
 
     /// A disk whose acceptance neither the backup nor another node has recorded is kept out as foreign. The

@@ -100,10 +100,10 @@ fn assert_views_are_consistent(model: &Model) {
         hosts.iter().map(|host| host.volume_count as usize).sum::<usize>(),
         volumes.iter().map(|volume| volume.attachments.len()).sum::<usize>()
     );
-    assert_eq!(
-        model.core.check_condition(&Condition::MovesFinished).unwrap().remaining_count,
-        summary.pending_move_count
-    );
+    match model.core.check_condition(&Condition::MovesFinished) {
+        Ok(result) => assert_eq!(result.remaining_count, summary.pending_move_count),
+        Err(error) => assert!(volumes.is_empty() && error.message.contains("store may be lost"), "{error}"),
+    }
     let blocker_count: usize = model.core.list_drains().iter().map(|drain| drain.blockers.len()).sum();
     assert_eq!(blocker_count as u64, summary.blocker_count);
     for node in nodes {
@@ -128,7 +128,7 @@ fn assert_store_loads(model: &Model) {
     Reconciler::new(model.config.clone(), 0, records, model.now).unwrap();
 }
 
-fn run_seed(seed: u64) {
+fn run_seed(seed: u64, rebuilds_store: bool) {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut config = voldrain_reconciler::Config::default();
     // A transaction that ends after each record exposes the order of the writes.
@@ -142,6 +142,15 @@ fn run_seed(seed: u64) {
     for _ in 0..200 {
         match rng.random_range(0..150) {
             0..=2 => backup = model.store.clone(),
+            3 if rebuilds_store => {
+                model.store.clear();
+                model.restart_controller();
+                model.run_for(Duration::from_millis(300));
+                model.submit(Command::RecoverStore(api::RecoverStoreRequest {
+                    from_nodes: true,
+                    ..Default::default()
+                }));
+            }
             3 if rng.random() => model.restore_store(&backup),
             3 => {
                 model.store = backup.clone();
@@ -164,10 +173,15 @@ fn run_seed(seed: u64) {
 
 #[test]
 fn store_and_views_stay_consistent_under_random_commands() {
-    crate::random_faults::run_seeds(run_seed);
+    crate::random_faults::run_seeds(|seed| run_seed(seed, false));
+}
+
+#[test]
+fn store_and_views_stay_consistent_under_random_commands_and_rebuilds() {
+    crate::random_faults::run_seeds(|seed| run_seed(seed, true));
 }
 
 #[test]
 fn recovery_adopts_no_namesake_of_a_node_whose_deletion_is_uncommitted() {
-    run_seed(20_822);
+    run_seed(20_822, false);
 }

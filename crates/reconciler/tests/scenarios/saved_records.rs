@@ -339,3 +339,27 @@ fn holders_are_in_different_failure_domains_and_no_command_waits_for_a_silent_on
     domains.sort_unstable();
     assert!(domains == [0, 1, 2] && !list_holders(&model).contains(&1), "{:?}", list_holders(&model));
 }
+
+#[test]
+fn oldest_tombstones_expire_in_the_store_and_on_the_holders() {
+    let mut model = Model::new(3, 3);
+    for batch in 0..18 {
+        let nqns = Vec::from_iter((0..1000).map(|index| get_host_nqn(batch * 1000 + index)));
+        for host_nqn in nqns.clone() {
+            let secret = Some(HostSecret(SECRET.to_owned()));
+            model.submit(Command::SetHostSecret(api::HostSecretRequest {
+                host_nqn,
+                secret,
+                revoke_previous: true,
+            }));
+        }
+        model.run_for(Duration::from_secs(1));
+        nqns.into_iter().for_each(|host_nqn| _ = model.submit(Command::DeleteHost { host_nqn, force: true }));
+        model.run_for(Duration::from_secs(1));
+    }
+    model.run_for(SETTLE_TIME);
+    let tombstones = Vec::from_iter(model.store.keys().filter(|key| matches!(key, RecordKey::Tombstone(_))));
+    assert_eq!(tombstones.len(), 16_384);
+    assert_eq!(tombstones.last().unwrap().to_string(), "tombstone/host/0000018000");
+    assert_eq!(model.nodes[0].inventory.records.len(), model.store.len());
+}

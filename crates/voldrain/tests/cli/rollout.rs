@@ -9,6 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Child;
 use tokio::sync::watch;
+use voldrain_bench::VerifiedLoad;
 
 use crate::harness::{Workspace, select_field, wait_for_outcome, wait_until};
 
@@ -105,10 +106,35 @@ async fn rollout_under_load_restarts_each_node_once_with_whole_waves_down_togeth
     workspace.finish_load(load).await;
 }
 
+/// Starts a cluster under load with `binary`, and upgrades it by a rollout.
+async fn create_upgraded_cluster(binary: &std::ffi::OsStr) -> (Workspace, VerifiedLoad) {
+    let workspace = Workspace::new().await;
+    let mut command = tokio::process::Command::new(binary);
+    command.args(["cluster", "up", "--nodes", "6", "--dir"]).arg(workspace.get_path("cluster"));
+    assert!(command.status().await.unwrap().success());
+    workspace.create_volumes(24).await;
+    workspace.write_file("restart.sh", RESTART_SCRIPT);
+    let load = workspace.start_load().await;
+    let get_versions = async || select_field(&workspace.get_json("get nodes").await, "software_version");
+    assert_ne!(get_versions().await[0], env!("CARGO_PKG_VERSION"));
+    workspace.run_ok("cluster stop --dir cluster controller-0").await;
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    workspace.run_ok("rollout run --label upgrade --wave-size 2 --exec 'sh restart.sh {node}'").await;
+    assert_eq!(get_versions().await, json!(vec![env!("CARGO_PKG_VERSION"); 6]));
+    remove_file(&workspace, "started");
+    (workspace, load)
+}
+
+/// `VOLDRAIN_PREVIOUS_BINARY` in the environment starts from a cluster that an earlier release has written.
 #[tokio::test]
 async fn store_that_is_deleted_during_a_rollout_is_rebuilt_and_no_node_restarts_twice() {
-    let workspace = create_cluster(6).await;
-    let load = workspace.start_load().await;
+    let (workspace, load) = if let Some(binary) = std::env::var_os("VOLDRAIN_PREVIOUS_BINARY") {
+        create_upgraded_cluster(&binary).await
+    } else {
+        let workspace = create_cluster(6).await;
+        let load = workspace.start_load().await;
+        (workspace, load)
+    };
     let volume_uuids = select_field(&workspace.get_json("get volumes").await, "uuid");
     let first_runner = spawn_held_rollout(&workspace, 2, "").await;
     workspace.run_ok("cluster kill --dir cluster controller-0").await;
@@ -116,7 +142,6 @@ async fn store_that_is_deleted_during_a_rollout_is_rebuilt_and_no_node_restarts_
     std::fs::remove_dir_all(store_directory).unwrap();
     workspace.run_ok("cluster start --dir cluster controller-0").await;
     wait_until("wait fails", async || workspace.run("wait").await.stderr.contains("may be lost")).await;
-    // Its rollout is gone, and its commands go on to restart their nodes.
     workspace.run_ok("recover store --from-nodes --timeout 2m").await;
     assert_eq!(select_field(&workspace.get_json("get volumes").await, "uuid"), volume_uuids);
     assert_eq!(get_rollout(&workspace).await["state"], "paused");

@@ -1,0 +1,47 @@
+# The newest record wins
+
+**Problem.** A restore adopted volumes by their revision, and everything else by a case of its own: nodes by identifier,
+disks by generation, secrets by revision, deletions from a list in memory. Labels, rollouts and idle hosts were on no node.
+A review found seven ways to lose something, and a lost store without a backup ended the cluster.
+
+**Rule.** Every record and every deletion has a version, which is a store revision and so ordered across restores. Nodes
+save records in the store's encoding without decoding them. One function merges two copies. A rebuild is the restore of an
+empty store that has taken the cluster's identifier from the nodes.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Unknown fields | Keeping them in each schema type, which the macro and every type would pay for | Opaque bytes beside the typed record. A volume's record is therefore sent and saved twice |
+| One version for a node's record | A node that connects changes its record, which then beats the label that a late holder reports | A version for each label, the evacuation, the disks, and the rest. A host has one for its secret, and one for the rest |
+| Who saves labels | Only the holders: a retired node became required while they were down. Every node, always: about 300 bytes for each node in each snapshot | Holders and the node itself, and every node while a label retires it. A member then cannot know the drop without the label |
+| Remembering the holders | A list in the cluster's record, which a restore replaces by an old one | None. A node says in `Hello` that it has a copy, and keeps it until three chosen holders confirm theirs |
+| When a record is proven current | A quorum of holders, but who they were is itself a record | Once every node has reported. Until then rollouts, idle hosts and retirements wait, and volumes follow their own rule |
+| Tombstones | Ranges of identifiers, which never expire but have no version, so they would delete a volume that continued after a rollback in place | One record each, the latest 16,384. A volume's stays while a replica awaits deletion |
+| Collecting inventories before adopting | It existed because the cases depended on the order | Each is adopted at once. Nodes are still refused until the others have connected |
+
+## Wrong guesses
+
+| Guess | What showed it | Outcome |
+|---|---|---|
+| A holder that sends heartbeats will confirm its save, so a command needs no deadline | A test whose nodes read nothing: `drain` waited 120 s | A holder is replaced after 500 ms, and a command waits 2 s at most |
+| A command that changes nothing needs no version | Simulator seed 84 with rebuilds: `uncordon` of a label that was not adopted yet was confirmed, and the label came back | Until all nodes report, such a command takes a version. Deleting an unknown volume is refused, and after a rebuild so is creating one |
+| A node's tombstone can be applied at once | Seed 80 of the random commands: its namesake was written before its removal | The removal follows in a later pass |
+| Every confirmed label survives | Seeds 34 and 138: the controller was cut off from all nodes, or all were down | Left, and stated in the guarantees. Refusing commands then would block the repair of such a cluster |
+
+A volume that was deleted after the backup continues if all its members missed the deletion, kept running, and confirm it
+while all holders are down. Its data is intact, and its new record is newer than the tombstone.
+
+## A spare controller
+
+Copied etcd directories leave no trace in etcd, so only a controller's watermark shows them. A spare's watermark is old.
+
+- A standby whose watermark lies in a range that the leader skipped used to overwrite that evidence. It now takes over.
+- The store names a revision that is at least 5 s old. A controller that has not seen it, and finds no live leader, cannot
+  vouch for the store. That is a false alarm when a controller that was down for a while is the only one to return: volumes
+  then wait for their members. Without the 5 s, a standby's ordinary lag would turn a power loss into a restore.
+- A spare that stopped less than 5 s of changes before the copy sees exactly what it would see after a power loss. That is
+  the documented rollback in place.
+
+## Size
+
+`rollback/` did not shrink: 958 lines before and 1,036 after, with the merge rule in 150 more. It now also adopts labels,
+rollouts, settings and deletions of nodes and hosts, and 65 lines convert the inventories of 0.2.0.
