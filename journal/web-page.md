@@ -13,3 +13,15 @@ During a rollout on 300 node processes with 45,000 idle volumes, on a loaded mac
 Strings become only text nodes. eslint forbids the markup APIs, and the content security policy forbids inline scripts.
 
 **Wrong guess.** The first screenshot marked retiring nodes as catching up, because their replicas are stale too. The mark now excludes them.
+
+## Pages
+
+Every defect in use came from one of three things: state that was not in the address, elements that were replaced at each
+refresh, and a badge that repeated one field of the API.
+
+- All state is in the fragment, and each page is a function from it to elements. One small routine updates the document in
+  place, which keeps the focus and typed text. A framework would do the same, and needs the build step.
+- A drain's bar was relative to what the open page had seen, so it looked full when the drain was blocked. It is now text.
+- The saved report embeds the same modules, joined without their imports, so that each plot is written once. Rendering it
+  in Rust would have needed 45,000 table rows or a second implementation.
+- A standby links to the leader and does not redirect: the browser may lack a certificate or a route for that address.

@@ -111,6 +111,12 @@ pub struct ControllerStatus {
     pub is_leader: bool,
     /// Why it is not the leader.
     pub message: Option<String>,
+    /// The leader that a standby follows.
+    #[serde(default)]
+    pub leader_name: Option<String>,
+    /// That leader's API address, with its name in place of an unspecified address.
+    #[serde(default)]
+    pub leader_url: Option<String>,
     pub software_version: String,
     /// Its own, those for etcd, and their CAs'.
     #[serde(default)]

@@ -21,11 +21,14 @@ pub struct Drain {
     /// The node's drain labels.
     pub labels: Vec<String>,
     pub state: NodeState,
-    /// Targets not yet active elsewhere, plus required replicas if `retire` is set.
+    /// Targets not yet active elsewhere, plus required replicas if `retire` is set. All replicas if `evacuate` is.
     pub remaining_count: u64,
     pub blockers: Vec<Blocker>,
     /// A label asks for retirement, so the drain is complete only in the state `retired`.
     pub retire: bool,
+    /// The node is being evacuated, so the drain is complete only when nothing remains.
+    #[serde(default)]
+    pub evacuate: bool,
     /// Switchovers away from the node that are in flight.
     pub moving_count: u64,
 }

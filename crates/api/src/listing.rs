@@ -16,7 +16,7 @@ pub struct Page<T> {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct VolumeQuery {
-    /// A substring of the name.
+    /// A substring of the name, in upper or lower case.
     pub search: Option<String>,
     /// Has a replica on this node.
     pub node: Option<String>,
@@ -78,4 +78,10 @@ pub struct EventQuery {
 pub struct WatchQuery {
     /// Replays the events after this sequence number. Default: only new events.
     pub after: Option<u64>,
+}
+
+/// Whether `name` matches a `search` parameter. Names are ASCII, and case is ignored.
+pub fn contains_search_text(name: &str, text: &str) -> bool {
+    text.is_empty()
+        || name.as_bytes().windows(text.len()).any(|part| part.eq_ignore_ascii_case(text.as_bytes()))
 }

@@ -36,6 +36,9 @@ pub struct Node {
     pub state: NodeState,
     #[serde(default)]
     pub disk_fault: Option<DiskFault>,
+    /// Why it is degraded or its disk is faulty, with the evidence.
+    #[serde(default)]
+    pub degradation: Option<String>,
     pub cordon_labels: Vec<String>,
     pub drain_labels: Vec<String>,
     /// The drain labels that ask for retirement. The node catches up once none is left.

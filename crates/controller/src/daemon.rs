@@ -18,6 +18,7 @@ use crate::certificates::OwnCertificates;
 use crate::leader::{Leader, LeaderHandle, wait_for_own_fault};
 use crate::listener::accept_connections;
 use crate::restore::RestoreDetector;
+use crate::store::leader_url::find_leader_url;
 use crate::store::{Backend, Election, Leadership, Maintenance, Records, Standby, StoreError};
 use crate::{Config, RunArgs, http, node_stream};
 
@@ -34,6 +35,7 @@ pub(crate) enum Role {
     Leader(LeaderHandle),
     Standby {
         leader_name: String,
+        leader_url: Option<String>,
     },
     /// Starting, or cut off from the store.
     Unready {
@@ -118,7 +120,7 @@ impl Controller {
         ));
         let (stop_sender, stop) = watch::channel(false);
         let supervisor = Supervisor {
-            config: Arc::new(config),
+            config: Arc::new(Config { api_listen: api_address, ..config }),
             start_time: Instant::now(),
             backend,
             detector,
@@ -250,7 +252,9 @@ impl Supervisor {
                     if let Some(records) = standby.get_records().filter(|_| standby.has_seen_live_leader()) {
                         standby.should_depose_leader = !self.detector.accept_records(records);
                     }
-                    self.set_role(Role::Standby { leader_name });
+                    let leader_url =
+                        standby.get_records().and_then(|records| find_leader_url(records, &leader_name));
+                    self.set_role(Role::Standby { leader_name, leader_url });
                 }
                 Err(error @ StoreError::Fatal(_)) => return Err(error),
                 Err(error) => self.set_role(Role::Unready { reason: error.to_string() }),
@@ -284,10 +288,10 @@ impl Supervisor {
     /// Logs only changes, because a standby sets its role at every observation.
     fn set_role(&self, role: Role) {
         match (&self.role.send_replace(role.clone()), &role) {
-            (Role::Standby { leader_name: old }, Role::Standby { leader_name: new })
+            (Role::Standby { leader_name: old, .. }, Role::Standby { leader_name: new, .. })
             | (Role::Unready { reason: old }, Role::Unready { reason: new })
                 if old == new => {}
-            (_, Role::Standby { leader_name }) => tracing::info!(leader = leader_name, "standing by"),
+            (_, Role::Standby { leader_name, .. }) => tracing::info!(leader = leader_name, "standing by"),
             (_, Role::Unready { reason }) => tracing::warn!(reason, "not ready"),
             (_, Role::Leader(_)) => {}
         }

@@ -11,9 +11,11 @@ mod http;
 mod leader;
 mod listener;
 mod node_stream;
+mod report;
 mod restore;
 pub mod store;
 
 pub use config::{Config, RunArgs, Settings, StoreConfig, StoreKind};
 pub use daemon::{Controller, run};
+pub use report::render_report_page;
 pub use restore::{Backup, BackupSummary, mark_store_restored, restore_store};

@@ -23,12 +23,22 @@ export interface ClusterSummary {
   warnings: string[];
 }
 
+export interface ControllerStatus {
+  name: string;
+  leader_name: string | null;
+  leader_url: string | null;
+}
+
 export interface StorageNode {
   name: string;
   online: boolean;
   state: string;
-  cordon_labels: string[];
+  disk_fault: string | null;
+  degradation: string | null;
   drain_labels: string[];
+  retire_labels: string[];
+  labels: { name: string; owner: string | null; reason: string | null; created_at_ms: number | null }[];
+  evacuating: boolean;
   target_count: number;
   replica_count: number;
   out_of_sync_replica_count: number;
@@ -36,6 +46,9 @@ export interface StorageNode {
   capacity_bytes: number;
   allocated_bytes: number;
   load_iops: number;
+  software_version: string;
+  nvme_endpoint: string;
+  certificate_expires_at_ms: number | null;
 }
 
 export interface Blocker {
@@ -48,6 +61,8 @@ export interface Drain {
   node: string;
   labels: string[];
   state: string;
+  retire: boolean;
+  evacuate: boolean;
   remaining_count: number;
   blockers: Blocker[];
 }
@@ -56,10 +71,13 @@ export interface Rollout {
   label: string;
   state: string;
   wave: number;
-  nodes: { name: string; phase: string; message: string | null }[];
+  nodes: { name: string; phase: string; wave: number | null; message: string | null }[];
   blockers: Blocker[];
   message: string | null;
   started_at_ms: number;
+  runner: { description: string; actor: string; window_ends_at_ms: number | null } | null;
+  settings: { command: string | null; check_command: string | null };
+  hold: { volumes: Blocker[] } | null;
 }
 
 export interface Volume {
@@ -69,16 +87,94 @@ export interface Volume {
   target_node: string;
   moving_to?: string;
   replicas: { node: string; role: string }[];
+  attachments: { host_nqn: string }[];
   load_iops: number;
+  max_iops?: number;
   message?: string;
+}
+
+export interface RequestActivity {
+  read_latency_us: number | null;
+  write_latency_us: number | null;
+  longest_wait_us: number;
+}
+
+export interface ReplicaLatency {
+  node: string;
+  write_latency_us: number | null;
+}
+
+export interface VolumeActivity extends RequestActivity {
+  replicas: ReplicaLatency[];
+  slowness: { message: string } | null;
+}
+
+export interface NodeActivity extends RequestActivity {
+  replicas: ReplicaLatency;
+}
+
+export interface LongWait {
+  ended_at_ms: number;
+  duration_us: number;
+  message: string;
 }
 
 export interface ClusterEvent {
   time_ms: number;
+  kind: string;
   actor: string;
   node: string | null;
   volume: string | null;
   message: string;
+  pause_us: number | null;
+}
+
+export interface ReportPeriod {
+  started_at_ms: number;
+  ended_at_ms: number | null;
+}
+
+export interface NodeTimeline {
+  name: string;
+  wave: number;
+  phases: { phase: string; time_ms: number }[];
+}
+
+export interface VolumeReport {
+  name: string;
+  switchover_count: number;
+  failover_count: number;
+  moves: { time_ms: number; from: string; to: string; is_failover: boolean; pause_us: number | null }[];
+  longest_wait_us: number | null;
+  longest_wait_at_ms: number | null;
+  longest_wait_detail: string | null;
+  is_rate_limited: boolean;
+  reduced_redundancy_ms: number;
+  min_in_sync_count: number;
+  is_still_reduced: boolean;
+}
+
+export interface RolloutReport {
+  rollout: Rollout;
+  is_final: boolean;
+  periods: ReportPeriod[];
+  totals: {
+    working_time_ms: number;
+    volume_count: number;
+    moved_volume_count: number;
+    switchover_count: number;
+    failover_count: number;
+    single_replica_volume_count: number;
+    still_reduced_volume_count: number;
+    longest_reduced_redundancy_ms: number;
+    omitted_event_count: number;
+  };
+  longest_waits: Distribution;
+  move_pauses: Distribution;
+  events: ClusterEvent[];
+  nodes: NodeTimeline[];
+  samples: { time_ms: number; longest_wait_us: number; move_count: number; reduced_volume_count: number }[];
+  volumes: VolumeReport[];
 }
 
 export interface Page<Item> {

@@ -1,15 +1,24 @@
-// Builds elements and formats values. Strings only ever become text nodes, never markup.
+// Builds and updates elements. Strings only ever become text nodes or attribute values, never markup.
+
+import { formatTime } from "./format.js";
 
 /** @typedef {Node | string} Child */
-
-const COUNT_FORMAT = new Intl.NumberFormat("en");
-const QUANTITY_FORMAT = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
-const SIZE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
+/** @typedef {[title: string, value: Child | null | undefined, isAlarming?: boolean]} Field */
 
 /** @param {string} id */
 export function getElement(id) {
   const element = document.getElementById(id);
   if (!element) throw new Error(`the page has no element #${id}`);
+  return element;
+}
+
+/**
+ * @template {Element} Target
+ * @param {Target} element
+ * @param {Record<string, string | number>} attributes
+ */
+export function setAttributes(element, attributes) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
   return element;
 }
 
@@ -25,17 +34,14 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
-/**
- * Returns user-supplied text that may wrap anywhere.
- * @param {string} text
- */
-export function createText(text) {
-  return createElement("span", "text", text);
-}
-
 /** @param {string} text */
 export function createNote(text) {
   return createElement("p", "muted", text);
+}
+
+/** @param {...Child} children */
+export function createWarning(...children) {
+  return createElement("p", "warning", ...children);
 }
 
 /**
@@ -43,64 +49,118 @@ export function createNote(text) {
  * @param {string} [text]
  */
 export function createBadge(state, text = state) {
-  const badge = createElement("span", "badge", text);
-  badge.dataset.state = state;
-  return badge;
+  return setAttributes(createElement("span", "badge", text), { "data-state": state });
+}
+
+/** @param {Child[]} children */
+export function createList(children) {
+  return createElement("span", "list", ...children);
 }
 
 /**
+ * Returns plain text in a saved report, which has no other pages.
+ * @param {"volumes" | "nodes" | "rollouts"} page
+ * @param {string} name
+ */
+export function createLink(page, name) {
+  if (document.body.dataset.saved) return createElement("span", "", name);
+  return setAttributes(createElement("a", "", name), { href: `#/${page}/${encodeURIComponent(name)}` });
+}
+
+/** @param {number} timeMs */
+export function createTime(timeMs) {
+  const element = createElement("time", "", formatTime(timeMs));
+  return setAttributes(element, { datetime: new Date(timeMs).toISOString() });
+}
+
+/**
+ * @param {string} id
+ * @param {string} title
+ * @param {...Child} children
+ */
+export function createSection(id, title, ...children) {
+  return setAttributes(createElement("section", "", createElement("h2", "", title), ...children), { id });
+}
+
+/**
+ * Leaves out the fields that have no value.
+ * @param {"cards" | "fields"} className
+ * @param {Field[]} fields
+ */
+export function createFields(className, fields) {
+  /** @type {(field: Field) => HTMLElement[]} */
+  const createField = ([title, value, isAlarming]) =>
+    value
+      ? [
+          createElement(
+            "div",
+            isAlarming ? "alarming" : "",
+            createElement("dt", "", title),
+            createElement("dd", "", value),
+          ),
+        ]
+      : [];
+  return createElement("dl", className, ...fields.flatMap(createField));
+}
+
+/**
+ * In a narrow window each row is a block, in which each cell shows its column's title.
  * @param {string[]} header
  * @param {Child[][]} rows
  * @param {string} emptyText Shown instead of a table without rows.
  */
 export function createTable(header, rows, emptyText) {
   if (rows.length === 0) return createNote(emptyText);
-  /** @type {(tag: string, cells: Child[]) => HTMLElement} */
-  const createRow = (tag, cells) =>
-    createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+  /** @type {(cell: Child, index: number) => HTMLElement} */
+  const createCell = (cell, index) =>
+    setAttributes(createElement("td", "", ...(cell ? [cell] : [])), { "data-title": header[index] });
   return createElement(
     "table",
     "",
-    createElement("thead", "", createRow("th", header)),
-    createElement("tbody", "", ...rows.map((cells) => createRow("td", cells))),
+    createElement(
+      "thead",
+      "",
+      createElement("tr", "", ...header.map((title) => createElement("th", "", title))),
+    ),
+    createElement("tbody", "", ...rows.map((cells) => createElement("tr", "", ...cells.map(createCell)))),
   );
 }
 
 /**
- * Replaces the content of an element unless it is equal, which keeps the user's text selection.
- * @param {string} id
- * @param {...HTMLElement} children
+ * @param {Element} element
+ * @param {Element} model
  */
-export function setContent(id, ...children) {
-  const parent = getElement(id);
-  const isEqual =
-    parent.childNodes.length === children.length &&
-    children.every((child, index) => child.isEqualNode(parent.childNodes[index] ?? null));
-  if (!isEqual) parent.replaceChildren(...children);
+function copyAttributes(element, model) {
+  for (const name of element.getAttributeNames())
+    if (!model.hasAttribute(name)) element.removeAttribute(name);
+  for (const { name, value } of model.attributes) {
+    if (element.getAttribute(name) === value) continue;
+    // The content security policy allows styles only through the object model.
+    if (name === "style" && element instanceof HTMLElement) element.style.cssText = value;
+    else element.setAttribute(name, value);
+  }
 }
 
-/** @param {number} count */
-export function formatCount(count) {
-  return COUNT_FORMAT.format(count);
+/**
+ * Changes the children of `parent` in place, which keeps the focus, typed text, the selection and the scroll position.
+ * @param {Element} parent
+ * @param {Node[]} models
+ */
+export function updateChildren(parent, models) {
+  const getId = (/** @type {Node} */ node) => (node instanceof Element ? node.id : "");
+  const modelIds = new Set(models.map(getId));
+  for (const child of [...parent.children]) if (child.id && !modelIds.has(child.id)) child.remove();
+  for (const [index, model] of models.entries()) {
+    const child = parent.childNodes[index];
+    if (child?.isEqualNode(model)) continue;
+    if (!child || getId(child) !== getId(model)) {
+      parent.insertBefore(model, child ?? null);
+    } else if (child instanceof Element && model instanceof Element && child.tagName === model.tagName) {
+      copyAttributes(child, model);
+      updateChildren(child, [...model.childNodes]);
+    } else {
+      child.replaceWith(model);
+    }
+  }
+  while (parent.childNodes.length > models.length) parent.lastChild?.remove();
 }
-
-/** @param {number} microseconds */
-export function formatDuration(microseconds) {
-  return microseconds < 1e6
-    ? `${QUANTITY_FORMAT.format(microseconds / 1e3)} ms`
-    : `${QUANTITY_FORMAT.format(microseconds / 1e6)} s`;
-}
-
-/** @param {number} bytes */
-export function formatSize(bytes) {
-  const exponent = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), SIZE_UNITS.length - 1);
-  return `${QUANTITY_FORMAT.format(bytes / 1024 ** exponent)} ${SIZE_UNITS[exponent]}`;
-}
-
-/** @param {unknown} error */
-export function formatError(error) {
-  return error instanceof Error ? error.message : String(error);
-}
-
-/** Orders node-2 before node-10. */
-export const compareNames = new Intl.Collator("en", { numeric: true }).compare;

@@ -1,21 +1,20 @@
-// Keeps the page current. The watch stream tells when the cluster changed, and the listings are
+// Keeps the page current. The watch stream tells when the cluster changed, and the open page's data is
 // then read again at a bounded rate. The page changes nothing, so a read-only certificate suffices.
 
-import { formatError, getElement } from "./elements.js";
-import { FleetView } from "./fleet.js";
-import { renderBlockers, renderDrains, renderEvents, renderRollouts } from "./maintenance.js";
-import { fetchJson, watchCluster } from "./requests.js";
-import { renderSummary } from "./summary.js";
-import { VolumeView } from "./volumes.js";
+/** @import { ClusterSummary, ControllerStatus } from "./api.js" */
+import { getRoute, listenToControls } from "./controls.js";
+import { createElement, createWarning, getElement, setAttributes, updateChildren } from "./elements.js";
+import { formatError } from "./format.js";
+import { findPage } from "./pages.js";
+import { fetchJson, RequestError, watchCluster } from "./requests.js";
 
 const MIN_REFRESH_INTERVAL_MS = 500;
 const RECONNECT_DELAY_MS = 1000;
-/** The API's largest page. */
-const MAX_NODE_COUNT = 10_000;
-const EVENT_COUNT = 30;
 
-const volumeView = new VolumeView();
-const fleetView = new FleetView((name) => volumeView.filterByNode(name));
+/** @type {ClusterSummary | undefined} */
+let summary;
+/** Lets a slow response for an earlier address be ignored. */
+let renderCount = 0;
 let isRefreshing = false;
 let hasChanged = false;
 
@@ -24,29 +23,46 @@ function sleep(milliseconds) {
   return new Promise((resolve) => setTimeout(resolve, milliseconds));
 }
 
-/** @param {string} errorMessage Empty while the page is current. */
-function renderConnection(errorMessage) {
+/** @param {...(Node | string)} explanation Empty while the page is current. */
+function renderConnection(...explanation) {
+  const isLive = explanation.length === 0;
   const badge = getElement("connection");
-  badge.textContent = badge.dataset.state = errorMessage ? "disconnected" : "live";
-  const banner = getElement("connection-error");
-  banner.hidden = !errorMessage;
-  banner.textContent = errorMessage && `The figures below are out of date: ${errorMessage}. Retrying.`;
-  document.querySelector("main")?.classList.toggle("outdated", errorMessage !== "");
+  badge.textContent = badge.dataset.state = isLive ? "live" : "disconnected";
+  getElement("connection-error").hidden = isLive;
+  updateChildren(getElement("connection-error"), [...createElement("p", "", ...explanation).childNodes]);
+  document.querySelector("main")?.classList.toggle("outdated", !isLive);
 }
 
-async function refreshListings() {
-  const [nodes, drains, rollouts, events] = await Promise.all([
-    fetchJson("nodes", { limit: String(MAX_NODE_COUNT) }),
-    fetchJson("drains"),
-    fetchJson("rollouts"),
-    fetchJson("events", { last: String(EVENT_COUNT) }),
-    volumeView.refreshVolumes(),
-  ]);
-  fleetView.renderNodes(nodes.items);
-  renderDrains(drains);
-  renderRollouts(rollouts);
-  renderBlockers(drains, rollouts);
-  renderEvents(events.items);
+/** @param {unknown} error */
+async function renderDisconnection(error) {
+  /** @type {ControllerStatus | undefined} */
+  const status = await fetchJson("status").catch(() => undefined);
+  const prefix = summary ? "The figures below are out of date: " : "";
+  if (!status?.leader_url) return renderConnection(`${prefix}${formatError(error)}. Retrying.`);
+  const link = createElement("a", "", `Open this page on the leader, ${status.leader_name}`);
+  setAttributes(link, { href: `${status.leader_url}/${location.hash}` });
+  renderConnection(`${prefix}${status.name} is a standby. `, link);
+}
+
+async function renderPage() {
+  if (!summary) return;
+  const renderNumber = ++renderCount;
+  let title = "Not found";
+  let content;
+  try {
+    const page = findPage(getRoute());
+    title = page.title;
+    content = await page.createContent(summary);
+  } catch (error) {
+    const isAddressError = error instanceof URIError || (error instanceof RequestError && error.isPermanent);
+    if (!isAddressError) return renderDisconnection(error);
+    content = [createWarning(formatError(error))];
+  }
+  if (renderNumber !== renderCount) return;
+  getElement("title").textContent = title;
+  document.title = `${title} · voldrain`;
+  updateChildren(getElement("content"), content);
+  renderConnection();
 }
 
 async function requestRefresh() {
@@ -55,15 +71,37 @@ async function requestRefresh() {
   isRefreshing = true;
   while (hasChanged) {
     hasChanged = false;
-    try {
-      await refreshListings();
-      renderConnection("");
-    } catch (error) {
-      renderConnection(formatError(error));
-    }
+    await renderPage();
     await sleep(MIN_REFRESH_INTERVAL_MS);
   }
   isRefreshing = false;
+}
+
+/** @param {ClusterSummary} newSummary */
+function handleSummary(newSummary) {
+  summary = newSummary;
+  getElement("leader").textContent = `leader ${summary.leader} · version ${summary.software_version}`;
+  const warnings = [...(summary.store_rollback ? [summary.store_rollback] : []), ...summary.warnings];
+  updateChildren(
+    getElement("warnings"),
+    warnings.map((warning) => createWarning(warning)),
+  );
+  void requestRefresh();
+}
+
+function markCurrentLink() {
+  const path = location.hash.split("?")[0] || "#/";
+  for (const link of document.querySelectorAll("nav a"))
+    link.ariaCurrent = link.getAttribute("href") === path ? "page" : null;
+}
+
+/** Moves the focus to the title, as loading another document would. */
+async function handleNavigation() {
+  markCurrentLink();
+  getElement("content").replaceChildren();
+  await renderPage();
+  getElement("title").focus({ preventScroll: true });
+  window.scrollTo(0, 0);
 }
 
 /** A hidden tab closes its stream, because a browser allows only six connections to one server. */
@@ -73,16 +111,15 @@ async function followCluster() {
   for (;;) {
     visibility = new AbortController();
     if (!document.hidden) {
-      await watchCluster((summary) => {
-        renderSummary(summary);
-        void requestRefresh();
-      }, visibility.signal).catch((error) => {
-        if (!visibility.signal.aborted) renderConnection(formatError(error));
+      await watchCluster(handleSummary, visibility.signal).catch(async (error) => {
+        if (!visibility.signal.aborted) await renderDisconnection(error);
       });
     }
     await sleep(RECONNECT_DELAY_MS);
   }
 }
 
-getElement("clear-node").addEventListener("click", () => fleetView.selectNode(""));
+window.addEventListener("hashchange", () => void handleNavigation());
+listenToControls(() => void renderPage());
+markCurrentLink();
 void followCluster();

@@ -1,10 +1,24 @@
 // Calls to the controller that served the page. The browser supplies the client certificate.
 
-/** @import { ClusterSummary } from "./api.js" */
+/** @import { ClusterSummary, Rollout, RolloutReport } from "./api.js" */
 
 const REQUEST_TIMEOUT_MS = 10_000;
 /** The controller sends a line at least every 5 s. */
 const WATCH_TIMEOUT_MS = 15_000;
+
+const CACHE_LIFETIME_MS = 5000;
+
+export class RequestError extends Error {
+  /**
+   * @param {string} message
+   * @param {string} [kind] That of the API's error.
+   */
+  constructor(message, kind = "") {
+    super(message);
+    /** Whether the request itself is wrong, and not the connection. */
+    this.isPermanent = ["not-found", "invalid-argument", "limit-exceeded"].includes(kind);
+  }
+}
 
 /**
  * @param {string} url
@@ -14,7 +28,7 @@ async function sendRequest(url, signal) {
   const response = await fetch(url, { signal });
   if (!response.ok) {
     const body = await response.json().catch(() => ({}));
-    throw new Error(body.message ?? `HTTP status ${response.status}`);
+    throw new RequestError(body.message ?? `HTTP status ${response.status}`, body.kind);
   }
   return response;
 }
@@ -27,6 +41,30 @@ export async function fetchJson(path, parameters = {}) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== ""));
   const response = await sendRequest(`v1/${path}?${query}`, AbortSignal.timeout(REQUEST_TIMEOUT_MS));
   return response.json();
+}
+
+/** @type {{ key: string, expiresAtMs: number, report: RolloutReport | null } | undefined} */
+let cachedReport;
+
+/**
+ * A report takes the controller time for each volume, so it is read less often. Returns null if none is kept.
+ * @param {Rollout} rollout
+ * @param {Record<string, string>} parameters
+ */
+export async function fetchReport(rollout, parameters) {
+  const key = JSON.stringify([rollout.label, rollout.started_at_ms, rollout.state, parameters]);
+  if (cachedReport?.key === key && (cachedReport.report?.is_final || Date.now() < cachedReport.expiresAtMs)) {
+    return cachedReport.report;
+  }
+  /** @type {RolloutReport | null} */
+  const report = await fetchJson(`rollouts/${encodeURIComponent(rollout.label)}/report`, parameters).catch(
+    (error) => {
+      if (error instanceof RequestError && error.isPermanent) return null;
+      throw error;
+    },
+  );
+  cachedReport = { key, expiresAtMs: Date.now() + CACHE_LIFETIME_MS, report };
+  return report;
 }
 
 /**

@@ -1,102 +1,89 @@
 // Volume search. The controller filters and pages, so the page holds one page of volumes at most.
 
-/** @import { Page, Volume } from "./api.js" */
-import {
-  createBadge,
-  createElement,
-  createTable,
-  createText,
-  formatCount,
-  formatError,
-  formatSize,
-  getElement,
-  setContent,
-} from "./elements.js";
+/** @import { Page, RequestActivity, Volume } from "./api.js" */
+/** @import { BlockerGroup } from "./drains.js" */
+import { createSearchBox, createSelect, createToolbar, getParameter, PAGE_SIZE } from "./controls.js";
+import { fetchBlockers } from "./drains.js";
+import { createBadge, createLink, createList, createSection, createTable } from "./elements.js";
+import { formatCount, formatDuration, formatSize } from "./format.js";
 import { fetchJson } from "./requests.js";
 
-const PAGE_SIZE = 25;
-const TYPING_DELAY_MS = 100;
+const HEALTHS = ["healthy", "degraded", "unavailable", "creating"];
+
+/** @param {RequestActivity} activity */
+export function describeLatency({ read_latency_us, write_latency_us, longest_wait_us }) {
+  if (longest_wait_us === 0) return "no request in the last 10 s";
+  const [read, write] = [read_latency_us, write_latency_us].map(
+    (latency) => formatDuration(latency) || "none",
+  );
+  return `read ${read}, write ${write}, longest wait ${formatDuration(longest_wait_us)} in the last 10 s`;
+}
+
+/**
+ * @param {Volume} volume
+ * @param {BlockerGroup[]} blockers Those of this volume.
+ */
+export function createHealthBadges(volume, blockers) {
+  const subjects = new Set(blockers.flatMap((blocker) => blocker.subjects.map(([, name]) => name)));
+  const blocking = subjects.size > 0 ? [createBadge("failed", `blocks ${[...subjects].join(", ")}`)] : [];
+  return createList([...blocking, createBadge(volume.health)]);
+}
 
 /** @param {Volume} volume */
-function createCells(volume) {
-  const replicas = volume.replicas.map(({ node, role }) => createBadge(role, `${node} ${role}`));
+export function createTarget({ target_node, moving_to }) {
+  return createList([
+    createLink("nodes", target_node),
+    ...(moving_to ? ["→", createLink("nodes", moving_to)] : []),
+  ]);
+}
+
+/**
+ * @param {Volume} volume
+ * @param {BlockerGroup[]} blockers Those of this volume.
+ */
+function createVolumeCells(volume, blockers) {
   return [
-    createText(volume.name),
-    createElement("span", "compact", formatSize(volume.size_bytes)),
-    createBadge(volume.health),
-    createText(volume.moving_to ? `${volume.target_node} → ${volume.moving_to}` : volume.target_node),
-    createElement("div", "badges", ...replicas),
+    createLink("volumes", volume.name),
+    createHealthBadges(volume, blockers),
+    formatSize(volume.size_bytes),
+    createTarget(volume),
+    createList(volume.replicas.map(({ node, role }) => createBadge(role, `${node} ${role}`))),
+    volume.attachments.map((attachment) => attachment.host_nqn).join(", "),
     formatCount(volume.load_iops),
-    createText(volume.message ?? ""),
+    volume.message ?? blockers[0]?.message ?? "",
   ];
 }
 
-export class VolumeView {
-  #form = /** @type {HTMLFormElement} */ (getElement("volume-filter"));
-  #nodeName = "";
-  /**
-   * The `after` parameter of each page from the second to the current one.
-   * @type {string[]}
-   */
-  #cursors = [];
-  #nextCursor = "";
-  /** Lets a slow response to an old query be ignored. */
-  #requestCount = 0;
+/**
+ * @param {string} nodeName Empty for all nodes.
+ * @param {BlockerGroup[]} blockers
+ */
+export async function createVolumeListing(nodeName, blockers) {
+  // The cursor of each page from the second to the current one. A volume's name has no comma.
+  const cursors = getParameter("after").split(",").filter(Boolean);
+  /** @type {Page<Volume>} */
+  const page = await fetchJson("volumes", {
+    search: getParameter("search"),
+    health: getParameter("health"),
+    node: nodeName,
+    after: cursors.at(-1) ?? "",
+    limit: String(PAGE_SIZE),
+  });
+  const health = createSelect("health", "Health", [
+    ["", "any health"],
+    ...HEALTHS.map((value) => /** @type {[string, string]} */ ([value, value])),
+  ]);
+  const previous = cursors.length > 0 ? { after: cursors.slice(0, -1).join(",") } : null;
+  const next = page.next ? { after: [...cursors, page.next].join(",") } : null;
+  const blockersByVolume = Map.groupBy(blockers, (blocker) => blocker.volume);
+  const rows = page.items.map((volume) => createVolumeCells(volume, blockersByVolume.get(volume.name) ?? []));
+  const header = ["Name", "Health", "Size", "Target", "Replicas", "Hosts", "IOPS", "Waiting for"];
+  return [
+    createToolbar([createSearchBox("Volume name"), health], previous, next),
+    createTable(header, rows, "No volume matches."),
+  ];
+}
 
-  constructor() {
-    let typingTimer = 0;
-    this.#form.addEventListener("submit", (event) => event.preventDefault());
-    this.#form.addEventListener("input", () => {
-      this.#cursors = [];
-      clearTimeout(typingTimer);
-      typingTimer = window.setTimeout(() => this.#showPage([]), TYPING_DELAY_MS);
-    });
-    getElement("previous-page").addEventListener("click", () => this.#showPage(this.#cursors.slice(0, -1)));
-    getElement("next-page").addEventListener("click", () =>
-      this.#showPage([...this.#cursors, this.#nextCursor]),
-    );
-  }
-
-  /** @param {string} nodeName Empty for all nodes. */
-  filterByNode(nodeName) {
-    this.#nodeName = nodeName;
-    const button = getElement("clear-node");
-    button.hidden = nodeName === "";
-    button.textContent = `on ${nodeName} ×`;
-    this.#showPage([]);
-  }
-
-  /** @param {string[]} cursors */
-  #showPage(cursors) {
-    this.#cursors = cursors;
-    getElement("next-page").toggleAttribute("disabled", true);
-    void this.refreshVolumes();
-  }
-
-  async refreshVolumes() {
-    const requestNumber = ++this.#requestCount;
-    const fields = new FormData(this.#form);
-    let content;
-    let nextCursor = "";
-    try {
-      /** @type {Page<Volume>} */
-      const page = await fetchJson("volumes", {
-        search: String(fields.get("search")).trim(),
-        health: String(fields.get("health")),
-        node: this.#nodeName,
-        after: this.#cursors.at(-1) ?? "",
-        limit: String(PAGE_SIZE),
-      });
-      nextCursor = page.next ?? "";
-      const header = ["Name", "Size", "Health", "Target", "Replicas", "IOPS", "Waiting for"];
-      content = createTable(header, page.items.map(createCells), "No volume matches.");
-    } catch (error) {
-      content = createElement("p", "warning", `Cannot list volumes: ${formatError(error)}`);
-    }
-    if (requestNumber !== this.#requestCount) return;
-    this.#nextCursor = nextCursor;
-    getElement("previous-page").toggleAttribute("disabled", this.#cursors.length === 0);
-    getElement("next-page").toggleAttribute("disabled", nextCursor === "");
-    setContent("volumes", content);
-  }
+export async function createVolumesPage() {
+  return [createSection("volumes", "By name", ...(await createVolumeListing("", await fetchBlockers())))];
 }

@@ -3,6 +3,7 @@
 mod history;
 mod rollout;
 mod saved;
+mod rollout_progress;
 mod schema;
 mod versions;
 

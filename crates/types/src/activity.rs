@@ -53,6 +53,8 @@ pub struct TargetActivity {
     pub reads: LatencySummary,
     /// Includes zeroing.
     pub writes: LatencySummary,
+    /// The longest latency of the last [`ACTIVITY_INTERVAL`] alone.
+    pub latest_wait: Duration,
     pub transferred_bytes: u64,
     /// The volume runs at its IOPS limit or its bandwidth limit.
     pub is_rate_limited: bool,

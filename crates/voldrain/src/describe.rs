@@ -141,7 +141,7 @@ pub async fn describe_cluster(context: &Context) -> Result<()> {
     })
 }
 
-fn format_distribution(distribution: &Distribution) -> String {
+pub fn format_distribution(distribution: &Distribution) -> String {
     if distribution.count == 0 {
         return "0".to_owned();
     }

@@ -27,6 +27,7 @@ mod replace;
 mod rollout;
 mod rollout_claim;
 mod rollout_commands;
+mod rollout_report;
 mod rollout_run;
 mod rollout_runner;
 mod rollout_window;

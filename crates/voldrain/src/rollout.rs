@@ -46,6 +46,8 @@ pub enum RolloutCommand {
         #[arg(long)]
         label: Option<String>,
     },
+    /// Show who did what, each node's timeline, and what each volume felt
+    Report(crate::rollout_report::ReportArgs),
     /// Start no further command, and release the nodes that wait for theirs. `rollout run` keeps waiting
     Pause(RolloutSelection),
     /// Continue a paused or failed rollout. Its commands need a running `rollout run`
@@ -84,6 +86,7 @@ impl RolloutCommand {
             Self::Status { label: Some(label) } => {
                 return print_rollout(context, &client.get_rollout(&label).await?);
             }
+            Self::Report(arguments) => return arguments.run(context, &client).await,
             Self::Pause(selection) => (selection, RolloutAction::Pause),
             Self::Resume(selection) => (selection, RolloutAction::Resume),
             Self::Abort(selection) => (selection, RolloutAction::Abort),

@@ -267,6 +267,10 @@ impl Client {
         self.get_json(&["rollouts", label], NO_QUERY).await
     }
 
+    pub async fn get_rollout_report(&self, label: &str, query: &ReportQuery) -> Result<RolloutReport> {
+        self.get_json(&["rollouts", label, "report"], query).await
+    }
+
     pub async fn list_rollouts(&self) -> Result<Vec<Rollout>> {
         self.get_json(&["rollouts"], NO_QUERY).await
     }

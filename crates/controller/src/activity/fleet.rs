@@ -124,7 +124,7 @@ fn get_node_rank(node: &NodeActivity, order: ActivityOrder) -> u64 {
 
 impl FleetActivity {
     pub(super) fn new(reports: BTreeMap<NodeId, NodeReports>) -> Self {
-        let summarize_node = |NodeReports { name, shards, disk_samples }| NodeSummary {
+        let summarize_node = |NodeReports { name, shards, disk_samples, .. }| NodeSummary {
             name,
             has_recent_heartbeat: !disk_samples.is_empty(),
             shards: shards.into_values().map(|(_, targets)| targets).collect(),

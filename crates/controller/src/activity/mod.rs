@@ -31,6 +31,8 @@ struct NodeReports {
     shards: BTreeMap<u16, (Instant, Arc<[TargetActivity]>)>,
     /// One for each heartbeat of the last `ACTIVITY_WINDOW`, oldest first.
     disk_samples: VecDeque<(Instant, DiskLatency)>,
+    /// The longest time in which a shard did not run, of those that arrived within one `ACTIVITY_INTERVAL`.
+    latest_pause: Option<(Instant, LongWait)>,
 }
 
 impl NodeReports {
@@ -82,6 +84,15 @@ impl ActivityStore {
     }
 
     pub fn record_long_waits(&self, now: Instant, node: NodeId, waits: Vec<LongWait>) {
+        let pause = waits.iter().filter(|wait| wait.volume_name.is_none()).max_by_key(|wait| wait.duration);
+        if let Some(pause) = pause
+            && let Some(reports) = self.lock_nodes().get_mut(&node)
+            && (reports.latest_pause.as_ref()).is_none_or(|(received_at, other)| {
+                other.duration < pause.duration || *received_at + ACTIVITY_INTERVAL <= now
+            })
+        {
+            reports.latest_pause = Some((now, pause.clone()));
+        }
         if !waits.is_empty() {
             self.waits.lock().expect("no holder of the lock panics").add_waits(now, node, waits);
         }
@@ -99,6 +110,47 @@ impl ActivityStore {
             self.waits.lock().expect("no holder of the lock panics").list_waits(&query, limit, &names)
         });
         task.await.expect("listing the waits does not panic")
+    }
+
+    /// Returns the time since the node's last heartbeat, or zero if this leader has had none.
+    pub fn get_silence(&self, node: NodeId) -> Duration {
+        let nodes = self.lock_nodes();
+        let last_sample = nodes.get(&node).and_then(|reports| reports.disk_samples.back());
+        last_sample.map_or(Duration::ZERO, |(received_at, _)| received_at.elapsed())
+    }
+
+    /// A request waits in its socket while the target's process does not run, where no target times it. Returns
+    /// such a wait for each active target of the nodes whose pause has arrived since `time`.
+    pub fn list_unmeasured_waits(&self, time: Instant) -> Vec<voldrain_api::LongWait> {
+        let is_paused = |reports: &&NodeReports| {
+            reports.latest_pause.as_ref().is_some_and(|(received_at, _)| *received_at >= time)
+        };
+        let nodes = Vec::from_iter(self.lock_nodes().values().filter(is_paused).cloned());
+        let mut waits = Vec::new();
+        for NodeReports { name, shards, latest_pause, .. } in nodes {
+            let Some((_, pause)) = latest_pause else { continue };
+            let (cause, message) = waits::describe_cause(pause.source.cause, &name, &name);
+            let targets = shards.values().flat_map(|(_, targets)| targets.iter());
+            waits.extend(targets.map(|target| voldrain_api::LongWait {
+                volume: target.volume_name.clone(),
+                target_node: name.clone(),
+                ended_at_ms: pause.ended_at_ms,
+                duration_us: pause.duration.as_micros() as u64,
+                is_read: false,
+                request_count: 0,
+                cause,
+                node: name.clone(),
+                message: message.clone(),
+            }));
+        }
+        waits
+    }
+
+    /// Returns the shards' reports that have arrived since `time`.
+    pub fn list_shard_reports(&self, time: Instant) -> Vec<Arc<[TargetActivity]>> {
+        let nodes = self.lock_nodes();
+        let shards = nodes.values().flat_map(|reports| reports.shards.values());
+        shards.filter(|(received_at, _)| *received_at >= time).map(|(_, targets)| targets.clone()).collect()
     }
 
     /// Takes time in proportion to the number of active volumes, of which little is under the lock.

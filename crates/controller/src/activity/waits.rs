@@ -121,7 +121,7 @@ impl WaitHistory {
     }
 }
 
-fn describe_cause(cause: WaitCause, target_node: &str, node: &str) -> (api::WaitCause, String) {
+pub(super) fn describe_cause(cause: WaitCause, target_node: &str, node: &str) -> (api::WaitCause, String) {
     match cause {
         WaitCause::Unknown => (api::WaitCause::Unknown, format!("an unknown cause on {node}")),
         WaitCause::RateLimit => (api::WaitCause::RateLimit, "the volume's rate limit".to_owned()),

@@ -17,6 +17,7 @@ use voldrain_reconciler::Command;
 use super::ServerState;
 use super::extract::{Body, HttpError, HttpResult, LeaderAccess, Parameters};
 use super::paging::{build_page, validate_page_size};
+use crate::daemon::Role;
 use crate::leader::{EXPIRED_LEASE_MESSAGE, LeaderHandle, SOFTWARE_VERSION};
 
 const MIN_WAIT_INTERVAL: Duration = Duration::from_millis(1);
@@ -61,7 +62,13 @@ async fn check_readiness(State(state): State<ServerState>) -> Result<&'static st
 #[utoipa::path(get, path = "/v1/status", tag = "cluster", responses((status = OK, body = ControllerStatus)))]
 async fn get_status(State(state): State<ServerState>) -> Json<ControllerStatus> {
     let message = state.check_leadership().err().map(|error| error.message);
+    let (leader_name, leader_url) = match &*state.role.borrow() {
+        Role::Standby { leader_name, leader_url } => (Some(leader_name.clone()), leader_url.clone()),
+        Role::Leader(_) | Role::Unready { .. } => (None, None),
+    };
     Json(ControllerStatus {
+        leader_name,
+        leader_url,
         name: state.name.to_string(),
         is_leader: message.is_none(),
         message,

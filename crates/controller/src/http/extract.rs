@@ -105,7 +105,7 @@ impl ServerState {
     pub fn get_leader(&self) -> Result<LeaderHandle, ApiError> {
         match &*self.role.borrow() {
             Role::Leader(leader) => Ok(leader.clone()),
-            Role::Standby { leader_name } => {
+            Role::Standby { leader_name, .. } => {
                 Err(ApiError::new(ErrorKind::NotLeader, format!("standby, the leader is {leader_name:?}")))
             }
             Role::Unready { reason } => Err(ApiError::new(ErrorKind::Unavailable, reason)),

@@ -9,6 +9,7 @@ mod metrics;
 mod nodes;
 mod paging;
 mod placement;
+mod reports;
 mod volumes;
 mod web;
 
@@ -69,6 +70,7 @@ fn build_api() -> (Router<ServerState>, utoipa::openapi::OpenApi) {
         .merge(volumes::build_router())
         .merge(placement::build_router())
         .merge(activity::build_router())
+        .merge(reports::build_router())
         .merge(metrics::build_router())
         .split_for_parts();
     let error_response = ResponseBuilder::new()

@@ -6,19 +6,37 @@ use axum::routing::get;
 
 use super::ServerState;
 
-const SCRIPT: &str = "text/javascript; charset=utf-8";
+macro_rules! include_asset {
+    ($name:literal, $content_type:literal) => {
+        (
+            concat!("/", $name),
+            concat!($content_type, "; charset=utf-8"),
+            include_str!(concat!("../../web/", $name)),
+        )
+    };
+}
 
 /// The path, the content type and the content.
 const ASSETS: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
-    ("/style.css", "text/css; charset=utf-8", include_str!("../../web/style.css")),
-    ("/elements.js", SCRIPT, include_str!("../../web/elements.js")),
-    ("/fleet.js", SCRIPT, include_str!("../../web/fleet.js")),
-    ("/main.js", SCRIPT, include_str!("../../web/main.js")),
-    ("/maintenance.js", SCRIPT, include_str!("../../web/maintenance.js")),
-    ("/requests.js", SCRIPT, include_str!("../../web/requests.js")),
-    ("/summary.js", SCRIPT, include_str!("../../web/summary.js")),
-    ("/volumes.js", SCRIPT, include_str!("../../web/volumes.js")),
+    include_asset!("style.css", "text/css"),
+    include_asset!("controls.js", "text/javascript"),
+    include_asset!("drains.js", "text/javascript"),
+    include_asset!("elements.js", "text/javascript"),
+    include_asset!("events.js", "text/javascript"),
+    include_asset!("events-page.js", "text/javascript"),
+    include_asset!("format.js", "text/javascript"),
+    include_asset!("main.js", "text/javascript"),
+    include_asset!("nodes.js", "text/javascript"),
+    include_asset!("overview.js", "text/javascript"),
+    include_asset!("pages.js", "text/javascript"),
+    include_asset!("plots.js", "text/javascript"),
+    include_asset!("report.js", "text/javascript"),
+    include_asset!("requests.js", "text/javascript"),
+    include_asset!("rollout-pages.js", "text/javascript"),
+    include_asset!("rollouts.js", "text/javascript"),
+    include_asset!("volume-page.js", "text/javascript"),
+    include_asset!("volumes.js", "text/javascript"),
 ];
 
 pub fn build_router() -> Router<ServerState> {

@@ -9,6 +9,7 @@ use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
 
 use super::LeaderState;
 use crate::activity::ActivityStore;
+use crate::report::Reports;
 use crate::restore::encode_backup;
 use crate::store::Leadership;
 
@@ -45,6 +46,7 @@ pub struct LeaderHandle {
     pub(super) leadership: Arc<Leadership>,
     pub(super) join_permits: Arc<Semaphore>,
     pub(super) activity: Arc<ActivityStore>,
+    pub(super) reports: Arc<Reports>,
 }
 
 impl LeaderHandle {
@@ -60,6 +62,10 @@ impl LeaderHandle {
 
     pub fn get_activity(&self) -> Arc<ActivityStore> {
         self.activity.clone()
+    }
+
+    pub fn get_reports(&self) -> &Reports {
+        &self.reports
     }
 
     pub fn is_lease_valid(&self) -> bool {

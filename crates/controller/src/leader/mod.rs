@@ -28,7 +28,7 @@ use voldrain_transport::get_unix_time_ms;
 use voldrain_types::Timestamp;
 use voldrain_types::control::{ControllerMessage, NodeMessage};
 
-use self::distribution::DurationRecorder;
+pub use self::distribution::DurationRecorder;
 use self::event_log::EventLog;
 pub use self::handle::{EXPIRED_LEASE_MESSAGE, LeaderHandle, NodeEvent, NodeSender, QueuedMessage};
 use self::handle::{ReplySender, Request};
@@ -36,8 +36,11 @@ use self::keyring::Keyring;
 pub use self::self_check::wait_for_own_fault;
 use self::warm_up::WarmUp;
 use crate::Config;
+use crate::activity::ActivityStore;
 use crate::certificates::OwnCertificates;
+use crate::report::{Reports, StoredReport};
 use crate::restore::{RestoreDetector, Watermark};
+use crate::store::leader_url::build_url_write;
 use crate::store::{Leadership, LogPosition, Records, StoreError, StoreHealth, Write};
 
 pub const SOFTWARE_VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -86,6 +89,9 @@ impl LeaderState {
 pub struct Leader {
     state: LeaderState,
     leadership: Arc<Leadership>,
+    reports: Arc<Reports>,
+    /// Part of the first transaction.
+    url_write: Option<Write>,
     detector: Arc<RestoreDetector>,
     start_time: Instant,
     /// When the reconciler is next told about the certificates.
@@ -112,6 +118,7 @@ impl Leader {
         position: LogPosition,
     ) -> anyhow::Result<(Self, LeaderHandle)> {
         let events = EventLog::extract_from(&mut records)?;
+        let stored_reports = StoredReport::extract_all(&mut records);
         let mut records: Vec<Record> = records
             .into_iter()
             // A record of a kind that a newer release added stays in the store, unchanged.
@@ -130,6 +137,8 @@ impl Leader {
             }
         }
         let keyring = Keyring::new(&records);
+        let activity = Arc::<ActivityStore>::default();
+        let reports = Reports::load(stored_reports, &records, activity.clone(), leadership.clone());
         let policy = voldrain_reconciler::Config {
             unix_time_at_origin_ms: get_unix_time_ms(),
             ..config.policy.clone()
@@ -144,7 +153,8 @@ impl Leader {
             changes: changes.subscribe(),
             leadership: leadership.clone(),
             join_permits: Arc::new(Semaphore::new(MAX_JOINING_NODE_COUNT)),
-            activity: Arc::default(),
+            activity,
+            reports: reports.clone(),
         };
         tokio::spawn(measurement::send_measurements(
             handle.get_activity(),
@@ -167,6 +177,8 @@ impl Leader {
         let leader = Self {
             state,
             leadership,
+            reports,
+            url_write: Some(build_url_write(&config.name, config.api_listen, config.tls_directory.is_some())),
             detector,
             start_time: Instant::now(),
             credentials_due_at: Timestamp::ZERO,
@@ -185,6 +197,7 @@ impl Leader {
     pub async fn run(mut self, mut stop: oneshot::Receiver<()>) -> Result<(), StoreError> {
         let mut warm_up = Some(WarmUp::new());
         let mut request = None;
+        let mut recording = JoinSet::from_iter([self.reports.clone().record_measurements()]);
         loop {
             let deadline = self.start_time + self.state.reconciler.get_next_deadline();
             let (mut node_event, mut commit) = (None, None);
@@ -193,6 +206,7 @@ impl Leader {
                 biased;
                 _ = &mut stop => return Ok(()),
                 Some(result) = self.commits.join_next() => commit = Some(result),
+                Some(result) = recording.join_next() => match result.map_err(|error| StoreError::Fatal(error.to_string()))?? {},
                 Some(event) = self.node_events.recv() => node_event = Some(event),
                 () = tokio::task::coop::consume_budget(), if has_unfinished_work => {}
                 Some(received) = self.requests.recv(), if warm_up.is_none() && request.is_none() => request = Some(received),
@@ -293,14 +307,16 @@ impl Leader {
         }
         self.state.keyring.queue_clear_text_hosts(&mut self.state.reconciler);
         self.state.reconciler.process(now);
-        for pause in self.state.reconciler.take_pauses() {
+        let pauses = self.state.reconciler.take_pauses();
+        for pause in &pauses {
             match pause.kind {
                 PauseKind::Switchover => self.state.switchover_pauses.record(pause.duration),
                 PauseKind::Failover => self.state.failover_pauses.record(pause.duration),
                 PauseKind::Inherited => {}
             }
-            self.state.events.record_pause(&pause);
+            self.state.events.record_pause(pause);
         }
+        self.reports.add_pauses(pauses);
         if let Some(transaction) = self.state.reconciler.poll_transaction(now) {
             self.start_commit(transaction);
         }
@@ -339,7 +355,8 @@ impl Leader {
     fn start_commit(&mut self, mut transaction: Transaction) {
         self.state.keyring.encrypt_transaction(&mut transaction);
         let mut writes = self.state.events.stage_events(&mut transaction.events, get_unix_time_ms());
-        let (leadership, detector) = (self.leadership.clone(), self.detector.clone());
+        writes.extend(self.url_write.take());
+        let (reports, detector) = (self.reports.clone(), self.detector.clone());
         self.commits.spawn(async move {
             let start_time = Instant::now();
             writes.extend(transaction.deletes.iter().map(|key| Write { key: key.to_string(), value: None }));
@@ -348,7 +365,7 @@ impl Leader {
                 value: Some(record.encode().into()),
             }));
             let write_count = writes.len();
-            leadership.commit_writes(writes).await?;
+            reports.commit_transaction(&transaction, writes).await?;
             if let Some(Record::Cluster(cluster)) = transaction.puts.last() {
                 detector.raise_watermark(Watermark { cluster: cluster.id, revision: cluster.revision });
             }

@@ -19,6 +19,7 @@ pub(crate) mod envelope;
 mod etcd;
 pub(crate) mod events;
 mod layout;
+pub(crate) mod leader_url;
 mod leadership;
 mod maintenance;
 mod migration;

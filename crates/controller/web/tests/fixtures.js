@@ -33,7 +33,11 @@ class Workspace {
    */
   runCommand(command, ...literalArguments) {
     const env = { ...process.env, VOLDRAIN_CONFIG: "cluster/config.toml" };
-    return runProgram(BINARY, [...command.split(" "), ...literalArguments], { cwd: this.directory, env });
+    return runProgram(BINARY, [...command.split(" "), ...literalArguments], {
+      cwd: this.directory,
+      env,
+      maxBuffer: 1 << 28,
+    });
   }
 
   /**
@@ -53,6 +57,26 @@ class Workspace {
   }
 
   /**
+   * @param {string} path The path below `/v1/`.
+   * @param {object} body
+   */
+  async post(path, body) {
+    const headers = { "content-type": "application/json" };
+    const response = await fetch(`${this.url}/v1/${path}`, {
+      method: "POST",
+      headers,
+      body: JSON.stringify(body),
+    });
+    if (!response.ok) throw new Error(await response.text());
+  }
+
+  /** @param {string} label */
+  runRollout(label) {
+    const command = `"${BINARY}" cluster stop --dir cluster {node} && "${BINARY}" cluster start --dir cluster {node}`;
+    return this.runCommand(`rollout run --label ${label} --wave-size 1 --exec`, command);
+  }
+
+  /**
    * Imports a certificate and its CA into the browser's store as an operator would, and makes
    * Chromium select it without a dialog.
    * @param {string} identity
@@ -66,13 +90,16 @@ class Workspace {
       certutil -d "$0" -A -n voldrain -t C,, -i ca.crt
       pk12util -d "$0" -i browser.p12 -W ""`;
     await runProgram("sh", ["-ec", script, `sql:${store}`], options);
-    const exceptions = { auto_select_certificate: { [`${this.url},*`]: { setting: { filters: [{}] } } } };
+    const exceptions = {
+      auto_select_certificate: { ["https://127.0.0.1:*,*"]: { setting: { filters: [{}] } } },
+    };
     await mkdir(join(this.directory, "profile/Default"), { recursive: true });
     const preferences = JSON.stringify({ profile: { content_settings: { exceptions } } });
     await writeFile(join(this.directory, "profile/Default/Preferences"), preferences);
   }
 
-  async openPage() {
+  /** @param {string} [url] An absolute one, or the part that follows the controller's. */
+  async openPage(url = "") {
     this.#browser = await chromium.launchPersistentContext(join(this.directory, "profile"), {
       executablePath: process.env.CHROMIUM ?? (await runProgram("which", ["chromium"])).stdout.trim(),
       env: { ...process.env, HOME: this.directory },
@@ -85,9 +112,10 @@ class Workspace {
       if (message.text().includes("Content Security Policy")) this.problems.push(message.text());
     });
     page.on("request", (request) => {
-      if (!request.url().startsWith(this.url)) this.problems.push(`request to ${request.url()}`);
+      if (new URL(request.url()).origin !== new URL(page.url()).origin && !request.isNavigationRequest())
+        this.problems.push(`request to ${request.url()}`);
     });
-    await page.goto(this.url);
+    await page.goto(new URL(url, this.url).href);
     return page;
   }
 

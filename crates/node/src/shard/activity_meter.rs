@@ -79,6 +79,7 @@ impl TargetMeter {
             target.members.iter().map(|(node, _)| (*node, LatencySummary::default())).collect();
         for sample in &self.finished {
             activity.window += sample.duration;
+            activity.latest_wait = sample.reads.longest.max(sample.writes.longest);
             activity.reads.merge(&sample.reads);
             activity.writes.merge(&sample.writes);
             activity.transferred_bytes += sample.transferred_bytes;

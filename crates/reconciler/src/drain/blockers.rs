@@ -13,6 +13,7 @@ pub(crate) enum BlockerCause {
     VolumeUnavailable,
     NoDestination,
     NoDeltaNode,
+    NoReplicaNode,
     EphemeralDisk(NodeId),
     HostHasNoPath { host: HostId, destination: NodeId },
     DestinationNotPrepared(NodeId),
@@ -21,15 +22,27 @@ pub(crate) enum BlockerCause {
     WaitingForCopy(NodeId),
 }
 
-/// Returns the blocker of each volume that keeps `node` from being drained or retired.
+/// Returns the blocker of each volume that keeps `node` from being drained, retired or evacuated.
 pub fn iter_blocker_causes<'a>(
     cluster: &'a ClusterState,
     node: &'a Node,
 ) -> impl Iterator<Item = (&'a Volume, BlockerCause)> {
-    node.index.pending_moves.union(&node.index.pending_retirements).filter_map(|id| {
+    let (moves, retirements) = (&node.index.pending_moves, &node.index.pending_retirements);
+    let drain_blockers = moves.union(retirements).filter_map(|id| {
         let volume = &*cluster.volumes[id];
         Some((volume, find_blocker_cause(cluster, volume, node.record.id)?))
-    })
+    });
+    let evacuated = node.record.is_evacuating.then(|| cluster.iter_node_volumes(node)).into_iter().flatten();
+    let evacuation_blockers = evacuated.filter_map(|volume| {
+        let id = volume.get_record().id;
+        let cause = match volume.health {
+            _ if moves.contains(&id) || retirements.contains(&id) => return None,
+            VolumeHealth::Unavailable => BlockerCause::VolumeUnavailable,
+            _ => volume.placement_failure.for_replica.then_some(BlockerCause::NoReplicaNode)?,
+        };
+        Some((volume, cause))
+    });
+    drain_blockers.chain(evacuation_blockers)
 }
 
 /// Whether nothing that is in progress can take another volume off `node`.

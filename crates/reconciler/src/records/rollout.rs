@@ -95,7 +95,7 @@ impl RolloutStep {
 }
 
 impl RolloutRecord {
-    pub(crate) fn is_finished(&self) -> bool {
+    pub fn is_finished(&self) -> bool {
         matches!(self.state, RolloutState::Completed | RolloutState::Aborted)
     }
 

@@ -29,6 +29,13 @@ pub fn build_blocker(cluster: &ClusterState, volume: &Volume, cause: BlockerCaus
                 ByteSize(record.size_bytes)
             ),
         ),
+        BlockerCause::NoReplicaNode => (
+            "no-replica-node",
+            format!(
+                "no other schedulable node can hold a replica of {}; uncordon, start or add a node",
+                ByteSize(record.size_bytes)
+            ),
+        ),
         BlockerCause::NoDeltaNode => (
             "no-delta-node",
             format!(

@@ -21,7 +21,7 @@ async fn list_volumes(workspace: &Workspace) -> Vec<Volume> {
 }
 
 /// Writes to each of `volumes` once in `interval`, until the returned set is dropped.
-async fn start_writers(volumes: &[Volume], interval: Duration) -> (Host, JoinSet<()>) {
+pub async fn start_writers(volumes: &[Volume], interval: Duration) -> (Host, JoinSet<()>) {
     let paths = volumes[0].attachments[0].paths.iter();
     let endpoints = paths.map(|path| Endpoint { address: path.address.clone(), port: path.port }).collect();
     let mut config = HostConfig::new(HOST_NQN, endpoints);
@@ -231,6 +231,9 @@ async fn every_dashboard_query_has_a_result_in_prometheus() {
     let panels = dashboard["panels"].as_array().unwrap().iter();
     let targets = Vec::from_iter(panels.filter_map(|panel| panel["targets"].as_array()).flatten());
     assert!(!targets.is_empty());
+    let node_query = dashboard["templating"]["list"][1]["query"].as_str().unwrap();
+    let node_metric = node_query.strip_prefix("label_values(").unwrap().strip_suffix(", instance)").unwrap();
+    assert!(has_numeric_result(&address, &format!("count(count by (instance) ({node_metric})) == 3")).await);
     let check_queries = async {
         for target in targets {
             let expression =

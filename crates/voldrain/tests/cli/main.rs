@@ -19,6 +19,7 @@ mod peer_routes;
 mod placement;
 mod rollout;
 mod rollout_gate;
+mod rollout_report;
 mod tls;
 mod upgrade;
 mod volumes;

@@ -24,6 +24,7 @@ define_schema! {
         5 => transferred_bytes: u64,
         6 => is_rate_limited: bool,
         7 => members: Vec<MemberLatency>,
+        20 => latest_wait: u64,
     }
 
     message ShardActivity for crate::ShardActivity {

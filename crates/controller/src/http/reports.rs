@@ -1,0 +1,29 @@
+//! The route for a rollout's report. The doc comment becomes the OpenAPI summary.
+
+use axum::http::header;
+use axum::response::IntoResponse;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use voldrain_api::{ReportQuery, RolloutReport};
+
+use super::ServerState;
+use super::extract::{HttpError, LeaderAccess, Name, Parameters};
+
+pub fn build_router() -> OpenApiRouter<ServerState> {
+    OpenApiRouter::new().routes(routes!(get_rollout_report))
+}
+
+/// Get what a rollout did, and what each volume felt
+#[utoipa::path(get, path = "/v1/rollouts/{label}/report", tag = "rollouts",
+    params(("label" = String, Path), ReportQuery), responses((status = OK, body = RolloutReport)))]
+async fn get_rollout_report(
+    access: LeaderAccess,
+    Name(label): Name,
+    Parameters(query): Parameters<ReportQuery>,
+) -> Result<impl IntoResponse, HttpError> {
+    let rollout = access.leader.read_state(move |state| state.reconciler.get_rollout(&label)).await?;
+    let body = access.leader.get_reports().encode_report(rollout, query).await?;
+    // The report of a leader whose last commit failed has changes that the store lacks.
+    access.leader.read_state(|_| Ok(())).await?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], body))
+}

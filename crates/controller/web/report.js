@@ -1,0 +1,201 @@
+// A rollout's report, on the controller's page and in a saved file.
+
+/** @import { NodeTimeline, RolloutReport, VolumeReport } from "./api.js" */
+import { createSearchBox, selectPage } from "./controls.js";
+import {
+  createBadge,
+  createElement,
+  createFields,
+  createLink,
+  createList,
+  createNote,
+  createSection,
+  createTable,
+  createTime,
+  setAttributes,
+} from "./elements.js";
+import { createEventTable } from "./events.js";
+import { compareNames, formatCount, formatDuration, formatQuantity } from "./format.js";
+import { createHistogram, createTimePlot, TimeScale } from "./plots.js";
+import { createRolloutProgress } from "./rollouts.js";
+
+/** A node spends no time in these. */
+const IDLE_PHASES = ["pending", "done", "skipped"];
+
+/** @param {VolumeReport} volume */
+export function describeLongestWait(volume) {
+  const cause = volume.longest_wait_detail ? `, for ${volume.longest_wait_detail}` : "";
+  const wait =
+    volume.longest_wait_us === null ? "no request" : formatDuration(volume.longest_wait_us) + cause;
+  return volume.is_rate_limited ? `${wait}; waits at its rate limit are not counted` : wait;
+}
+
+/** @param {VolumeReport} volume */
+export function describeReducedRedundancy(volume) {
+  if (volume.reduced_redundancy_ms === 0) return "never";
+  const lowest = `down to ${formatQuantity(volume.min_in_sync_count, "replica")}`;
+  return `${formatDuration(1000 * volume.reduced_redundancy_ms)}, ${lowest}${volume.is_still_reduced ? ", not recovered" : ""}`;
+}
+
+/**
+ * @param {VolumeReport} volume
+ * @param {boolean} [hasTimes]
+ */
+export function createMoveList(volume, hasTimes = false) {
+  const lines = volume.moves.map(({ time_ms, from, to, is_failover, pause_us }) => {
+    const details = [
+      ...(is_failover ? ["failover"] : []),
+      pause_us === null ? "not measured" : formatDuration(pause_us),
+    ];
+    const time = hasTimes ? [createTime(time_ms), ": "] : [];
+    return createElement("div", "", ...time, `${from} → ${to} (${details.join(", ")})`);
+  });
+  const omittedCount = volume.switchover_count + volume.failover_count - lines.length;
+  const omitted =
+    omittedCount > 0 ? [createElement("div", "muted", `${formatCount(omittedCount)} earlier`)] : [];
+  return lines.length > 0 ? createElement("div", "", ...omitted, ...lines) : "none";
+}
+
+/** @param {RolloutReport} report */
+function createTotals({ totals, longest_waits }) {
+  return createFields("cards", [
+    ["Longest wait", longest_waits.count > 0 ? formatDuration(longest_waits.max_us) : "none"],
+    ["Time at work", formatDuration(1000 * totals.working_time_ms)],
+    [`Volumes moved, of ${formatCount(totals.volume_count)}`, formatCount(totals.moved_volume_count)],
+    ["Switchovers", formatCount(totals.switchover_count)],
+    ["Failovers", formatCount(totals.failover_count), totals.failover_count > 0],
+    ["Longest reduced redundancy", formatDuration(1000 * totals.longest_reduced_redundancy_ms)],
+    ["Volumes down to one replica", formatCount(totals.single_replica_volume_count)],
+    ["Volumes not recovered", formatCount(totals.still_reduced_volume_count)],
+  ]);
+}
+
+/**
+ * @param {NodeTimeline} node
+ * @param {TimeScale} scale
+ */
+function createTimeline({ name, wave, phases }, scale) {
+  const spans = phases.flatMap(({ phase, time_ms }, index) => {
+    if (IDLE_PHASES.includes(phase)) return [];
+    const endMs = phases[index + 1]?.time_ms;
+    const description = endMs ? `${phase} for ${formatDuration(1000 * (endMs - time_ms))}` : phase;
+    return [
+      setAttributes(scale.createSpan(time_ms, endMs ?? Infinity, description), { "data-state": phase }),
+    ];
+  });
+  const track = createElement("div", "track", ...spans, ...scale.createSeparators());
+  setAttributes(track, {
+    role: "img",
+    "aria-label": `wave ${wave}: ${spans.map((span) => span.title).join("; ")}`,
+  });
+  return createElement("div", "timeline", createLink("nodes", name), track);
+}
+
+/** @param {RolloutReport} report */
+function createPlots({ periods, totals, samples, nodes }) {
+  if (periods.length === 0) return [];
+  const scale = new TimeScale(periods, totals.working_time_ms);
+  /** @type {(field: "longest_wait_us" | "reduced_volume_count" | "move_count") => [number, number][]} */
+  const selectField = (field) => samples.map((sample) => [sample.time_ms, sample[field]]);
+  const phases = new Set(nodes.flatMap((node) => node.phases.map((change) => change.phase)));
+  const sortedNodes = nodes.toSorted(
+    (left, right) => left.wave - right.wave || compareNames(left.name, right.name),
+  );
+  return [
+    createSection(
+      "plots",
+      "Over time",
+      createTimePlot("Longest wait of any volume", scale, selectField("longest_wait_us"), formatDuration),
+      createTimePlot(
+        "Volumes at reduced redundancy",
+        scale,
+        selectField("reduced_volume_count"),
+        formatCount,
+      ),
+      createTimePlot("Moves in 5 s", scale, selectField("move_count"), formatCount),
+    ),
+    createSection(
+      "timelines",
+      "Nodes",
+      createList(
+        [...phases].filter((phase) => !IDLE_PHASES.includes(phase)).map((phase) => createBadge(phase)),
+      ),
+      createScrollArea("Timelines", ...sortedNodes.map((node) => createTimeline(node, scale))),
+      scale.createAxis(),
+    ),
+  ];
+}
+
+/**
+ * @param {string} label
+ * @param {...HTMLElement} children
+ */
+function createScrollArea(label, ...children) {
+  return setAttributes(createElement("div", "scrolling", ...children), {
+    tabindex: 0,
+    role: "group",
+    "aria-label": label,
+  });
+}
+
+/** @param {VolumeReport[]} volumes */
+function createVolumeSection(volumes) {
+  const { items, toolbar } = selectPage(volumes, [createSearchBox("Volume name")]);
+  const rows = items.map((volume) => [
+    createLink("volumes", volume.name),
+    describeLongestWait(volume),
+    volume.longest_wait_at_ms === null ? "" : createTime(volume.longest_wait_at_ms),
+    describeReducedRedundancy(volume),
+    createMoveList(volume),
+  ]);
+  const header = ["Volume", "Longest wait", "At", "Reduced redundancy", "Moves, and how long each held I/O"];
+  return createSection(
+    "report-volumes",
+    "Volumes, by longest wait",
+    toolbar,
+    createTable(header, rows, "No volume matches."),
+  );
+}
+
+/** @param {import("./api.js").Rollout} rollout */
+export function createRolloutSection(rollout) {
+  const { runner, settings } = rollout;
+  const createCode = (/** @type {string | null | undefined} */ text) =>
+    text && createElement("code", "", text);
+  const fields = createFields("fields", [
+    ["Started", createTime(rollout.started_at_ms)],
+    ["Command", createCode(settings.command)],
+    ["Check", createCode(settings.check_command)],
+    ["Runner", runner && `${runner.description}, as ${runner.actor}`],
+    ["Window ends", runner?.window_ends_at_ms ? createTime(runner.window_ends_at_ms) : null],
+  ]);
+  return createSection("rollout", "Progress", createRolloutProgress(rollout, false), fields);
+}
+
+/** @param {RolloutReport} report Its volumes are those that match the search. */
+export function createReportSections(report) {
+  const omittedCount = report.totals.omitted_event_count;
+  return [
+    setAttributes(createTotals(report), { id: "totals" }),
+    ...createPlots(report),
+    createElement(
+      "div",
+      "columns",
+      createSection(
+        "waits",
+        "Longest wait of each volume",
+        createHistogram(report.longest_waits, "volumes with a wait"),
+      ),
+      createSection("pauses", "How long each move held I/O", createHistogram(report.move_pauses, "moves")),
+    ),
+    createVolumeSection(report.volumes),
+    createSection(
+      "report-events",
+      "Who did what",
+      createScrollArea("Events", createEventTable(report.events)),
+      ...(omittedCount > 0
+        ? [createNote(`${formatQuantity(omittedCount, "later event")} did not fit.`)]
+        : []),
+    ),
+  ];
+}

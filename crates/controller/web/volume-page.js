@@ -1,0 +1,102 @@
+// The page of one volume.
+
+/** @import { ClusterEvent, LongWait, Page, Rollout, Volume, VolumeActivity } from "./api.js" */
+import { createBlockerTable, fetchBlockers } from "./drains.js";
+import {
+  createBadge,
+  createElement,
+  createFields,
+  createLink,
+  createSection,
+  createTable,
+  createTime,
+} from "./elements.js";
+import { createEventTable, describeEvent } from "./events.js";
+import { formatCount, formatDuration, formatSize } from "./format.js";
+import { createMoveList, describeLongestWait, describeReducedRedundancy } from "./report.js";
+import { fetchJson, fetchReport } from "./requests.js";
+import { createHealthBadges, createTarget, describeLatency } from "./volumes.js";
+
+const EVENT_COUNT = 25;
+const MOVE_KINDS = ["switchover", "failover", "restore"];
+
+/**
+ * The report outlasts the volume's events, which a large rollout displaces.
+ * @param {string} name
+ */
+async function createRolloutSection(name) {
+  /** @type {Rollout | undefined} */
+  const rollout = (await fetchJson("rollouts")).at(-1);
+  const volume = rollout && (await fetchReport(rollout, { volume: name }))?.volumes[0];
+  if (!volume) return [];
+  const fields = createFields("fields", [
+    ["Rollout", createLink("rollouts", rollout.label)],
+    ["Longest wait", describeLongestWait(volume)],
+    ["Reduced redundancy", describeReducedRedundancy(volume)],
+    ["Moves", createMoveList(volume, true)],
+  ]);
+  return [createSection("latest-rollout", "In the latest rollout", fields)];
+}
+
+/**
+ * @param {Volume} volume
+ * @param {VolumeActivity} activity
+ */
+function createReplicaTable(volume, activity) {
+  const rows = volume.replicas.map(({ node, role }) => {
+    const latency = activity.replicas.find((replica) => replica.node === node);
+    return [createLink("nodes", node), createBadge(role), formatDuration(latency?.write_latency_us ?? null)];
+  });
+  return createTable(["Node", "Role", "Write latency"], rows, "");
+}
+
+/** @param {LongWait[]} waits */
+function createWaitTable(waits) {
+  const rows = waits.map((wait) => [
+    createTime(wait.ended_at_ms),
+    formatDuration(wait.duration_us),
+    wait.message,
+  ]);
+  return createTable(["Ended", "Wait", "For"], rows, "None that this leader knows of.");
+}
+
+/** @param {string} name */
+export async function createVolumePage(name) {
+  const path = `volumes/${encodeURIComponent(name)}`;
+  /** @type {[Volume, VolumeActivity, Page<ClusterEvent>, LongWait[]]} */
+  const [volume, activity, events, waits] = await Promise.all([
+    fetchJson(path),
+    fetchJson(`${path}/activity`),
+    fetchJson("events", { volume: name, last: String(EVENT_COUNT) }),
+    fetchJson("top/waits", { volume: name }),
+  ]);
+  const [allBlockers, rolloutSection] = await Promise.all([fetchBlockers(), createRolloutSection(name)]);
+  const blockers = allBlockers.filter((blocker) => blocker.volume === name);
+  const lastMove = events.items.findLast((event) => MOVE_KINDS.includes(event.kind));
+  const hosts = volume.attachments.map((attachment) => createElement("div", "", attachment.host_nqn));
+  const fields = createFields("fields", [
+    ["Health", createHealthBadges(volume, blockers)],
+    ["Waiting for", volume.message],
+    ["Size", formatSize(volume.size_bytes)],
+    ["Hosts", hosts.length > 0 ? createElement("div", "", ...hosts) : "none"],
+    ["Target", createTarget(volume)],
+    [
+      "Last move",
+      lastMove && createElement("span", "", createTime(lastMove.time_ms), `: ${describeEvent(lastMove)}`),
+    ],
+    [
+      "Load",
+      `${formatCount(volume.load_iops)} IOPS${volume.max_iops ? `, limited to ${formatCount(volume.max_iops)}` : ""}`,
+    ],
+    ["Latency", describeLatency(activity)],
+    ["Slow", activity.slowness?.message, true],
+  ]);
+  return [
+    createSection("volume", "Volume", fields),
+    ...(blockers.length > 0 ? [createSection("blockers", "Blocks", createBlockerTable(blockers))] : []),
+    createSection("replicas", "Replicas", createReplicaTable(volume, activity)),
+    ...rolloutSection,
+    createSection("long-waits", "Waits of 100 ms or more", createWaitTable(waits)),
+    createSection("events", "Events", createEventTable(events.items.toReversed())),
+  ];
+}
