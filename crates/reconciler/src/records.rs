@@ -2,8 +2,8 @@
 
 mod history;
 mod rollout;
-mod saved;
 mod rollout_progress;
+mod saved;
 mod schema;
 mod versions;
 

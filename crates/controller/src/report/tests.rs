@@ -24,6 +24,7 @@ struct Fixture {
 
 fn build_volume(id: u64) -> Record {
     let build_member = |node| Member {
+        disk: Default::default(),
         replica: ReplicaId(id * 3 + u64::from(node)),
         node: NodeId(node),
         role: Role::InSync,

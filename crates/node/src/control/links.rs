@@ -235,7 +235,7 @@ mod tests {
     fn link_for_another_cluster_node_or_shard_is_refused() {
         let cases = [
             (LinkHello { cluster: Uuid::from_u128(2), ..HELLO }, "cluster"),
-            (LinkHello { destination: NodeId(3), ..HELLO }, "for node 3"),
+            (LinkHello { destination: NodeId(3), ..HELLO }, "for the unknown node #3"),
             (LinkHello { source: NodeId(4), ..HELLO }, "unknown"),
             (LinkHello { shard_index: 2, ..HELLO }, "shard 2"),
             (LinkHello { shard_count: 3, ..HELLO }, "of 3"),

@@ -3,15 +3,20 @@
 use std::time::{Duration, SystemTime};
 
 use rustc_hash::FxHashMap;
-use voldrain_types::{LongWait, VolumeId, WaitSource, retain_longest_waits};
+use voldrain_types::{LongWait, Timestamp, VolumeId, WaitCause, WaitSource, retain_longest_waits};
 
 /// The most waits in one report.
 const MAX_WAIT_COUNT: usize = 256;
+/// A pause is measured from a missed check, so it may have been longer by this much.
+const CHECK_INTERVAL: Duration = Duration::from_millis(25);
+const MIN_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct WaitRecorder {
     waits: FxHashMap<(VolumeId, WaitSource), LongWait>,
     pauses: Vec<LongWait>,
+    /// When the shard must run next, while it has active targets.
+    check_due_at: Option<Timestamp>,
 }
 
 fn build_wait(
@@ -44,7 +49,29 @@ impl WaitRecorder {
 
     /// Records that the shard did not run for the last `duration`.
     pub fn record_pause(&mut self, duration: Duration, source: WaitSource) {
-        self.pauses.push(build_wait(None, duration, false, source));
+        let pause = build_wait(None, duration, false, source);
+        // The engine and `check_for_pause` may both notice it.
+        let is_same =
+            |last: &&mut LongWait| pause.ended_at_ms < last.ended_at_ms + MIN_PAUSE.as_millis() as u64;
+        match self.pauses.last_mut().filter(is_same) {
+            Some(last) => last.duration = last.duration.max(duration),
+            None => self.pauses.push(pause),
+        }
+    }
+
+    /// Notices the pauses that the engine does not, because it has no request in progress and so no short timer.
+    /// Requests that arrive meanwhile wait in their sockets.
+    pub fn check_for_pause(&mut self, now: Timestamp, has_active_targets: bool) {
+        if let Some(due_at) = self.check_due_at.take_if(|due_at| *due_at <= now)
+            && now - due_at > MIN_PAUSE
+        {
+            self.record_pause(now - due_at, WaitSource { cause: WaitCause::Process, ..Default::default() });
+        }
+        self.check_due_at = has_active_targets.then(|| self.check_due_at.unwrap_or(now + CHECK_INTERVAL));
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        self.check_due_at
     }
 
     pub fn take_waits(&mut self) -> Vec<LongWait> {

@@ -133,7 +133,7 @@ async fn wait_in_the_socket_of_a_frozen_target_is_reported() {
     tokio::time::sleep(FREEZE_TIME).await;
     cluster.thaw(&["node-1"]).unwrap();
     // A shard notices a pause only from its next timer on.
-    let min_wait_us = (FREEZE_TIME / 2).as_micros() as u64;
+    let min_wait_us = (FREEZE_TIME - Duration::from_millis(50)).as_micros() as u64;
     wait_until("the report has the wait", async || {
         get_volumes().await[0]["longest_wait_us"].as_u64() >= Some(min_wait_us)
     })
