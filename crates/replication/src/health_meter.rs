@@ -9,7 +9,7 @@ use voldrain_types::health::{HealthSample, LATE_ROUND_TRIP_TIME, LinkSample};
 use voldrain_types::{DiskKey, HostOperation, NodeId, Timestamp};
 
 /// Under half of the controller's round, so that every round has a recent sample of a working shard.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(125);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(90);
 /// A shard that only writes sends no barriers, so it measures one round trip this often.
 const ROUND_TRIP_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -61,21 +61,20 @@ impl HealthMeter {
         now: Timestamp,
         activities: impl Iterator<Item = (DiskKey, DiskActivity)>,
     ) -> HealthSample {
-        let (mut work_bytes, mut worst) = (take(&mut self.host_bytes), (Duration::ZERO, 0));
+        let (mut work_bytes, mut late_time) = (take(&mut self.host_bytes), Duration::ZERO);
         let previous_activities = take(&mut self.activities_at_start);
         for (disk, activity) in activities {
             self.activities_at_start.insert(disk, activity);
             let default = if disk == DiskKey::DataDirectory { DiskActivity::default() } else { activity };
             let previous = previous_activities.get(&disk).unwrap_or(&default);
             work_bytes += activity.transferred_bytes - previous.transferred_bytes;
-            let late_request_count = activity.late_request_count - previous.late_request_count;
-            worst = worst.max((activity.late_time - previous.late_time, late_request_count));
+            late_time = late_time.max(activity.late_time - previous.late_time);
         }
         HealthSample {
             duration_us: (now - replace(&mut self.sample_start, now)).as_micros() as u64,
             work_bytes,
-            late_disk_request_count: worst.1,
-            late_disk_time_us: worst.0.as_micros() as u64,
+            cpu_time_us: 0,
+            late_disk_time_us: late_time.as_micros() as u64,
             links: take(&mut self.links).into_values().collect(),
         }
     }

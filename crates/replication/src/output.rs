@@ -52,7 +52,7 @@ pub enum Output {
     },
     /// Pass the state of the link's socket to `Engine::handle_link_silence`.
     InspectLink(LinkKey),
-    /// The daemon adds the segment counts of its sockets.
+    /// The daemon adds its CPU time and the segment counts of its sockets.
     HealthSample(HealthSample),
     TargetStatus(TargetStatus),
     ReplicaStatus(ReplicaStatus),

@@ -14,8 +14,9 @@ pub struct HealthSample {
     pub duration_us: u64,
     /// The bytes that the disk moved and that hosts requested.
     pub work_bytes: u64,
-    pub late_disk_request_count: u64,
-    /// The time during which at least one of those requests was late.
+    /// How long the shard's thread ran.
+    pub cpu_time_us: u64,
+    /// The time during which at least one request on the disk was late.
     pub late_disk_time_us: u64,
     pub links: Vec<LinkSample>,
 }

@@ -232,6 +232,14 @@ fn privileged_node_cut_separates_nodes_that_share_volumes() {
 }
 
 #[test]
+#[ignore = "needs root and nftables"]
+fn privileged_cut_between_two_nodes_is_named_and_fails_nothing_over() {
+    let fault = run_fault("fault", "node-cut");
+    assert_eq!(fault["events"]["link-degraded"]["count"], 1, "{fault}");
+    assert!(fault["events"]["failover"].is_null(), "{fault}");
+}
+
+#[test]
 fn fault_needs_a_fault_scenario_and_a_temporary_cluster() {
     let directory = TempDir::new().unwrap();
     for (arguments, expected_text) in [

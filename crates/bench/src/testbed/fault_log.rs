@@ -10,11 +10,12 @@ use voldrain_api::{Client, Event, EventQuery};
 const OFFLINE_KIND: &str = "node-offline";
 /// Release 0.2.0 logs `node-impaired`, and later ones `node-degraded`.
 const VERDICT_KINDS: [&str; 3] = [OFFLINE_KIND, "node-degraded", "node-impaired"];
-const FAULT_KINDS: [&str; 7] = [
+const FAULT_KINDS: [&str; 8] = [
     "failover",
     "restore",
     "replica-dropped",
     "silent-path",
+    "link-degraded",
     VERDICT_KINDS[0],
     VERDICT_KINDS[1],
     VERDICT_KINDS[2],

@@ -22,7 +22,7 @@ use self::symptoms::{Finding, SymptomDetector};
 use crate::state::{ClusterState, Liveness, Node, Volume};
 
 /// Longer than the heartbeat interval, so that each round has samples of every node.
-const ROUND_DURATION: Duration = Duration::from_millis(290);
+const ROUND_DURATION: Duration = Duration::from_millis(190);
 /// Lets the heartbeats of all nodes arrive before a hung disk is judged.
 const HANG_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// One node in this many, rounded up, may be degraded on statistical evidence.
@@ -64,9 +64,9 @@ impl DegradationMonitor {
         self.round_end = now + ROUND_DURATION;
         self.last_exclusions.retain(|_, exclusion| now < exclusion.until + RELAPSE_PERIOD);
         expire_link_verdicts(cluster);
-        let lossy_links = self.symptoms.find_lossy_links();
-        let findings =
-            self.symptoms.finish_round(now, |id| cluster.nodes.get(&id).is_some_and(Node::is_reachable));
+        let is_reachable = |id| cluster.nodes.get(&id).is_some_and(Node::is_reachable);
+        let lossy_links = self.symptoms.find_lossy_links(is_reachable);
+        let findings = self.symptoms.finish_round(now, is_reachable);
         for (&id, &finding) in &findings {
             let node = &cluster.nodes[&id];
             if let Finding::Confirmed(evidence) = finding

@@ -1,7 +1,7 @@
 //! Finds the nodes whose measurements neither load nor the state of the whole fleet explains.
 //!
-//! Samples are summed in rounds. A symptom counts if it lasts `CONFIRMATION_ROUND_COUNT` rounds, with several
-//! late or lost items in each, so one stall is never enough. Load slows many nodes or makes one do more, whereas a
+//! Samples are summed in rounds. A symptom counts if it occurs in `CONFIRMATION_ROUND_COUNT` close rounds. Late
+//! work counts when it ends, so one stall is never enough. Load slows many nodes or makes one do more, whereas a
 //! faulty node is slow at a rate of work that it, or the median node, has sustained without a symptom.
 
 use std::collections::BTreeMap;
@@ -14,9 +14,11 @@ use voldrain_types::{NodeId, Timestamp};
 use super::Evidence;
 
 const CONFIRMATION_ROUND_COUNT: u32 = 3;
-/// One link has few segments in a round, and a verdict on one of its ends must come first.
-const LINK_ROUND_COUNT: u32 = 7;
-/// The fewest late requests, late round trips or lost segments in a round.
+/// A slow disk finishes nothing in some rounds, and a lossy node loses nothing.
+const MAX_GAP_ROUND_COUNT: u32 = 2;
+/// The rounds in which a link must lose segments. A verdict on one of its ends must come first.
+const LINK_ROUND_COUNT: u32 = 8;
+/// The fewest late round trips or lost segments in a round.
 const MIN_EVENT_COUNT: u64 = 3;
 const MIN_LATE_DISK_SHARE: f64 = 0.3;
 const MIN_LATE_ROUND_TRIP_SHARE: f64 = 0.25;
@@ -25,10 +27,16 @@ const MIN_LOST_SEGMENT_SHARE: f64 = 0.03;
 const OUTLIER_FACTOR: f64 = 8.0;
 /// The fewest other nodes with work that make a comparison meaningful.
 const MIN_REFERENCE_COUNT: usize = 2;
-/// A node that does over this many times the usual work is overloaded.
+/// A node that does over this many times the median node's work is overloaded.
 const OVERLOAD_FACTOR: f64 = 1.5;
+/// It is not if it has fallen below this share of its own usual work.
+const SUSTAINED_WORK_SHARE: f64 = 0.8;
+/// A shard that runs for this share of the time is busy with its own work, and not short of CPU.
+const BUSY_CPU_SHARE: f64 = 0.4;
+/// A shard that runs for this share of the time is late in collecting its disk's completions.
+const SATURATED_CPU_SHARE: f64 = 0.9;
 /// The weight of one round in the usual rate of work.
-const USUAL_RATE_WEIGHT: f64 = 0.1;
+const USUAL_RATE_WEIGHT: f64 = 0.07;
 /// Queues take this long to empty after an overload, a catch-up or a fleet-wide symptom.
 const EXEMPTION_DURATION: Duration = Duration::from_secs(3);
 
@@ -89,14 +97,23 @@ impl Traffic {
 struct NodeRound {
     /// Bytes per microsecond.
     work: Ratio,
+    /// Of its busiest shard.
+    cpu_share: f64,
     late_disk_time: Ratio,
-    late_disk_request_count: u64,
     answered_round_trips: Traffic,
     sent_segments: Traffic,
     received_segments: Traffic,
 }
 
 impl NodeRound {
+    fn is_cpu_bound(&self, evidence: Evidence) -> bool {
+        match evidence {
+            Evidence::LateReplies { .. } => self.cpu_share >= BUSY_CPU_SHARE,
+            Evidence::SlowDisk { .. } => self.cpu_share >= SATURATED_CPU_SHARE,
+            _ => false,
+        }
+    }
+
     /// A saturated node may finish too few requests for a symptom. Its rate of work is not the usual one.
     fn has_late_work(&self) -> bool {
         self.late_disk_time.get_value() >= MIN_LATE_DISK_SHARE
@@ -123,22 +140,37 @@ impl Round {
             node.answered_round_trips.find_outlier(self.round_trips, MIN_LATE_ROUND_TRIP_SHARE)
         {
             Some(Evidence::LateReplies { percent })
+        } else if node.answered_round_trips.ratio.get_value().max(self.round_trips.get_value())
+            >= MIN_LATE_ROUND_TRIP_SHARE
+        {
+            // A process that does not run sees its disk's completions late.
+            None
         } else {
             let percent = node.late_disk_time.find_outlier(self.late_disk_time, MIN_LATE_DISK_SHARE)?;
-            (node.late_disk_request_count >= MIN_EVENT_COUNT).then_some(Evidence::SlowDisk { percent })
+            Some(Evidence::SlowDisk { percent })
         }
     }
 }
 
 #[derive(Default)]
 struct NodeHistory {
-    /// The consecutive rounds with a symptom, and the work done in them.
+    /// The rounds without a symptom that may still pass before the count starts again.
+    remaining_gap_count: u32,
+    /// The recent rounds with a symptom, and the work done in them.
     symptom_round_count: u32,
     symptom_work: Ratio,
     /// A moving average over the rounds without a symptom.
     usual_work_rate: f64,
     exempt_until: Timestamp,
     catch_up_bytes: u64,
+}
+
+/// A link from its first loss, for as long as its share of lost segments stands out.
+#[derive(Default)]
+struct WatchedLink {
+    segments: Ratio,
+    has_recent_loss: bool,
+    lossy_round_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,8 +184,8 @@ pub(super) enum Finding {
 pub(super) struct SymptomDetector {
     round: Round,
     histories: BTreeMap<NodeId, NodeHistory>,
-    /// By source and destination, from their first loss: the segments of this round, and the lossy rounds before it.
-    watched_links: FxHashMap<[NodeId; 2], (Ratio, u32)>,
+    /// By source and destination.
+    watched_links: FxHashMap<[NodeId; 2], WatchedLink>,
 }
 
 impl SymptomDetector {
@@ -174,9 +206,8 @@ impl SymptomDetector {
         for sample in &statistics.health_samples {
             let node = round.nodes.entry(id).or_default();
             node.work.add(sample.work_bytes, sample.duration_us);
+            node.cpu_share = node.cpu_share.max(sample.cpu_time_us as f64 / sample.duration_us.max(1) as f64);
             if sample.work_bytes > 0 {
-                node.late_disk_request_count =
-                    node.late_disk_request_count.saturating_add(sample.late_disk_request_count);
                 node.late_disk_time.add(sample.late_disk_time_us, sample.duration_us);
                 round.late_disk_time.add(sample.late_disk_time_us, sample.duration_us);
             }
@@ -188,10 +219,10 @@ impl SymptomDetector {
                     link.segment_count,
                 );
                 if link.lost_segment_count > 0 {
-                    self.watched_links.entry([id, link.peer]).or_default();
+                    self.watched_links.entry([id, link.peer]).or_default().has_recent_loss = true;
                 }
-                if let Some((segments, _)) = self.watched_links.get_mut(&[id, link.peer]) {
-                    segments.add(link.lost_segment_count, link.segment_count);
+                if let Some(watched) = self.watched_links.get_mut(&[id, link.peer]) {
+                    watched.segments.add(link.lost_segment_count, link.segment_count);
                 }
                 let peer = round.nodes.entry(link.peer).or_default();
                 peer.received_segments.add(id, link.lost_segment_count, link.segment_count);
@@ -204,15 +235,14 @@ impl SymptomDetector {
     }
 
     /// Returns the links that have lost segments for long, with the share in percent. Call it before `finish_round`.
-    pub fn find_lossy_links(&mut self) -> Vec<([NodeId; 2], u8)> {
+    pub fn find_lossy_links(&mut self, is_reachable: impl Fn(NodeId) -> bool) -> Vec<([NodeId; 2], u8)> {
         let mut lossy_links = Vec::new();
-        self.watched_links.retain(|&ends, (segments, round_count)| {
-            let segments = std::mem::take(segments);
-            let percent = segments.find_outlier(self.round.segments, MIN_LOST_SEGMENT_SHARE);
-            *round_count += 1;
-            lossy_links
-                .extend(percent.filter(|_| *round_count >= LINK_ROUND_COUNT).map(|percent| (ends, percent)));
-            percent.is_some()
+        self.watched_links.retain(|&ends, link| {
+            link.lossy_round_count += u32::from(std::mem::take(&mut link.has_recent_loss));
+            let percent = link.segments.find_outlier(self.round.segments, MIN_LOST_SEGMENT_SHARE);
+            let is_confirmed = link.lossy_round_count == LINK_ROUND_COUNT;
+            lossy_links.extend(percent.filter(|_| is_confirmed).map(|percent| (ends, percent)));
+            percent.is_some() && !is_confirmed && ends.into_iter().all(&is_reachable)
         });
         lossy_links
     }
@@ -244,19 +274,29 @@ impl SymptomDetector {
                     history.usual_work_rate +=
                         (node.work.get_value() - history.usual_work_rate) * USUAL_RATE_WEIGHT;
                 }
-                (history.symptom_round_count, history.symptom_work) = Default::default();
+                match history.remaining_gap_count.checked_sub(1) {
+                    Some(count) => history.remaining_gap_count = count,
+                    None => (history.symptom_round_count, history.symptom_work) = Default::default(),
+                }
                 continue;
             };
+            // The peers' reports of one pause may fall into two rounds, so a gap would let two pauses suffice.
+            let is_continuous = matches!(evidence, Evidence::LateReplies { .. });
+            history.remaining_gap_count = if is_continuous { 0 } else { MAX_GAP_ROUND_COUNT };
             history.symptom_round_count += 1;
             history.symptom_work.add(node.work.part, node.work.total);
             findings.insert(id, Finding::Inconclusive);
             if history.symptom_round_count == CONFIRMATION_ROUND_COUNT {
                 let (rate, usual_rate) = (history.symptom_work.get_value(), history.usual_work_rate);
                 let is_exempt = now < history.exempt_until;
-                tracing::debug!(node = %id, %evidence, rate, usual_rate, median_rate, is_exempt, "a symptom");
-                if history.symptom_work.get_value()
-                    > history.usual_work_rate.max(median_rate) * OVERLOAD_FACTOR
-                {
+                tracing::debug!(%id, %evidence, rate, usual_rate, median_rate, node.cpu_share, is_exempt, "a symptom");
+                let is_overloaded =
+                    rate > median_rate * OVERLOAD_FACTOR && rate > usual_rate * SUSTAINED_WORK_SHARE;
+                let is_loss =
+                    matches!(evidence, Evidence::OutboundLoss { .. } | Evidence::InboundLoss { .. });
+                // Only a surge explains loss, because a node that is always busy loses nothing.
+                let is_surge = rate > usual_rate * OVERLOAD_FACTOR;
+                if (is_overloaded && (is_surge || !is_loss)) || node.is_cpu_bound(evidence) {
                     history.exempt_until = now + EXEMPTION_DURATION;
                 } else if now >= history.exempt_until && usual_rates.len() > MIN_REFERENCE_COUNT {
                     findings.insert(id, Finding::Confirmed(evidence));
@@ -265,5 +305,47 @@ impl SymptomDetector {
             }
         }
         findings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use voldrain_types::health::{HealthSample, LinkSample};
+
+    use super::*;
+
+    /// Node 1 of 8 works at `rates[0]` times the rate of the others, and then answers late at `rates[1]`.
+    fn is_late_node_confirmed(rates: [f64; 2], cpu_share: f64) -> bool {
+        let mut detector = SymptomDetector::default();
+        (0..120).any(|round_index| {
+            let (now, is_late) = (Duration::from_millis(200) * round_index, round_index >= 100);
+            for id in 1..=8 {
+                let links = (1..=8).filter(|peer| *peer != id).map(|peer| LinkSample {
+                    peer: NodeId(peer),
+                    round_trip_count: 10,
+                    late_round_trip_count: if is_late && peer == 1 { 8 } else { 0 },
+                    ..LinkSample::default()
+                });
+                let sample = HealthSample {
+                    duration_us: 200_000,
+                    work_bytes: (1e6 * if id == 1 { rates[usize::from(is_late)] } else { 1.0 }) as u64,
+                    cpu_time_us: (cpu_share * 200_000.0) as u64,
+                    late_disk_time_us: 0,
+                    links: links.collect(),
+                };
+                let statistics = NodeStatistics { health_samples: vec![sample], ..NodeStatistics::default() };
+                detector.record_statistics(now, NodeId(id), false, &statistics);
+            }
+            detector.finish_round(now, |_| true).values().any(|finding| *finding != Finding::Inconclusive)
+        })
+    }
+
+    #[test]
+    fn late_node_is_faulty_only_if_its_load_explains_nothing() {
+        assert!(is_late_node_confirmed([1.0, 1.0], 0.1));
+        assert!(is_late_node_confirmed([4.0, 2.0], 0.1));
+        assert!(!is_late_node_confirmed([1.0, 1.0], 0.95));
+        assert!(!is_late_node_confirmed([1.0, 3.0], 0.1));
+        assert!(!is_late_node_confirmed([2.0, 2.0], 0.1));
     }
 }

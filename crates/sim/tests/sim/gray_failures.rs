@@ -129,6 +129,28 @@ fn node_that_loses_received_packets_is_excluded_until_it_passes_a_probe() {
 }
 
 #[test]
+fn disk_that_finishes_few_requests_is_excluded() {
+    check_fleet(NODE_COUNT, |world| {
+        world.set_disk_delay(FAULTY_NODE, MILLISECOND * 100..MILLISECOND * 150);
+        send_requests(world, 3, |_, _| {})?;
+        assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+        run_load(world, None, 1)
+    });
+}
+
+#[test]
+fn single_stalls_of_one_disk_or_process_exclude_nothing() {
+    check_fleet(NODE_COUNT, |world| {
+        // The stalls last 300 ms, and drift through the controller's rounds.
+        send_requests(world, 20, |world, step| {
+            world.set_disk_hung(FAULTY_NODE, step % 213 < 30);
+            world.set_paused(Machine::Node(4), step % 157 < 30);
+        })?;
+        world.check_no_failure_handling()
+    });
+}
+
+#[test]
 fn slow_disks_on_all_nodes_exclude_none() {
     check_fleet(NODE_COUNT, |world| {
         (0..NODE_COUNT).for_each(|node| world.set_disk_delay(node, MILLISECOND * 15..MILLISECOND * 25));
