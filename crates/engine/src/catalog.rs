@@ -96,7 +96,7 @@ fn read_copies(
     Ok(match readers.each_mut().map(|reader| reader.read_frame(offset, &is_expected)) {
         [Ok(Some(frame)), Err(_)] => [Some(frame), None],
         [Err(_), Ok(Some(frame))] => [None, Some(frame)],
-        [first, second] => [first?, second?],
+        [first, second] => [first.map_err(StoreError::Unreadable)?, second.map_err(StoreError::Unreadable)?],
     })
 }
 

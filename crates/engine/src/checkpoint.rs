@@ -402,6 +402,13 @@ impl Checkpointer {
         self.partial_write_count -= 1;
     }
 
+    pub fn get_writeback(&self) -> Option<&Writeback> {
+        match &self.running.as_ref()?.phase {
+            Phase::WritingBack(writeback) => Some(writeback),
+            _ => None,
+        }
+    }
+
     pub fn handle_page(&mut self, step_id: u64, loaded: &LoadedPage) {
         if let Some(Checkpoint { phase: Phase::WritingBack(writeback), .. }) = &mut self.running {
             writeback.handle_page(step_id, loaded);

@@ -213,9 +213,15 @@ impl Containers {
         let used_extent_count = allocator.find_used_end(&extents).map(|end| u64::from(end - extents.start));
         let min_length = used_extent_count.map_or(0, |count| FIRST_EXTENT_OFFSET + count * EXTENT_BYTES);
         let result = match self.directory.open_file(&name, OpenMode::Existing) {
-            Ok(file) => retry_read(|| self.check_file(&file, index, generation, min_length))
-                .map_err(StoreError::Unreadable)?
-                .map(|()| file),
+            Ok(file) => match retry_read(|| self.check_file(&file, index, generation, min_length)) {
+                Ok(result) => result.map(|()| file),
+                // The checksums of its pages and blocks still expose another or an older file.
+                Err(error) => {
+                    self.intact.insert(index, Container { file, generation });
+                    self.written.insert(index);
+                    return Ok(Some(format!("the next checkpoint rewrites the header of {name}: {error}")));
+                }
+            },
             Err(error) if error.kind() == io::ErrorKind::NotFound => Err("it is missing".to_owned()),
             Err(error) => return Err(error.into()),
         };

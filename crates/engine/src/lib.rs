@@ -23,6 +23,7 @@ mod map;
 mod media;
 pub mod migration;
 mod open;
+mod page_repair;
 mod query;
 mod read_retry;
 mod reclaim;

@@ -182,6 +182,15 @@ impl Media {
         }
     }
 
+    /// Returns the kind of the page that is being loaded, and a writeback step that waits for it.
+    pub fn find_waiting_step(&self, pointer: PagePointer, lane: Lane) -> Option<(PageKind, u64)> {
+        let load = self.page_loads.get(&(pointer, lane))?;
+        load.waiters.iter().find_map(|waiter| match waiter {
+            Waiter::WritebackStep(id) => Some((load.kind, *id)),
+            _ => None,
+        })
+    }
+
     /// Returns the page, and the waiters for which the read is not repeated.
     pub fn finish_page_read(
         &mut self,

@@ -69,7 +69,7 @@ impl Files {
             *votes.entry(stored.header.store_id).or_default() += 1;
         }
         if let Some(error) = read_error.filter(|_| votes.is_empty()) {
-            return Err(error);
+            return Err(StoreError::Unreadable(error));
         }
         Ok(votes.into_iter().max_by_key(|(_, count)| *count).map(|(id, _)| id))
     }
@@ -185,14 +185,23 @@ impl Store {
             has_more_work: false,
             config,
         };
-        load_replicas(&mut context)?;
+        let mut read_error = recovered_log.read_error.take();
+        load_replicas(&mut context, &mut read_error)?;
         let mut store = Self::new(context, Checkpointer::new(catalog), lock);
         store.damage = damage;
         let write_error = write_error.or(recovered_log.write_error.take());
         let outcome = recovered_log.replay_frames(&mut store)?;
         for id in store.list_replicas() {
-            let is_tail_intact = store.check_tail(id)?;
+            let is_tail_intact = store.check_tail(id, &mut read_error);
             store.check_damage(id, !is_tail_intact || outcome.changed_replicas.contains(&id));
+        }
+        if let Some(error) = read_error.filter(|_| write_error.is_none()) {
+            store.damage.push(error.to_string());
+            store.fail_store(format!(
+                "{error}; the store is unchanged, and resumes once other replicas have its writes"
+            ));
+            store.unrecovered_summary = Some(summary);
+            return Ok(store);
         }
         // The replicas of a store that cannot be written still show which other replicas are outdated.
         let result = write_error
@@ -203,7 +212,7 @@ impl Store {
         Ok(store)
     }
 
-    fn finish_recovery(&mut self, summary: Summary, has_hole: bool) -> Result<(), StoreError> {
+    pub(crate) fn finish_recovery(&mut self, summary: Summary, has_hole: bool) -> Result<(), StoreError> {
         self.begin_run(summary)?;
         let media = &mut self.context.media;
         media.containers.reallocate_free_extents(&mut media.allocator)?;
@@ -237,14 +246,14 @@ impl Store {
 
     /// Loads the data of the replica's tail, and cuts the tail at the first corrupt entry. Even the tail of
     /// a failed replica can be copied to others. Returns whether it is intact.
-    fn check_tail(&mut self, id: ReplicaId) -> Result<bool, StoreError> {
+    fn check_tail(&mut self, id: ReplicaId, read_error: &mut Option<io::Error>) -> bool {
         let Context { media, replicas, .. } = &mut self.context;
-        let Some(replica) = replicas.get_replica_mut(id) else { return Ok(true) };
+        let Some(replica) = replicas.get_replica_mut(id) else { return true };
         let mut first_damaged = None;
         for entry in &mut replica.state.tail {
             let is_intact = match (replica.tail_sources.get(&entry.position.sequence), &mut entry.operation) {
                 (Some(DataSource::Bypassed(bypass)), Operation::Write { data, .. }) => {
-                    *data = read_runs(media, bypass)?;
+                    *data = read_runs(media, bypass, read_error);
                     matches!(DataSource::check_data(data, &bypass.checksums), DataSource::Logged)
                 }
                 (source, _) => source.is_none(),
@@ -263,7 +272,7 @@ impl Store {
                 log_action(&mut self.context, id, None, &action, DataSource::Logged);
             }
         }
-        Ok(first_damaged.is_none())
+        first_damaged.is_none()
     }
 
     /// Writes a frame to the log and then to the catalog. Each overwrites a torn frame, which a later
@@ -297,8 +306,9 @@ impl Store {
     }
 }
 
-/// Returns the blocks at the addresses of `bypass`. Those of a damaged container are zeros.
-fn read_runs(media: &Media, bypass: &Bypass) -> Result<Bytes, StoreError> {
+/// Returns the blocks at the addresses of `bypass`. Those of a damaged container are zeros, and so
+/// are unreadable ones, which set `read_error`.
+fn read_runs(media: &Media, bypass: &Bypass, read_error: &mut Option<io::Error>) -> Bytes {
     let mut buffer =
         Buffer::new_zeroed(bypass.runs.iter().map(get_length).sum::<u64>() as usize * BLOCK_SIZE);
     let mut run_offset = 0;
@@ -306,22 +316,30 @@ fn read_runs(media: &Media, bypass: &Bypass) -> Result<Bytes, StoreError> {
         for part in media.containers.list_intact_parts(run.clone()) {
             let start = (run_offset + part.start - run.start) as usize * BLOCK_SIZE;
             let data = &mut buffer[start..start + get_length(&part) as usize * BLOCK_SIZE];
-            if let Some((file, offset)) = media.containers.locate_block(part.start) {
-                retry_read(|| file.read_at(data, offset)).map_err(StoreError::Unreadable)?;
+            if let Some((file, offset)) = media.containers.locate_block(part.start)
+                && let Err(error) = retry_read(|| file.read_at(data, offset))
+            {
+                data.fill(0);
+                *read_error = Some(error);
             }
         }
         run_offset += get_length(run);
     }
-    Ok(buffer.freeze())
+    buffer.freeze()
 }
 
-fn load_replica(media: &Media, map: MapId, stored: &messages::Replica) -> Result<Replica, StoreError> {
+fn load_replica(
+    media: &Media,
+    map: MapId,
+    stored: &messages::Replica,
+    read_error: &mut Option<io::Error>,
+) -> Result<Replica, StoreError> {
     let (mut state, mut sources) = (decode_state(stored), BTreeMap::new());
     for entry in &stored.tail {
         let bypass =
             Bypass { runs: entry.runs.iter().map(Into::into).collect(), checksums: entry.checksums.clone() };
         let (data, source) = if entry.is_copy {
-            let data = read_runs(media, &bypass)?;
+            let data = read_runs(media, &bypass, read_error);
             let source = DataSource::check_data(&data, &bypass.checksums);
             (data, source)
         } else {
@@ -341,10 +359,10 @@ fn load_replica(media: &Media, map: MapId, stored: &messages::Replica) -> Result
     Ok(Replica::new(map, state, sources, stored.damage.clone()))
 }
 
-fn load_replicas(context: &mut Context) -> Result<(), StoreError> {
+fn load_replicas(context: &mut Context, read_error: &mut Option<io::Error>) -> Result<(), StoreError> {
     for (id, map) in &context.tree.maps {
         if let Owner::Replica(stored) = &map.owner {
-            let replica = load_replica(&context.media, *id, stored)?;
+            let replica = load_replica(&context.media, *id, stored, read_error)?;
             context.replicas.insert_replica(ReplicaId(stored.id), replica);
         }
     }

@@ -17,7 +17,7 @@ use voldrain_types::{BLOCK_SIZE, ReplicaId, SequenceNumber};
 use crate::admission::Admission;
 use crate::changes::ChangeMap;
 use crate::context::Context;
-use crate::format::checksum::has_data_checksum;
+use crate::format::checksum::{compute_data_checksum, has_data_checksum};
 use crate::format::{Address, get_length};
 use crate::io::{Lane, Purpose};
 use crate::map::MapId;
@@ -115,7 +115,7 @@ fn select_for_scan(
     let (after, through) = match mode {
         ScanMode::Changes { after, through } => (Some(after), through),
         ScanMode::Contents => (None, SequenceNumber(u64::MAX)),
-        ScanMode::Checksums => (Some(SequenceNumber(0)), SequenceNumber(u64::MAX)),
+        ScanMode::Checksums | ScanMode::Hashes => (Some(SequenceNumber(0)), SequenceNumber(u64::MAX)),
     };
     let (mut pieces, mut missing) = (Vec::new(), MissingPages::default());
     let mut remaining_length = (max_bytes / BLOCK_SIZE).max(1) * BLOCK_SIZE;
@@ -371,6 +371,9 @@ impl Query {
                 (_, ScanMode::Checksums) => ExtentContent::Checksums(
                     self.join_data(run).chunks(BLOCK_SIZE).map(crc_fast::crc32_iscsi).collect(),
                 ),
+                (_, ScanMode::Hashes) => ExtentContent::Checksums(
+                    self.join_data(run).chunks(BLOCK_SIZE).map(compute_data_checksum).collect(),
+                ),
                 (_, ScanMode::Changes { .. } | ScanMode::Contents) => {
                     ExtentContent::Data(self.join_data(run))
                 }
@@ -414,7 +417,10 @@ impl Queries {
             blocks,
             kind,
             stage: Stage::LoadingPages { map_change_count: 0 },
-            pins: Pins::new(matches!(kind, QueryKind::Scan { mode: ScanMode::Checksums, .. })),
+            pins: Pins::new(matches!(
+                kind,
+                QueryKind::Scan { mode: ScanMode::Checksums | ScanMode::Hashes, .. }
+            )),
             round_count: 0,
             read_count: 0,
             read_error_counts: FxHashMap::default(),

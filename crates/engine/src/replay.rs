@@ -19,6 +19,10 @@ use crate::{Store, StoreError};
 /// How far beyond the last intact frame the next one is searched for. It exceeds the largest frame.
 const MAX_HOLE_BYTES: u64 = 4 << 20;
 
+/// Exceeds the number of frames that an unreadable end of the log may hide, so that none of them is replayed
+/// after new ones.
+const MAX_HIDDEN_FRAME_COUNT: u64 = 1 << 32;
+
 static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
 
 /// Returns zeros in place of bypassed data, which is read only if its entry remains uncommitted.
@@ -69,6 +73,8 @@ fn decode_frame(frame: &Frame) -> Result<Vec<DecodedRecord>, StoreError> {
 pub struct RecoveredLog {
     /// Why the last frame could not be rewritten. The store must then write nothing.
     pub write_error: Option<std::io::Error>,
+    /// Why an offset at which a frame may start could not be read. It is replayed as a hole.
+    pub read_error: Option<std::io::Error>,
     frames: Vec<(FrameHeader, Vec<DecodedRecord>)>,
     /// The position of the first frame that the checkpoint does not cover.
     start: LogPosition,
@@ -90,10 +96,13 @@ impl RecoveredLog {
     ) -> Result<Self, StoreError> {
         let start = LogPosition { generation: summary.generation, number: summary.first_frame, offset: 0 };
         let (mut frames, mut is_replaced): (Vec<Frame>, _) = (Vec::new(), [false; 2]);
+        let (mut read_error, mut is_end_unreadable) = (None, false);
+        // After a clean stop the log has no frame.
+        let may_have_frames = summary.durable_frame_end > summary.first_frame;
         for generation in [start.generation, start.generation + 1] {
             let file_index = (generation % 2) as usize;
             let mut reader = FrameReader::new(files[file_index].clone(), FrameKind::Log)?;
-            let first_header = reader.read_header(0)?.map(|stored| stored.header);
+            let first_header = reader.read_header(0).unwrap_or_default().map(|stored| stored.header);
             is_replaced[file_index] = reader.length == 0
                 || first_header.is_some_and(|header| {
                     header.store_id != store_id || header.generation % 2 != generation % 2
@@ -105,17 +114,29 @@ impl RecoveredLog {
                 return Err(new_corrupt_error(&header, "it is newer than both copies of the catalog"));
             }
             let (mut offset, mut search_end) = (0, MAX_HOLE_BYTES);
+            // A bad sector elsewhere hides no frame.
+            let is_file_used = generation == start.generation
+                || is_end_unreadable
+                || frames.last().is_some_and(|frame| frame.header.is_last);
+            let mut next_frame_offset = (may_have_frames && is_file_used).then_some(0);
             while offset < search_end.min(reader.length) {
                 let min_number = frames.last().map_or(start.number, |frame| frame.header.number + 1);
                 let is_expected = |header: &FrameHeader| {
                     (header.store_id, header.generation) == (store_id, generation)
                         && header.number >= min_number
                 };
-                let Some(frame) = reader.read_frame(offset, is_expected)? else {
+                let result = reader.read_frame(offset, is_expected).unwrap_or_else(|error| {
+                    if next_frame_offset == Some(offset) {
+                        (read_error, is_end_unreadable) = (Some(error), true);
+                    }
+                    None
+                });
+                let Some(frame) = result else {
                     offset += BLOCK_BYTES;
                     continue;
                 };
                 offset = frame.offsets.end;
+                (next_frame_offset, is_end_unreadable) = (Some(offset), false);
                 search_end = if frame.header.is_last { 0 } else { offset + MAX_HOLE_BYTES };
                 frames.push(frame);
             }
@@ -157,7 +178,8 @@ impl RecoveredLog {
         // The catalog may not know yet that the next generation has frames.
         head.number += u64::from(head.generation > start.generation && is_replaced[head.get_file_index()]);
         head.number = head.number.max(summary.durable_frame_end);
-        Ok(Self { frames: decoded, start, head, write_error })
+        head.number += if is_end_unreadable { MAX_HIDDEN_FRAME_COUNT } else { 0 };
+        Ok(Self { frames: decoded, start, head, write_error, read_error })
     }
 
     pub fn replay_frames(self, store: &mut Store) -> Result<ReplayOutcome, StoreError> {

@@ -12,15 +12,19 @@ use voldrain_storage::{DiskActivity, LogIndex, Record, ReplicaState, ReplicaStor
 use voldrain_types::{ReplicaId, SequenceNumber, Timestamp, VolumeId};
 
 use crate::admission::{Admission, log_action};
-use crate::cache::Cache;
+use crate::cache::{Cache, PageKind};
 use crate::checkpoint::Checkpointer;
 use crate::containers;
 use crate::context::Context;
 use crate::disk::StoreReport;
-use crate::format::{BLOCK_BYTES, EXTENT_BYTES};
-use crate::io::Purpose;
+use crate::format::messages::Summary;
+use crate::format::pages::PagePointer;
+use crate::format::{BLOCK_BYTES, EXTENT_BYTES, GROUP_BLOCKS, REGION_BLOCKS, get_unit_blocks};
+use crate::io::{Lane, Purpose};
 use crate::media::Waiter;
+use crate::page_repair::PageRepairs;
 use crate::query::{Queries, QueryKind};
+use crate::read_retry::{IMMEDIATE_READ_ATTEMPTS, MAX_READ_ATTEMPTS};
 use crate::reclaim::Reclaimer;
 use crate::record::{Action, DataSource, align_record_data, validate_record};
 use crate::replica::Health;
@@ -41,6 +45,9 @@ pub struct Store {
     pub(crate) checkpointer: Checkpointer,
     /// The damage that has been found.
     pub(crate) damage: Vec<String>,
+    /// Set while the recovery waits, because a part of the log is unreadable.
+    pub(crate) unrecovered_summary: Option<Summary>,
+    page_repairs: PageRepairs,
     admission: Admission,
     queries: Queries,
     reclaimer: Reclaimer,
@@ -64,6 +71,8 @@ impl Store {
             context,
             checkpointer,
             damage: Vec::new(),
+            unrecovered_summary: None,
+            page_repairs: PageRepairs::default(),
             admission: Admission::default(),
             queries: Queries::default(),
             reclaimer: Reclaimer::default(),
@@ -202,26 +211,74 @@ impl Store {
                 self.queries.handle_data(context, &self.admission, query, addresses, result)
             }
             Purpose::Page { pointer, lane, attempt_count } => {
-                let Some((loaded, waiters)) = media.finish_page_read(pointer, lane, attempt_count, result)
-                else {
-                    return Ok(());
-                };
-                // Writeback would replace the page, and lose its other blocks. The log keeps the changes.
-                let is_written_back = waiters.iter().any(|waiter| matches!(waiter, Waiter::WritebackStep(_)));
-                for waiter in waiters {
-                    match waiter {
-                        Waiter::Query(id) => self.queries.handle_page(context, &self.admission, id, &loaded),
-                        Waiter::WritebackStep(id) => self.checkpointer.handle_page(id, &loaded),
-                        Waiter::Reclaim => self.reclaimer.handle_page(&loaded),
-                        Waiter::Admission(replica) => self.admission.handle_page(replica, &loaded),
-                    }
-                }
-                if let Some(error) = loaded.read_error.filter(|_| is_written_back) {
-                    return Err(io::Error::other(error));
-                }
+                self.handle_page_read(pointer, lane, attempt_count, result)?
             }
         }
         Ok(())
+    }
+
+    fn handle_page_read(
+        &mut self,
+        pointer: PagePointer,
+        lane: Lane,
+        mut attempt_count: u32,
+        result: io::Result<Output>,
+    ) -> io::Result<()> {
+        let mut is_needed = false;
+        if result.is_err()
+            && attempt_count >= IMMEDIATE_READ_ATTEMPTS
+            && let Some((kind, step_id)) = self.context.media.find_waiting_step(pointer, lane)
+        {
+            let has_progress;
+            (is_needed, has_progress) = self.request_page_repair(pointer, kind, step_id);
+            if !is_needed {
+                attempt_count = MAX_READ_ATTEMPTS;
+            } else if has_progress {
+                attempt_count = IMMEDIATE_READ_ATTEMPTS;
+            }
+        }
+        let context = &mut self.context;
+        let Some((loaded, waiters)) = context.media.finish_page_read(pointer, lane, attempt_count, result)
+        else {
+            return Ok(());
+        };
+        for waiter in waiters {
+            match waiter {
+                Waiter::Query(id) => self.queries.handle_page(context, &self.admission, id, &loaded),
+                Waiter::WritebackStep(id) => {
+                    self.page_repairs.end_repair(pointer);
+                    self.checkpointer.handle_page(id, &loaded)
+                }
+                Waiter::Reclaim => self.reclaimer.handle_page(&loaded),
+                Waiter::Admission(replica) => self.admission.handle_page(replica, &loaded),
+            }
+        }
+        match loaded.read_error {
+            // Writeback would replace the page, and lose its other blocks. The log keeps the changes.
+            Some(error) if is_needed && attempt_count >= MAX_READ_ATTEMPTS => Err(io::Error::other(error)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Asks for the blocks of an unreadable page. Returns whether any is still missing, and whether any has
+    /// arrived since the last call.
+    fn request_page_repair(&mut self, pointer: PagePointer, kind: PageKind, step_id: u64) -> (bool, bool) {
+        let context = &mut self.context;
+        let Some(writeback) = self.checkpointer.get_writeback() else { return (true, false) };
+        let (map, block) = writeback.locate_step(context, step_id);
+        let find_owner = |id| {
+            let replica = context.replicas.get_replica(id).filter(|replica| replica.map == map)?;
+            Some((id, replica.state.volume))
+        };
+        let Some((replica, volume)) = context.replicas.list_ids().into_iter().find_map(find_owner) else {
+            return (false, false);
+        };
+        let unit = if kind == PageKind::Group { GROUP_BLOCKS } else { REGION_BLOCKS };
+        let (blocks, has_progress) =
+            self.page_repairs.poll_repair(pointer, replica, get_unit_blocks(block / unit, unit));
+        let is_needed = !blocks.is_empty();
+        context.events.extend(is_needed.then_some(StoreEvent::BlocksUnreadable { replica, volume, blocks }));
+        (is_needed, has_progress)
     }
 
     fn handle_removed_container(&mut self, index: u32) {
@@ -507,6 +564,7 @@ impl ReplicaStore for Store {
             let data_bytes = extents.iter().map(|extent| extent.get_data_length() as u64).sum();
             io.disk.charge_optional_work(io.now, 1, data_bytes);
             self.is_copy_paced = true;
+            self.page_repairs.note_copy(replica, extents);
         }
         align_record_data(&mut record, &io.pool);
         self.submit_action(replica, Action::Apply(record))
@@ -549,6 +607,24 @@ impl ReplicaStore for Store {
 
     fn is_waiting_for_space(&self, replica: ReplicaId) -> bool {
         self.context.media.containers.is_full() && self.admission.get_queued_state(replica).is_some()
+    }
+
+    fn has_unreadable_log(&self) -> bool {
+        self.unrecovered_summary.is_some()
+    }
+
+    fn discard_unreadable_log(&mut self) {
+        let Some(summary) = self.unrecovered_summary.take() else { return };
+        self.lifecycle = Lifecycle::Running;
+        for id in self.list_replicas() {
+            let replica = self.context.replicas.get_replica_mut(id);
+            replica.into_iter().filter(|replica| replica.health == Health::Failed).for_each(|replica| {
+                replica.health = Health::Usable;
+            });
+        }
+        if let Err(error) = self.finish_recovery(summary, true) {
+            self.fail_store(error.to_string());
+        }
     }
 
     fn poll_event(&mut self) -> Option<StoreEvent> {

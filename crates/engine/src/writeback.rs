@@ -98,6 +98,13 @@ impl Writeback {
         self.remaining_maps.is_empty() && self.steps.is_empty()
     }
 
+    /// Returns the map and a block of the region for which the step needs its page.
+    pub fn locate_step(&self, context: &Context, step_id: u64) -> (MapId, u64) {
+        let Step { map, blocks, .. } = &self.steps[&step_id];
+        let change = context.tree.maps[map].frozen_changes.find_changes(blocks.clone()).next();
+        (*map, change.map_or(blocks.start, |change| change.blocks.start.max(blocks.start)))
+    }
+
     pub fn handle_page(&mut self, step_id: u64, loaded: &LoadedPage) {
         let step = self.steps.get_mut(&step_id).expect("a step waits for its page");
         step.pins.add_page(loaded);

@@ -541,7 +541,7 @@ impl Replica {
                 true
             }
             ScanMode::Changes { after, .. } => (covered_after..covered_through).contains(&after),
-            ScanMode::Contents | ScanMode::Checksums => {
+            ScanMode::Contents | ScanMode::Checksums | ScanMode::Hashes => {
                 covered_after.0 == 0 && self.is_trusted() && covered_through >= scan.known_committed.sequence
             }
         };

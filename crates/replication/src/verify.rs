@@ -21,6 +21,9 @@ pub(crate) struct Verification {
     /// The requests that arrived after this comparison started.
     queued_request_ids: Vec<u64>,
     members: Vec<Member>,
+    /// `None` during the first round, which only finds out whether a member runs release 0.2.0.
+    mode: Option<ScanMode>,
+    has_old_member: bool,
     next_block: u64,
     round_sequence: SequenceNumber,
     /// The tag and the result of each member's scan in this round.
@@ -45,6 +48,8 @@ impl Verification {
             request_ids,
             queued_request_ids: Vec::new(),
             members,
+            mode: None,
+            has_old_member: false,
             next_block: 0,
             round_sequence: committed.sequence,
             scans: Vec::new(),
@@ -61,8 +66,8 @@ impl Verification {
     fn start_round(&mut self, context: &mut Context, record: &VolumeRecord, committed: Position) {
         self.round_sequence = committed.sequence;
         let scan = ScanRequest {
-            blocks: self.next_block..get_block_count(record),
-            mode: ScanMode::Checksums,
+            blocks: self.next_block..self.mode.map_or(1, |_| get_block_count(record)),
+            mode: self.mode.unwrap_or(ScanMode::Checksums),
             known_committed: committed,
             accepts_holes: false,
             max_bytes: context.config.copy_bytes as u32,
@@ -84,10 +89,15 @@ impl Verification {
         let Some(reply) = reply else {
             return Some(Err(format!("replica {} did not answer the scan", self.members[index].replica)));
         };
+        self.has_old_member |= reply.committed.is_none();
         self.scans[index].1 = Some(reply.result);
         let results: Vec<&ScanResult> =
             self.scans.iter().map(|(_, result)| result.as_ref()).collect::<Option<_>>()?;
-        self.next_block = compare_results(&results, self.round_sequence, &mut self.report);
+        match self.mode {
+            Some(_) => self.next_block = compare_results(&results, self.round_sequence, &mut self.report),
+            None if self.has_old_member => self.mode = Some(ScanMode::Checksums),
+            None => self.mode = Some(ScanMode::Hashes),
+        }
         if self.next_block >= get_block_count(record) {
             return Some(Ok(self.report.clone()));
         }

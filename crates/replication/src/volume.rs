@@ -20,6 +20,8 @@ use crate::{LinkClass, LinkKey, Output, Reply, Safeguard};
 
 pub(crate) struct Volume {
     pub record: Arc<VolumeRecord>,
+    /// It exceeds the epoch of `record` while that is unconfirmed.
+    pub startup_fence: Epoch,
     pub replica: Replica,
     pub catch_up: CatchUp,
     /// For a replica whose disk arrives later. It follows the record.

@@ -69,7 +69,7 @@ pub enum ExtentContent {
     /// The contents of the blocks.
     Data(Bytes),
     Zeros,
-    /// The CRC-32C of each block, recomputed from its data.
+    /// The CRC-32C or the hash of each block, recomputed from its data.
     Checksums(Vec<u32>),
     /// The data or the metadata failed its checksum. The stamp is 0 if it is unreadable too.
     Corrupt,

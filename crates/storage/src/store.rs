@@ -21,6 +21,9 @@ pub enum ScanMode {
     Contents,
     /// `Checksums` and `Zeros` for every block whose stamp is above 0.
     Checksums,
+    /// The same with XXH3, because all blocks that end with their own CRC-32C have the same CRC-32C.
+    /// Release 0.2.0 does not know it.
+    Hashes,
 }
 
 /// The selected blocks of a prefix of the requested range, ascending. Blocks that fail a checksum
@@ -51,6 +54,13 @@ pub enum StoreEvent {
     ScanFinished {
         tag: u64,
         result: ScanResult,
+    },
+    /// Writeback waits until these blocks are installed from another replica, because it cannot read their
+    /// map. The event repeats, and the store fails if no copy arrives.
+    BlocksUnreadable {
+        replica: ReplicaId,
+        volume: VolumeId,
+        blocks: Range<u64>,
     },
     /// The replica cannot be written (a failed write or flush) or is damaged. Its later records are
     /// ignored, and its outstanding reads and scans may never finish. `get_state` still returns every
@@ -129,6 +139,12 @@ pub trait ReplicaStore {
 
     /// Whether records of the replica wait while the disk is full, so that no work of the disk may admit them.
     fn is_waiting_for_space(&self, replica: ReplicaId) -> bool;
+
+    /// Whether the store has failed at its start, without any change, because a part of its log is unreadable.
+    fn has_unreadable_log(&self) -> bool;
+
+    /// Gives that part up for good, and makes the replicas usable. It blocks for one checkpoint.
+    fn discard_unreadable_log(&mut self);
 
     fn poll_event(&mut self) -> Option<StoreEvent>;
 

@@ -187,6 +187,17 @@ impl MemoryDisk {
         self.0.lock().fault_rule = Some(Arc::new(rule));
     }
 
+    /// Replaces the fault rule: reads of the byte at `offset` fail until it is written, as on a disk that remaps.
+    pub fn set_bad_sector(&self, path: &str, offset: u64) {
+        let (path, is_bad) = (path.to_owned(), std::sync::atomic::AtomicBool::new(true));
+        self.set_fault_rule(move |access| {
+            let order = std::sync::atomic::Ordering::Relaxed;
+            let is_hit = access.path == path && access.range.contains(&offset);
+            is_bad.fetch_and(!is_hit || access.kind != AccessKind::Write, order);
+            (is_hit && access.kind == AccessKind::Read && is_bad.load(order)).then_some(Fault::Fail)
+        });
+    }
+
     pub fn clear_fault_rule(&self) {
         self.0.lock().fault_rule = None;
     }

@@ -2,6 +2,7 @@
 //!
 //! A frame is a header, a descriptor, padding to a block boundary, and data blocks.
 
+use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -10,7 +11,6 @@ use voldrain_types::BLOCK_SIZE;
 
 use super::checksum::{Integrity, check_metadata, compute_metadata_checksum};
 use super::{BLOCK_BYTES, FORMAT_VERSION};
-use crate::StoreError;
 use crate::read_retry::retry_read;
 
 pub const HEADER_BYTES: usize = 64;
@@ -108,12 +108,12 @@ pub struct FrameReader {
 }
 
 impl FrameReader {
-    pub fn new(file: FileHandle, kind: FrameKind) -> std::io::Result<Self> {
+    pub fn new(file: FileHandle, kind: FrameKind) -> io::Result<Self> {
         let length = file.get_length()? / BLOCK_BYTES * BLOCK_BYTES;
         Ok(Self { file, kind, length, buffer_offset: 0, buffer: Bytes::new() })
     }
 
-    fn read_range(&mut self, offset: u64, length: u64) -> Result<Bytes, StoreError> {
+    fn read_range(&mut self, offset: u64, length: u64) -> io::Result<Bytes> {
         if offset < self.buffer_offset || offset + length > self.buffer_offset + self.buffer.len() as u64 {
             // Most files are opened only for their first header.
             let read_ahead = if self.buffer.is_empty() { 0 } else { READ_AHEAD_BYTES };
@@ -121,14 +121,14 @@ impl FrameReader {
             // The retries omit the read-ahead, which may cover a bad sector that nothing needs.
             let result = self.file.read_bytes(offset, read_length);
             let result = result.or_else(|_| retry_read(|| self.file.read_bytes(offset, length as usize)));
-            self.buffer = result.map_err(StoreError::Unreadable)?;
+            self.buffer = result?;
             self.buffer_offset = offset;
         }
         let start = (offset - self.buffer_offset) as usize;
         Ok(self.buffer.slice(start..start + length as usize))
     }
 
-    pub fn read_header(&mut self, offset: u64) -> Result<Option<StoredHeader>, StoreError> {
+    pub fn read_header(&mut self, offset: u64) -> io::Result<Option<StoredHeader>> {
         if offset >= self.length {
             return Ok(None);
         }
@@ -164,7 +164,7 @@ impl FrameReader {
         &mut self,
         offset: u64,
         is_expected: impl Fn(&FrameHeader) -> bool,
-    ) -> Result<Option<Frame>, StoreError> {
+    ) -> io::Result<Option<Frame>> {
         let Some(stored) = self.read_header(offset)?.filter(|stored| is_expected(&stored.header)) else {
             return Ok(None);
         };

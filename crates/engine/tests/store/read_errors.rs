@@ -115,3 +115,78 @@ fn verification_reads_cached_pages_from_the_disk() {
         assert_eq!(result.extents[0].content, ExtentContent::Corrupt);
     }
 }
+
+#[test]
+fn hashes_tell_blocks_with_their_own_checksums_apart() {
+    let scan_block = |pattern, mode| {
+        let (_disk, mut store) = create_store_with(1, StoreConfig::default());
+        write_checksummed_region(&mut store, REPLICA, pattern);
+        scan_prefix(&mut store, REPLICA, 0..1, mode, BLOCK_SIZE)
+    };
+    assert_eq!(scan_block(1, ScanMode::Checksums), scan_block(2, ScanMode::Checksums));
+    assert_ne!(scan_block(1, ScanMode::Hashes), scan_block(2, ScanMode::Hashes));
+}
+
+#[test]
+fn bad_sector_in_the_log_changes_nothing_until_it_is_given_up() {
+    let (crashed_disk, mut unreadable_count) = (create_crashed_disk(), 0);
+    let expected = open_store(&crashed_disk.clone_disk()).get_state(REPLICA).cloned().unwrap();
+    for (name, block) in
+        ["journal-0", "journal-1"].into_iter().flat_map(|name| (0..16).map(move |block| (name, block)))
+    {
+        println!("block {block} of {name} is unreadable");
+        let disk = crashed_disk.clone_disk();
+        disk.set_bad_sector(name, block * BLOCK_SIZE as u64);
+        let mut store = open_store(&disk);
+        run_for(&mut store, &mut Timestamp::default(), Duration::from_secs(60));
+        assert_eq!(store.get_failure().is_some(), store.has_unreadable_log());
+        unreadable_count += usize::from(store.has_unreadable_log());
+        let healthy_disk = disk.clone_disk();
+        healthy_disk.clear_fault_rule();
+        assert_eq!(open_store(&healthy_disk).get_state(REPLICA), Some(&expected));
+
+        store.discard_unreadable_log();
+        assert_eq!(store.get_failure(), None);
+        let state = store.get_state(REPLICA).cloned().unwrap();
+        assert!(state.has_lost_records || state == expected);
+        let index = store.submit_record(REPLICA, Record::Fence(voldrain_types::Epoch(9)));
+        assert!(is_durable(&run_until_idle(&mut store), REPLICA, index));
+        let state = store.get_state(REPLICA).cloned();
+        disk.clear_fault_rule();
+        assert_eq!(reopen_after_power_loss(&disk, store).get_state(REPLICA).cloned(), state);
+    }
+    assert!((5..20).contains(&unreadable_count), "{unreadable_count} sectors held frames");
+}
+
+#[test]
+fn unreadable_container_header_is_rewritten() {
+    let disk = create_crashed_disk();
+    disk.set_bad_sector("container-0", 0);
+    let mut store = open_store(&disk);
+    assert_eq!(store.list_damage().len(), 1);
+    assert_eq!(read_blocks(&mut store, REPLICA, 1..4), Ok(build_data(7, 3)));
+    write_checkpoint(&mut store);
+    assert!(reopen_after_power_loss(&disk, store).list_damage().is_empty());
+}
+
+#[test]
+fn writeback_replaces_an_unreadable_leaf_only_after_all_its_blocks_are_copied() {
+    for copied_block_count in [0, 255, 256] {
+        let (disk, mut store) = create_store_with(1, StoreConfig::default());
+        write_checksummed_region(&mut store, REPLICA, 1);
+        let leaf = store.locate_block(REPLICA, 0).unwrap().leaf;
+        store.evict_caches();
+        disk.set_bad_sector(&leaf.file_name, leaf.offset);
+        commit_write(&mut store, REPLICA, 0, 2);
+        let expected = StoreEvent::BlocksUnreadable { replica: REPLICA, volume: VolumeId(1), blocks: 0..256 };
+        assert!(write_checkpoint(&mut store).contains(&expected));
+        let data = build_checksummed_block(1).repeat(copied_block_count as usize).into();
+        install_extent(&mut store, 0..copied_block_count, 1, ExtentContent::Data(data));
+        run_for(&mut store, &mut Timestamp::default(), Duration::from_secs(60));
+        assert_eq!(store.get_failure().is_none(), copied_block_count == 256);
+        disk.clear_fault_rule();
+        let mut store = reopen_after_power_loss(&disk, store);
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(2, 1)));
+        assert_eq!(read_blocks(&mut store, REPLICA, 255..256), Ok(build_checksummed_block(1)));
+    }
+}

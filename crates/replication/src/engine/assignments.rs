@@ -62,9 +62,10 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         }
         update.deletions.iter().for_each(|order| self.apply_deletion_order(*order));
         self.report_unassigned_replicas(previous_replicas);
+        self.try_discard_unreadable_log();
     }
 
-    fn apply_assignment(&mut self, assignment: &Assignment, startup_fence: Epoch) {
+    pub(super) fn apply_assignment(&mut self, assignment: &Assignment, startup_fence: Epoch) {
         let record = &assignment.record;
         let member = record.find_member(self.context.node);
         if let Some(volume) = self.volumes.get(&record.id) {
@@ -116,7 +117,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         self.are_links_outdated = true;
     }
 
-    fn remove_volume(&mut self, id: VolumeId) {
+    pub(super) fn remove_volume(&mut self, id: VolumeId) {
         self.index_volume(id, Vec::new());
         if let Some(mut volume) = self.volumes.remove(&id) {
             if volume.replica.has_storage_failed() && volume.replica.disk.is_some() {

@@ -7,6 +7,7 @@ mod disks;
 mod process;
 mod routing;
 mod schedule;
+mod unreadable_log;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -156,6 +156,14 @@ impl<S: ReplicaStore + 'static> Engine<S> {
                         Reply::Scan { tag: scan.request_tag, result: Some(reply) },
                     );
                 }
+                StoreEvent::BlocksUnreadable { replica, volume, blocks } => {
+                    self.with_volume(volume, |volume, _| {
+                        if volume.replica.id == replica {
+                            volume.catch_up.request_repair(blocks);
+                            volume.replica.has_status_change = true;
+                        }
+                    });
+                }
                 StoreEvent::Failed { replica, reason } => self.handle_replica_failure(replica, &reason),
             }
         }

@@ -1,6 +1,7 @@
 //! Simulator tests. They are one binary so that they link once.
 
 mod backfill;
+mod bad_sectors;
 mod disk_loss;
 mod gray_failures;
 mod histories;

@@ -26,6 +26,7 @@ define_schema! {
         },
         2 => Contents,
         3 => Checksums,
+        4 => Hashes,
     }
 
     message ScanReply for message::ScanReply {

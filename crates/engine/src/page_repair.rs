@@ -1,0 +1,53 @@
+//! Pages that writeback needs and cannot read.
+//!
+//! Writeback replaces such a page only once all its blocks have been copied from another replica. A read error
+//! alone proves nothing, and may hit every replica of a volume at once.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use voldrain_storage::Extent;
+use voldrain_types::ReplicaId;
+
+use crate::format::pages::PagePointer;
+
+struct PageRepair {
+    replica: ReplicaId,
+    /// The blocks of the page that have not been copied yet.
+    missing_blocks: Range<u64>,
+    has_progress: bool,
+}
+
+#[derive(Default)]
+pub struct PageRepairs(FxHashMap<PagePointer, PageRepair>);
+
+impl PageRepairs {
+    /// Returns the blocks that are still missing, and whether any has been copied since the last call.
+    pub fn poll_repair(
+        &mut self,
+        pointer: PagePointer,
+        replica: ReplicaId,
+        blocks: Range<u64>,
+    ) -> (Range<u64>, bool) {
+        let repair = self.0.entry(pointer).or_insert(PageRepair {
+            replica,
+            missing_blocks: blocks,
+            has_progress: false,
+        });
+        (repair.missing_blocks.clone(), std::mem::take(&mut repair.has_progress))
+    }
+
+    pub fn end_repair(&mut self, pointer: PagePointer) {
+        self.0.remove(&pointer);
+    }
+
+    pub fn note_copy(&mut self, replica: ReplicaId, extents: &[Extent]) {
+        for repair in self.0.values_mut().filter(|repair| repair.replica == replica) {
+            for extent in extents {
+                if extent.blocks.contains(&repair.missing_blocks.start) {
+                    (repair.missing_blocks.start, repair.has_progress) = (extent.blocks.end, true);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! A sector that stays unreadable is repaired from another replica, and left as it is without one.
+
+use voldrain_api::VolumeHealth;
+use voldrain_disk_io::{AccessKind, Fault};
+use voldrain_history::Operation;
+use voldrain_sim::{Settings, World};
+
+use crate::script::*;
+
+/// Runs `script` on three nodes, so that no replica can be rebuilt elsewhere.
+fn check_three_nodes(replica_nodes: &[usize], script: impl Fn(&mut World) -> Outcome) {
+    voldrain_sim::init_logging();
+    for seed in 0..5 {
+        let run_seed = || {
+            let mut world = World::new(Settings { node_count: 3, ..create_settings(seed) });
+            world.create_volumes(&[create_shape(replica_nodes)])?;
+            write_blocks(&mut world, 0..BLOCK_COUNT)?;
+            script(&mut world)?;
+            world.check_recovery()
+        };
+        run_seed().unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
+
+fn restart_with_unreadable_log(world: &mut World, node: usize) -> Outcome {
+    world.damage_disk(node, |disk| {
+        disk.set_fault_rule(|access| {
+            (access.kind == AccessKind::Read && access.path.starts_with("journal")).then_some(Fault::Fail)
+        })
+    });
+    world.kill_node(node);
+    world.start_node(node);
+    world.run_for(seconds(1))
+}
+
+fn make_leaf_unreadable(world: &mut World, node: usize) {
+    let leaf = world.locate_block(node, 0).leaf;
+    world.damage_disk(node, |disk| disk.set_bad_sector(&leaf.file_name, leaf.offset));
+}
+
+#[test]
+fn writes_of_an_unreadable_log_are_copied_from_other_replicas() {
+    for node in [0, 1] {
+        check_three_nodes(&[0, 1, 2], |world| {
+            restart_with_unreadable_log(world, node)?;
+            world.wait_for_healthy_volumes()?;
+            assert!(world.get_coverage().catch_up_bytes > 0);
+            world.check_identical_replicas()
+        });
+    }
+}
+
+#[test]
+fn unreadable_logs_without_another_copy_give_back_every_write_later() {
+    for nodes in [&[0][..], &[0, 1, 2]] {
+        check_three_nodes(nodes, |world| {
+            world.set_paused(voldrain_sim::Machine::Controller(0), true);
+            nodes.iter().try_for_each(|node| restart_with_unreadable_log(world, *node))?;
+            world.set_paused(voldrain_sim::Machine::Controller(0), false);
+            check_stall(world, 1, Operation::Read)
+        });
+    }
+}
+
+#[test]
+fn unreadable_leaf_is_repaired_while_its_replica_stays_in_sync() {
+    for node in [0, 1] {
+        check_three_nodes(&[0, 1, 2], |world| {
+            make_leaf_unreadable(world, node);
+            write_blocks(world, 0..1)?;
+            world.run_for(seconds(30))?;
+            let coverage = world.get_coverage();
+            assert!(coverage.repaired_block_count >= BLOCK_COUNT, "{coverage:?}");
+            assert_eq!((coverage.dropped_replica_count, coverage.failover_count), (0, 0));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn unreadable_leaves_without_another_copy_give_back_every_block_later() {
+    for nodes in [&[0][..], &[0, 1, 2]] {
+        check_three_nodes(nodes, |world| {
+            world.run_for(seconds(2))?;
+            nodes.iter().for_each(|node| make_leaf_unreadable(world, *node));
+            write_blocks(world, 0..1)?;
+            world.wait_for_volume(|volume| volume.health == VolumeHealth::Unavailable)
+        });
+    }
+}
