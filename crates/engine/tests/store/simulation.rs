@@ -187,6 +187,7 @@ impl Simulation {
 
     fn check_event(&mut self, event: StoreEvent) {
         match event {
+            StoreEvent::BlocksUnreadable { .. } => assert!(self.has_io_fault),
             StoreEvent::ReplicaDurable { replica, index, .. } => {
                 let history = &mut self.histories[replica.0 as usize];
                 assert!(index > history.durable_index);
