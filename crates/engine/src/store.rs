@@ -48,6 +48,8 @@ pub struct Store {
     /// Set while the recovery waits, because a part of the log is unreadable.
     pub(crate) unrecovered_summary: Option<Summary>,
     page_repairs: PageRepairs,
+    /// Every deletion is durable once the log frames below this number are.
+    deletion_frame_end: u64,
     admission: Admission,
     queries: Queries,
     reclaimer: Reclaimer,
@@ -73,6 +75,7 @@ impl Store {
             damage: Vec::new(),
             unrecovered_summary: None,
             page_repairs: PageRepairs::default(),
+deletion_frame_end: 0,
             admission: Admission::default(),
             queries: Queries::default(),
             reclaimer: Reclaimer::default(),
@@ -271,7 +274,7 @@ impl Store {
             Some((id, replica.state.volume))
         };
         let Some((replica, volume)) = context.replicas.list_ids().into_iter().find_map(find_owner) else {
-            return (false, false);
+            return (context.log.get_durable_frame_end() < self.deletion_frame_end, false);
         };
         let unit = if kind == PageKind::Group { GROUP_BLOCKS } else { REGION_BLOCKS };
         let (blocks, has_progress) =
@@ -547,6 +550,7 @@ impl ReplicaStore for Store {
         self.admission.remove_queue(&mut self.context, replica);
         let index = self.generate_index();
         log_action(&mut self.context, replica, Some(index), &Action::Delete, DataSource::Logged);
+        self.deletion_frame_end = self.context.log.get_head().number + 1;
         self.get_failure().is_none().then_some(index)
     }
 
@@ -560,11 +564,12 @@ impl ReplicaStore for Store {
             return self.last_index;
         }
         let io = &self.context.media.io;
-        if let Record::Install { extents, .. } = &record {
+        if let Record::Install { extents, progress } = &record {
             let data_bytes = extents.iter().map(|extent| extent.get_data_length() as u64).sum();
             io.disk.charge_optional_work(io.now, 1, data_bytes);
             self.is_copy_paced = true;
-            self.page_repairs.note_copy(replica, extents);
+            // A copy into a gap has only some of the writes.
+            if progress.is_none() { self.page_repairs.note_copy(replica, extents); }
         }
         align_record_data(&mut record, &io.pool);
         self.submit_action(replica, Action::Apply(record))

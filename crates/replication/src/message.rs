@@ -105,6 +105,8 @@ pub struct ScanRequest {
     /// For a salvage: a source that has reached `known_committed` returns the `ScanMode::Changes` that it
     /// has, although it may lack others.
     pub accepts_holes: bool,
+    /// Asks for `ScanMode::Hashes` instead of `mode`. A reply without `committed` has ignored it.
+    pub prefers_hashes: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -21,9 +21,9 @@ pub(crate) struct Verification {
     /// The requests that arrived after this comparison started.
     queued_request_ids: Vec<u64>,
     members: Vec<Member>,
-    /// `None` during the first round, which only finds out whether a member runs release 0.2.0.
-    mode: Option<ScanMode>,
+    /// Whether a member runs release 0.2.0, which has only CRC-32C, and whether this round asks for hashes.
     has_old_member: bool,
+    prefers_hashes: bool,
     next_block: u64,
     round_sequence: SequenceNumber,
     /// The tag and the result of each member's scan in this round.
@@ -48,7 +48,7 @@ impl Verification {
             request_ids,
             queued_request_ids: Vec::new(),
             members,
-            mode: None,
+            prefers_hashes: true,
             has_old_member: false,
             next_block: 0,
             round_sequence: committed.sequence,
@@ -66,8 +66,9 @@ impl Verification {
     fn start_round(&mut self, context: &mut Context, record: &VolumeRecord, committed: Position) {
         self.round_sequence = committed.sequence;
         let scan = ScanRequest {
-            blocks: self.next_block..self.mode.map_or(1, |_| get_block_count(record)),
-            mode: self.mode.unwrap_or(ScanMode::Checksums),
+            blocks: self.next_block..get_block_count(record),
+            mode: ScanMode::Checksums,
+ prefers_hashes: self.prefers_hashes,
             known_committed: committed,
             accepts_holes: false,
             max_bytes: context.config.copy_bytes as u32,
@@ -93,10 +94,10 @@ impl Verification {
         self.scans[index].1 = Some(reply.result);
         let results: Vec<&ScanResult> =
             self.scans.iter().map(|(_, result)| result.as_ref()).collect::<Option<_>>()?;
-        match self.mode {
-            Some(_) => self.next_block = compare_results(&results, self.round_sequence, &mut self.report),
-            None if self.has_old_member => self.mode = Some(ScanMode::Checksums),
-            None => self.mode = Some(ScanMode::Hashes),
+        if self.has_old_member && self.prefers_hashes {
+            self.prefers_hashes = false;
+        } else {
+            self.next_block = compare_results(&results, self.round_sequence, &mut self.report);
         }
         if self.next_block >= get_block_count(record) {
             return Some(Ok(self.report.clone()));

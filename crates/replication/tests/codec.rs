@@ -34,7 +34,7 @@ fn create_requests() -> Vec<Request> {
         mode: ScanMode::Contents,
         known_committed: POSITION,
         max_bytes: 1,
-        accepts_holes: false,
+        prefers_hashes: false, accepts_holes: false,
     };
     vec![
         Request::Barrier(1),

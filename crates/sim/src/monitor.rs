@@ -74,9 +74,6 @@ pub struct Monitor {
     pub records: BTreeMap<VolumeId, Arc<VolumeRecord>>,
     /// The (host index, volume) pairs that a detach or a deletion was submitted for. Their requests may fail.
     pub revoked_attachments: BTreeSet<(usize, Uuid)>,
-    /// Volumes without a commit since a rollback in place. If no node received their lost records, nothing shows
-    /// the rollback, and an epoch that never served may be committed again.
-    pub rolled_back_volumes: BTreeSet<VolumeId>,
     /// The operator has accepted a loss, or several disks of a volume were rolled back.
     pub allows_data_loss: bool,
     pub max_latency: Duration,
@@ -85,6 +82,8 @@ pub struct Monitor {
     /// Outlives the volume's deletion, which its target sees later.
     latest_epochs: BTreeMap<VolumeId, Epoch>,
     replica_owners: BTreeMap<ReplicaId, (Uuid, NodeId)>,
+    /// The target of every epoch that was committed, whatever became of the store.
+    epoch_targets: BTreeMap<(VolumeId, Epoch), (NodeId, RunId)>,
     epoch_runs: BTreeMap<(VolumeId, Epoch), RunId>,
     /// The newest epoch that each replica has answered in, whatever became of its disk.
     answered_epochs: BTreeMap<ReplicaId, Epoch>,
@@ -125,19 +124,16 @@ impl Monitor {
                 format!("replica {} was handed out again", member.replica)
             });
         }
+        let target = (record.target_node, record.target_run);
+        let first_target = *self.epoch_targets.entry((record.id, record.epoch)).or_insert(target);
+        self.require(first_target == target, || {
+            format!("I1: the epoch of {first_target:?} was handed out again in {record:?}")
+        });
         let Some(previous) =
             self.records.insert(record.id, record.clone()).filter(|previous| *previous != record)
         else {
             return;
         };
-        if self.rolled_back_volumes.remove(&record.id) {
-            return;
-        }
-        let is_same_target =
-            (previous.target_node, previous.target_run) == (record.target_node, record.target_run);
-        self.require(record.epoch > previous.epoch || is_same_target, || {
-            format!("I1: the epoch of {previous:?} was handed out again in {record:?}")
-        });
         tracing::debug!(volume = %record.id, epoch = %record.epoch, target = %record.target_node, version = %record.membership_version,
             members = ?record.members.iter().map(|member| (member.node.0, member.role, member.kind)).collect::<Vec<_>>(), "record");
         let get_version = |record: &VolumeRecord| -> (Epoch, MembershipVersion) {
@@ -182,16 +178,13 @@ impl Monitor {
         });
     }
 
-    /// Lets an epoch be used again that left no trace: its target's disk has lost the record, and no other
-    /// node has the record or the fence. It committed no entry, and nothing reveals its rollback in place.
-    pub fn forget_untraceable_epochs(&mut self, saved_records: &[Arc<VolumeRecord>]) {
-        self.epoch_runs.retain(|&(volume, epoch), _| {
-            let Some(record) = self.records.get(&volume) else { return true };
-            let mut others = record.members.iter().filter(|member| member.node != record.target_node);
-            epoch != record.epoch
-                || others.any(|member| self.answered_epochs.get(&member.replica) >= Some(&epoch))
-                || saved_records.iter().any(|saved| saved.id == volume && saved.epoch >= epoch)
-        });
+    /// Returns each volume to its newest record in `surviving_records`, after a rollback that only they can reveal.
+    /// The next record is checked against that one.
+    pub fn rewind_records(&mut self, surviving_records: &[Arc<VolumeRecord>]) {
+        for (id, record) in &mut self.records {
+            let versions = surviving_records.iter().filter(|version| version.id == *id);
+            *record = versions.max_by_key(|version| version.revision).unwrap_or(record).clone();
+        }
     }
 
     pub fn observe_answer(&mut self, replica: ReplicaId, epoch: Epoch) {

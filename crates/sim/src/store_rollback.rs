@@ -62,10 +62,16 @@ impl World {
             .retain(|id, record| record.is_initialized() || records.contains_key(&RecordKey::Volume(*id)));
         monitor.coverage.store_rollback_count += 1;
         if kind == RestoreKind::InPlace {
-            monitor.rolled_back_volumes.extend(monitor.records.keys());
             let disks = self.nodes.values().map(|node| &node.disk).chain(self.offline_disks.values());
             let saved_records = disks.flat_map(|disk| disk.inventory.volumes.values().cloned());
-            monitor.forget_untraceable_epochs(&Vec::from_iter(saved_records));
+            let restored_records = records.values().filter_map(|bytes| match Record::decode(bytes) {
+                Ok(Record::Volume(volume)) => Some(volume.record),
+                _ => None,
+            });
+            // The nodes that know better may stay away only where a loss is allowed.
+            let revealing_records = saved_records.filter(|_| !monitor.allows_data_loss);
+            let surviving_records = Vec::from_iter(restored_records.chain(revealing_records));
+            monitor.rewind_records(&surviving_records);
         }
         self.forget_unsaved_labels();
         self.environment.store.records = records;

@@ -88,6 +88,15 @@ impl StoreHistory {
         self.recovery.map_or(0, |recovery| recovery.first_revision.0)
     }
 
+    /// Returns the lowest new epoch of this leader. It exceeds those of every earlier leader, also of one whose
+    /// transactions a rollback has removed without a trace. A cluster's first leader has none before it.
+    pub(crate) fn get_epoch_floor(&self) -> u64 {
+        match &self.skipped_ranges[..] {
+            [_, .., range] => range.last.0,
+            _ => 0,
+        }
+    }
+
     pub(crate) fn add_skipped_range(&mut self, range: SkippedRange) {
         self.skipped_ranges.push(range);
         if self.skipped_ranges.len() > MAX_SKIPPED_RANGES {

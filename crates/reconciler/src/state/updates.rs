@@ -224,8 +224,8 @@ impl ClusterState {
         self.writes.enqueue(RecordKey::Volume(id), priority);
     }
 
-    /// Gives the volume a new epoch on the current run of `target`. A volume's epoch increases by
-    /// at most one in a transaction, so the store revision bounds every epoch ever used.
+    /// Gives the volume a new epoch on the current run of `target`. Above the leader's floor, a volume's epoch
+    /// increases by at most one in a transaction, so the store revision bounds every epoch ever used.
     pub fn start_epoch(
         &mut self,
         id: VolumeId,
@@ -235,10 +235,11 @@ impl ClusterState {
     ) {
         assert!(!self.is_unconfirmed(id), "volume {id} gets an epoch from an unconfirmed record");
         let run = self.nodes[&target].record.run;
+        let min_epoch = Epoch(self.record.history.get_epoch_floor());
         let is_reusable = std::mem::replace(&mut self.get_volume_mut(id).is_epoch_unwritten, true);
         self.update_volume(id, priority, |record| {
             if !is_reusable {
-                record.epoch = record.epoch.next();
+                record.epoch = record.epoch.next().max(min_epoch);
             }
             record.target_node = target;
             record.target_run = run;

@@ -12,6 +12,7 @@ define_schema! {
         3 => known_committed: Position,
         4 => max_bytes: u32,
         5 => accepts_holes: bool,
+        6 => prefers_hashes: bool,
     }
 
     message BlockRange for std::ops::Range<u64> {
