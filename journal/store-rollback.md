@@ -220,3 +220,11 @@ is then rolled back to an inventory of the lost history, from which the leader a
 | Adopt no unknown volume from a node that the recovery has already heard | Built. It does not cover a node that joined after the backup, or a replaced disk |
 | The leader remembers its own deletions | Built. It is lost with the leader |
 | Keep deletions in the store for as long as a lost range exists | Closes the rest, and seed 110963. Not built |
+
+## The monitor's excuses
+
+After a rollback in place the monitor skipped I1 and I3 for a volume's next record, and allowed the reuse of an epoch that had
+left no trace. "No rule can see that" was true, but no rule needs to: a leader's first new epoch of a volume now starts at the
+revision to which it skipped. No record is rewritten for that. It also keeps a replica's lineage from confusing two histories
+with one epoch. The cost is epochs of 16 digits. The monitor now remembers the target of every epoch, and checks the next record
+against the newest one that survived.

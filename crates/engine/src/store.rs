@@ -75,7 +75,7 @@ impl Store {
             damage: Vec::new(),
             unrecovered_summary: None,
             page_repairs: PageRepairs::default(),
-deletion_frame_end: 0,
+            deletion_frame_end: 0,
             admission: Admission::default(),
             queries: Queries::default(),
             reclaimer: Reclaimer::default(),
@@ -569,7 +569,9 @@ impl ReplicaStore for Store {
             io.disk.charge_optional_work(io.now, 1, data_bytes);
             self.is_copy_paced = true;
             // A copy into a gap has only some of the writes.
-            if progress.is_none() { self.page_repairs.note_copy(replica, extents); }
+            if progress.is_none() {
+                self.page_repairs.note_copy(replica, extents);
+            }
         }
         align_record_data(&mut record, &io.pool);
         self.submit_action(replica, Action::Apply(record))

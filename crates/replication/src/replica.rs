@@ -523,7 +523,8 @@ impl Replica {
         request_tag: u64,
         scan: ScanRequest,
     ) -> bool {
-        let scan = ScanRequest { mode: if scan.prefers_hashes { ScanMode::Hashes } else { scan.mode }, ..scan };
+        let scan =
+            ScanRequest { mode: if scan.prefers_hashes { ScanMode::Hashes } else { scan.mode }, ..scan };
         self.commit_known(context, scan.known_committed);
         let Some(state) = self.get_state(context) else { return false };
         let covered_after = state.delta_start.unwrap_or_default().sequence;

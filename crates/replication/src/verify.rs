@@ -68,7 +68,7 @@ impl Verification {
         let scan = ScanRequest {
             blocks: self.next_block..get_block_count(record),
             mode: ScanMode::Checksums,
- prefers_hashes: self.prefers_hashes,
+            prefers_hashes: self.prefers_hashes,
             known_committed: committed,
             accepts_holes: false,
             max_bytes: context.config.copy_bytes as u32,

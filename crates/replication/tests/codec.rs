@@ -34,7 +34,8 @@ fn create_requests() -> Vec<Request> {
         mode: ScanMode::Contents,
         known_committed: POSITION,
         max_bytes: 1,
-        prefers_hashes: false, accepts_holes: false,
+        prefers_hashes: false,
+        accepts_holes: false,
     };
     vec![
         Request::Barrier(1),

@@ -325,7 +325,8 @@ fn node_that_is_no_member_reads_no_block() {
             mode: ScanMode::Contents,
             known_committed: Position::default(),
             max_bytes: 4096,
-            prefers_hashes: false, accepts_holes: false,
+            prefers_hashes: false,
+            accepts_holes: false,
         };
         let request = Request::Scan { address: build_address(1), tag: 1, scan };
         let reply = exchange_request(&mut Cluster::start(), source, 1, request);

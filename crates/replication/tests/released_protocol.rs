@@ -53,7 +53,8 @@ fn build_requests() -> Vec<Request> {
             mode,
             known_committed: build_position(23),
             max_bytes: 24,
-            prefers_hashes: false, accepts_holes: false,
+            prefers_hashes: false,
+            accepts_holes: false,
         },
     });
     (bodies.into_iter().map(|body| Request::Session { address: ADDRESS, session: SessionId(25), body }))

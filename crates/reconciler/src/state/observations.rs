@@ -119,6 +119,7 @@ impl ClusterState {
                 DiskHealth::Failed => ("node-degraded", "its disk has failed"),
             };
             self.log_node_event(kind, id, message.into());
+            self.mark_node_dirty(id);
         }
         if previous.is_inventory_stalled != is_stalled {
             self.mark_node_dirty(id);

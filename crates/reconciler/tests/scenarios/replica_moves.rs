@@ -184,3 +184,23 @@ fn scheduled_verification_that_finds_a_mismatch_degrades_the_volume_across_elect
         assert_eq!(model.get_volume().health, health);
     }
 }
+
+#[test]
+fn volume_of_release_0_2_0_is_compared_soon_after_the_upgrade() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0, 1, 2]);
+    model.run_for(Duration::from_secs(70));
+    assert!(model.verify_requests.is_empty());
+    // That release stored no time of a comparison.
+    for bytes in model.store.values_mut() {
+        if let Ok(voldrain_reconciler::Record::Volume(mut volume)) =
+            voldrain_reconciler::Record::decode(bytes)
+        {
+            volume.verified_at_ms = 0;
+            *bytes = voldrain_reconciler::Record::Volume(volume).encode();
+        }
+    }
+    model.restart_controller();
+    model.run_for(Duration::from_secs(70));
+    assert_eq!(model.verify_requests.len(), 1);
+}

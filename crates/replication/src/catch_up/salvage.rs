@@ -51,7 +51,8 @@ impl Salvage {
             },
             known_committed: self.gap_end,
             max_bytes: max_bytes as u32,
-            prefers_hashes: false, accepts_holes: true,
+            prefers_hashes: false,
+            accepts_holes: true,
         };
         self.cursor = Some((source.replica, first_block));
         self.pending_tag =

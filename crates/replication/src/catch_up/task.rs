@@ -41,7 +41,14 @@ impl Task {
                 (ScanMode::Changes { after: SequenceNumber(0), through: end.sequence }, end)
             }
         };
-        ScanRequest { blocks, mode, known_committed, max_bytes: max_bytes as u32, prefers_hashes: false, accepts_holes: false }
+        ScanRequest {
+            blocks,
+            mode,
+            known_committed,
+            max_bytes: max_bytes as u32,
+            prefers_hashes: false,
+            accepts_holes: false,
+        }
     }
 }
 

@@ -4,7 +4,6 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use bytes::Bytes;
 use flate2::Compression;
@@ -37,7 +36,7 @@ async fn open_volume(workspace: &Workspace) -> (Host, Volume) {
     (host, volume)
 }
 
-/// Archives a killed cluster with a drain label, a stale replica, and writes both in replica files and
+/// Archives a cluster with a drain label, a stale replica, and writes both in replica files and
 /// only in the log.
 async fn write_fixture(path: &Path) {
     let workspace = Workspace::with_cluster(CLUSTER_OPTIONS).await;
@@ -50,26 +49,30 @@ async fn write_fixture(path: &Path) {
     };
     write_block(0, BLOCK_VALUES[0]).await;
     write_block(1, 2).await;
-    let read_checkpoints = || {
-        ["node-0", "node-1", "node-2"].map(|node| {
-            fs::read(workspace.get_path(&format!("cluster/{node}/data/shard-0/checkpoint"))).unwrap()
+    for node in ["node-0", "node-1", "node-2"] {
+        workspace.run_ok(&format!("cluster stop --dir cluster {node}")).await;
+        workspace.run_ok(&format!("cluster start --dir cluster {node}")).await;
+        workspace.run_ok("wait").await;
+        let path = workspace.get_path(&format!("cluster/{node}/data/shard-0/container-0"));
+        wait_until("the container has the first block", async || {
+            fs::read(&path).unwrap().chunks(BLOCK_SIZE).any(|block| block == [BLOCK_VALUES[0]; BLOCK_SIZE])
         })
-    };
-    let initial_checkpoints = read_checkpoints();
-    // A checkpoint starts at a write that finds 16 MiB of log, at most 30 s after the previous one.
-    for _ in 0..33 {
-        volume.write(512 << 10, Bytes::from(vec![9; 512 << 10])).await.unwrap();
+        .await;
     }
-    wait_until("every node has a new checkpoint", async || {
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        write_block(BLOCK_VALUES.len(), 9).await;
-        read_checkpoints().iter().zip(&initial_checkpoints).all(|(current, initial)| current != initial)
-    })
-    .await;
     workspace.run_ok("drain node-2 --label patch --retire").await;
     workspace.run_ok("cluster stop --dir cluster node-2").await;
     write_block(1, BLOCK_VALUES[1]).await;
     write_block(3, BLOCK_VALUES[3]).await;
+    workspace.run_ok("backup store backup").await;
+    workspace.run_ok("cluster kill --dir cluster controller-0").await;
+    // The copy of a killed node is kept out as a clone, so the nodes stop cleanly and get their logs back.
+    for node in ["node-0", "node-1"] {
+        let paths = workspace.get_path(&format!("cluster/{node}/data/shard-0")).read_dir().unwrap();
+        let paths = paths.map(|entry| entry.unwrap().path());
+        let files = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+        workspace.run_ok(&format!("cluster stop --dir cluster {node}")).await;
+        files.into_iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
+    }
     workspace.run_ok("cluster down --dir cluster").await;
 
     let file = File::create_new(path).expect("the fixture of a release is never replaced");
@@ -78,6 +81,7 @@ async fn write_fixture(path: &Path) {
     for daemon in workspace.open_cluster().get_daemons() {
         archive.append_dir_all(format!("{}/data", daemon.name), daemon.get_data_directory()).unwrap();
     }
+    archive.append_path_with_name(workspace.get_path("backup"), "backup").unwrap();
     archive.into_inner().unwrap().finish().unwrap();
 }
 
@@ -136,5 +140,15 @@ async fn empty_mount_point_at_the_first_start_after_the_upgrade_is_kept_out() {
     workspace.run_ok("cluster kill --dir cluster node-1").await;
     fs::remove_dir_all(&mount_point).unwrap();
     fs::rename(disk, mount_point).unwrap();
+    check_cluster(&workspace).await;
+}
+
+#[tokio::test]
+async fn cluster_resumes_from_a_backup_of_release_0_2_0() {
+    let workspace = unpack_fixture(&get_fixture_directory().join("cluster-0.2.0.tar.gz")).await;
+    fs::remove_dir_all(workspace.get_path("cluster/controller-0/data")).unwrap();
+    workspace
+        .run_ok("controller restore cluster/backup --config-file cluster/controller-0/config.toml")
+        .await;
     check_cluster(&workspace).await;
 }
