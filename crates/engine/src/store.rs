@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use voldrain_disk_io::{Completion, DirectoryLock, IoQueue, Output, Request};
 use voldrain_storage::{DiskActivity, LogIndex, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent};
-use voldrain_types::{ReplicaId, SequenceNumber, Timestamp, VolumeId};
+use voldrain_types::{DiskKey, ReplicaId, SequenceNumber, Timestamp, VolumeId};
 
 use crate::admission::{Admission, log_action};
 use crate::cache::{Cache, PageKind};
@@ -616,11 +616,11 @@ impl ReplicaStore for Store {
         self.context.media.containers.is_full() && self.admission.get_queued_state(replica).is_some()
     }
 
-    fn has_unreadable_log(&self) -> bool {
+    fn has_unreadable_log(&self, _: DiskKey) -> bool {
         self.unrecovered_summary.is_some()
     }
 
-    fn discard_unreadable_log(&mut self) {
+    fn discard_unreadable_log(&mut self, _: DiskKey) {
         let Some(summary) = self.unrecovered_summary.take() else { return };
         self.lifecycle = Lifecycle::Running;
         for id in self.list_replicas() {

@@ -20,11 +20,9 @@ use crate::{LinkClass, LinkKey, Output, Reply, Safeguard};
 
 pub(crate) struct Volume {
     pub record: Arc<VolumeRecord>,
-    /// It exceeds the epoch of `record` while that is unconfirmed.
-    pub startup_fence: Epoch,
     pub replica: Replica,
     pub catch_up: CatchUp,
-    /// For a replica whose disk arrives later. It follows the record.
+    /// For a replica whose disk arrives later. It exceeds the epoch of an unconfirmed record.
     pub startup_fence: Epoch,
     /// Kept when stopped, until the record has a newer epoch, so that it never starts twice (I1).
     target: Option<Box<Target>>,

@@ -37,6 +37,7 @@ pub struct Coverage {
     pub converted_delta_count: u64,
     pub compared_replica_count: u64,
     pub diverged_replica_count: u64,
+    pub returned_write_count: u64,
 }
 
 impl std::ops::AddAssign for Coverage {
@@ -62,6 +63,7 @@ impl std::ops::AddAssign for Coverage {
         self.converted_delta_count += other.converted_delta_count;
         self.compared_replica_count += other.compared_replica_count;
         self.diverged_replica_count += other.diverged_replica_count;
+self.returned_write_count += other.returned_write_count;
     }
 }
 

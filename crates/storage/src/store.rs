@@ -140,11 +140,11 @@ pub trait ReplicaStore {
     /// Whether records of the replica wait while the disk is full, so that no work of the disk may admit them.
     fn is_waiting_for_space(&self, replica: ReplicaId) -> bool;
 
-    /// Whether the store has failed at its start, without any change, because a part of its log is unreadable.
-    fn has_unreadable_log(&self) -> bool;
+    /// Whether the store of `disk` has failed at its start, without any change, because a part of its log is unreadable.
+    fn has_unreadable_log(&self, disk: DiskKey) -> bool;
 
     /// Gives that part up for good, and makes the replicas usable. It blocks for one checkpoint.
-    fn discard_unreadable_log(&mut self);
+    fn discard_unreadable_log(&mut self, disk: DiskKey);
 
     fn poll_event(&mut self) -> Option<StoreEvent>;
 

@@ -164,6 +164,14 @@ impl<S: ReplicaStore> ReplicaStore for StoreSet<S> {
         self.get_store(replica).is_waiting_for_space(replica)
     }
 
+    fn has_unreadable_log(&self, disk: DiskKey) -> bool {
+        self.find_store(disk).is_some_and(|store| store.has_unreadable_log(disk))
+    }
+
+    fn discard_unreadable_log(&mut self, disk: DiskKey) {
+        self.find_store_mut(disk).into_iter().for_each(|store| store.discard_unreadable_log(disk));
+    }
+
     fn poll_event(&mut self) -> Option<StoreEvent> {
         if let Some(event) = self.events.pop_front() {
             return Some(event);

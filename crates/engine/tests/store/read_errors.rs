@@ -7,6 +7,7 @@ use bytes::Bytes;
 use voldrain_disk_io::{AccessKind, Fault, MemoryDisk};
 use voldrain_engine::{Store, StoreConfig, StoreError};
 use voldrain_storage::*;
+use voldrain_types::DiskKey::DataDirectory;
 use voldrain_types::{BLOCK_SIZE, ReplicaId, Timestamp, VolumeId};
 
 use crate::support::*;
@@ -139,13 +140,13 @@ fn bad_sector_in_the_log_changes_nothing_until_it_is_given_up() {
         disk.set_bad_sector(name, block * BLOCK_SIZE as u64);
         let mut store = open_store(&disk);
         run_for(&mut store, &mut Timestamp::default(), Duration::from_secs(60));
-        assert_eq!(store.get_failure().is_some(), store.has_unreadable_log());
-        unreadable_count += usize::from(store.has_unreadable_log());
+        assert_eq!(store.get_failure().is_some(), store.has_unreadable_log(DataDirectory));
+        unreadable_count += usize::from(store.has_unreadable_log(DataDirectory));
         let healthy_disk = disk.clone_disk();
         healthy_disk.clear_fault_rule();
         assert_eq!(open_store(&healthy_disk).get_state(REPLICA), Some(&expected));
 
-        store.discard_unreadable_log();
+        store.discard_unreadable_log(DataDirectory);
         assert_eq!(store.get_failure(), None);
         let state = store.get_state(REPLICA).cloned().unwrap();
         assert!(state.has_lost_records || state == expected);

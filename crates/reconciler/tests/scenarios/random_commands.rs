@@ -183,5 +183,37 @@ fn store_and_views_stay_consistent_under_random_commands_and_rebuilds() {
 
 #[test]
 fn recovery_adopts_no_namesake_of_a_node_whose_deletion_is_uncommitted() {
-    run_seed(20_822, false);
+    let config = voldrain_reconciler::Config { max_transaction_record_bytes: 0, ..Default::default() };
+    let mut model = Model::with_config(6, 6, config);
+    model.checks_transitions = false;
+    model.create_volume(&[0, 1, 2]);
+    let backup = model.store.clone();
+    let delete_node = || Command::RemoveNode { node: get_name(5), force: true };
+    // Only nodes 4 and 5 learn that another node has taken the name.
+    [0, 1, 2, 3, 5].into_iter().for_each(|index| model.kill_node(index));
+    model.run_for(Duration::from_secs(40));
+    model.execute(delete_node()).unwrap();
+    model.erase_node(5);
+    model.start_node(5);
+    model.run_for(Duration::from_secs(5));
+    [4, 5].into_iter().for_each(|index| model.kill_node(index));
+    model.store = backup;
+    model.restart_controller();
+    (0..4).for_each(|index| model.start_node(index));
+    model.run_for(Duration::from_secs(40));
+
+    model.store_latency = Duration::from_secs(3);
+    model.submit(Command::Cordon(api::LabelRequest { nodes: vec![get_name(3)], label: "busy".into(), ..Default::default() }));
+    model.step();
+    model.submit(delete_node());
+    assert!(model.core.get_node(&get_name(5)).is_err(), "the deletion was refused");
+    [4, 5].into_iter().for_each(|index| model.start_node(index));
+    model.wait_until("the rollback is detected", |model| model.core.get_summary().store_rollback.is_some());
+    let node_count = model.store.values().filter(|bytes| matches!(Record::decode(bytes), Ok(Record::Node(_)))).count();
+    assert_eq!(node_count, 6, "the deletion was committed before the rollback was detected");
+    let end = model.now + Duration::from_secs(90);
+    while model.now < end {
+        model.step();
+        assert_store_loads(&model);
+    }
 }

@@ -62,7 +62,11 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         }
         update.deletions.iter().for_each(|order| self.apply_deletion_order(*order));
         self.report_unassigned_replicas(previous_replicas);
-        self.try_discard_unreadable_log();
+        for disk in self.context.store.list_disks() {
+            if self.context.store.has_unreadable_log(disk) {
+                self.try_discard_unreadable_log(disk);
+            }
+        }
     }
 
     pub(super) fn apply_assignment(&mut self, assignment: &Assignment, startup_fence: Epoch) {

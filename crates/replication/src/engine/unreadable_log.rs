@@ -1,16 +1,16 @@
 //! Decides when a store may give up the part of its log that it cannot read.
 
 use voldrain_storage::ReplicaStore;
-use voldrain_types::Role;
+use voldrain_types::{DiskKey, Role};
 use voldrain_types::control::Assignment;
 
 use super::Engine;
 use crate::volume::Volume;
 
 impl<S: ReplicaStore + 'static> Engine<S> {
-    /// Resumes the store once the controller has dropped each of its replicas in favour of an in-sync one. Until
+    /// Resumes the store of `disk` once the controller has dropped each of its replicas in favour of an in-sync one. Until
     /// then nothing is written, so a disk that recovers gives back every write.
-    pub(super) fn try_discard_unreadable_log(&mut self) {
+    pub(super) fn try_discard_unreadable_log(&mut self, disk: DiskKey) {
         let (store, node) = (&self.context.store, self.context.node);
         let has_other_copy = |volume: &Volume| {
             let record = &volume.record;
@@ -25,16 +25,20 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             let volume = store.get_state(replica).and_then(|state| self.volumes.get(&state.volume));
             volume.is_some_and(|volume| volume.replica.id == replica && has_other_copy(volume))
         };
-        if !store.has_unreadable_log() || !store.list_replicas().into_iter().all(is_dispensable) {
+        let mut replicas = store.list_replicas();
+        replicas.retain(|replica| store.get_disk(*replica) == disk);
+        if !replicas.iter().copied().all(is_dispensable) {
             return;
         }
-        tracing::warn!("giving up the unreadable part of the log: other replicas hold its writes");
+        tracing::warn!(?disk, "giving up the unreadable part of the log: other replicas hold its writes");
         self.process_store_events();
-        let records = Vec::from_iter(self.volumes.values().map(|volume| volume.record.clone()));
+        let volumes = self.volumes.values().filter(|volume| volume.replica.disk == Some(disk));
+        let records = Vec::from_iter(volumes.map(|volume| volume.record.clone()));
         records.iter().for_each(|record| self.remove_volume(record.id));
-        self.context.store.discard_unreadable_log();
-        let store = &self.context.store;
-        self.failed_replicas.retain(|replica| store.is_damaged(*replica));
+        self.context.store.discard_unreadable_log(disk);
+        for replica in replicas.iter().filter(|replica| !self.context.store.is_damaged(**replica)) {
+            self.failed_replicas.remove(replica);
+        }
         for record in records {
             let fence = record.epoch;
             self.apply_assignment(&Assignment { record, should_prepare: false }, fence);

@@ -154,6 +154,7 @@ impl NodeProcess {
     pub(super) fn drain_nvme(&mut self, environment: &mut Environment) -> bool {
         let Some(nvme) = &mut self.nvme else { return false };
         nvme.process(environment.now);
+        environment.monitor.coverage.returned_write_count += std::mem::take(&mut nvme.returned_write_count);
         let mut has_output = false;
         while let Some(output) = nvme.poll_output() {
             has_output = true;

@@ -192,9 +192,23 @@ fn an_override_continues_from_a_restarted_sole_replica_with_every_write() -> Out
     })
 }
 
-/// The seed rolls back the target's disk soon after a salvage in which all full members were reachable.
+/// A delta would start after the gap of node 2, and leave the target's disk as its only source.
 #[test]
 fn salvaged_volume_survives_a_rollback_of_the_target_disk() {
-    let settings = voldrain_sim::Settings::from_seed(350_796);
-    voldrain_sim::run_random_faults(settings).unwrap_or_else(|failure| panic!("{failure}"));
+    check_script(|world| {
+        world.kill_node(2);
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        world.cut_power(0);
+        world.kill_node(1);
+        [1, 2].into_iter().for_each(|node| world.start_node(node));
+        world.run_for(seconds(10))?;
+        world.copy_disk(1);
+        world.set_disk_delay(2, seconds(1) / 20..seconds(1) / 10);
+        world.recover_volume(1)?;
+        write_block(world, 0)?;
+        assert_eq!(world.get_coverage().salvage_count, 1);
+        world.cut_power(1);
+        world.roll_back_disk(1);
+        Ok(())
+    });
 }

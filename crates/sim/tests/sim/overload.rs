@@ -220,7 +220,8 @@ fn a_copy_reads_from_all_its_sources_at_once() {
 #[test]
 fn retries_of_returned_writes_do_not_starve_in_a_patch_cycle() {
     let settings = voldrain_sim::Settings::from_seed(332_435);
-    voldrain_sim::run_patch_cycle(settings).unwrap_or_else(|failure| panic!("{failure}"));
+    let coverage = voldrain_sim::run_patch_cycle(settings).unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(coverage.returned_write_count >= 10, "{coverage:?}");
 }
 
 #[test]

@@ -68,16 +68,6 @@ fn a_seed_replays_exactly() {
     assert_eq!(run(), run());
 }
 
-/// Each seed restores the store, deletes a volume after the recovery, and then rolls one disk back to an
-/// inventory of the lost history that lists the volume.
-#[test]
-fn a_disk_rollback_does_not_restore_a_volume_deleted_after_a_store_recovery() {
-    let seeds = [111_758, 170_057, 174_088, 200_835, 380_454, 440_982, 560_935, 563_369];
-    seeds.into_par_iter().for_each(|seed| {
-        run_random_faults(Settings::from_seed(seed)).unwrap_or_else(|failure| panic!("{failure}"));
-    });
-}
-
 #[test]
 fn every_promise_holds_while_replicas_move_amid_faults_and_drains() {
     let run = |seed| {

@@ -441,27 +441,36 @@ fn recovery_continues_when_a_delta_has_replaced_the_only_in_sync_replica_of_the_
 #[test]
 fn disk_rollback_does_not_restore_a_volume_deleted_while_a_node_has_not_reported() {
     for seed in 0..10 {
-        delete_volume_and_roll_back_disk(seed).unwrap_or_else(|failure| panic!("{failure}"));
+        delete_volume_and_roll_back_disk(seed, &[5]).unwrap_or_else(|failure| panic!("{failure}"));
     }
 }
 
-/// Node 5 stays down after the restore, so the leader still adopts volumes that the store lacks.
-fn delete_volume_and_roll_back_disk(seed: u64) -> Outcome {
+#[test]
+fn disk_rollback_does_not_restore_a_volume_deleted_after_a_store_recovery() {
+    for seed in 0..10 {
+        delete_volume_and_roll_back_disk(seed, &[]).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
+
+/// While one of `absent_nodes` stays down after the restore, the leader adopts volumes that the store lacks.
+fn delete_volume_and_roll_back_disk(seed: u64, absent_nodes: &[usize]) -> Outcome {
     let world = &mut start_world(create_settings(seed))?;
     world.back_up_store();
     world.move_volume(1)?;
     world.run_for(seconds(2))?;
     world.copy_disk(2);
-    world.cut_power(5);
+    cut_power(world, absent_nodes.iter().copied());
     world.restore_store(Detected);
     world.run_for(seconds(8))?;
     wait_until_ready(world)?;
     world.submit_delete(0);
     world.run_for(seconds(5))?;
+    assert_eq!(world.get_coverage().deleted_volume_count, 1);
     world.cut_power(2);
     world.roll_back_disk(2);
     world.start_node(2);
     world.run_for(seconds(5))?;
+    assert_eq!(world.list_orphans().len(), 1, "seed {seed}: the old disk has not brought the replica back");
     assert!(world.get_volume(0).is_none(), "seed {seed}: the deleted volume was adopted");
     Ok(())
 }
