@@ -63,7 +63,7 @@ impl std::ops::AddAssign for Coverage {
         self.converted_delta_count += other.converted_delta_count;
         self.compared_replica_count += other.compared_replica_count;
         self.diverged_replica_count += other.diverged_replica_count;
-self.returned_write_count += other.returned_write_count;
+        self.returned_write_count += other.returned_write_count;
     }
 }
 

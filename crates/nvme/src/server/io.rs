@@ -246,8 +246,10 @@ impl NvmeServer {
                     deadline: now + RETRY_RESERVATION_TIMEOUT,
                 };
                 self.buffers.add_retry_reservation(command.lane, reservation);
-#[cfg(removable_safeguards)]
-{ self.returned_write_count += 1; }
+                #[cfg(removable_safeguards)]
+                {
+                    self.returned_write_count += 1;
+                }
                 // The command no longer owns the memory, so its completion must not release it.
                 command.state = previous_state;
                 self.return_command(now, index, Status::INTERNAL_PATH_ERROR);

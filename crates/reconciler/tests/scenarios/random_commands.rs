@@ -203,13 +203,18 @@ fn recovery_adopts_no_namesake_of_a_node_whose_deletion_is_uncommitted() {
     model.run_for(Duration::from_secs(40));
 
     model.store_latency = Duration::from_secs(3);
-    model.submit(Command::Cordon(api::LabelRequest { nodes: vec![get_name(3)], label: "busy".into(), ..Default::default() }));
+    model.submit(Command::Cordon(api::LabelRequest {
+        nodes: vec![get_name(3)],
+        label: "busy".into(),
+        ..Default::default()
+    }));
     model.step();
     model.submit(delete_node());
     assert!(model.core.get_node(&get_name(5)).is_err(), "the deletion was refused");
     [4, 5].into_iter().for_each(|index| model.start_node(index));
     model.wait_until("the rollback is detected", |model| model.core.get_summary().store_rollback.is_some());
-    let node_count = model.store.values().filter(|bytes| matches!(Record::decode(bytes), Ok(Record::Node(_)))).count();
+    let node_count =
+        model.store.values().filter(|bytes| matches!(Record::decode(bytes), Ok(Record::Node(_)))).count();
     assert_eq!(node_count, 6, "the deletion was committed before the rollback was detected");
     let end = model.now + Duration::from_secs(90);
     while model.now < end {

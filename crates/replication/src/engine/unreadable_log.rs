@@ -1,8 +1,8 @@
 //! Decides when a store may give up the part of its log that it cannot read.
 
 use voldrain_storage::ReplicaStore;
-use voldrain_types::{DiskKey, Role};
 use voldrain_types::control::Assignment;
+use voldrain_types::{DiskKey, Role};
 
 use super::Engine;
 use crate::volume::Volume;

@@ -199,7 +199,9 @@ async fn second_host_with_one_nqn_is_refused_and_restarts_of_one_are_not() {
     })
     .await;
     assert_eq!(workspace.get_json("get hosts").await[0]["conflicting_addresses"], json!(["127.0.0.1"]));
-    assert!(workspace.read_file("cluster/controller-0/log").contains(&format!("use the host NQN {HOST_NQN}")));
+    assert!(
+        workspace.read_file("cluster/controller-0/log").contains(&format!("use the host NQN {HOST_NQN}"))
+    );
     for verb in ["kill", "start"] {
         workspace.run_ok(&format!("cluster {verb} --dir cluster controller-0 node-0 node-1 node-2")).await;
     }
