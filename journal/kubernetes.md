@@ -56,3 +56,7 @@ name stops one machine from setting another's secret, and the identifier separat
 
 A wrong guess: a failed `pre-delete` hook was expected to leave the release as it was. Helm 4.2 leaves it `uninstalling`,
 and refuses upgrades until a rollback.
+
+A fenced node that got its volume back had no usable device in one of two runs. The new attachment has a new NSID and the old
+UUID, and Linux ignores it on each controller that scans while another still has the old NSID. Reusing the NSID was rejected,
+because the fenced host's queued writes would then land. The agent now rescans when an NSID has left the last controller.

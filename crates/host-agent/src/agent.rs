@@ -52,6 +52,8 @@ pub struct Agent<K> {
     warned_at: BTreeMap<String, Instant>,
     /// The controllers of an earlier run that still have another secret. `None` before the first pass.
     outdated_controllers: Option<BTreeSet<String>>,
+    /// The namespaces of the last pass.
+    nsids: BTreeSet<u32>,
 }
 
 /// Checks that a node answers. The kernel connects under one global lock, so an attempt on a
@@ -138,6 +140,7 @@ impl<K: Kernel> Agent<K> {
             source_addresses: SourceAddresses::default(),
             warned_at: BTreeMap::new(),
             outdated_controllers: None,
+            nsids: BTreeSet::new(),
         })
     }
 
@@ -200,11 +203,21 @@ impl<K: Kernel> Agent<K> {
         if has_stalled_namespace(&controllers) {
             self.watcher.refresh_connection();
         }
+        self.rescan_after_removal(&controllers)?;
         self.apply_secret(&controllers).await;
         if is_complete {
             self.remove_controllers(&nodes.subsystem_nqn, &controllers, &listed).await?;
         }
         Ok(())
+    }
+
+    fn rescan_after_removal(&mut self, controllers: &[NvmeController]) -> anyhow::Result<()> {
+        let nsids =
+            controllers.iter().flat_map(|controller| &controller.paths).map(|path| path.nsid).collect();
+        if std::mem::replace(&mut self.nsids, nsids).is_subset(&self.nsids) {
+            return Ok(());
+        }
+        self.sysfs.rescan_host(&self.settings.host_nqn)
     }
 
     /// Returns the addresses of `endpoints`, and whether every endpoint has one.

@@ -211,6 +211,22 @@ impl Sysfs {
         self.write_attribute(controller, "delete_controller", "1")
     }
 
+    /// Makes the kernel read the controller's namespaces again, in the background.
+    fn rescan_controller(&self, controller: &str) -> anyhow::Result<()> {
+        self.write_attribute(controller, "rescan_controller", "1")
+    }
+
+    /// Linux ignores a namespace whose UUID another NSID still has on any controller. So a volume that was
+    /// detached and attached again lacks paths until a scan that follows the old NSID's removal.
+    pub fn rescan_host(&self, host_nqn: &str) -> anyhow::Result<()> {
+        let controllers = self.read_controllers()?.into_iter();
+        controllers
+            .filter(|controller| {
+                controller.host_nqn == host_nqn && controller.is_voldrain() && controller.is_live()
+            })
+            .try_for_each(|controller| self.rescan_controller(&controller.name))
+    }
+
     fn get_directory(&self, controller: &str) -> PathBuf {
         self.root.join("class/nvme").join(controller)
     }

@@ -74,6 +74,7 @@ impl FakeKernel {
                 ("model", if subsystem_nqn == SUBSYSTEM_NQN { "voldrain    " } else { "Linux" }),
                 ("state", state),
                 ("delete_controller", ""),
+                ("rescan_controller", ""),
                 ("dhchap_secret", OLD_SECRET),
             ],
         );
@@ -263,6 +264,24 @@ async fn unlisted_controller_is_removed_only_if_no_namespace_needs_it() {
     for port in [ports[0], ports[1], last_path, serving, beside_dead, foreign] {
         assert!(!kernel.is_deleted(port));
     }
+}
+
+#[tokio::test]
+async fn controllers_are_rescanned_once_an_old_namespace_has_left_the_last_of_them() {
+    let (_cluster, [serving_port, other_port], kernel) = start_serving_cluster().await;
+    let _agent = kernel.start_agent(serving_port, &[]);
+    let remove_path = |port: u16| {
+        let entries =
+            std::fs::read_dir(kernel.get_directory(port)).unwrap().map(|entry| entry.unwrap().path());
+        entries.filter(|path| path.is_dir()).for_each(|path| std::fs::remove_dir_all(path).unwrap());
+    };
+    let is_rescanned = |port: u16| kernel.read_attribute(port, "rescan_controller") == "1";
+    kernel.wait_for_keep_alives(serving_port).await;
+    remove_path(other_port);
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    assert!(!is_rescanned(serving_port) && !is_rescanned(other_port));
+    remove_path(serving_port);
+    wait_until(|| is_rescanned(serving_port) && is_rescanned(other_port)).await;
 }
 
 #[tokio::test]

@@ -201,6 +201,7 @@ impl Host {
         if waited_time < DISCOVERY_TIMEOUT || started_at.elapsed() < MIN_AGENT_LIFETIME {
             return Ok(());
         }
+        self.sysfs.rescan_host(&self.host_nqn)?;
         let request = self.args.build_request(None)?;
         let response =
             timeout(DISCOVERY_TIMEOUT, self.args.operator.send_request::<HostResponse>(HOST_PATH, &request))

@@ -41,6 +41,7 @@ spec:
             - --no-authentication
             {{- end }}
           env: {{- include "voldrain.enrollmentEnvironment" . | nindent 12 }}
+            - {name: VOLDRAIN_NO_PEER_ROUTES, value: {{ not .Values.peerRoutes.hosts | quote }}}
           securityContext: {privileged: true}
           resources:
             requests: {cpu: 10m, memory: 32Mi}

@@ -57,6 +57,18 @@ spec:
       # Longer than the node's shutdown_timeout.
       terminationGracePeriodSeconds: 90
       initContainers: {{- include "voldrain.credentialsContainer" (list . "voldrain.confinedRoot") | nindent 8 }}
+        {{- if .Values.peerRoutes.storage }}
+        - name: peer-routes
+          {{- include "voldrain.image" . | nindent 10 }}
+          restartPolicy: Always
+          command: [voldrain, peer-routes]
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL], add: [NET_ADMIN]}
+          resources:
+            requests: {cpu: 1m, memory: 16Mi}
+        {{- end }}
       containers:
         - name: node
           {{- include "voldrain.image" . | nindent 10 }}
