@@ -11,5 +11,17 @@ copies. `pause` did not release them.
   `failed` until it restarts, and the runner waits for that up to the command timeout.
 - **A command that times out is unresolved, not failed.** A rerun repeats a failed command, and the remote half of this
   one may still run.
-- **The gate judges only nodes that the rollout has restarted.** It needs no stored baseline, and a node that was dead
-  before does not hold it. It has no limits on latency, pauses or redundancy.
+
+## Ending inside the window
+
+- **The controller decides, not the runner.** It retires the next wave the moment that the previous one ends, so a
+  runner that judged the window would learn of the wave after its 1,500 moves. The claim carries the window as a
+  duration, so the two clocks need not agree.
+- **The estimate** is the longest of the last ten waves, less one outlier in five. The mean would overrun half of the
+  last waves. The maximum would let one slow reboot waste the end of every later window. A wave that was paused or
+  lost its runner is not counted, or one unresolved node would count as a day.
+- **Without a measurement the wave starts.** An assumed duration would make every short `--timeout` of release 0.2.0 do
+  nothing. The previous rollout with the same command supplies one from the second week on.
+- **`--until 05:30` at 05:40 is refused.** "The next occurrence" would give a late cron job a window of 24 hours.
+- **The stored command is compared, never executed.** Otherwise the maintenance role could run code on the machine of
+  whoever continues a rollout.
