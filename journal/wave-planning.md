@@ -114,3 +114,14 @@ With 12 volumes at 500 times the load of the other 438, on 27 nodes, the plan pu
 6,590) in a case that a plain greedy plan avoided by the luck of its ties. Forbidding count-balancing shifts above the highest
 load was not enough. The planner now also redirects chains of up to three hot volumes, and is within a tenth of that greedy
 plan in all of 200 seeds.
+
+## Volumes that lie wholly inside a wave
+
+The greedy choice now ranks a node first by the volumes that it would enclose, and bounded swaps then repair the last
+waves, which get the leftovers. No volume is enclosed at 300 uneven nodes, 45,000 volumes and waves of 10.
+
+Following each node's index, a plan of that size took 640 ms on the reconciler's thread, where it delays failovers. One
+pass over the volumes into compact arrays takes 114 to 121 ms. Both are from a test build on a machine that was
+compiling, so only the order of magnitude counts.
+
+Copies are made one wave ahead. Further ahead, a destination could be retired before its copy has finished.

@@ -108,8 +108,7 @@ pub fn print_rollout(context: &Context, rollout: &Rollout) -> Result<()> {
             ("Window ends", window_end.map(format_time)),
         ];
         format_rows(std::slice::from_ref(rollout))
-            + "\n"
-            + &format_fields(fields.into_iter().filter_map(|(name, value)| Some((name, value?))))
+            + &format!("\n{}", format_fields(fields.map(|(name, value)| (name, format_list(value)))))
             + &format_section("Nodes", &rollout.nodes)
             + &format_short_section("Blockers", &rollout.blockers)
             + &format_section("Held by", rollout.hold.as_ref().map_or(&[], |hold| &hold.volumes[..]))

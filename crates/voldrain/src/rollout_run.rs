@@ -6,13 +6,16 @@ use anyhow::Result;
 use clap::builder::{NonEmptyStringValueParser, Resettable};
 use humantime::format_duration;
 use voldrain_api::{
-    CLAIM_TIMEOUT_RANGE, Client, ClientConfig, PlannedWave, RolloutPlan, RolloutRequest, RolloutSettings,
+    CLAIM_TIMEOUT_RANGE, Client, ClientConfig, PlannedWave, Rollout, RolloutNodePhase, RolloutPlan,
+    RolloutRequest, RolloutSettings, RolloutState,
 };
 use voldrain_transport::resolve_host_aliases;
 
 use crate::context::{Context, parse_duration};
 use crate::node_selection::NodeSelection;
-use crate::output::{format_fields, format_list, format_section, format_short_list, format_size};
+use crate::output::{
+    format_fields, format_list, format_section, format_short_list, format_size, print_message,
+};
 use crate::rollout::{check_completion, print_rollout};
 use crate::rollout_runner::RolloutRunner;
 use crate::rollout_window::parse_window_end;
@@ -137,7 +140,23 @@ impl RunArgs {
         let mut runner = RolloutRunner::claim_rollout(client, request, self.claim_timeout, window).await?;
         let result = runner.run_until_stopped().await;
         print_rollout(context, runner.get_rollout())?;
+        print_retired_nodes(runner.get_rollout());
         result.and_then(|()| check_completion(runner.get_rollout()))
+    }
+}
+
+fn print_retired_nodes(rollout: &Rollout) {
+    use RolloutNodePhase::{Checking, Executing, Failed, Restarting, Unresolved};
+    let nodes = rollout
+        .nodes
+        .iter()
+        .filter(|node| matches!(node.phase, Executing | Unresolved | Failed | Restarting | Checking));
+    let names = Vec::from_iter(nodes.map(|node| node.name.clone()));
+    if !names.is_empty() && rollout.state != RolloutState::Aborted {
+        print_message(format!(
+            "these nodes stay retired until their restart and any check, or `voldrain rollout release`: {}",
+            format_short_list(&names)
+        ));
     }
 }
 

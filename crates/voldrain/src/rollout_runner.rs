@@ -29,6 +29,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const CONTROLLER_OUTAGE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// How long a rollout makes no progress before the runner prints what it waits for.
 const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(10);
+const REPEATED_REPORT_INTERVAL: Duration = Duration::from_secs(120);
 const MAX_REPORTED_BLOCKER_COUNT: usize = 5;
 /// If the release takes longer, the claim is left to expire.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -61,6 +62,7 @@ pub struct RolloutRunner {
     /// Nodes for which this runner has sent `CommandStarted` and has not run the command.
     announced_nodes: BTreeSet<String>,
     last_report_time: Instant,
+    reported_message: Option<String>,
 }
 
 impl RolloutRunner {
@@ -116,6 +118,7 @@ impl RolloutRunner {
             busy_nodes: BTreeSet::new(),
             announced_nodes: BTreeSet::new(),
             last_report_time: Instant::now(),
+            reported_message: None,
         })
     }
 
@@ -389,8 +392,11 @@ impl RolloutRunner {
         }
         if self.rollout.message.is_some()
             && self.rollout.state != RolloutState::Paused
+            && (self.rollout.message != self.reported_message
+                || self.last_report_time.elapsed() >= REPEATED_REPORT_INTERVAL)
             && self.is_stall_report_due()
         {
+            self.reported_message.clone_from(&self.rollout.message);
             self.rollout.message.iter().for_each(print_message);
             let held_volumes = self.rollout.hold.iter().flat_map(|hold| &hold.volumes);
             print_blockers(self.rollout.blockers.iter().chain(held_volumes).take(MAX_REPORTED_BLOCKER_COUNT));

@@ -50,6 +50,11 @@ pub async fn run_rollout(fixture: &Fixture, nodes: &[String], signal: Signal, id
             return Ok(());
         }
         ensure!(Instant::now() < deadline, "the rollout did not complete in {ROLLOUT_TIMEOUT:?}: {rollout}");
+        // An injected fault may stall a volume, after which the health gate holds for 5 minutes.
+        if rollout["hold"]["reason"] == "pause" {
+            report::add_count("accepted_pause_holds", 1);
+            api.send(&format!("{path}/actions"), Some(&json!({"action": "accept"}))).await?;
+        }
         let ready_nodes = ["ready", "executing"].map(|phase| list_nodes_in_phase(&rollout, phase)).concat();
         try_join_all(ready_nodes.into_iter().map(async |name| {
             if send_action("command-started", name).await?.status == 200 {

@@ -331,6 +331,11 @@ impl Pass<'_> {
                 return Ok(());
             }
             RolloutStep::Checking => entry.step = RolloutStep::CatchingUp,
+            RolloutStep::Started { run, .. }
+                if !has_live_command && self.cluster.nodes[&entry.node].record.run != run =>
+            {
+                entry.step = RolloutStep::CatchingUp
+            }
             RolloutStep::Started { .. } | RolloutStep::Failed { .. } | RolloutStep::Restarting { .. }
                 if !has_live_command =>
             {

@@ -37,6 +37,11 @@ impl Hold {
         Self { volumes: volumes.collect(), ..self }
     }
 
+    /// Takes the reason of `other`, and keeps its own nodes and volumes.
+    pub(super) fn prefix_with(self, other: Self) -> Self {
+        Self { reason: other.reason, message: format!("{}; also, {}", other.message, self.message), ..self }
+    }
+
     pub fn describe(&self, cluster: &ClusterState) -> String {
         let mut message = format!("the next wave is held: {}", self.message);
         let volumes = self.volumes.iter().filter_map(|(id, _)| cluster.volumes.get(id));

@@ -202,7 +202,18 @@ impl Pass<'_> {
             let message = "the rollout has no runner; `voldrain rollout run` continues it";
             return Err(Hold::new(HoldReason::NoRunner, message.into()));
         }
-        check_window(cluster, rollout)?;
+        let result = self.check_fleet(rollout);
+        match (check_window(cluster, rollout), result) {
+            // Whatever has used up the window is what the operator must know in the morning.
+            (Err(window), Err(other)) if other.reason != HoldReason::Settling => {
+                Err(other.prefix_with(window))
+            }
+            (window, result) => window.and(result),
+        }
+    }
+
+    fn check_fleet(&mut self, rollout: &RolloutRecord) -> Result<(u32, Vec<NodeId>), Hold> {
+        let cluster = self.cluster;
         let undecided = cluster.nodes.values().filter(|node| node.is_undecided() && !node.is_cordoned());
         let names = cluster.abbreviate_node_names(undecided.map(|node| node.record.id));
         if !names.is_empty() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use voldrain_api::limits::{MAX_COMMAND_BYTES, MAX_NAME_BYTES, check_limit};
+use voldrain_api::limits::{MAX_COMMAND_BYTES, MAX_REPLICA_COUNT, check_limit};
 use voldrain_api::{self as api, ApiError, ErrorKind, RolloutSettings, RolloutState};
 use voldrain_types::NodeId;
 
@@ -18,7 +18,9 @@ use crate::{RolloutEntry, RolloutRecord, RolloutStep};
 
 /// Leaves room to remember finished rollouts.
 const MAX_UNFINISHED_ROLLOUT_COUNT: usize = MAX_ROLLOUT_COUNT / 2;
+const MAX_HOST_NAME_BYTES: usize = 255;
 const MAX_CONTROL_PLANE_HOST_COUNT: usize = 128;
+const MIN_COMMAND_TIMEOUT: Duration = Duration::from_secs(1);
 /// Nodes report no volume as slow below these.
 const MIN_PAUSE_LIMIT: Duration = Duration::from_millis(100);
 const MIN_LATENCY_LIMIT: Duration = Duration::from_millis(20);
@@ -118,7 +120,7 @@ fn group_pending_nodes(
 /// Refuses a wave that could never be retired.
 fn check_wave_size(cluster: &ClusterState, wave: &[NodeId]) -> Result<(), ApiError> {
     let (node_count, wave_size) = (cluster.nodes.len(), wave.len());
-    if node_count - wave_size >= usize::from(u8::MAX) {
+    if node_count - wave_size >= usize::from(MAX_REPLICA_COUNT) {
         return Ok(());
     }
     let records = collect_volumes(cluster, wave).into_iter().map(|id| cluster.volumes[&id].get_record());
@@ -162,9 +164,11 @@ fn merge_settings(stored: &RolloutSettings, requested: RolloutSettings) -> Resul
         MAX_CONTROL_PLANE_HOST_COUNT,
     )?;
     for host in &settings.control_plane_hosts {
-        check_limit("the length of a control plane host in bytes", host.len(), MAX_NAME_BYTES.max(253))?;
+        check_limit("the length of a control plane host in bytes", host.len(), MAX_HOST_NAME_BYTES)?;
     }
     for (name, limit, minimum) in [
+        ("command's time", settings.get_command_timeout(), MIN_COMMAND_TIMEOUT),
+        ("check's time", settings.get_check_timeout(), MIN_COMMAND_TIMEOUT),
         ("pause", settings.get_max_pause(), MIN_PAUSE_LIMIT),
         ("latency", settings.get_max_latency(), MIN_LATENCY_LIMIT),
     ] {

@@ -13,7 +13,7 @@ use crate::state::{ClusterState, Volume};
 /// Waves whose shares of targets differ by less than one step keep the order of their names.
 const TARGET_SHARE_STEPS: u64 = 50;
 /// Bounds the volumes that the search for swaps visits, because it runs on the reconciler's thread.
-const MAX_SWAP_VISIT_COUNT: usize = 200_000;
+const MAX_SWAP_VISIT_COUNT: usize = 1_000_000;
 
 pub struct WaveRules<'a> {
     pub wave_size: usize,
@@ -29,6 +29,24 @@ pub fn is_volume_inside(volume: &Volume, wave: &[NodeId]) -> bool {
     iter_full_replica_nodes(volume).all(|node| wave.contains(&node))
 }
 
+/// For each node, the nodes of the other full replicas of each of its volumes that has any. It is built in one pass,
+/// because following every node's index would visit each volume several times, on the reconciler's thread.
+type PeerSets = FxHashMap<NodeId, Vec<SmallVec<[NodeId; 4]>>>;
+
+fn collect_peer_sets(cluster: &ClusterState, nodes: &[NodeId]) -> PeerSets {
+    let mut peer_sets = PeerSets::from_iter(nodes.iter().map(|id| (*id, Vec::new())));
+    for volume in
+        cluster.volumes.values().filter(|volume| nodes.len() > 1 && volume.get_record().replica_count > 1)
+    {
+        for id in iter_full_replica_nodes(volume) {
+            if let Some(sets) = peer_sets.get_mut(&id) {
+                sets.push(iter_full_replica_nodes(volume).filter(|peer| *peer != id).collect());
+            }
+        }
+    }
+    peer_sets
+}
+
 pub fn choose_waves(cluster: &ClusterState, mut nodes: Vec<NodeId>, rules: &WaveRules) -> Vec<Vec<NodeId>> {
     // Numbers in names of equal length sort numerically.
     nodes.sort_by_key(|id| {
@@ -42,11 +60,11 @@ pub fn choose_waves(cluster: &ClusterState, mut nodes: Vec<NodeId>, rules: &Wave
     };
     let canary = nodes.iter().copied().min_by_key(rank_canary).filter(|_| rules.has_canary);
     nodes.retain(|id| Some(*id) != canary);
-    let mut waves = Vec::new();
+    let (peer_sets, mut waves) = (collect_peer_sets(cluster, &nodes), Vec::new());
     while !nodes.is_empty() {
-        waves.push(take_wave(cluster, &mut nodes, rules));
+        waves.push(take_wave(cluster, &peer_sets, &mut nodes, rules));
     }
-    swap_nodes(cluster, &mut waves, rules);
+    swap_nodes(&peer_sets, &mut waves, rules);
     // A target moves twice if none of its other replicas is patched before it. Starting with
     // the nodes that have the fewest targets for their replicas makes that rarer.
     waves.sort_by_cached_key(|wave| {
@@ -65,7 +83,12 @@ struct Cost {
     shared_count: usize,
 }
 
-fn take_wave(cluster: &ClusterState, nodes: &mut Vec<NodeId>, rules: &WaveRules) -> Vec<NodeId> {
+fn take_wave(
+    cluster: &ClusterState,
+    peer_sets: &PeerSets,
+    nodes: &mut Vec<NodeId>,
+    rules: &WaveRules,
+) -> Vec<NodeId> {
     let get_domain = |id: &NodeId| cluster.nodes[id].record.failure_domain.as_str();
     let is_control_plane = |id: &NodeId| rules.control_plane_nodes.contains(id);
     // Each machine of the control plane starts a wave, or they could be left over for one wave each.
@@ -76,9 +99,9 @@ fn take_wave(cluster: &ClusterState, nodes: &mut Vec<NodeId>, rules: &WaveRules)
     loop {
         let id = nodes.remove(next_index);
         wave.push(id);
-        for volume in cluster.iter_node_volumes(&cluster.nodes[&id]) {
+        for peers in &peer_sets[&id] {
             let outside: SmallVec<[NodeId; 4]> =
-                iter_full_replica_nodes(volume).filter(|node| !wave.contains(node)).collect();
+                peers.iter().copied().filter(|node| !wave.contains(node)).collect();
             for node in &outside {
                 let cost = costs.entry(*node).or_default();
                 cost.shared_count += 1;
@@ -106,18 +129,14 @@ fn take_wave(cluster: &ClusterState, nodes: &mut Vec<NodeId>, rules: &WaveRules)
 }
 
 /// The last waves get the nodes that no other took. This swaps nodes while that encloses fewer volumes.
-fn swap_nodes(cluster: &ClusterState, waves: &mut [Vec<NodeId>], rules: &WaveRules) {
+fn swap_nodes(peer_sets: &PeerSets, waves: &mut [Vec<NodeId>], rules: &WaveRules) {
     let mut visit_count = 0;
     // The volumes with several replicas that `id` would enclose in `wave`, in place of the node at `index`.
     let mut count_enclosed = |id: NodeId, wave: &[NodeId], index: usize| {
-        let node = &cluster.nodes[&id];
-        visit_count += node.index.volumes.len();
-        let is_inside = |other: NodeId| other == id || (other != wave[index] && wave.contains(&other));
-        let is_enclosed = |volume: &&Volume| {
-            volume.get_record().replica_count > 1 && iter_full_replica_nodes(volume).all(is_inside)
-        };
+        visit_count += peer_sets[&id].len();
+        let is_inside = |peer: &NodeId| *peer != wave[index] && wave.contains(peer);
         (visit_count <= MAX_SWAP_VISIT_COUNT)
-            .then(|| cluster.iter_node_volumes(node).filter(is_enclosed).count())
+            .then(|| peer_sets[&id].iter().filter(|peers| peers.iter().all(is_inside)).count())
     };
     let slots =
         waves.iter().enumerate().flat_map(|(wave, nodes)| (0..nodes.len()).map(move |index| (wave, index)));

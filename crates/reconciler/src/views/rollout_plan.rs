@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use voldrain_api::{self as api, ApiError};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use voldrain_api::{self as api, ApiError, VolumeHealth};
 use voldrain_types::{Member, NodeId};
 
 use crate::Reconciler;
-use crate::drain::dry_run::collect_volumes;
 use crate::redundancy::{count_missing_deltas, is_member_leaving};
 use crate::rollout::{Availability, estimate_wave_duration, is_volume_inside, prepare_rollout};
-use crate::state::ClusterState;
+use crate::state::{ClusterState, Volume};
 
 /// A reboot of 3 minutes, and a minute for the drain and the catch-up.
 const ASSUMED_WAVE_DURATION: Duration = Duration::from_secs(4 * 60);
@@ -36,7 +37,7 @@ impl Reconciler {
         Ok(api::RolloutPlan {
             expected_wave_duration_ms: wave_duration.map(|duration| duration.as_millis() as u64),
             expected_duration_ms: (cycle.as_millis() as u64).saturating_mul(waves.len() as u64),
-            waves: waves.iter().map(|(wave, nodes)| plan_wave(cluster, *wave, nodes)).collect(),
+            waves: plan_waves(cluster, waves),
             unavailable_nodes,
             control_plane_nodes: control_plane_nodes
                 .map(|id| cluster.get_node_name(*id).to_owned())
@@ -45,21 +46,44 @@ impl Reconciler {
     }
 }
 
-fn plan_wave(cluster: &ClusterState, wave: u32, nodes: &[NodeId]) -> api::PlannedWave {
-    let names = nodes.iter().map(|id| cluster.get_node_name(*id).to_owned());
-    let mut plan = api::PlannedWave { wave, nodes: names.collect(), ..Default::default() };
-    for volume in collect_volumes(cluster, nodes).iter().map(|id| &cluster.volumes[id]) {
+/// Visits each volume once.
+fn plan_waves(cluster: &ClusterState, waves: BTreeMap<u32, Vec<NodeId>>) -> Vec<api::PlannedWave> {
+    let (mut plans, mut wave_indexes) = (Vec::new(), FxHashMap::default());
+    for (wave, nodes) in &waves {
+        wave_indexes.extend(nodes.iter().map(|id| (*id, plans.len())));
+        let names = nodes.iter().map(|id| cluster.get_node_name(*id).to_owned());
+        plans.push(api::PlannedWave { wave: *wave, nodes: names.collect(), ..Default::default() });
+    }
+    let waves = Vec::from_iter(waves.into_values());
+    for volume in cluster.volumes.values() {
         let record = volume.get_record();
-        let is_leaving =
-            |member: &Member| nodes.contains(&member.node) || is_member_leaving(cluster, volume, member);
-        let is_copied = is_volume_inside(volume, nodes);
-        if is_copied {
-            plan.copy_volumes.push(record.name.clone());
-            plan.copy_bytes += record.size_bytes;
-        }
-        if count_missing_deltas(volume, &record.members, is_leaving) > usize::from(is_copied) {
-            plan.delta_volumes.push(record.name.clone());
+        let mut indexes: SmallVec<[usize; 4]> =
+            record.members.iter().filter_map(|member| wave_indexes.get(&member.node).copied()).collect();
+        indexes.sort_unstable();
+        for group in indexes.chunk_by(|left, right| left == right) {
+            let needed_count = group.len() + usize::from(record.min_copies);
+            if volume.health != VolumeHealth::Healthy || needed_count > record.replica_count.into() {
+                add_volume(cluster, volume, &waves[group[0]], &mut plans[group[0]]);
+            }
         }
     }
-    plan
+    for plan in &mut plans {
+        plan.copy_volumes.sort_unstable();
+        plan.delta_volumes.sort_unstable();
+    }
+    plans
+}
+
+fn add_volume(cluster: &ClusterState, volume: &Volume, nodes: &[NodeId], plan: &mut api::PlannedWave) {
+    let record = volume.get_record();
+    let is_leaving =
+        |member: &Member| nodes.contains(&member.node) || is_member_leaving(cluster, volume, member);
+    let is_copied = is_volume_inside(volume, nodes);
+    if is_copied {
+        plan.copy_volumes.push(record.name.clone());
+        plan.copy_bytes += record.size_bytes;
+    }
+    if count_missing_deltas(volume, &record.members, is_leaving) > usize::from(is_copied) {
+        plan.delta_volumes.push(record.name.clone());
+    }
 }

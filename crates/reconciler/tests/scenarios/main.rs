@@ -14,6 +14,7 @@ mod operator;
 mod planning;
 mod random_commands;
 mod random_faults;
+mod random_rollouts;
 mod replica_moves;
 mod retirement;
 mod rollout;

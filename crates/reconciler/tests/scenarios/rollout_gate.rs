@@ -259,3 +259,12 @@ fn rerun_keeps_the_settings_that_it_omits() {
     let error = model.execute(Command::StartRollout(build_request(2, settings))).unwrap_err();
     assert_eq!(error.message, "the latency limit is 5ms, expected at least 20ms");
 }
+
+#[test]
+fn end_of_the_window_names_the_hold_that_used_it_up() {
+    let mut model = create_model();
+    model.drain(&[0, 1, 2, 3, 4, 5], "firmware", false);
+    model.claim_window(Duration::from_secs(5), Default::default());
+    let hold = model.expect_hold(HoldReason::Window);
+    assert!(hold.nodes.len() == 6 && hold.message.contains("label firmware"), "{hold:?}");
+}

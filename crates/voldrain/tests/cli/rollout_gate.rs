@@ -77,7 +77,8 @@ async fn operator_releases_a_node_whose_command_hung() {
     let workspace = create_cluster(4).await;
     let command =
         "rollout run --label patch --wave-size 1 --command-timeout 1s --exec 'exec sleep 600' node-2";
-    workspace.run(command).await.expect_exit_code(3);
+    let outcome = workspace.run(command).await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("`voldrain rollout release`: node-2"), "{outcome:?}");
     workspace.run_ok("rollout release --label patch node-2").await;
     workspace.run_ok("wait node-2").await;
     assert_no_labels(&workspace).await;
