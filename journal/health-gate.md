@@ -48,3 +48,20 @@ one such machine, which is stricter than five members need and costs nothing in 
 - A volume with `min_copies` 1 stayed unavailable after the upgrade from 0.1.0. A cold start reproduces that only if the
   volume stopped with one replica in sync, as the changelog's "stop any `rollout run`" invited. That wait is a
   guarantee, so the steps changed and the rule did not.
+
+## What a wave costs
+
+30 nodes on one machine that was compiling (load average 40 to 115 on 32 cores, ext4, synced write 3.1 ms), test build,
+etcd, 3,000 uneven volumes of 512 KiB, 5,000 verified IOPS, waves of 3, default limits. The overhead is the time from one
+wave's start to the next, less the time away.
+
+| Waves | Away | Overhead, with the 10 s of settle time |
+|---|---|---|
+| 1 to 3 | 180 s | 13, 12 and 14 s |
+| 4 to 9 | 5 s | 17, 16, 20, 51, 19 and 19 s |
+
+Thirty waves in 3 hours allow 180 s. The catch-up is far smaller than a real node's, so this shows only that the rollout's
+own steps leave that time to it. The 51 s were a latency hold while the machine stalled.
+
+In that run the gate judged latency during the settle time, and logged five holds that ended with it. It now waits
+first. It also ignores the mean of fewer than five requests, which is one wait.

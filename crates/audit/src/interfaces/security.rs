@@ -37,7 +37,8 @@ pub async fn check_roles(cluster: &mut LocalCluster) -> Result<()> {
         for (method, path) in &calls {
             let is_public = ["/healthz", "/readyz"].contains(&path.as_str());
             let is_query =
-                ["/v1/drain-status", "/v1/drain-plan", "/v1/ok-to-stop", "/v1/wait"].contains(&path.as_str());
+                ["/v1/drain-status", "/v1/drain-plan", "/v1/rollout-plan", "/v1/ok-to-stop", "/v1/wait"]
+                    .contains(&path.as_str());
             let is_allowed = is_public || identity == "read-only/local" && (method == "GET" || is_query);
             // The invalid `after` ends a watch that is allowed.
             let url = format!("{}?after=x", path.replace(['{', '}'], ""));

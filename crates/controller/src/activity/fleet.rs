@@ -12,6 +12,8 @@ use voldrain_types::{DiskLatency, LatencySummary, NodeId, TargetActivity};
 use super::NodeReports;
 use super::diagnosis::diagnose_volume;
 
+/// The mean of fewer requests is one wait, which the limit on pauses judges.
+const MIN_MEAN_REQUEST_COUNT: u64 = 5;
 /// Half of them by their longest wait, and half by their mean latency.
 const MAX_MEASURED_VOLUME_COUNT: usize = 2000;
 
@@ -258,12 +260,14 @@ impl FleetActivity {
 
     /// Completes `measurements` with the latencies that the health gate of rollouts judges.
     pub fn add_measurements(&self, measurements: FleetMeasurements) -> FleetMeasurements {
+        let get_mean =
+            |summary: &LatencySummary| summary.get_mean().filter(|_| summary.count >= MIN_MEAN_REQUEST_COUNT);
         let mut slow_volumes = Vec::from_iter(self.iter_targets().filter_map(|(node, target)| {
             let slowness =
                 diagnose_volume(self, node, target).filter(|slow| slow.cause != SlowCause::RateLimit)?;
             Some(SlowVolume {
                 name: target.volume_name.clone(),
-                mean_latency: target.reads.get_mean().max(target.writes.get_mean()).unwrap_or_default(),
+                mean_latency: get_mean(&target.reads).max(get_mean(&target.writes)).unwrap_or_default(),
                 longest_wait: target.reads.longest.max(target.writes.longest),
                 node: slowness.node,
                 message: slowness.message,

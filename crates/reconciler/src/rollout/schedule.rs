@@ -231,6 +231,12 @@ impl Pass<'_> {
             return Err(Hold::new(HoldReason::NodesUnavailable, message).with_nodes(nodes));
         };
         if !rollout.settings.health_gate_disabled {
+            // Until then the measurements also cover the catch-up, which would be logged as a hold in most waves.
+            let settle_time = rollout.settings.get_settle_time();
+            if self.progress.settling_since.is_some_and(|since| cluster.now - since < settle_time) {
+                let message = format!("the restarted nodes first serve load for {settle_time:?}");
+                return Err(Hold::new(HoldReason::Settling, message));
+            }
             self.get_gate()
                 .find_hold(rollout, &nodes, self.progress.excessive_pauses.as_ref())
                 .map_or(Ok(()), Err)?;
@@ -241,13 +247,6 @@ impl Pass<'_> {
             let cause = VolumeCause::Measured("a replica is being moved out of the wave".into());
             return Err(Hold::new(HoldReason::Copying, message)
                 .with_volumes(copying.into_iter().map(|id| (id, cause.clone()))));
-        }
-        let settle_time = rollout.settings.get_settle_time();
-        if !rollout.settings.health_gate_disabled
-            && self.progress.settling_since.is_some_and(|since| cluster.now - since < settle_time)
-        {
-            let message = format!("the restarted nodes first serve load for {settle_time:?}");
-            return Err(Hold::new(HoldReason::Settling, message));
         }
         check_wave_can_retire(cluster, &nodes).map(|()| (wave, nodes))
     }
