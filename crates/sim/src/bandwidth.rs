@@ -75,7 +75,7 @@ impl World {
     /// While `is_hung`, the store of a running node finishes no request.
     pub fn set_disk_hung(&mut self, index: usize, is_hung: bool) {
         if let Some(node) = self.nodes.get_mut(&index) {
-            node.set_disk_hung(self.environment.now, is_hung);
+            node.set_disk_hung(self.environment.now, voldrain_types::DiskKey::DataDirectory, is_hung);
             self.wake_machine(Machine::Node(index));
         }
     }

@@ -25,6 +25,7 @@ mod settings;
 mod store_rollback;
 mod world;
 
+pub use disks::additional::run_several_disks;
 pub use monitor::Coverage;
 pub use network::Machine;
 pub use operator::VolumeShape;

@@ -7,7 +7,7 @@ use clap::Parser;
 use rayon::prelude::*;
 use voldrain_sim::{
     Coverage, Settings, init_logging, run_disk_loss, run_patch_cycle, run_random_faults,
-    run_recovery_commands, run_replica_moves, run_store_rollbacks,
+    run_recovery_commands, run_replica_moves, run_several_disks, run_store_rollbacks,
 };
 
 const MAX_PRINTED_FAILURES: usize = 40;
@@ -44,6 +44,9 @@ struct Arguments {
     /// Move replicas and change replica counts amid the faults.
     #[arg(long, group = "scenario")]
     replica_moves: bool,
+    /// Give each node several shards and disks, and fail, swap, evacuate and replace disks amid the faults.
+    #[arg(long, group = "scenario")]
+    several_disks: bool,
 }
 
 fn main() -> ExitCode {
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
         Arguments { replica_moves: true, .. } => {
             |settings| run_replica_moves(settings).map(|(coverage, _)| coverage)
         }
+        Arguments { several_disks: true, .. } => run_several_disks,
         _ => run_random_faults,
     };
     let run_seed = |index| {

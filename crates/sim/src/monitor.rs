@@ -31,6 +31,8 @@ pub struct Coverage {
     pub forced_detach_count: u64,
     pub displaced_write_count: u64,
     pub damaged_file_count: u64,
+    pub disk_fault_count: u64,
+    pub replaced_disk_count: u64,
     pub salvage_count: u64,
     /// Volumes that waited until a disk was declared lost.
     pub awaited_declaration_count: u64,
@@ -58,6 +60,8 @@ impl std::ops::AddAssign for Coverage {
         self.forced_detach_count += other.forced_detach_count;
         self.displaced_write_count += other.displaced_write_count;
         self.damaged_file_count += other.damaged_file_count;
+        self.disk_fault_count += other.disk_fault_count;
+        self.replaced_disk_count += other.replaced_disk_count;
         self.salvage_count += other.salvage_count;
         self.awaited_declaration_count += other.awaited_declaration_count;
         self.converted_delta_count += other.converted_delta_count;

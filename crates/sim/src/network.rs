@@ -84,6 +84,8 @@ impl Packet {
 struct End {
     machine: Machine,
     port: Port,
+    /// The shard that a replication link asks for in its handshake.
+    shard_index: u16,
     is_open: bool,
     /// The packets travelling to this end, with their arrival times.
     packets: VecDeque<(Timestamp, Packet)>,
@@ -134,11 +136,28 @@ impl Network {
         for (socket, machine, is_open) in [(socket, source, true), (socket.get_peer(), destination, false)] {
             self.ends.insert(
                 socket,
-                End { machine, port, is_open, packets: VecDeque::new(), held_until: self.now },
+                End {
+                    machine,
+                    port,
+                    shard_index: 0,
+                    is_open,
+                    packets: VecDeque::new(),
+                    held_until: self.now,
+                },
             );
         }
         self.push_packet(socket.get_peer(), Packet::Accept(port));
         socket
+    }
+
+    pub fn connect_link(&mut self, source: Machine, destination: Machine, shard_index: u16) -> Socket {
+        let socket = self.connect(source, destination, Port::Replication);
+        self.ends.entry(socket.get_peer()).and_modify(|end| end.shard_index = shard_index);
+        socket
+    }
+
+    pub fn get_requested_shard(&self, socket: Socket) -> usize {
+        self.ends.get(&socket).map_or(0, |end| end.shard_index.into())
     }
 
     pub fn find_peer_machine(&self, socket: Socket) -> Option<Machine> {

@@ -70,11 +70,13 @@ fn find_difference(first: &Contents, second: &Contents) -> Option<String> {
 impl World {
     /// Requires the in-sync replicas on the running nodes to be identical, as far as their logs are committed.
     pub fn compare_replica_contents(&mut self) -> Result<(), Failure> {
-        let open_copy = |node: &crate::node::NodeProcess| {
-            let device = node.disk.device.clone_disk();
+        let open_copy = |device: &voldrain_disk_io::MemoryDisk| {
+            let device = device.clone_disk();
             Store::open(device.open_root(), Disk::new_unpaced(), StoreConfig::new_small()).ok()
         };
-        let mut stores = Vec::from_iter(self.nodes.values().filter_map(open_copy));
+        let mut stores = Vec::from_iter(
+            self.nodes.values().flat_map(|node| node.iter_open_devices()).filter_map(open_copy),
+        );
         for record in self.environment.monitor.records.clone().into_values() {
             let mut replicas = Vec::new();
             for member in record.members.iter().filter(|member| member.role == Role::InSync) {

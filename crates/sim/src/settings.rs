@@ -14,6 +14,9 @@ pub struct Settings {
     pub seed: u64,
     pub node_count: usize,
     pub failure_domain_count: usize,
+    pub shard_count: u16,
+    /// The disks of each node beside its data directory.
+    pub additional_disk_count: usize,
     pub controller_count: usize,
     pub host_count: usize,
     pub volume_count: usize,
@@ -48,6 +51,8 @@ impl Settings {
             node_count: random.random_range(4..=7),
             failure_domain_count: random.random_range(3..=7),
             controller_count: random.random_range(1..=2),
+            shard_count: 1,
+            additional_disk_count: 0,
             host_count: 2,
             volume_count: random.random_range(1..=4),
             min_window_bytes: None,

@@ -1,5 +1,6 @@
 //! Swaps the disks of nodes, and accepts the new ones as an operator would.
 
+pub(crate) mod additional;
 mod spares;
 mod wrong;
 
@@ -17,10 +18,10 @@ const OPERATOR_INTERVAL: Duration = Duration::from_millis(100);
 
 impl World {
     pub(crate) fn create_disk(&mut self, index: usize) -> NodeDisk {
-        NodeDisk::new(get_node_name(index), self.environment.random.random())
+        NodeDisk::new(&self.environment.settings, get_node_name(index), self.environment.random.random())
     }
 
-    fn get_disk(&self, index: usize) -> &NodeDisk {
+    pub(crate) fn get_disk(&self, index: usize) -> &NodeDisk {
         self.nodes.get(&index).map_or_else(|| &self.offline_disks[&index], |node| &node.disk)
     }
 
@@ -46,8 +47,15 @@ impl World {
     pub fn roll_back_disk(&mut self, index: usize) {
         assert!(!self.nodes.contains_key(&index), "node {index} is running");
         if let Some(copy) = self.disk_copies.remove(&index) {
-            let NodeDisk { identity, is_approved, .. } = self.get_disk(index).clone();
-            self.offline_disks.insert(index, NodeDisk { identity, is_approved, ..copy });
+            let NodeDisk { identity, is_approved, mut additional, .. } = self.get_disk(index).clone();
+            for (disk, old) in additional
+                .iter_mut()
+                .zip(&copy.additional)
+                .filter(|(disk, old)| disk.get_key() == old.get_key())
+            {
+                disk.devices.clone_from(&old.devices);
+            }
+            self.offline_disks.insert(index, NodeDisk { identity, is_approved, additional, ..copy });
         }
     }
 

@@ -115,8 +115,7 @@ impl World {
     pub fn check_disks(&mut self) -> Result<(), Failure> {
         self.run_until(SETTLE_TIMEOUT, |world| {
             // A failed store logs no deletion. Its documented remedy is a restart.
-            let failed =
-                world.nodes.iter().filter(|(_, node)| node.engine.get_store().get_failure().is_some());
+            let failed = world.nodes.iter().filter(|(_, node)| node.has_failed_store());
             for index in Vec::from_iter(failed.map(|(index, _)| *index)) {
                 world.kill_node(index);
                 world.start_node(index);
@@ -131,7 +130,9 @@ impl World {
                 let Some(view) = reconciler.get_node(&name).ok().filter(|view| view.online) else {
                     return Some(format!("{name} is not online"));
                 };
-                let replicas = node.engine.get_store().list_replicas();
+                let replicas = Vec::from_iter(
+                    node.shards.iter().flat_map(|shard| shard.engine.get_store().list_replicas()),
+                );
                 let others = replicas.iter().filter(|replica| orphans.get(&replica.0) != Some(&name));
                 if others.count() as u64 != view.replica_count {
                     return Some(format!("{name} has {replicas:?}, and is listed as {view:?}"));

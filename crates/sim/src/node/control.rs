@@ -7,7 +7,7 @@ use voldrain_node_core::{Config, Exit, NodeCore, Output, ShardCommand};
 use voldrain_nvme::server as nvme;
 use voldrain_replication::Safeguard;
 use voldrain_types::RunId;
-use voldrain_types::control::{DiskHealth, Endpoint, NodeStatistics, Update};
+use voldrain_types::control::{Endpoint, Update};
 use voldrain_types::health::{HealthSample, LinkSample};
 
 use super::{NodeDisk, NodeProcess, SocketRole};
@@ -27,7 +27,7 @@ pub(super) fn create_core(
         run,
         failure_domain: format!("domain-{}", index % environment.settings.failure_domain_count),
         capacity_bytes: 1 << 40,
-        shard_count: 1,
+        shard_count: environment.settings.shard_count,
         replication_endpoint: get_node_endpoint(index),
         nvme_endpoint: get_node_endpoint(index),
         software_version: String::new(),
@@ -46,12 +46,17 @@ impl NodeProcess {
         self.core.request_shutdown(environment.now);
     }
 
-    pub(super) fn report_health(&mut self, environment: &mut Environment, mut sample: HealthSample) {
+    pub(super) fn report_health(
+        &mut self,
+        environment: &mut Environment,
+        shard: usize,
+        mut sample: HealthSample,
+    ) {
         for (&peer, &machine) in &self.peers {
             let counts = environment.network.loss.counts.remove(&(Machine::Node(self.index), machine));
             sample.add_links(counts.map(|counts| LinkSample { peer, ..counts }));
         }
-        self.reporter.get_pending().health_samples.push(sample);
+        self.shards[shard].reporter.get_pending().health_samples.push(sample);
     }
 
     /// Returns whether the core had a command for the shard.
@@ -69,10 +74,7 @@ impl NodeProcess {
                     self.control_sockets.insert(stream, socket);
                 }
                 Output::Transmit(stream) => {
-                    let has_failed_store = self.engine.get_store().get_failure().is_some();
-                    let disk_health =
-                        DiskHealth::new(has_failed_store, self.engine.is_disk_hung(Default::default()));
-                    let statistics = NodeStatistics { disk_health, ..NodeStatistics::default() };
+                    let statistics = self.build_statistics();
                     for message in self.core.take_messages(stream, || Some(statistics)) {
                         let message = Message::FromNode(Box::new(message));
                         environment.network.send(self.control_sockets[&stream], message);
@@ -89,7 +91,12 @@ impl NodeProcess {
                     has_command = true;
                 }
                 Output::Save(save) => self.start_save(environment, save),
-                Output::Status(_) | Output::AdmittedDisks(_) => {}
+                Output::Status(_) => {}
+                Output::AdmittedDisks(claims) => {
+                    self.admitted_disks = claims;
+                    self.apply_admitted_disks(environment);
+                    has_command = true;
+                }
                 Output::Exit(exit) => {
                     tracing::info!(?exit, "the run ends");
                     match exit {
@@ -109,7 +116,7 @@ impl NodeProcess {
             ShardCommand::Snapshot { node, snapshot_number, update, .. } => {
                 self.disk.is_approved = false;
                 self.drain_engine(environment);
-                self.reporter.start_snapshot(snapshot_number);
+                self.shards.iter_mut().for_each(|shard| shard.reporter.start_snapshot(snapshot_number));
                 let config = nvme::ServerConfig {
                     node,
                     random_seed: [0; 32],
@@ -119,15 +126,17 @@ impl NodeProcess {
                 nvme.skips_round_trip =
                     environment.settings.removed_safeguard == Some(Safeguard::WriteRoundTrip);
                 nvme.handle_snapshot(now, &update);
-                self.engine.handle_snapshot(now, node, &update);
+                self.shards.iter_mut().for_each(|shard| shard.engine.handle_snapshot(now, node, &update));
                 self.finish_update(environment, &update);
             }
             ShardCommand::Update(update) => {
                 self.nvme.iter_mut().for_each(|nvme| nvme.handle_update(now, &update));
-                self.engine.handle_update(now, &update);
+                self.shards.iter_mut().for_each(|shard| shard.engine.handle_update(now, &update));
                 self.finish_update(environment, &update);
             }
-            ShardCommand::Verify { request_id, volume } => self.engine.start_verify(now, request_id, volume),
+            ShardCommand::Verify { request_id, volume } => {
+                self.get_volume_shard(volume).engine.start_verify(now, request_id, volume)
+            }
         }
     }
 
@@ -135,6 +144,6 @@ impl NodeProcess {
         self.peers
             .extend(update.peers.iter().map(|peer| (peer.id, resolve_endpoint(&peer.replication_endpoint))));
         self.drain_engine(environment);
-        self.reporter.handle_update(update);
+        self.shards.iter_mut().for_each(|shard| shard.reporter.handle_update(update));
     }
 }

@@ -3,19 +3,23 @@
 use std::time::Duration;
 
 use voldrain_disk_io::{MemoryDisk, Operation, StagedRequest, Step};
-use voldrain_engine::Store;
+use voldrain_engine::{Disk, Store, StoreConfig, StoreError};
 use voldrain_node_core::Save;
 use voldrain_types::control::Inventory;
-use voldrain_types::{BLOCK_SIZE, DiskClaim, DiskId, DiskOrigin, Timestamp};
+use voldrain_types::{BLOCK_SIZE, DiskClaim, DiskId, DiskKey, DiskOrigin, Timestamp};
 
-use super::NodeProcess;
-use crate::RollbackSafeguard;
+use super::{AdditionalDevice, NodeProcess};
 use crate::process::Environment;
+use crate::{RollbackSafeguard, Settings};
 
 /// What survives a node's process.
 #[derive(Clone)]
 pub struct NodeDisk {
+    /// The store of the first shard in the data directory, which is where faults of the data directory strike.
     pub device: MemoryDisk,
+    pub other_shard_devices: Vec<MemoryDisk>,
+    /// By the index in the path.
+    pub additional: Vec<AdditionalDevice>,
     pub identity: DiskClaim,
     /// The operator accepts it with `replace node`, if it is kept out.
     pub is_approved: bool,
@@ -27,10 +31,17 @@ pub struct NodeDisk {
 }
 
 impl NodeDisk {
-    pub fn new(node_name: String, seed: u64) -> Self {
+    pub fn new(settings: &Settings, node_name: String, seed: u64) -> Self {
+        let derive_seed = |index: usize| seed.rotate_left(17).wrapping_add(1000 * index as u64);
         let id = DiskId(uuid::Uuid::from_u128(seed.into()));
         Self {
             device: MemoryDisk::new(seed),
+            other_shard_devices: (1..settings.shard_count.into())
+                .map(|index| MemoryDisk::new(derive_seed(index)))
+                .collect(),
+            additional: (0..settings.additional_disk_count)
+                .map(|slot| AdditionalDevice::new(settings, node_name.clone(), derive_seed(100 + slot)))
+                .collect(),
             identity: DiskClaim { id, node_name, origin: DiskOrigin::Empty, tokens: Vec::new() },
             is_approved: false,
             inventory: Inventory::default(),
@@ -40,9 +51,21 @@ impl NodeDisk {
     }
 
     pub fn clone_after_power_loss(&self) -> Self {
-        let copy = Self { device: self.device.clone_disk(), ..self.clone() };
-        copy.device.lose_power();
-        copy
+        Self {
+            device: clone_after_power_loss(&self.device),
+            other_shard_devices: self.other_shard_devices.iter().map(clone_after_power_loss).collect(),
+            additional: self.additional.iter().map(AdditionalDevice::clone_after_power_loss).collect(),
+            ..self.clone()
+        }
+    }
+
+    /// Returns the device of each shard in the data directory.
+    pub fn iter_devices(&self) -> impl Iterator<Item = &MemoryDisk> {
+        [&self.device].into_iter().chain(&self.other_shard_devices)
+    }
+
+    pub fn iter_all_devices(&self) -> impl Iterator<Item = &MemoryDisk> {
+        self.iter_devices().chain(self.additional.iter().flat_map(|disk| &disk.devices))
     }
 
     pub(super) fn apply_save(&mut self, save: Save) -> Result<(), String> {
@@ -55,8 +78,30 @@ impl NodeDisk {
     }
 }
 
+pub(super) fn clone_after_power_loss(device: &MemoryDisk) -> MemoryDisk {
+    let copy = device.clone_disk();
+    copy.lose_power();
+    copy
+}
+
+/// Opens the store of each shard on one disk.
+pub(super) fn open_stores<'a>(
+    devices: impl Iterator<Item = &'a MemoryDisk>,
+) -> Result<Vec<Store>, StoreError> {
+    let scheduler = Disk::new();
+    devices
+        .map(|device| Store::open_or_create(device.open_root(), scheduler.clone(), StoreConfig::new_small()))
+        .collect()
+}
+
+#[derive(Clone, Copy)]
+pub struct StoreKey {
+    pub shard: usize,
+    pub disk: DiskKey,
+}
+
 pub(super) enum DiskWork {
-    Request(StagedRequest),
+    Request(StoreKey, StagedRequest),
     QueuedSave(Save),
     FinishedSave(Save, Result<(), String>),
 }
@@ -65,7 +110,7 @@ impl DiskWork {
     /// Returns the bytes that the next step moves to or from the disk, if it moves any.
     fn get_transfer_bytes(&self) -> Option<usize> {
         match self {
-            Self::Request(request) => match request.get_unstarted_operation()? {
+            Self::Request(_, request) => match request.get_unstarted_operation()? {
                 Operation::Read { buffer, .. } => Some(buffer.len()),
                 Operation::Write { data, .. } | Operation::WriteDurably { data, .. } => {
                     Some(data.iter().map(|part| part.len()).sum())
@@ -79,14 +124,45 @@ impl DiskWork {
 }
 
 impl NodeProcess {
-    pub(crate) fn set_disk_hung(&mut self, now: Timestamp, is_hung: bool) {
+    pub(crate) fn set_disk_hung(&mut self, now: Timestamp, disk: DiskKey, is_hung: bool) {
         if is_hung {
-            self.hung_requests.get_or_insert_default();
+            self.hung_requests.entry(disk).or_default();
             return;
         }
-        for request in self.hung_requests.take().unwrap_or_default() {
+        for work in self.hung_requests.remove(&disk).unwrap_or_default() {
             self.disk_work_count += 1;
-            self.disk_work.insert((now, self.disk_work_count), DiskWork::Request(request));
+            self.disk_work.insert((now, self.disk_work_count), work);
+        }
+    }
+
+    pub fn iter_stores(&mut self) -> impl Iterator<Item = (StoreKey, &mut Store)> {
+        self.shards.iter_mut().enumerate().flat_map(|(shard, state)| {
+            state
+                .engine
+                .get_store_mut()
+                .iter_stores_mut()
+                .map(move |(disk, store)| (StoreKey { shard, disk }, store))
+        })
+    }
+
+    fn get_store(&mut self, key: StoreKey) -> &mut Store {
+        let stores = self.shards[key.shard].engine.get_store_mut();
+        stores.find_store_mut(key.disk).expect("the requests of a closed disk are dropped")
+    }
+
+    pub(super) fn submit_disk_requests(&mut self, environment: &mut Environment) {
+        for key in Vec::from_iter(self.iter_stores().map(|(key, _)| key)) {
+            let device =
+                match self.disk.additional.iter().find(|disk| disk.is_open && disk.get_key() == key.disk) {
+                    Some(disk) => disk.devices[key.shard].clone(),
+                    None => self.disk.iter_devices().nth(key.shard).expect("each shard has a device").clone(),
+                };
+            while let Some(request) = self.get_store(key).poll_request() {
+                self.queue_disk_work(
+                    environment,
+                    DiskWork::Request(key, StagedRequest::new(&device, request)),
+                );
+            }
         }
     }
 
@@ -106,9 +182,11 @@ impl NodeProcess {
         while let Some(entry) = self.disk_work.first_entry().filter(|entry| entry.key().0 <= environment.now)
         {
             match entry.remove() {
-                DiskWork::Request(request) => match request.advance() {
-                    Step::InFlight(request) => self.queue_disk_work(environment, DiskWork::Request(request)),
-                    Step::Completed(completion) => self.engine.get_store_mut().handle_completion(completion),
+                DiskWork::Request(key, request) => match request.advance() {
+                    Step::InFlight(request) => {
+                        self.queue_disk_work(environment, DiskWork::Request(key, request))
+                    }
+                    Step::Completed(completion) => self.get_store(key).handle_completion(completion),
                 },
                 DiskWork::QueuedSave(save) => {
                     let result = self.disk.apply_save(save.clone());
@@ -121,11 +199,12 @@ impl NodeProcess {
         }
     }
 
-    /// Finishes the store's requests and a checkpoint at once.
+    /// Finishes the requests of a node's only store, and a checkpoint, at once.
     pub fn write_checkpoint(&mut self) -> &mut Store {
-        let store = self.engine.get_store_mut();
-        for (_, work) in self.disk_work.extract_if(.., |_, work| matches!(work, DiskWork::Request(_))) {
-            if let DiskWork::Request(request) = work {
+        let store =
+            self.shards[0].engine.get_store_mut().find_store_mut(DiskKey::DataDirectory).expect("it exists");
+        for (_, work) in self.disk_work.extract_if(.., |_, work| matches!(work, DiskWork::Request(..))) {
+            if let DiskWork::Request(_, request) = work {
                 store.handle_completion(request.finish());
             }
         }
@@ -135,10 +214,11 @@ impl NodeProcess {
     }
 
     pub(super) fn queue_disk_work(&mut self, environment: &mut Environment, work: DiskWork) {
-        let work = match (work, &mut self.hung_requests) {
-            (DiskWork::Request(request), Some(hung_requests)) => return hung_requests.push(request),
-            (work, _) => work,
-        };
+        if let DiskWork::Request(key, _) = &work
+            && let Some(hung_requests) = self.hung_requests.get_mut(&key.disk)
+        {
+            return hung_requests.push(work);
+        }
         let transferred_at = match work.get_transfer_bytes() {
             Some(size_bytes) => self.disk_bandwidth.reserve(environment.now, size_bytes),
             None => environment.now,

@@ -1,5 +1,8 @@
-//! A simulated node: the production engine, store and NVMe server on a simulated disk and network.
+//! A simulated node: the production engines, stores and NVMe server on simulated disks and a simulated network.
+//!
+//! Each shard has its engine, its links and a store on each disk. One NVMe server serves the hosts of all shards.
 
+mod additional_disks;
 mod control;
 mod data_path;
 mod disk;
@@ -10,24 +13,26 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use rand::Rng;
-use voldrain_disk_io::StagedRequest;
-use voldrain_engine::{Disk, Store, StoreConfig, StoreError};
+use voldrain_engine::{Store, StoreError};
 use voldrain_node_core::{NodeCore, Reporter, StreamId};
 use voldrain_nvme::server as nvme;
 use voldrain_replication::message::{Address, SessionId};
 use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkKey};
-use voldrain_types::{NodeId, ReplicaId, ReplicaStatus, RunId, Timestamp, VolumeId};
+use voldrain_storage::StoreSet;
+use voldrain_types::{DiskKey, NodeId, ReplicaId, ReplicaStatus, RunId, Timestamp, VolumeId};
 
-use self::disk::DiskWork;
+pub use self::additional_disks::{AdditionalDevice, get_disk_path};
 pub use self::disk::NodeDisk;
+use self::disk::{DiskWork, open_stores};
 use crate::bandwidth::DiskBandwidth;
 use crate::network::{Machine, Message, Packet, Port, Socket};
 use crate::process::{Environment, Process};
 
 enum SocketRole {
     Control(StreamId),
-    Link(LinkKey),
-    Inbound,
+    /// This and the next have the index of their shard.
+    Link(usize, LinkKey),
+    Inbound(usize),
     Nvme(nvme::ConnectionKey, BytesMut),
 }
 
@@ -36,27 +41,33 @@ fn has_tight_limits(environment: &Environment) -> bool {
     environment.settings.window_entry_count < 512
 }
 
+pub struct Shard {
+    pub engine: Engine<StoreSet<Store>>,
+    reporter: Reporter,
+    link_sockets: BTreeMap<LinkKey, Socket>,
+}
+
 pub struct NodeProcess {
     index: usize,
     run: RunId,
     pub disk: NodeDisk,
-    pub engine: Engine<Store>,
+    pub shards: Vec<Shard>,
+    /// The latest answer of the controller about the additional disks.
+    admitted_disks: Vec<voldrain_types::DiskClaim>,
     /// Exists from the first snapshot, which gives the node its identifier.
     nvme: Option<nvme::NvmeServer>,
     pub disk_delay: Range<Duration>,
     /// Added to `disk_delay` for the saves of `core`.
     pub save_delay: Duration,
     pub(crate) disk_bandwidth: DiskBandwidth,
-    /// The requests that wait for a hung disk. `None` while it works.
-    hung_requests: Option<Vec<StagedRequest>>,
+    /// The requests that wait for each disk that hangs.
+    hung_requests: BTreeMap<DiskKey, Vec<DiskWork>>,
     disk_work: BTreeMap<(Timestamp, u64), DiskWork>,
     disk_work_count: u64,
     sockets: BTreeMap<Socket, SocketRole>,
-    link_sockets: BTreeMap<LinkKey, Socket>,
     nvme_sockets: BTreeMap<nvme::ConnectionKey, Socket>,
     peers: BTreeMap<NodeId, Machine>,
     core: NodeCore,
-    reporter: Reporter,
     control_sockets: BTreeMap<StreamId, Socket>,
     pub is_shutdown_requested: bool,
     pub is_shutdown_permitted: bool,
@@ -70,37 +81,42 @@ pub struct NodeProcess {
 
 impl NodeProcess {
     pub fn start(environment: &mut Environment, index: usize, disk: NodeDisk) -> Result<Self, StoreError> {
-        let store = Store::open_or_create(disk.device.open_root(), Disk::new(), StoreConfig::new_small())?;
+        let stores = open_stores(disk.iter_devices())?;
         let run = RunId(environment.random.random());
         let default_window_bytes = if has_tight_limits(environment) { 16 << 10 } else { 256 << 10 };
-        let config = EngineConfig {
+        let shard_count = environment.settings.shard_count;
+        let build_config = |shard_index| EngineConfig {
             window_entry_count: environment.settings.window_entry_count,
             min_window_bytes: environment.settings.min_window_bytes.unwrap_or(default_window_bytes),
             copy_bytes: 16 << 10,
             slow_duration: Duration::from_secs(2),
             busy_bytes_per_second: 4 << 20,
             removed_safeguard: environment.settings.removed_safeguard,
-            ..EngineConfig::new(run, 0, 1)
+            ..EngineConfig::new(run, shard_index, shard_count)
         };
+        let shards = Vec::from_iter((0..).zip(stores).map(|(shard_index, store)| Shard {
+            engine: Engine::new(build_config(shard_index), StoreSet::new(store)),
+            reporter: Reporter::new(shard_index, shard_count),
+            link_sockets: BTreeMap::new(),
+        }));
         environment.network.listening_machines.insert(Machine::Node(index));
-        Ok(Self {
+        let mut node = Self {
             index,
             run,
             core: control::create_core(environment, index, run, &disk),
             disk,
-            engine: Engine::new(config, store),
+            shards,
+            admitted_disks: Vec::new(),
             nvme: None,
             disk_delay: Duration::ZERO..environment.settings.max_disk_delay,
             save_delay: Duration::ZERO,
             disk_bandwidth: DiskBandwidth::default(),
-            hung_requests: None,
+            hung_requests: BTreeMap::new(),
             disk_work: BTreeMap::new(),
             disk_work_count: 0,
             sockets: BTreeMap::new(),
-            link_sockets: BTreeMap::new(),
             nvme_sockets: BTreeMap::new(),
             peers: BTreeMap::new(),
-            reporter: Reporter::new(0, 1),
             control_sockets: BTreeMap::new(),
             is_shutdown_requested: false,
             is_shutdown_permitted: false,
@@ -108,24 +124,28 @@ impl NodeProcess {
             replica_statuses: BTreeMap::new(),
             write_volumes: BTreeMap::new(),
             session_addresses: BTreeMap::new(),
-        })
+        };
+        (0..node.disk.additional.len()).for_each(|slot| node.disk.additional[slot].add_token(environment));
+        node.report_found_disks();
+        Ok(node)
     }
 
     /// Ends the process in the middle of its queued disk work.
     pub fn crash(mut self, environment: &mut Environment, has_power: bool) -> NodeDisk {
-        let statistics = self.engine.get_statistics();
-        environment.monitor.coverage.catch_up_bytes += statistics.catch_up_bytes;
-        environment.monitor.coverage.repaired_block_count += statistics.repaired_block_count;
+        for statistics in self.shards.iter().map(|shard| shard.engine.get_statistics()) {
+            environment.monitor.coverage.catch_up_bytes += statistics.catch_up_bytes;
+            environment.monitor.coverage.repaired_block_count += statistics.repaired_block_count;
+        }
         for work in self.disk_work.into_values().filter(|_| environment.random.random()) {
             match work {
-                DiskWork::Request(request) => drop(request.advance()),
+                DiskWork::Request(_, request) => drop(request.advance()),
                 DiskWork::QueuedSave(save) => drop(self.disk.apply_save(save)),
                 DiskWork::FinishedSave(..) => {}
             }
         }
-        drop(self.engine);
+        drop(self.shards);
         if !has_power {
-            self.disk.device.lose_power();
+            self.disk.iter_all_devices().for_each(voldrain_disk_io::MemoryDisk::lose_power);
         }
         environment.network.close_all(Machine::Node(self.index), has_power);
         self.disk
@@ -146,8 +166,9 @@ impl Process for NodeProcess {
                 let machine = environment.network.find_peer_machine(socket);
                 match self.peers.iter().rfind(|(_, peer)| Some(**peer) == machine) {
                     Some((source, _)) => {
-                        self.engine.handle_connection_opened(ConnectionId(socket.0), *source);
-                        self.sockets.insert(socket, SocketRole::Inbound);
+                        let shard = environment.network.get_requested_shard(socket);
+                        self.shards[shard].engine.handle_connection_opened(ConnectionId(socket.0), *source);
+                        self.sockets.insert(socket, SocketRole::Inbound(shard));
                     }
                     None => environment.network.close(socket),
                 }
@@ -157,25 +178,27 @@ impl Process for NodeProcess {
                 let hello = self.core.handle_connected(*stream);
                 environment.network.send(socket, Message::FromNode(Box::new(hello)));
             }
-            (Packet::Connected, Some(SocketRole::Link(key)), _) => self.engine.handle_link_up(now, *key),
+            (Packet::Connected, Some(SocketRole::Link(shard, key)), _) => {
+                self.shards[*shard].engine.handle_link_up(now, *key)
+            }
             (Packet::Data(Message::FromController(message)), Some(SocketRole::Control(stream)), _) => {
                 self.core.handle_message(now, *stream, message);
                 self.drain_core(environment);
             }
-            (Packet::Data(Message::Request(request)), Some(_), _) => {
-                self.handle_request(environment, socket, request)
+            (Packet::Data(Message::Request(request)), Some(&mut SocketRole::Inbound(shard)), _) => {
+                self.handle_request(environment, shard, socket, request)
             }
-            (Packet::Data(Message::Reply(reply)), Some(SocketRole::Link(key)), _) => {
-                self.engine.handle_reply(now, *key, reply)
+            (Packet::Data(Message::Reply(reply)), Some(SocketRole::Link(shard, key)), _) => {
+                self.shards[*shard].engine.handle_reply(now, *key, reply)
             }
             (Packet::Data(Message::Nvme(bytes)), Some(SocketRole::Nvme(key, buffer)), Some(nvme)) => {
                 buffer.extend_from_slice(&bytes);
                 nvme.handle_received(now, *key, buffer);
             }
             (Packet::Closed, Some(_), nvme) => match (self.sockets.remove(&socket), nvme) {
-                (Some(SocketRole::Link(key)), _) => {
-                    self.link_sockets.remove(&key);
-                    self.engine.handle_link_down(now, key);
+                (Some(SocketRole::Link(shard, key)), _) => {
+                    self.shards[shard].link_sockets.remove(&key);
+                    self.shards[shard].engine.handle_link_down(now, key);
                 }
                 (Some(SocketRole::Nvme(key, _)), Some(nvme)) => {
                     self.nvme_sockets.remove(&key);
@@ -184,7 +207,10 @@ impl Process for NodeProcess {
                 (Some(SocketRole::Control(stream)), _) => {
                     self.core.handle_closed(now, stream, "it is closed")
                 }
-                _ => self.engine.handle_connection_closed(ConnectionId(socket.0)),
+                (Some(SocketRole::Inbound(shard)), _) => {
+                    self.shards[shard].engine.handle_connection_closed(ConnectionId(socket.0))
+                }
+                _ => {}
             },
             _ => {}
         }
@@ -192,27 +218,32 @@ impl Process for NodeProcess {
     }
 
     fn run(&mut self, environment: &mut Environment) -> Option<Timestamp> {
-        self.engine.get_store_mut().set_time(environment.now);
+        let now = environment.now;
+        self.iter_stores().for_each(|(_, store)| store.set_time(now));
         self.run_disk_work(environment);
         loop {
-            let has_deferred_reads = self.engine.process_without_reads(environment.now);
+            let mut has_deferred_reads = false;
+            for shard in &mut self.shards {
+                has_deferred_reads |= shard.engine.process_without_reads(now);
+            }
             self.drain_engine(environment);
             if self.drain_nvme(environment) || has_deferred_reads {
                 continue;
             }
-            self.reporter.take_report().into_iter().for_each(|report| self.core.handle_shard_report(report));
+            let reports = self.shards.iter_mut().filter_map(|shard| shard.reporter.take_report());
+            reports.for_each(|report| self.core.handle_shard_report(report));
             if !self.drain_core(environment) {
                 break;
             }
         }
-        while let Some(request) = self.engine.get_store_mut().poll_request() {
-            let request = StagedRequest::new(&self.disk.device, request);
-            self.queue_disk_work(environment, DiskWork::Request(request));
-        }
+        self.submit_disk_requests(environment);
         self.observe_replicas(environment);
         let deadlines = [
-            self.engine.get_store_mut().get_timeout().map(|timeout| environment.now + timeout),
-            self.engine.get_next_deadline(),
+            self.iter_stores()
+                .filter_map(|(_, store)| store.get_timeout())
+                .min()
+                .map(|timeout| now + timeout),
+            self.shards.iter().filter_map(|shard| shard.engine.get_next_deadline()).min(),
             self.nvme.as_ref().and_then(nvme::NvmeServer::get_next_deadline),
             self.disk_work.keys().next().map(|(due_at, _)| *due_at),
             self.core.get_next_deadline(),

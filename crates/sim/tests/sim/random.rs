@@ -78,3 +78,10 @@ fn every_promise_holds_while_replicas_move_amid_faults_and_drains() {
     let moved_count: usize = (0..100).into_par_iter().map(run).sum();
     assert!(moved_count >= 100, "only {moved_count} replicas moved");
 }
+
+#[test]
+fn every_promise_holds_on_nodes_with_several_shards_and_disks() {
+    let coverage = run_seeds(100, voldrain_sim::run_several_disks);
+    let counts = [coverage.disk_fault_count, coverage.replaced_disk_count, coverage.store_rollback_count];
+    assert!(counts.iter().all(|count| *count >= 10), "{coverage:?}");
+}

@@ -24,6 +24,8 @@ pub fn create_settings(seed: u64) -> Settings {
         seed,
         node_count: 6,
         failure_domain_count: 6,
+        shard_count: 1,
+        additional_disk_count: 0,
         controller_count: 1,
         host_count: 2,
         volume_count: 0,
