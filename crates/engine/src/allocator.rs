@@ -90,6 +90,10 @@ pub struct Allocator {
     partial: BTreeMap<u32, FreeBlocks>,
     /// The partial extents, by the base-2 logarithm of their longest free run.
     size_classes: [BTreeSet<u32>; SIZE_CLASS_COUNT],
+    /// The free blocks of backed extents whose space has returned to the file system. They are never allocated,
+    /// and the catalog lists them as free.
+    holes: BTreeMap<u32, FreeBlocks>,
+    hole_block_count: u64,
     backed_extent_count: u64,
     free_extent_count: u64,
     fragmented_block_count: u64,
@@ -142,7 +146,39 @@ impl Allocator {
     }
 
     pub fn get_used_block_count(&self) -> u64 {
-        self.backed_extent_count * EXTENT_BLOCKS - self.get_free_block_count()
+        self.get_backed_block_count() - self.get_free_block_count()
+    }
+
+    pub fn get_backed_block_count(&self) -> u64 {
+        self.backed_extent_count * EXTENT_BLOCKS - self.hole_block_count
+    }
+
+    /// Turns the free blocks of `extent` into holes, and returns their runs. The caller punches them.
+    pub fn take_holes(&mut self, extent: u32) -> Vec<Range<Address>> {
+        let Some(blocks) = self.remove_partial_extent(extent) else { return Vec::new() };
+        let holes = self.holes.entry(extent).or_insert(FreeBlocks::NONE);
+        *holes = holes.combine(blocks, |a, b| a | b);
+        self.hole_block_count += blocks.count_blocks();
+        if *holes == FreeBlocks::ALL {
+            self.set_extents(extent..extent + 1, ExtentState::Absent);
+        }
+        let first_address = u64::from(extent) * EXTENT_BLOCKS;
+        blocks.list_runs().map(|run| first_address + run.start..first_address + run.end).collect()
+    }
+
+    /// Returns the partial extent with the longest free run, roughly, and its number of free blocks.
+    pub fn find_emptiest_extent(&self) -> Option<(u32, u64)> {
+        self.find_longest_fit(1).map(|extent| (extent, self.partial[&extent].count_blocks()))
+    }
+
+    pub fn list_partial_extents(&self, extents: &Range<u32>) -> Vec<Range<u32>> {
+        let partial = self.partial.range(extents.clone()).map(|(extent, _)| *extent..extent + 1);
+        RangeSet::from_iter(partial).into_iter().collect()
+    }
+
+    fn remove_holes(&mut self, extents: Range<u32>) {
+        let removed = self.holes.extract_if(extents, |_, _| true);
+        self.hole_block_count -= removed.map(|(_, holes)| holes.count_blocks()).sum::<u64>();
     }
 
     fn remove_partial_extent(&mut self, extent: u32) -> Option<FreeBlocks> {
@@ -155,6 +191,9 @@ impl Allocator {
     pub fn set_extents(&mut self, extents: Range<u32>, state: ExtentState) {
         while let Some((&extent, _)) = self.partial.range(extents.clone()).next() {
             self.remove_partial_extent(extent);
+        }
+        if state == ExtentState::Absent {
+            self.remove_holes(extents.clone());
         }
         for (set, count, is_member) in [
             (&mut self.backed, &mut self.backed_extent_count, state != ExtentState::Absent),
@@ -258,6 +297,7 @@ impl Allocator {
 
     /// Stops allocating from `extents`, and keeps their used blocks.
     pub fn withdraw_extents(&mut self, extents: Range<u32>) {
+        self.remove_holes(extents.clone());
         let partial: Vec<u32> = self.partial.range(extents.clone()).map(|(extent, _)| *extent).collect();
         partial.into_iter().for_each(|extent| self.set_free_blocks(extent, FreeBlocks::NONE));
         for free in self.list_free_extents(&extents) {
@@ -297,16 +337,20 @@ impl Allocator {
         let start = extents.start;
         let get_next_start =
             |set: &RangeSet<u32>| set.overlapping(&extents).next().map_or(extents.end, |range| range.start);
+        let find_next =
+            |map: &BTreeMap<u32, FreeBlocks>| map.range(extents.clone()).next().map(|(index, _)| *index);
         let (build_change, end): (fn(Span) -> CatalogChange, u32) =
-            match self.partial.range(extents.clone()).next() {
-                Some((&index, blocks)) if index == start => {
+            match find_next(&self.partial).into_iter().chain(find_next(&self.holes)).min() {
+                Some(index) if index == start => {
+                    let holes = self.holes.get(&index).copied().unwrap_or(FreeBlocks::NONE);
+                    let blocks = self.get_free_blocks(index).combine(holes, |a, b| a | b);
                     let extent = PartialExtent { index, free_blocks: blocks.encode().into() };
                     return (CatalogChange::PartialExtent(extent), start + 1);
                 }
                 next_partial => match (self.free.get(&start), self.backed.get(&start)) {
                     (Some(free), _) => (CatalogChange::FreeExtents, free.end),
                     (None, Some(backed)) => {
-                        let end = next_partial.map_or(backed.end, |(index, _)| backed.end.min(*index));
+                        let end = next_partial.map_or(backed.end, |index| backed.end.min(index));
                         (CatalogChange::FullExtents, end.min(get_next_start(&self.free)))
                     }
                     (None, None) => (CatalogChange::AbsentExtents, get_next_start(&self.backed)),

@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - An extent becomes usable only after its allocation, and any earlier hole in its place, are durable.
+//! - A partly used extent gets a hole only after `HOLES_FILE_NAME` is durable, so the next start looks for them.
 //! - A damaged container is never written, so that its file can be put back.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -23,6 +24,8 @@ use crate::io::{Io, Lane, Purpose, RETRY_DELAY, is_disk_full};
 use crate::read_retry::retry_read;
 
 pub const FILE_PREFIX: &str = "container-";
+/// An empty file, which exists once a partly used extent may have a hole.
+const HOLES_FILE_NAME: &str = "has-holes";
 /// The header is in the first block. The extents keep their alignment in the file.
 const FIRST_EXTENT_OFFSET: u64 = EXTENT_BYTES;
 /// File systems lock a file while they change its extents, so each change is small.
@@ -33,6 +36,11 @@ const SURPLUS_PERIOD: Duration = Duration::from_secs(10);
 
 pub fn get_file_name(index: u32) -> String {
     format!("{FILE_PREFIX}{index}")
+}
+
+/// The blocks then keep their space.
+fn is_punch_refused(error: &io::Error) -> bool {
+    is_disk_full(error) || error.kind() == io::ErrorKind::Unsupported
 }
 
 struct Container {
@@ -50,6 +58,13 @@ enum ResizeStep {
     Allocate,
     PunchHole,
     Flush,
+    CreateHolesFile,
+    SyncHolesFile,
+    /// A run of blocks within the extent.
+    PunchBlocks {
+        start: Address,
+        end: Address,
+    },
 }
 
 /// A change of the space of one container. Its first step is in flight.
@@ -63,8 +78,14 @@ struct Resize {
 /// How many extents the store needs beyond those it has, or else how many it could give back.
 #[derive(Clone, Copy)]
 pub enum SpaceBalance {
-    Deficit { extent_count: u64 },
-    Surplus { extent_count: u64 },
+    Deficit {
+        extent_count: u64,
+    },
+    /// `block_count` includes the free blocks of partly used extents.
+    Surplus {
+        extent_count: u64,
+        block_count: u64,
+    },
 }
 
 pub struct Containers {
@@ -84,6 +105,10 @@ pub struct Containers {
     surplus_period: Option<(Timestamp, u64)>,
     /// The extents that were surplus throughout the last period.
     punchable_extent_count: u64,
+    /// Set from when another store finds the disk full, until this one has no surplus.
+    is_punching_blocks: bool,
+    has_holes_file: bool,
+    punch_retry_time: Timestamp,
 }
 
 impl Containers {
@@ -100,6 +125,9 @@ impl Containers {
             growth_retry_time: None,
             surplus_period: None,
             punchable_extent_count: 0,
+            is_punching_blocks: false,
+            has_holes_file: false,
+            punch_retry_time: Timestamp::ZERO,
         }
     }
 
@@ -238,11 +266,17 @@ impl Containers {
         }
     }
 
-    /// Allocates the free extents again at start-up, because holes may have been punched in them since the
-    /// last checkpoint. An extent for which the disk has no space becomes absent.
+    /// Allocates the free blocks again at start-up, because holes may have been punched in them since the
+    /// last checkpoint. Those for which the disk has no space are given up.
     pub fn reallocate_free_extents(&self, allocator: &mut Allocator) -> io::Result<()> {
+        let has_holes = self.directory.list_files()?.iter().any(|name| name == HOLES_FILE_NAME);
         for (index, Container { file, .. }) in &self.intact {
-            let mut ranges = allocator.list_free_extents(&self.get_extents(*index));
+            let mut ranges = if has_holes {
+                allocator.list_partial_extents(&self.get_extents(*index))
+            } else {
+                Vec::new()
+            };
+            ranges.extend(allocator.list_free_extents(&self.get_extents(*index)));
             if ranges.is_empty() {
                 continue;
             }
@@ -250,7 +284,7 @@ impl Containers {
                 match file.allocate(self.get_byte_range(&extents)) {
                     Ok(()) => {}
                     Err(error) if !is_disk_full(&error) => return Err(error),
-                    Err(_) if extents.len() == 1 => allocator.set_extents(extents, ExtentState::Absent),
+                    Err(_) if extents.len() == 1 => self.give_up_free_blocks(file, allocator, extents)?,
                     Err(_) => {
                         let middle = extents.start.midpoint(extents.end);
                         ranges.extend([middle..extents.end, extents.start..middle]);
@@ -260,6 +294,31 @@ impl Containers {
             file.flush()?;
         }
         Ok(())
+    }
+
+    /// Punches the free blocks of one extent. A full XFS also refuses to allocate a range that has its space.
+    fn give_up_free_blocks(
+        &self,
+        file: &FileHandle,
+        allocator: &mut Allocator,
+        extents: Range<u32>,
+    ) -> io::Result<()> {
+        let mut ranges = Vec::from_iter(
+            allocator.take_holes(extents.start).into_iter().map(|run| self.get_run_range(run)),
+        );
+        if ranges.is_empty() {
+            ranges.push(self.get_byte_range(&extents));
+            allocator.set_extents(extents, ExtentState::Absent);
+        }
+        ranges.into_iter().try_for_each(|range| match file.punch_hole(range) {
+            Err(error) if is_punch_refused(&error) => Ok(()),
+            result => result,
+        })
+    }
+
+    fn get_run_range(&self, run: Range<Address>) -> Range<u64> {
+        let offset = self.get_offset(run.start);
+        offset..offset + (run.end - run.start) * BLOCK_BYTES
     }
 
     fn get_byte_range(&self, extents: &Range<u32>) -> Range<u64> {
@@ -326,7 +385,8 @@ impl Containers {
         deadlines.into_iter().flatten().min().filter(|_| self.resize.is_none())
     }
 
-    /// Starts to grow or shrink the containers. If `is_disk_full`, a surplus is given back at once.
+    /// Starts to grow or shrink the containers. If `is_disk_full`, a surplus is given back at once, and
+    /// also the free blocks of partly used extents.
     pub fn balance_space(
         &mut self,
         io: &mut Io,
@@ -336,12 +396,13 @@ impl Containers {
     ) {
         match balance {
             SpaceBalance::Deficit { extent_count } => {
-                (self.surplus_period, self.punchable_extent_count) = (None, 0);
+                (self.surplus_period, self.punchable_extent_count, self.is_punching_blocks) =
+                    (None, 0, false);
                 if self.resize.is_none() && self.growth_retry_time.is_none_or(|time| time <= io.now) {
                     self.start_growth(io, allocator, extent_count.min(self.max_growth_extents));
                 }
             }
-            SpaceBalance::Surplus { extent_count } => {
+            SpaceBalance::Surplus { extent_count, block_count } => {
                 self.growth_retry_time = None;
                 let (end, lowest_count) =
                     self.surplus_period.unwrap_or((io.now + SURPLUS_PERIOD, extent_count));
@@ -355,6 +416,13 @@ impl Containers {
                     if is_disk_full { extent_count } else { self.punchable_extent_count.min(extent_count) };
                 if self.resize.is_none() && self.punchable_extent_count > 0 {
                     self.start_punch(io, allocator);
+                }
+                let extent = allocator.find_emptiest_extent().filter(|(_, count)| *count <= block_count);
+                self.is_punching_blocks = extent.is_some() && (self.is_punching_blocks || is_disk_full);
+                if let Some((extent, _)) = extent.filter(|_| {
+                    self.is_punching_blocks && self.resize.is_none() && io.now >= self.punch_retry_time
+                }) {
+                    self.start_block_punch(io, allocator, extent);
                 }
             }
         }
@@ -392,6 +460,17 @@ impl Containers {
         self.start_step(io, Resize { extents, is_growth: false, file, steps });
     }
 
+    fn start_block_punch(&mut self, io: &mut Io, allocator: &mut Allocator, extent: u32) {
+        let steps = match self.has_holes_file {
+            true => (allocator.take_holes(extent).into_iter())
+                .map(|Range { start, end }| ResizeStep::PunchBlocks { start, end })
+                .collect(),
+            false => [ResizeStep::CreateHolesFile, ResizeStep::SyncHolesFile].into(),
+        };
+        let file = Some(self.intact[&(extent / self.extent_count)].file.clone());
+        self.start_step(io, Resize { extents: extent..extent + 1, is_growth: false, file, steps });
+    }
+
     fn start_step(&mut self, io: &mut Io, resize: Resize) {
         let index = resize.extents.start / self.extent_count;
         let range = self.get_byte_range(&resize.extents);
@@ -404,7 +483,17 @@ impl Containers {
             (ResizeStep::WriteHeader, Some(file)) => {
                 Operation::Write { file, offset: 0, data: smallvec![self.encode_header(index, 0)] }
             }
-            (ResizeStep::SyncDirectory, Some(_)) => Operation::SyncDirectory { directory },
+            (ResizeStep::CreateHolesFile, Some(_)) => Operation::Open {
+                directory,
+                name: HOLES_FILE_NAME.to_owned(),
+                mode: OpenMode::CreateIfMissing,
+            },
+            (ResizeStep::PunchBlocks { start, end }, Some(file)) => {
+                Operation::PunchHole { file, range: self.get_run_range(start..end) }
+            }
+            (ResizeStep::SyncDirectory | ResizeStep::SyncHolesFile, Some(_)) => {
+                Operation::SyncDirectory { directory }
+            }
             (ResizeStep::Allocate, Some(file)) => Operation::Allocate { file, range },
             (ResizeStep::PunchHole, Some(file)) => Operation::PunchHole { file, range },
             (ResizeStep::Flush, Some(file)) => Operation::Flush { file },
@@ -428,11 +517,14 @@ impl Containers {
         let step = resize.steps.pop_front().expect("a step is in flight");
         match result {
             Ok(Output::File(file)) => resize.file = Some(file),
-            Ok(_) => {}
-            // The extents keep their space, and a later growth takes them back.
-            Err(error)
-                if !resize.is_growth
-                    && (is_disk_full(&error) || error.kind() == io::ErrorKind::Unsupported) => {}
+            Ok(_) => self.has_holes_file |= step == ResizeStep::SyncHolesFile,
+            // A later growth takes whole extents back, and the next start all blocks.
+            Err(error) if !resize.is_growth && is_punch_refused(&error) => {
+                if matches!(step, ResizeStep::CreateHolesFile | ResizeStep::SyncHolesFile) {
+                    resize.steps.clear();
+                    self.punch_retry_time = io.now + RETRY_DELAY;
+                }
+            }
             Err(error) if is_disk_full(&error) && step != ResizeStep::Flush => {
                 self.max_growth_extents = (resize.extents.len() as u64 / 2).max(1);
                 if resize.extents.len() == 1 {

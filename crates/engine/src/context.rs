@@ -7,7 +7,7 @@ use voldrain_storage::StoreEvent;
 use crate::StoreConfig;
 use crate::containers::SpaceBalance;
 use crate::disk::DiskLoad;
-use crate::format::{BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES};
+use crate::format::{BLOCK_BYTES, EXTENT_BLOCKS};
 use crate::log::Log;
 use crate::media::{MAX_BATCHED_BLOCKS, Media};
 use crate::replica::Replicas;
@@ -52,7 +52,7 @@ impl Context {
     }
 
     fn get_headroom_block_count(&self) -> i64 {
-        let container_bytes = self.media.allocator.get_backed_extent_count() * EXTENT_BYTES;
+        let container_bytes = self.media.allocator.get_backed_block_count() * BLOCK_BYTES;
         (self.config.get_headroom_bytes(container_bytes) / BLOCK_BYTES) as i64
     }
 
@@ -65,7 +65,7 @@ impl Context {
     pub fn get_space_balance(&self, demand: SpaceDemand) -> SpaceBalance {
         let free_extent_count = self.media.allocator.get_free_extent_count();
         if self.tree.maps.is_empty() {
-            return SpaceBalance::Surplus { extent_count: free_extent_count };
+            return SpaceBalance::Surplus { extent_count: free_extent_count, block_count: 0 };
         }
         let headroom = self.get_headroom_block_count();
         let spare_count = self.get_available_block_count() - demand.block_count as i64;
@@ -79,9 +79,11 @@ impl Context {
                 extent_count: extent_count.max((2 * bypass_extent_count).saturating_sub(free_extent_count)),
             };
         }
-        let extent_count = (spare_count - headroom * 3 / 2).max(0) as u64 / EXTENT_BLOCKS;
+        let block_count = (spare_count - headroom * 3 / 2).max(0) as u64;
         SpaceBalance::Surplus {
-            extent_count: extent_count.min(free_extent_count.saturating_sub(2 * bypass_extent_count + 1)),
+            extent_count: (block_count / EXTENT_BLOCKS)
+                .min(free_extent_count.saturating_sub(2 * bypass_extent_count + 1)),
+            block_count,
         }
     }
 }

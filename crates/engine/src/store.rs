@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::disk::StoreReport;
 use crate::format::messages::Summary;
 use crate::format::pages::PagePointer;
-use crate::format::{BLOCK_BYTES, EXTENT_BYTES, GROUP_BLOCKS, REGION_BLOCKS, get_unit_blocks};
+use crate::format::{BLOCK_BYTES, GROUP_BLOCKS, REGION_BLOCKS, get_unit_blocks};
 use crate::io::{Lane, Purpose};
 use crate::media::Waiter;
 use crate::page_repair::PageRepairs;
@@ -455,7 +455,7 @@ impl Store {
 
     fn get_space_usage(&self) -> SpaceUsage {
         let Context { media, tree, log, .. } = &self.context;
-        let container_bytes = media.allocator.get_backed_extent_count() * EXTENT_BYTES;
+        let container_bytes = media.allocator.get_backed_block_count() * BLOCK_BYTES;
         SpaceUsage {
             allocated_bytes: container_bytes
                 + log.get_allocated_bytes()

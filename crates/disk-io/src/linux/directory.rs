@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{AtFlags, FlockOperation, Mode, OFlags};
+use rustix::fs::{AtFlags, FlockOperation, IFlags, Mode, OFlags};
 
 use super::file::RealFile;
 use crate::error::add_context;
@@ -36,7 +36,12 @@ impl RealDirectory {
         create_directory(&path).map_err(add_context("create", path.display()))?;
         let descriptor = std::fs::File::open(&path).map_err(add_context("open", path.display()))?;
         // tmpfs has no device, and refuses `O_DIRECT` before Linux 6.6.
-        let is_tmpfs = rustix::fs::fstatfs(&descriptor)?.f_type == libc::TMPFS_MAGIC;
+        let file_system_type = rustix::fs::fstatfs(&descriptor)?.f_type;
+        let is_tmpfs = file_system_type == libc::TMPFS_MAGIC;
+        if file_system_type == libc::BTRFS_SUPER_MAGIC {
+            disable_copy_on_write(&descriptor)
+                .map_err(add_context("disable copy-on-write for", path.display()))?;
+        }
         Ok(Arc::new(Self { path, descriptor, is_direct: is_direct && !is_tmpfs, is_tmpfs }))
     }
 
@@ -74,6 +79,15 @@ impl RealDirectory {
             }
         }
     }
+}
+
+/// New files of the directory inherit the flag. Without it an overwrite needs free space, so a full disk stalls it.
+fn disable_copy_on_write(directory: &std::fs::File) -> io::Result<()> {
+    let flags = rustix::fs::ioctl_getflags(directory)?;
+    if !flags.contains(IFlags::NOCOW) {
+        rustix::fs::ioctl_setflags(directory, flags | IFlags::NOCOW)?;
+    }
+    Ok(())
 }
 
 fn create_directory(path: &Path) -> io::Result<()> {

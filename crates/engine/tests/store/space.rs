@@ -251,3 +251,86 @@ fn discard_of_scattered_blocks_on_a_full_disk_fits_in_the_catalog() {
     }
     assert_deletion_frees_all_space(store, Timestamp::ZERO);
 }
+
+/// Two stores on one disk of 100 MiB. The first has 64 MiB, of which three quarters are freed in runs of 64 KiB.
+struct FragmentedDisk {
+    disk: MemoryDisk,
+    stores: [Store; 2],
+    now: Timestamp,
+}
+
+impl FragmentedDisk {
+    fn open_stores(disk: &MemoryDisk) -> [Store; 2] {
+        let scheduler = Disk::new_unpaced();
+        ["first", "second"].map(|name| {
+            let directory = disk.open_root().open_subdirectory(name).unwrap();
+            Store::open_or_create(directory, scheduler.clone(), build_config()).unwrap()
+        })
+    }
+
+    fn new(seed: u64) -> Self {
+        let disk = MemoryDisk::new(seed);
+        disk.set_capacity(Some(100 * MIB));
+        let mut fixture = Self { stores: Self::open_stores(&disk), disk, now: Timestamp::ZERO };
+        fixture.stores.iter_mut().for_each(|store| store.create_replica(REPLICA, VolumeId(1)));
+        assert!(write_sequentially(&mut fixture.stores[0], REPLICA, 64, 7));
+        for first_block in (0..64 * 256).step_by(64) {
+            commit_operation(
+                &mut fixture.stores[0],
+                REPLICA,
+                Operation::Zero { first_block, block_count: 48 },
+            );
+        }
+        run_for(&mut fixture.stores[0], &mut fixture.now, Duration::from_secs(60));
+        assert!(fixture.stores[0].get_statistics().space.fragmented_bytes > 40 * MIB);
+        fixture
+    }
+
+    /// Returns whether the write of one MiB to store `index` became durable.
+    fn write_mebibyte(&mut self, index: usize, first_block: u64) -> bool {
+        let log_index = commit_operation(&mut self.stores[index], REPLICA, build_write(first_block, 256, 9));
+        (0..20).any(|_| {
+            run_for(&mut self.stores[1 - index], &mut self.now, Duration::from_millis(300));
+            is_durable(
+                &run_for(&mut self.stores[index], &mut self.now, Duration::from_millis(300)),
+                REPLICA,
+                log_index,
+            )
+        })
+    }
+
+    fn check_remaining_blocks(&mut self) {
+        for first_block in (0..64 * 256).step_by(256) {
+            let data = read_blocks(&mut self.stores[0], REPLICA, first_block..first_block + 256).unwrap();
+            let mut expected = build_data(7, 256).to_vec();
+            expected.chunks_mut(64 * BLOCK_SIZE).for_each(|run| run[..48 * BLOCK_SIZE].fill(0));
+            assert!(data == expected, "the MiB at block {first_block} differs");
+        }
+    }
+}
+
+#[test]
+fn free_blocks_of_partly_used_extents_serve_another_store_of_a_full_disk() {
+    for seed in 0..4 {
+        let mut fixture = FragmentedDisk::new(seed);
+        let used_bytes = fixture.stores[0].get_statistics().space.used_bytes;
+        assert!((0..55).all(|index| fixture.write_mebibyte(1, index * 256)));
+        assert_eq!(fixture.stores[0].get_statistics().space.used_bytes, used_bytes);
+        fixture.check_remaining_blocks();
+        if seed % 2 == 0 {
+            assert!(fixture.write_mebibyte(0, 1 << 20));
+            write_checkpoint(&mut fixture.stores[0]);
+        }
+
+        // After a restart no write goes to a hole, for which the full disk would have no space.
+        let FragmentedDisk { disk, stores, now } = fixture;
+        drop(stores);
+        disk.lose_power();
+        let mut fixture = FragmentedDisk { stores: FragmentedDisk::open_stores(&disk), disk, now };
+        let written_count =
+            (0..64).take_while(|index| fixture.write_mebibyte(0, (100 + index) * 256)).count();
+        assert!((1..64).contains(&written_count), "{written_count} MiB were written");
+        assert!(fixture.stores.iter().all(|store| store.get_failure().is_none()));
+        fixture.check_remaining_blocks();
+    }
+}
