@@ -62,6 +62,12 @@ pub(super) fn find_admitted_path<'a>(node: &'a Node, disk: &AdditionalDisk) -> O
     found_disks.find(|found| found.claim.as_ref().is_some_and(|claim| disk.is_admitted(claim)))
 }
 
+/// Whether another disk of the node is in use at the path of `disk`, so that only its id names it.
+pub(super) fn is_displaced(node: &Node, disk: &AdditionalDisk) -> bool {
+    let mut others = node.record.disks.additional.iter().filter(|other| other.get_key() != disk.get_key());
+    others.any(|other| other.path == disk.path && find_admitted_path(node, other).is_some())
+}
+
 /// Records `claim` as the current disk at `path`. A new token starts a generation above all earlier ones.
 pub(super) fn record_disk(disks: &mut NodeDisks, path: &str, claim: &DiskClaim) {
     let index = disks.additional.iter().position(|disk| disk.identity.id == claim.id);
@@ -176,10 +182,8 @@ fn remove_unused_disks(cluster: &mut ClusterState, id: NodeId) {
     let Some(found_disks) = &node.observed.found_disks else { return };
     let disks = &node.record.disks.additional;
     let is_unused = |disk: &&AdditionalDisk| {
-        let has_successor =
-            disk.is_lost && disks.iter().any(|other| other.path == disk.path && !other.is_lost);
         !node.index.disks.contains_key(&disk.get_key())
-            && (has_successor || found_disks.iter().all(|found| found.path != disk.path))
+            && (is_displaced(node, disk) || found_disks.iter().all(|found| found.path != disk.path))
     };
     let unused = disks.iter().find(is_unused).filter(|_| cluster.index.unconfirmed_volumes.is_empty());
     let Some((key, path)) = unused.map(|disk| (disk.get_key(), disk.path.clone())) else { return };

@@ -4,17 +4,17 @@ use voldrain_api::{self as api, ApiError, DiskAction, ErrorKind};
 use voldrain_types::{AdditionalDisk, DiskKey, DiskOrigin, NodeId};
 
 use super::DiskAdmission;
-use super::additional::{check_found_disk, record_disk};
+use super::additional::{check_found_disk, is_displaced, record_disk};
 use super::claims::Mismatch;
 use crate::state::{ClusterState, Node};
 
-/// Returns the disk with the path or id `name`. A current disk precedes the lost ones of its path.
+/// Returns the disk with the path or id `name`. Of several at one path, it is the one in use, or else a current one.
 fn find_disk<'a>(node: &'a Node, name: &str) -> Option<&'a AdditionalDisk> {
     let disks = node.record.disks.additional.iter();
     let name = Some(name.trim_end_matches('/')).filter(|name| !name.is_empty()).unwrap_or(name);
     disks
         .filter(|disk| disk.path == name || disk.identity.id.to_string() == name)
-        .min_by_key(|disk| disk.is_lost)
+        .min_by_key(|disk| (is_displaced(node, disk), disk.is_lost))
 }
 
 impl DiskAdmission {

@@ -4,7 +4,7 @@ use voldrain_api::{self as api, DiskState};
 use voldrain_types::control::DiskHealth;
 use voldrain_types::{AdditionalDisk, DiskKey, FoundDisk, MAX_ADDITIONAL_DISK_COUNT};
 
-use super::additional::{check_found_disk, find_admitted_path, find_outdated_node};
+use super::additional::{check_found_disk, find_admitted_path, find_outdated_node, is_displaced};
 use super::claims::Mismatch;
 use super::evacuation::{find_other_disk, has_spare_copy};
 use crate::placement::{Reservations, find_best_node, get_placeable_disk_bytes};
@@ -106,13 +106,22 @@ fn describe_recorded_disk(
             ),
         ),
         (None, Some(FoundDisk { error: None, .. })) => return (DiskState::Opening, None),
+        (None, _) if is_displaced(node, disk) => (
+            DiskState::Missing,
+            format!(
+                "is missing, and another is at its path; list it in `disks`, or run `voldrain delete disk {}:{}`",
+                node.record.name, disk.identity.id
+            ),
+        ),
         (None, _) => {
             let cause = found
                 .map_or("is not in `disks`".to_owned(), |found| describe_found_disk(cluster, node, found));
             let is_kept_out = found.is_some_and(|found| found.claim.is_some() && found.error.is_none());
-            let (state, verb) =
-                if is_kept_out { (DiskState::KeptOut, "replace") } else { (DiskState::Missing, "delete") };
-            (state, format!("{cause}; mount the recorded disk, or run `voldrain {verb} disk {argument}`"))
+            let (state, remedy) = match is_kept_out {
+                true => (DiskState::KeptOut, "accept an empty one with `voldrain replace"),
+                false => (DiskState::Missing, "give it up with `voldrain delete"),
+            };
+            (state, format!("{cause}; mount the recorded disk, or {remedy} disk {argument}`"))
         }
     };
     (state, Some(message))

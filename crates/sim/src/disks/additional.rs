@@ -201,12 +201,13 @@ impl World {
         let Some(node) = self.get_reconciler().and_then(|reconciler| reconciler.get_node(&name).ok()) else {
             return Some(format!("no leader knows {name}"));
         };
-        let is_replaced = |status: &api::DiskStatus| {
-            node.disk_statuses
-                .iter()
-                .any(|other| other.path == status.path && other.state == DiskState::Working)
+        let is_working = |path: &str| {
+            node.disk_statuses.iter().any(|other| other.path == path && other.state == DiskState::Working)
         };
-        let mut faults = node.disk_statuses.iter().filter(|status| status.evacuating || !is_replaced(status));
+        let mut faults = node.disk_statuses.iter().filter(|status| match status.state {
+            DiskState::Lost => !is_working(&status.path),
+            state => status.evacuating || state != DiskState::Working,
+        });
         let status = faults.next()?;
         let slot = (0..self.environment.settings.additional_disk_count)
             .find(|slot| get_disk_path(*slot) == status.path);
@@ -215,13 +216,17 @@ impl World {
                 let name = slot.and(status.id).map_or(status.path.clone(), |id| id.to_string());
                 self.submit_command(build_order(index, name, DiskAction::CancelEvacuation));
             }
+            (DiskState::Missing, _) if is_working(&status.path) => {
+                let id = status.id.expect("a recorded disk has an id").to_string();
+                self.submit_command(build_order(index, id, DiskAction::Delete));
+            }
             (DiskState::Failed | DiskState::Missing, _) => {
                 self.kill_node(index);
                 self.start_node(index);
             }
             (DiskState::KeptOut | DiskState::Lost, Some(slot)) => {
                 let identity = &self.get_disk(index).additional[slot].identity;
-                if identity.origin == voldrain_types::DiskOrigin::Empty && Some(identity.id.0) != status.id {
+                if identity.origin == voldrain_types::DiskOrigin::Empty && node.disk_statuses.iter().all(|other| other.id != Some(identity.id.0)) {
                     self.environment.monitor.coverage.replaced_disk_count += 1;
                     self.submit_command(build_order(index, status.path.clone(), DiskAction::Replace));
                 } else {
