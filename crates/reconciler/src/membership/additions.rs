@@ -121,7 +121,8 @@ fn rebuild_in_place(
             && !node.is_retiring()
             && !node.record.is_evacuating;
         // A replica on a lost disk acknowledges writes until its node has closed that disk.
-        let is_unusable = volume.is_damaged(member) || (cluster.is_disk_lost(member) && volume.has_storage_failed(member));
+        let is_unusable =
+            volume.is_damaged(member) || (cluster.is_disk_lost(member) && volume.has_storage_failed(member));
         // The blocks of such a replica may be intact, so each write must have `min_copies` copies without it.
         let is_spare = || {
             let is_kept = |other: &Member| {

@@ -226,7 +226,9 @@ impl World {
             }
             (DiskState::KeptOut | DiskState::Lost, Some(slot)) => {
                 let identity = &self.get_disk(index).additional[slot].identity;
-                if identity.origin == voldrain_types::DiskOrigin::Empty && node.disk_statuses.iter().all(|other| other.id != Some(identity.id.0)) {
+                if identity.origin == voldrain_types::DiskOrigin::Empty
+                    && node.disk_statuses.iter().all(|other| other.id != Some(identity.id.0))
+                {
                     self.environment.monitor.coverage.replaced_disk_count += 1;
                     self.submit_command(build_order(index, status.path.clone(), DiskAction::Replace));
                 } else {
