@@ -99,6 +99,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Durable writes on node {{ $labels.instance }} take {{ $value | humanizeDuration }}. Check its disk."
+      - alert: VoldrainDiskFaulty
+        expr: max(voldrain_disks_faulty) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} disks are missing, kept out, hung or failed. Run `voldrain get disks`."
       - alert: VoldrainDiskFillingUp
         expr: max by (node) (voldrain_disk_used_percent) >= 85
         for: 5m

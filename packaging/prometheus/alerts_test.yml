@@ -124,6 +124,7 @@ tests:
   - name: space alerts before a disk is full
     interval: 1m
     input_series:
+      - {series: voldrain_disks_faulty, values: 2x40}
       - {series: 'voldrain_disk_used_percent{node="a"}', values: 90x40}
       - {series: 'voldrain_disk_used_percent{node="b"}', values: 84x40}
       - {series: 'voldrain_capacity_bytes{kind="allocated"}', values: 90x40}
@@ -135,6 +136,12 @@ tests:
           - exp_labels: {severity: warning, node: a}
             exp_annotations:
               summary: The disk of node a is 90% full. Run `voldrain get capacity`.
+      - eval_time: 35m
+        alertname: VoldrainDiskFaulty
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 2 disks are missing, kept out, hung or failed. Run `voldrain get disks`.
       - {eval_time: 35m, alertname: VoldrainDiskFull, exp_alerts: []}
       - eval_time: 35m
         alertname: VoldrainCapacityLow

@@ -73,12 +73,14 @@ struct ClusterMetrics {
     /// The cluster's comes first.
     capacities: Vec<Capacity>,
     shared_domain_volume_count: u64,
+    faulty_disk_count: u64,
 }
 
 impl ClusterMetrics {
     fn collect(state: &LeaderState, slow_volumes: SlowVolumeCounts) -> Self {
         Self {
             slow_volumes,
+            faulty_disk_count: state.reconciler.count_faulty_disks(),
             capacities: state.reconciler.list_capacities(),
             shared_domain_volume_count: state.reconciler.get_background().shared_domain_volume_count,
             summary: state.build_summary(),
@@ -96,6 +98,7 @@ impl ClusterMetrics {
         let summary = &self.summary;
         for (name, help, value) in [
             ("nodes_offline", "Nodes that are offline.", summary.node_count - summary.online_node_count),
+            ("disks_faulty", "Disks of online nodes that are missing, kept out, hung or failed.", self.faulty_disk_count),
             ("hosts", "Known hosts.", summary.host_count),
             ("volumes_with_delta", "Volumes that have a delta replica.", volumes.with_delta),
             ("volumes_sharing_failure_domain", "Volumes with two replicas in one failure domain.", self.shared_domain_volume_count),

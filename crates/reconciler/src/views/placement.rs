@@ -7,7 +7,7 @@ use voldrain_api as api;
 use voldrain_types::{DiskKey, NodeId, VolumeId};
 
 use crate::Reconciler;
-use crate::disks::views::{describe_disk, get_disk_name};
+use crate::disks::views::{describe_disk, get_disk_name, list_disk_statuses};
 use crate::placement::{get_placeable_bytes, get_placeable_disk_bytes};
 use crate::replica_moves::background::is_background_work_suspended;
 use crate::state::{ClusterState, Node, Volume};
@@ -53,6 +53,12 @@ impl Reconciler {
         rows.map(|((scope, name), row)| api::Capacity { scope: scope.into(), name: name.into(), ..row })
             .chain(self.cluster.iter_nodes().flat_map(iter_disk_capacities))
             .collect()
+    }
+
+    pub fn count_faulty_disks(&self) -> u64 {
+        use api::DiskState::{Failed, Hung, KeptOut, Missing};
+        let statuses = self.cluster.iter_nodes().flat_map(|node| list_disk_statuses(&self.cluster, node));
+        statuses.filter(|status| matches!(status.state, Missing | KeptOut | Hung | Failed)).count() as u64
     }
 
     pub(super) fn list_placement_warnings(&self) -> Vec<String> {

@@ -5,6 +5,7 @@ mod controller_files;
 mod deltas;
 mod disk_loss;
 mod disks;
+mod file_systems;
 mod hosts;
 mod identity;
 mod network;

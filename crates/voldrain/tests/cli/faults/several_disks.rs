@@ -10,7 +10,7 @@ const NODES: [&str; 3] = ["node-0", "node-1", "node-2"];
 const OPTIONS: &str =
     "--node-setting shards=2 --node-setting capacity=64MiB --node-setting max_log_size=32MiB";
 
-fn get_disk_path(workspace: &Workspace, node: &str, disk: &str) -> PathBuf {
+pub(super) fn get_disk_path(workspace: &Workspace, node: &str, disk: &str) -> PathBuf {
     workspace.get_path(&format!("{node}-{disk}"))
 }
 
@@ -26,7 +26,7 @@ fn set_disks(workspace: &Workspace, node: &str, disks: &[&str]) {
     workspace.open_cluster().update_settings(node, settings.into_iter().collect()).unwrap();
 }
 
-async fn wait_for_disk(workspace: &Workspace, node: &str, disk: &str, state: &str) -> Value {
+pub(super) async fn wait_for_disk(workspace: &Workspace, node: &str, disk: &str, state: &str) -> Value {
     let (name, mut statuses) = (get_disk_name(workspace, node, disk), Value::Null);
     wait_until(&format!("{name} is {state}"), async || {
         statuses = workspace.get_json(&format!("get disks {name}")).await;
@@ -36,7 +36,7 @@ async fn wait_for_disk(workspace: &Workspace, node: &str, disk: &str, state: &st
     statuses[0].take()
 }
 
-async fn add_disks(workspace: &Workspace, nodes: &[&str], disks: &[&str]) {
+pub(super) async fn add_disks(workspace: &Workspace, nodes: &[&str], disks: &[&str]) {
     nodes.iter().for_each(|node| set_disks(workspace, node, disks));
     for node in nodes {
         for disk in disks {
@@ -66,7 +66,7 @@ impl Fixture {
         )
     }
 
-    async fn wait_for_replica_counts(&self, node: &str, expected: Value) {
+    pub(super) async fn wait_for_replica_counts(&self, node: &str, expected: Value) {
         wait_until(&format!("the disks of {node} have {expected} replicas"), async || {
             self.count_replicas(node).await == expected
         })
@@ -78,7 +78,12 @@ impl Fixture {
         fs::rename(from, to).unwrap();
     }
 
-    async fn run_disk_command(&self, command: &str, node: &str, disk: &str) -> crate::harness::Outcome {
+    pub(super) async fn run_disk_command(
+        &self,
+        command: &str,
+        node: &str,
+        disk: &str,
+    ) -> crate::harness::Outcome {
         self.workspace.run(&format!("{command} {}", get_disk_name(&self.workspace, node, disk))).await
     }
 
@@ -255,4 +260,17 @@ async fn evacuation_uses_another_node_and_else_another_disk() {
     fixture.run_disk_command("delete disk", "node-0", "a").await.expect_exit_code(0);
     set_disks(&fixture.workspace, "node-0", &["b"]);
     fixture.wait_for_replica_counts("node-0", json!([0, 2])).await;
+}
+
+#[tokio::test]
+async fn replaced_data_directory_keeps_the_replicas_of_the_other_disks() {
+    let mut fixture = Fixture::with_two_disks("--nodes 3").await;
+    fixture.control("kill", "node-0").await;
+    fixture.erase_disk("node-0");
+    fixture.host.write(0..1).await;
+    fixture.start_replaced_node("node-0").await;
+    fixture.check_recovery().await;
+    assert_eq!(fixture.count_replicas("node-0").await, json!([0, 1, 1]));
+    let copied_bytes = fixture.workspace.get_node("node-0").await["catch_up_bytes"].as_u64().unwrap();
+    assert!(copied_bytes < 1 << 20, "{copied_bytes} bytes were copied");
 }

@@ -1,0 +1,220 @@
+//! Disks that fill, grow, freeze and fail, on real file systems. They need root and loop devices.
+
+use std::process::Command;
+
+use serde_json::json;
+
+use super::several_disks::{add_disks, get_disk_path, wait_for_disk};
+use super::*;
+
+const MIB: u64 = 1 << 20;
+const DISK: &str = "mount/voldrain";
+const OPTIONS: &str = "--node-setting shards=4 --node-setting max_log_size=32MiB";
+
+fn run_script(script: &str) -> String {
+    let output = Command::new("sh").args(["-ec", script]).output().unwrap();
+    assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+/// A file system of 1 GiB that holds `DISK` of `node-0`.
+struct LoopDisk {
+    image: String,
+    device: String,
+    mount_point: String,
+}
+
+impl LoopDisk {
+    fn new(workspace: &Workspace, file_system: &str) -> Self {
+        let [image, mount_point] =
+            ["image", "mount"].map(|name| get_disk_path(workspace, "node-0", name).display().to_string());
+        let device = run_script(&format!(
+            "rm -f {image}; truncate -s 1G {image}; mkfs.{file_system} -q {image} >&2; losetup --find --show {image}"
+        ));
+        run_script(&format!(
+            "mkdir -p {mount_point}; mount {device} {mount_point}; mkdir {mount_point}/voldrain"
+        ));
+        Self { image, device, mount_point }
+    }
+
+    fn fill_with_other_file(&self) {
+        let path = format!("{}/other", self.mount_point);
+        run_script(&format!(
+            "for size in 1M 4k; do dd if=/dev/zero bs=$size >> {path} || true; sync {path} || true; done"
+        ));
+    }
+}
+
+impl Drop for LoopDisk {
+    fn drop(&mut self) {
+        let Self { device, mount_point, .. } = self;
+        let script = format!("fsfreeze -u {mount_point}; umount -l {mount_point}; losetup -d {device}");
+        _ = Command::new("sh").args(["-c", &script]).output();
+    }
+}
+
+async fn create_volume(workspace: &Workspace, name: &str, size_mib: u64) -> TestHost {
+    let nqn = format!("{HOST_NQN}-{name}");
+    workspace.run_ok(&format!("create volume {name} --size {size_mib}MiB --replicas 1")).await;
+    workspace.run_ok(&format!("attach {name} --host {nqn}")).await;
+    TestHost::open(&workspace.get_json(&format!("get volumes {name}")).await[0], &nqn).await
+}
+
+async fn write_bytes(host: &TestHost, offset: u64, length: u64, byte: u8) {
+    host.volume.write(offset, vec![byte; length as usize].into()).await.unwrap();
+}
+
+async fn check_bytes(host: &TestHost, size_mib: u64, expected: u8) {
+    for index in 0..size_mib {
+        let data = host.volume.read(index * MIB, MIB as usize).await.unwrap();
+        assert!(data.iter().all(|byte| *byte == expected), "MiB {index} differs");
+    }
+}
+
+async fn get_disk_mib(workspace: &Workspace, field: &str) -> u64 {
+    wait_for_disk(workspace, "node-0", DISK, "working").await[field].as_u64().unwrap() / MIB
+}
+
+async fn check_capacity(file_system: &str, grow_command: &str) {
+    let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 1")).await;
+    let disk = LoopDisk::new(&workspace, file_system);
+    add_disks(&workspace, &["node-0"], &[DISK]).await;
+    let size_mib = get_disk_mib(&workspace, "placeable_bytes").await / 16;
+    let mut hosts = Vec::new();
+    for index in 0..16 {
+        hosts.push(create_volume(&workspace, &format!("v{index}"), size_mib).await);
+    }
+    // The four volumes of each shard share every extent.
+    for offset in (0..size_mib * MIB).step_by(256 << 10) {
+        for host in &hosts {
+            write_bytes(host, offset, 256 << 10, 1).await;
+        }
+    }
+    hosts.truncate(4);
+    for index in 4..16 {
+        workspace.run_ok(&format!("delete volume v{index} --force")).await;
+    }
+    let large_mib = get_disk_mib(&workspace, "placeable_bytes").await;
+    assert!(large_mib >= 12 * size_mib);
+    let large = create_volume(&workspace, "large", large_mib).await;
+    for index in 0..large_mib {
+        write_bytes(&large, index * MIB, MIB, 2).await;
+    }
+    workspace.run_ok("cluster kill --dir cluster node-0").await;
+    workspace.run_ok("cluster start --dir cluster node-0").await;
+    check_bytes(&large, large_mib, 2).await;
+    for host in &hosts {
+        check_bytes(host, size_mib, 1).await;
+    }
+
+    let capacity_mib = get_disk_mib(&workspace, "capacity_bytes").await;
+    let LoopDisk { image, device, mount_point } = &disk;
+    let grow_command = grow_command.replace("DEVICE", device).replace("MOUNT_POINT", mount_point);
+    run_script(&format!("truncate -s 2G {image}; losetup -c {device}; {grow_command}"));
+    wait_until("the capacity follows", async || {
+        get_disk_mib(&workspace, "capacity_bytes").await > capacity_mib + 700
+    })
+    .await;
+}
+
+async fn check_full_disk(file_system: &str) {
+    let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 1")).await;
+    let disk = LoopDisk::new(&workspace, file_system);
+    add_disks(&workspace, &["node-0"], &[DISK]).await;
+    let host = create_volume(&workspace, "v", 256).await;
+    for index in 0..128 {
+        write_bytes(&host, index * MIB, MIB, 1).await;
+    }
+    disk.fill_with_other_file();
+    wait_until("status names the full disk", async || {
+        let warnings = workspace.get_json("status").await["warnings"].to_string();
+        warnings.contains(DISK) && warnings.contains("% full")
+    })
+    .await;
+    for byte in [2, 3] {
+        for offset in (0..128 * MIB).step_by(128 << 10) {
+            write_bytes(&host, offset, 128 << 10, byte).await;
+        }
+        workspace.run_ok("cluster kill --dir cluster node-0").await;
+        disk.fill_with_other_file();
+        workspace.run_ok("cluster start --dir cluster node-0").await;
+        check_bytes(&host, 128, byte).await;
+    }
+    for index in 0..128 {
+        host.volume.deallocate(index * MIB + BLOCK_BYTES, 254 * BLOCK_BYTES).await.unwrap();
+    }
+    for index in 128..192 {
+        write_bytes(&host, index * MIB, MIB, 4).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn ext4_stores_all_that_placement_accepts_and_grows() {
+    check_capacity("ext4", "resize2fs DEVICE").await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn xfs_stores_all_that_placement_accepts_and_grows() {
+    check_capacity("xfs", "xfs_growfs MOUNT_POINT").await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn full_ext4_takes_overwrites_and_discards() {
+    check_full_disk("ext4").await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn full_xfs_takes_overwrites_and_discards() {
+    check_full_disk("xfs").await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn full_btrfs_takes_overwrites_and_discards() {
+    check_full_disk("btrfs").await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn disk_that_freezes_and_fails_is_replaced_online_and_costs_no_other_replica() {
+    let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 3")).await;
+    let disk = LoopDisk::new(&workspace, "xfs");
+    add_disks(&workspace, &["node-0"], &[DISK]).await;
+    let mut fixture = Fixture::with_workspace(workspace).await;
+    add_disks(&fixture.workspace, &["node-0"], &[DISK, "b"]).await;
+    // One for each shard.
+    for index in 0..4 {
+        fixture.workspace.run_ok(&format!("create volume other-{index} --size 4MiB")).await;
+    }
+    fixture.wait_for_replica_counts("node-0", json!([0, 1, 4])).await;
+
+    run_script(&format!("fsfreeze -f {}", disk.mount_point));
+    fixture.host.write(0..300).await;
+    wait_for_disk(&fixture.workspace, "node-0", DISK, "hung").await;
+    wait_until("only the volume on the hung disk is degraded", async || {
+        fixture.workspace.get_json("status").await["volumes"]["healthy"] == 4
+    })
+    .await;
+    run_script(&format!("fsfreeze -u {}", disk.mount_point));
+    fixture.check_recovery().await;
+
+    fixture.workspace.run_ok("move v --to node-0").await;
+    run_script(&format!("xfs_io -x -c shutdown {}", disk.mount_point));
+    fixture.host.write(100..400).await;
+    wait_for_disk(&fixture.workspace, "node-0", DISK, "failed").await;
+    fixture.wait_for_replica_counts("node-0", json!([0, 0, 5])).await;
+    fixture.check_recovery().await;
+
+    fixture.run_disk_command("delete disk", "node-0", DISK).await.expect_exit_code(0);
+    let unmount_disk =
+        async || Command::new("umount").arg(&disk.mount_point).output().unwrap().status.success();
+    wait_until("the node has closed the disk", unmount_disk).await;
+    drop(disk);
+    let _successor = LoopDisk::new(&fixture.workspace, "ext4");
+    fixture.run_disk_command("replace disk", "node-0", DISK).await.expect_exit_code(0);
+    fixture.workspace.run_ok("wait").await;
+}
