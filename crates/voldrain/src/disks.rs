@@ -3,12 +3,14 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use voldrain_api::{Client, DiskAction, DiskRequest, DiskState, DiskStatus, Node, NodeQuery};
+use voldrain_api::{Client, DiskAction, DiskRequest, DiskState, DiskStatus, ErrorKind, Node, NodeQuery};
 
 use crate::Incomplete;
 use crate::context::{Context, WaitOptions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A node looks for a disk that has just been mounted every 2 s.
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct DiskName {
@@ -69,7 +71,18 @@ pub async fn update_disk(
 ) -> Result<()> {
     let (client, start) = (context.create_client()?, Instant::now());
     let request = DiskRequest { disk: name.disk.clone(), action, accept_data_loss };
-    let nodes = client.update_disk(&name.node, &request).await?;
+    let nodes = loop {
+        match client.update_disk(&name.node, &request).await {
+            Err(error)
+                if action == DiskAction::Replace
+                    && matches!(error.get_kind(), Some(ErrorKind::Conflict | ErrorKind::Unsafe))
+                    && start.elapsed() < DISCOVERY_TIMEOUT =>
+            {
+                tokio::time::sleep(POLL_INTERVAL).await
+            }
+            result => break result?,
+        }
+    };
     let mut statuses = Vec::from_iter(nodes.into_iter().flat_map(|node| name.select_statuses(node)));
     let name = &statuses
         .first()

@@ -36,12 +36,8 @@ impl RealDirectory {
         create_directory(&path).map_err(add_context("create", path.display()))?;
         let descriptor = std::fs::File::open(&path).map_err(add_context("open", path.display()))?;
         // tmpfs has no device, and refuses `O_DIRECT` before Linux 6.6.
-        let file_system_type = rustix::fs::fstatfs(&descriptor)?.f_type;
-        let is_tmpfs = file_system_type == libc::TMPFS_MAGIC;
-        if file_system_type == libc::BTRFS_SUPER_MAGIC {
-            disable_copy_on_write(&descriptor)
-                .map_err(add_context("disable copy-on-write for", path.display()))?;
-        }
+        let is_tmpfs = rustix::fs::fstatfs(&descriptor)?.f_type == libc::TMPFS_MAGIC;
+        disable_copy_on_write(&descriptor);
         Ok(Arc::new(Self { path, descriptor, is_direct: is_direct && !is_tmpfs, is_tmpfs }))
     }
 
@@ -81,13 +77,15 @@ impl RealDirectory {
     }
 }
 
-/// New files of the directory inherit the flag. Without it an overwrite needs free space, so a full disk stalls it.
-fn disable_copy_on_write(directory: &std::fs::File) -> io::Result<()> {
-    let flags = rustix::fs::ioctl_getflags(directory)?;
-    if !flags.contains(IFlags::NOCOW) {
-        rustix::fs::ioctl_setflags(directory, flags | IFlags::NOCOW)?;
+/// On btrfs, lets the new files of `directory` be overwritten in place, which needs no free space. A failure
+/// leaves the directory usable, so it is ignored.
+pub fn disable_copy_on_write(directory: &std::fs::File) {
+    if rustix::fs::fstatfs(directory).is_ok_and(|status| status.f_type == libc::BTRFS_SUPER_MAGIC)
+        && let Ok(flags) = rustix::fs::ioctl_getflags(directory)
+        && !flags.contains(IFlags::NOCOW)
+    {
+        _ = rustix::fs::ioctl_setflags(directory, flags | IFlags::NOCOW);
     }
-    Ok(())
 }
 
 fn create_directory(path: &Path) -> io::Result<()> {

@@ -6,7 +6,7 @@ mod queue;
 mod ring;
 mod workers;
 
-pub use directory::RealDirectory;
+pub use directory::{RealDirectory, disable_copy_on_write};
 pub use queue::{Backend, DiskQueue};
 pub use ring::DurableWriteMethod;
 pub use workers::limit_pool_size;

@@ -109,6 +109,7 @@ impl DataDirectory {
 
 fn lock_directory(path: &Path) -> Result<File> {
     let directory = File::open(path)?;
+    voldrain_disk_io::disable_copy_on_write(&directory);
     match directory.try_lock() {
         Err(TryLockError::WouldBlock) => bail!("another node process is using it"),
         result => Ok(result.map(|()| directory)?),

@@ -125,11 +125,11 @@ impl DiskAdmission {
         let recorded = node.record.disks.find_additional(DiskKey::Additional(claim.id));
         match (&mismatch, recorded) {
             (Mismatch::Empty, _) => {}
-            // It may lack writes that its members are required to have.
+            // It may lack writes that its members must have, or be the disk that the operator has just removed.
             (Mismatch::Cloned | Mismatch::Superseded, Some(recorded))
                 if super::additional::find_admitted_path(node, recorded).is_none() =>
             {
-                if !accepts_data_loss && node.index.disks.contains_key(&recorded.get_key()) {
+                if !accepts_data_loss {
                     let cause = format!(
                         "the disk there {mismatch}; erase it, or pass --accept-data-loss to serve from it"
                     );

@@ -75,10 +75,21 @@ async fn get_disk_mib(workspace: &Workspace, field: &str) -> u64 {
     wait_for_disk(workspace, "node-0", DISK, "working").await[field].as_u64().unwrap() / MIB
 }
 
-async fn check_capacity(file_system: &str, grow_command: &str) {
+/// Starts one node, whose only disk has the default capacity.
+async fn start_node(file_system: &str) -> (Workspace, LoopDisk) {
     let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 1")).await;
+    workspace.run_ok("cluster kill --dir cluster node-0").await;
+    let config = workspace.read_file("cluster/node-0/config.toml");
+    let lines = config.split_inclusive('\n').filter(|line| !line.starts_with("capacity"));
+    workspace.write_file("cluster/node-0/config.toml", String::from_iter(lines));
+    workspace.run_ok("cluster start --dir cluster node-0").await;
     let disk = LoopDisk::new(&workspace, file_system);
     add_disks(&workspace, &["node-0"], &[DISK]).await;
+    (workspace, disk)
+}
+
+async fn check_capacity(file_system: &str, grow_command: &str) {
+    let (workspace, disk) = start_node(file_system).await;
     let size_mib = get_disk_mib(&workspace, "placeable_bytes").await / 16;
     let mut hosts = Vec::new();
     for index in 0..16 {
@@ -118,9 +129,7 @@ async fn check_capacity(file_system: &str, grow_command: &str) {
 }
 
 async fn check_full_disk(file_system: &str) {
-    let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 1")).await;
-    let disk = LoopDisk::new(&workspace, file_system);
-    add_disks(&workspace, &["node-0"], &[DISK]).await;
+    let (workspace, disk) = start_node(file_system).await;
     let host = create_volume(&workspace, "v", 256).await;
     for index in 0..128 {
         write_bytes(&host, index * MIB, MIB, 1).await;
@@ -150,37 +159,37 @@ async fn check_full_disk(file_system: &str) {
 
 #[tokio::test]
 #[ignore = "needs root"]
-async fn ext4_stores_all_that_placement_accepts_and_grows() {
+async fn privileged_ext4_stores_all_that_placement_accepts_and_grows() {
     check_capacity("ext4", "resize2fs DEVICE").await;
 }
 
 #[tokio::test]
 #[ignore = "needs root"]
-async fn xfs_stores_all_that_placement_accepts_and_grows() {
+async fn privileged_xfs_stores_all_that_placement_accepts_and_grows() {
     check_capacity("xfs", "xfs_growfs MOUNT_POINT").await;
 }
 
 #[tokio::test]
 #[ignore = "needs root"]
-async fn full_ext4_takes_overwrites_and_discards() {
+async fn privileged_full_ext4_takes_overwrites_and_discards() {
     check_full_disk("ext4").await;
 }
 
 #[tokio::test]
 #[ignore = "needs root"]
-async fn full_xfs_takes_overwrites_and_discards() {
+async fn privileged_full_xfs_takes_overwrites_and_discards() {
     check_full_disk("xfs").await;
 }
 
 #[tokio::test]
 #[ignore = "needs root"]
-async fn full_btrfs_takes_overwrites_and_discards() {
+async fn privileged_full_btrfs_takes_overwrites_and_discards() {
     check_full_disk("btrfs").await;
 }
 
 #[tokio::test]
 #[ignore = "needs root"]
-async fn disk_that_freezes_and_fails_is_replaced_online_and_costs_no_other_replica() {
+async fn privileged_disk_that_freezes_and_fails_is_replaced_online_and_costs_no_other_replica() {
     let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 3")).await;
     let disk = LoopDisk::new(&workspace, "xfs");
     add_disks(&workspace, &["node-0"], &[DISK]).await;

@@ -177,8 +177,6 @@ async fn disk_is_replaced_online_and_its_predecessor_is_kept_out() {
     fixture.rename_disk("node-0", "a", "old");
     fs::create_dir(get_disk_path(&fixture.workspace, "node-0", "a")).unwrap();
     let old_id = wait_for_disk(&fixture.workspace, "node-0", "a", "lost").await["id"].take();
-    let identity_path = get_disk_path(&fixture.workspace, "node-0", "a").join("identity.json");
-    wait_until("the node has found the empty disk", async || identity_path.exists()).await;
     fixture.run_disk_command("replace disk", "node-0", "a").await.expect_exit_code(0);
     assert_ne!(wait_for_disk(&fixture.workspace, "node-0", "a", "working").await["id"], old_id);
     assert_eq!(fixture.workspace.get_node("node-0").await["run_id"], run_id);
