@@ -4,3 +4,5 @@
 **A host that loses its whole network** first queued reports on its other, idle paths. They arrived when the network returned, and moved healthy targets. Now a report goes only through a node that has answered a Keep Alive since the silence began.
 
 **Abandoning the old path.** After a power loss the client waited until a command was 750 ms old, which alone misses the goal of 400 ms. Lowering `stall_timeout` to 250 ms was rejected: an overloaded old target that answers its admin queue would lose the association, and its other volumes would pause. The 250 ms apply only if the admin queue is silent too, and only on a link whose threshold is at its minimum.
+
+**A wrong guess: only late requests need a report.** The benchmark's host cut took 2,629 ms where 700 were expected. A host that was idle towards the node dropped its association at the 5 s admin timeout, without a report. Its next request had no path to be late on, and waited for the node to notice. Now that timeout also reports the node.

@@ -7,6 +7,7 @@ use serde::Serialize;
 use voldrain_api::{Event, Replica, Volume};
 
 use super::run::Phase;
+use super::wave::is_storage_node;
 use crate::load::{LatencyHistogram, PhaseResult};
 use crate::testbed::{Fault, Injection};
 
@@ -44,6 +45,8 @@ pub struct FaultReport {
     phase_index: usize,
     #[serde(skip)]
     start_unix_time: Duration,
+    #[serde(skip)]
+    relogged_nodes: Vec<String>,
 }
 
 fn get_p99_ms<'a>(histograms: impl IntoIterator<Item = &'a LatencyHistogram>) -> f64 {
@@ -75,7 +78,9 @@ impl FaultReport {
             // Each side of a cut still works.
             nodes.iter().all(|node| victims.contains(node)) && (fault != Fault::NodeCut || nodes.len() == 1)
         };
+        let is_node = |name: &String| is_storage_node(volumes, name);
         Self {
+            relogged_nodes: if victims.iter().all(is_node) { Vec::new() } else { wave.to_vec() },
             dependent_volumes: volumes
                 .iter()
                 .filter(is_dependent)
@@ -99,7 +104,7 @@ impl FaultReport {
     pub fn get_injection(&self, phases: &[Phase]) -> Injection<'_> {
         let end = phases[self.phase_index..].iter().find(|phase| phase.name.is_none());
         let unix_period = self.start_unix_time..end.map_or(Duration::MAX, |phase| phase.start_unix_time);
-        Injection { victims: &self.victims, unix_period }
+        Injection { victims: &self.victims, relogged_nodes: &self.relogged_nodes, unix_period }
     }
 
     /// Fills in the measured fields.

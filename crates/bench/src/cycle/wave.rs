@@ -35,6 +35,11 @@ pub fn rank_victims(volumes: &[Volume], wave: &[String]) -> Vec<String> {
     counts.into_iter().map(|(node, _)| node.to_owned()).collect()
 }
 
+/// Whether the daemon `name` holds a replica, unlike a controller or an etcd member.
+pub fn is_storage_node(volumes: &[Volume], name: &str) -> bool {
+    volumes.iter().flat_map(|volume| &volume.replicas).any(|replica| replica.node == name)
+}
+
 impl Run<'_> {
     pub async fn run_waves(&mut self, waves: Vec<Vec<String>>) -> Result<()> {
         for (index, nodes) in waves.iter().enumerate() {
@@ -58,9 +63,7 @@ impl Run<'_> {
             }
             None => Vec::new(),
         };
-        let is_node = |name: &&String| {
-            volumes.iter().flat_map(|volume| &volume.replicas).any(|replica| replica.node == **name)
-        };
+        let is_node = |name: &&String| is_storage_node(&volumes, name);
         let absent_nodes: Vec<String> = nodes.iter().chain(victims.iter().filter(is_node)).cloned().collect();
         self.run_warm_up(&volumes, &absent_nodes).await?;
         let killed_nodes = (scenario == Scenario::KillMidWave && is_last).then(|| victims.join(", "));

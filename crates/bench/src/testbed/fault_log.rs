@@ -24,6 +24,8 @@ const FAULT_KINDS: [&str; 8] = [
 /// A fault of some machines.
 pub struct Injection<'a> {
     pub victims: &'a [String],
+    /// The nodes that are away, if a victim is a controller or an etcd member. A new leader logs them again.
+    pub relogged_nodes: &'a [String],
     /// From its start until the cluster is healthy again.
     pub unix_period: Range<Duration>,
 }
@@ -32,7 +34,10 @@ impl Injection<'_> {
     /// It explains a verdict on one of its victims, and any change to a volume.
     fn explains(&self, event: &Event) -> bool {
         let is_related = match VERDICT_KINDS.contains(&event.kind.as_str()) {
-            true => self.victims.iter().any(|victim| Some(victim) == event.node.as_ref()),
+            true => event.node.as_ref().is_some_and(|node| {
+                self.victims.contains(node)
+                    || (event.kind == OFFLINE_KIND && self.relogged_nodes.contains(node))
+            }),
             false => !self.victims.is_empty(),
         };
         is_related && self.unix_period.contains(&Duration::from_millis(event.time_ms))
@@ -125,7 +130,11 @@ mod tests {
     #[test]
     fn a_fault_explains_only_verdicts_on_its_victims_in_its_period() {
         let describe = |victims: &[String], start_s, event| {
-            let injection = Injection { victims, unix_period: Duration::from_secs(start_s)..Duration::MAX };
+            let injection = Injection {
+                victims,
+                relogged_nodes: &[],
+                unix_period: Duration::from_secs(start_s)..Duration::MAX,
+            };
             build_log(&[event]).describe_unexplained_events("in the run", &[], &[injection])
         };
         let victims = ["a".to_owned()];

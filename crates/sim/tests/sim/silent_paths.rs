@@ -44,3 +44,17 @@ fn hosts_that_are_cut_off_from_all_nodes_report_none() {
         Ok(())
     });
 }
+
+#[test]
+fn target_follows_idle_hosts_before_their_next_request() {
+    check_script(|world| {
+        for host in 0..2 {
+            world.block_traffic(Machine::Node(0), Machine::Host(host));
+            world.block_traffic(Machine::Host(host), Machine::Node(0));
+        }
+        // A Keep Alive interval and the admin timeout. The node itself notices only after three intervals.
+        world.run_for(seconds(11))?;
+        assert_ne!(world.get_volume(0).unwrap().target_node, "node-0");
+        Ok(())
+    });
+}
