@@ -39,6 +39,15 @@ export interface StorageNode {
   retire_labels: string[];
   labels: { name: string; owner: string | null; reason: string | null; created_at_ms: number | null }[];
   evacuating: boolean;
+  disk_statuses: {
+    path: string;
+    state: string;
+    evacuating: boolean;
+    replica_count: number;
+    capacity_bytes: number;
+    allocated_bytes: number;
+    message: string | null;
+  }[];
   target_count: number;
   replica_count: number;
   out_of_sync_replica_count: number;

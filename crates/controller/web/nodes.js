@@ -19,6 +19,12 @@ import { compareNames, formatCount, formatDuration, formatQuantity, formatSize }
 import { fetchJson } from "./requests.js";
 import { createVolumeListing, describeLatency } from "./volumes.js";
 
+/** The state whose colour each of these disk states has. The others are faults. */
+const DISK_COLORS = new Map([
+  ["working", "healthy"],
+  ["opening", "syncing"],
+  ["lost", "cordoned"],
+]);
 const EVENT_COUNT = 15;
 const BLOCKER_COUNT = 10;
 
@@ -39,6 +45,8 @@ function getMaintenanceState({ state, retire_labels, evacuating, replica_count }
 function getNodeState(node) {
   if (!node.online) return node.state === "retired" ? "away" : "offline";
   if (node.disk_fault) return `disk ${node.disk_fault}`;
+  const faultyDisk = node.disk_statuses.find((disk) => !DISK_COLORS.has(disk.state));
+  if (faultyDisk) return `disk ${faultyDisk.state}`;
   if (node.degradation) return "degraded";
   const state = getMaintenanceState(node);
   // The stale replicas of a retiring node are leaving, not returning.
@@ -128,6 +136,21 @@ function createLabelTable({ labels, drain_labels, retire_labels }) {
   return createTable(["Label", "Kind", "Owner", "Since", "Reason"], rows, "");
 }
 
+/** @param {StorageNode} node */
+function createDiskTable(node) {
+  const rows = node.disk_statuses.map((disk) => [
+    disk.path,
+    createList([
+      createBadge(DISK_COLORS.get(disk.state) ?? "failed", disk.state),
+      ...(disk.evacuating ? [createBadge("evacuating")] : []),
+    ]),
+    formatCount(disk.replica_count),
+    `${formatSize(disk.allocated_bytes)} of ${formatSize(disk.capacity_bytes)}`,
+    disk.message ?? "",
+  ]);
+  return createTable(["Disk", "State", "Replicas", "Allocated", "What to do"], rows, "It has no disk.");
+}
+
 /** @param {string} name */
 export async function createNodePage(name) {
   /** @type {StorageNode} */
@@ -152,6 +175,7 @@ export async function createNodePage(name) {
   ];
   return [
     createSection("node", "Node", createNodeFields(node, activities[0])),
+    createSection("disks", "Disks", createDiskTable(node)),
     ...(node.labels.length > 0 ? [createSection("labels", "Labels", createLabelTable(node))] : []),
     ...(drains.length > 0 ? [createSection("drains", "Drain", createDrainTable(drains))] : []),
     ...(blockers.length > 0 ? [createSection("blockers", "Blockers", ...blockerContent)] : []),

@@ -49,6 +49,7 @@ test("a volume that has moved has a page with its host, its move and its pause",
   );
   await page.locator("#replicas").getByRole("link", { name: "node-0" }).click();
   await expect(page.locator("#labels")).toContainText(/patch.*drain.*local.*kernel-update/);
+  await expect(page.locator("#disks tbody tr")).toHaveText([/data_dirworking2/]);
   await page.goBack();
   await expect(page.locator("h1")).toHaveText("Volume Orders");
   for (const [address, message] of [
