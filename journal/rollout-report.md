@@ -36,8 +36,33 @@ with a load average above 100. The leader was killed in wave 4 of 30.
 | Chromium opens the 22 MB file | 1.2 and 1.4 s |
 | In the store | 6.6 MB, beside 9.0 MB of volume records, before the text of a move's wait was derived at reading |
 
+On the same cluster, two nodes (1,500 to 1,900 targets) were drained four times without and four times with an open
+report, alternately. No difference exceeds the noise:
+
+| | Without | With |
+|---|---|---|
+| Median pause, ms | 12.4, 16.1, 18.4, 18.4 | 16.4, 14.5, 16.1, 15.7 |
+| p99 pause, ms | 53, 79, 62, 96 | 61, 149, 62, 66 |
+| Mean commit, ms | 32, 22, 24, 32 | 27, 33, 28, 29 |
+
+## Against the host
+
+`bench patch-cycle` on 10 nodes with 200 to 300 volumes, on the same overloaded machine. The figures are the
+longest pause of any volume.
+
+| Run | Host | Report |
+|---|---|---|
+| A node frozen for 0.6 s | 649 ms | 643 ms. The eight longest agreed within 3% |
+| A node frozen for 4 s | 1,694 ms | 1,613 ms |
+| A node killed, twice | 172 and 110 ms | 208 and 204 ms, because it counts from the last heartbeat |
+| A rollout without faults | 147 ms | 130 ms. Single volumes had a sixth of the host's figure, and the load generator ran up to 100 ms late |
+
 ## Wrong guesses
 
+- That every wait at a target is a host's wait. A node that resumed after its failover reported 4,022 ms for requests that
+  the host had sent elsewhere after 1,614 ms. A former target's waits now end at its failover.
+- That the engine's timer notices every pause of its process. An engine without a request in progress has no short timer, so
+  a shard with active targets now checks every 25 ms.
 - That the longest wait of the targets' 10 s window would do. It blames a rollout for the 10 s before it, so nodes also
   report the newest 2 s alone.
 - That a target sees every wait. While its process does not run, a request waits in the socket and then takes 1 ms. The

@@ -34,7 +34,7 @@ export function describeLongestWait(volume) {
 export function describeReducedRedundancy(volume) {
   if (volume.reduced_redundancy_ms === 0) return "never";
   const lowest = `down to ${formatQuantity(volume.min_in_sync_count, "replica")}`;
-  return `${formatDuration(1000 * volume.reduced_redundancy_ms)}, ${lowest}${volume.is_still_reduced ? ", not recovered" : ""}`;
+  return `${formatDuration(1000 * volume.reduced_redundancy_ms)}, ${lowest}${volume.is_still_reduced ? ", still reduced" : ""}`;
 }
 
 /**
@@ -57,7 +57,7 @@ export function createMoveList(volume, hasTimes = false) {
 }
 
 /** @param {RolloutReport} report */
-function createTotals({ totals, longest_waits }) {
+function createTotals({ totals, longest_waits, is_final }) {
   return createFields("cards", [
     ["Longest wait", longest_waits.count > 0 ? formatDuration(longest_waits.max_us) : "none"],
     ["Time at work", formatDuration(1000 * totals.working_time_ms)],
@@ -66,7 +66,10 @@ function createTotals({ totals, longest_waits }) {
     ["Failovers", formatCount(totals.failover_count), totals.failover_count > 0],
     ["Longest reduced redundancy", formatDuration(1000 * totals.longest_reduced_redundancy_ms)],
     ["Volumes down to one replica", formatCount(totals.single_replica_volume_count)],
-    ["Volumes not recovered", formatCount(totals.still_reduced_volume_count)],
+    [
+      is_final ? "Volumes still reduced at the end" : "Volumes still reduced",
+      formatCount(totals.still_reduced_volume_count),
+    ],
   ]);
 }
 

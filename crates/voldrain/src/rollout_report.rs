@@ -133,7 +133,7 @@ fn format_summary(report: &RolloutReport) -> String {
         (
             "Reduced redundancy",
             format!(
-                "{} volumes, for at most {}; {} were down to one replica, {} have not recovered",
+                "{} volumes, for at most {}; {} were down to one replica, {} were still reduced when last measured",
                 totals.reduced_volume_count,
                 format_time_span(totals.longest_reduced_redundancy_ms),
                 totals.single_replica_volume_count,

@@ -146,11 +146,14 @@ impl ActivityStore {
         waits
     }
 
-    /// Returns the shards' reports that have arrived since `time`.
-    pub fn list_shard_reports(&self, time: Instant) -> Vec<Arc<[TargetActivity]>> {
-        let nodes = self.lock_nodes();
-        let shards = nodes.values().flat_map(|reports| reports.shards.values());
-        shards.filter(|(received_at, _)| *received_at >= time).map(|(_, targets)| targets.clone()).collect()
+    /// Returns the shards' reports that have arrived since `time`, with their nodes' names.
+    pub fn list_shard_reports(&self, time: Instant) -> Vec<(String, Arc<[TargetActivity]>)> {
+        let mut reports = Vec::new();
+        for NodeReports { name, shards, .. } in self.lock_nodes().values() {
+            let new_shards = shards.values().filter(|(received_at, _)| *received_at >= time);
+            reports.extend(new_shards.map(|(_, targets)| (name.clone(), targets.clone())));
+        }
+        reports
     }
 
     /// Takes time in proportion to the number of active volumes, of which little is under the lock.

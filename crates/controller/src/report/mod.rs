@@ -109,9 +109,12 @@ impl Reports {
         waits.extend(self.activity.list_unmeasured_waits(since));
         // The lock is released between the parts, so that a commit waits for only one.
         for shards in self.activity.list_shard_reports(since).chunks(16) {
-            self.lock_recorder()
-                .await
-                .observe_activity(now_ms, shards.iter().flat_map(|targets| targets.iter()));
+            self.lock_recorder().await.observe_activity(
+                now_ms,
+                shards
+                    .iter()
+                    .flat_map(|(node, targets)| targets.iter().map(move |target| (node.as_str(), target))),
+            );
         }
         self.lock_recorder().await.observe_activity(now_ms, std::iter::empty());
         for waits in waits.chunks(1024) {

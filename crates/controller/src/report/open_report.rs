@@ -230,6 +230,15 @@ impl OpenReport {
         self.plot_wait(time_ms, duration_us);
     }
 
+    /// Whether `volume` failed over from `node` at or after `time_ms`. A node that resumes after that reports requests
+    /// that their hosts had long since sent to the new target.
+    pub fn has_failed_over(&self, volume: VolumeId, node: &str, time_ms: u64) -> bool {
+        let is_from_node =
+            |id: NodeId| self.tables.nodes.rows.get_row(id.0.into()).is_some_and(|row| row.name == node);
+        let mut moves = self.tables.volumes.rows.get_row(volume.0).into_iter().flat_map(|row| &row.moves);
+        moves.any(|other| other.outage_us.is_some() && other.time_ms >= time_ms && is_from_node(other.from))
+    }
+
     /// A repeated observation changes nothing, except that it may add or refine the cause.
     pub fn observe_wait(&mut self, volume: VolumeId, mut wait: Wait) {
         let Some(row) = self.tables.volumes.rows.get_row(volume.0) else { return };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use voldrain_api::{LongWait, WaitCause};
 use voldrain_reconciler::{Pause, Record, RecordKey, RolloutRecord, Transaction};
-use voldrain_types::{ACTIVITY_INTERVAL, ACTIVITY_WINDOW, NodeId, TargetActivity};
+use voldrain_types::{ACTIVITY_INTERVAL, ACTIVITY_WINDOW, LONG_WAIT_THRESHOLD, NodeId, TargetActivity};
 
 use super::catalog::Catalog;
 use super::open_report::OpenReport;
@@ -210,11 +210,11 @@ impl Recorder {
         }
     }
 
-    /// Takes the reports that have arrived since the previous call, which was at most `ACTIVITY_INTERVAL` ago.
+    /// Takes the targets, with their nodes' names, of the reports that have arrived since the previous call.
     pub fn observe_activity<'a>(
         &mut self,
         now_ms: u64,
-        targets: impl Iterator<Item = &'a TargetActivity> + Clone,
+        targets: impl Iterator<Item = (&'a str, &'a TargetActivity)> + Clone,
     ) {
         let window_start_ms = now_ms.saturating_sub((ACTIVITY_WINDOW + ACTIVITY_INTERVAL).as_millis() as u64);
         for report in iter_open_reports(&mut self.entries) {
@@ -225,19 +225,23 @@ impl Recorder {
             let is_window_covered =
                 report.get_working_since_ms().is_some_and(|time_ms| time_ms <= window_start_ms);
             let mut longest_wait = Duration::ZERO;
-            for target in targets.clone() {
+            for (node, target) in targets.clone() {
                 let Some(&volume) = self.catalog.volume_ids.get(&target.volume_name) else { continue };
-                if target.is_rate_limited {
-                    report.observe_rate_limit(volume);
-                    continue;
-                }
-                longest_wait = longest_wait.max(target.latest_wait);
                 let wait = if is_window_covered {
                     target.reads.longest.max(target.writes.longest)
                 } else {
                     target.latest_wait
                 };
-                if !wait.is_zero() {
+                let earliest_start_ms = window_start_ms.saturating_sub(wait.as_millis() as u64);
+                // A long wait is also reported with its time, which tells whether it was inside the period.
+                let is_uncertain = !is_window_covered && wait >= LONG_WAIT_THRESHOLD;
+                if target.is_rate_limited {
+                    report.observe_rate_limit(volume);
+                } else if !(wait.is_zero()
+                    || is_uncertain
+                    || report.has_failed_over(volume, node, earliest_start_ms))
+                {
+                    longest_wait = longest_wait.max(target.latest_wait);
                     let duration_us = wait.as_micros() as u64;
                     report.observe_wait(
                         volume,
@@ -255,17 +259,19 @@ impl Recorder {
         for report in iter_open_reports(&mut self.entries) {
             for wait in waits {
                 let &LongWait { duration_us, ended_at_ms: time_ms, cause, .. } = wait;
-                let volume = self.catalog.volume_ids.get(&wait.volume);
-                match volume
-                    .filter(|_| report.was_working(time_ms.saturating_sub(duration_us / 1000), time_ms))
+                let start_ms = time_ms.saturating_sub(duration_us / 1000);
+                let Some(&volume) = self.catalog.volume_ids.get(&wait.volume) else { continue };
+                if !report.was_working(start_ms, time_ms)
+                    || report.has_failed_over(volume, &wait.target_node, start_ms)
                 {
-                    None => {}
-                    Some(&volume) if cause == WaitCause::RateLimit => report.observe_rate_limit(volume),
-                    Some(&volume) => {
-                        let (cause, detail) = (Some(cause.to_string()), Some(wait.message.clone()));
-                        report.observe_wait(volume, Wait { duration_us, time_ms, cause, detail });
-                        report.plot_wait(time_ms, duration_us);
-                    }
+                    continue;
+                }
+                if cause == WaitCause::RateLimit {
+                    report.observe_rate_limit(volume);
+                } else {
+                    let (cause, detail) = (Some(cause.to_string()), Some(wait.message.clone()));
+                    report.observe_wait(volume, Wait { duration_us, time_ms, cause, detail });
+                    report.plot_wait(time_ms, duration_us);
                 }
             }
         }

@@ -231,23 +231,17 @@ fn failover_counts_from_the_last_heartbeat_until_a_target_serves() {
     assert_eq!(volume.longest_wait_detail.as_deref(), Some("the move from node-2 to node-3"));
 }
 
-#[test]
-fn wait_counts_only_inside_a_period_and_gets_its_cause() {
-    let mut fixture = Fixture::new(2);
-    fixture.commit(vec![build_rollout(1, RolloutState::Running, RolloutStep::Draining)]);
-    let started_at_ms = fixture.now_ms;
-    fixture.advance_time(2000);
-    let build_activity = |id: u64, is_rate_limited| TargetActivity {
+fn build_activity(id: u64, window_wait_ms: u64, latest_wait_ms: u64) -> TargetActivity {
+    TargetActivity {
         volume_name: format!("volume-{id}"),
-        reads: LatencySummary { longest: Duration::from_secs(9), ..Default::default() },
-        latest_wait: Duration::from_millis(200),
-        is_rate_limited,
+        reads: LatencySummary { longest: Duration::from_millis(window_wait_ms), ..Default::default() },
+        latest_wait: Duration::from_millis(latest_wait_ms),
         ..Default::default()
-    };
-    fixture
-        .recorder
-        .observe_activity(fixture.now_ms, [build_activity(0, false), build_activity(1, true)].iter());
-    let build_wait = |ended_at_ms, duration_us, cause| LongWait {
+    }
+}
+
+fn build_long_wait(ended_at_ms: u64, duration_us: u64, cause: WaitCause) -> LongWait {
+    LongWait {
         volume: "volume-0".into(),
         target_node: "node-1".into(),
         ended_at_ms,
@@ -257,11 +251,35 @@ fn wait_counts_only_inside_a_period_and_gets_its_cause() {
         cause,
         node: "node-2".into(),
         message: "the disk of node-2".into(),
-    };
-    fixture.recorder.observe_long_waits(&[
-        build_wait(started_at_ms - 1, 9_000_000, WaitCause::Link),
-        build_wait(started_at_ms + 900, 199_900, WaitCause::Disk),
-    ]);
+    }
+}
+
+impl Fixture {
+    fn report_activity(&mut self, activity: TargetActivity) {
+        self.recorder.observe_activity(self.now_ms, [("node-1", &activity)].into_iter());
+    }
+
+    fn get_longest_wait_us(&self) -> Option<u64> {
+        self.find_report(1).unwrap().volumes[0].longest_wait_us
+    }
+}
+
+#[test]
+fn wait_counts_only_inside_a_period_and_gets_its_cause() {
+    let mut fixture = Fixture::new(2);
+    fixture.commit(vec![build_rollout(1, RolloutState::Running, RolloutStep::Draining)]);
+    let started_at_ms = fixture.now_ms;
+    fixture.advance_time(1000);
+    fixture.report_activity(build_activity(0, 9000, 9000));
+    fixture.recorder.observe_long_waits(&[build_long_wait(started_at_ms - 1, 9_000_000, WaitCause::Link)]);
+    fixture.advance_time(2000);
+    fixture.report_activity(build_activity(0, 9000, 20));
+    assert_eq!(fixture.get_longest_wait_us(), Some(20_000));
+
+    fixture.advance_time(20_000);
+    fixture.report_activity(build_activity(0, 200, 1));
+    fixture.report_activity(TargetActivity { is_rate_limited: true, ..build_activity(1, 5000, 5000) });
+    fixture.recorder.observe_long_waits(&[build_long_wait(fixture.now_ms - 5000, 199_900, WaitCause::Disk)]);
     fixture.advance_time(1000);
     fixture.replace_leader();
     let [slow, limited] = &fixture.find_report(1).unwrap().volumes[..] else {
@@ -269,6 +287,19 @@ fn wait_counts_only_inside_a_period_and_gets_its_cause() {
     };
     assert_eq!((slow.longest_wait_us, slow.longest_wait_cause.as_deref()), (Some(200_000), Some("disk")));
     assert_eq!((limited.longest_wait_us, limited.is_rate_limited), (None, true));
+}
+
+#[test]
+fn requests_that_a_replaced_target_still_held_are_not_counted() {
+    let mut fixture = Fixture::new(1);
+    fixture.commit(vec![build_rollout(1, RolloutState::Running, RolloutStep::Draining)]);
+    fixture.advance_time(20_000);
+    fixture.move_targets(0..1, false);
+    fixture.report_pause(0, 2, 5);
+    fixture.advance_time(60_000);
+    fixture.report_activity(build_activity(0, 60_300, 60_300));
+    fixture.recorder.observe_long_waits(&[build_long_wait(fixture.now_ms, 60_300_000, WaitCause::Process)]);
+    assert_eq!(fixture.get_longest_wait_us(), Some(305_000));
 }
 
 #[test]
