@@ -171,7 +171,7 @@ impl HostAccess {
         let locked_hosts = &cluster.index.hosts_with_lost_secrets;
         let describe_loss = |host: &HostId| {
             format!(
-                "host {} is refused, because its secret changed after the backup that was restored; repeat that \
+                "host {} is refused, because its secret changed after the backup or was lost with the store; repeat that \
                  `voldrain host-secret` command",
                 cluster.hosts[host].record.host_nqn
             )

@@ -205,6 +205,13 @@ impl Reconciler {
             return Err(ApiError::new(ErrorKind::Unavailable, message));
         }
         let cluster = &mut self.cluster;
+        // Every answer of an empty store would be wrong, and a new record would keep it from being rebuilt.
+        if cluster.nodes.is_empty()
+            && !matches!(command, Command::RecoverStore(_) | Command::DeleteHost { .. })
+            && let Some(message) = self.disks.describe_lost_store(cluster)
+        {
+            return Err(ApiError::new(ErrorKind::Unsafe, message));
+        }
         check_records_confirmed(cluster, &self.recovery, &command)?;
         let accepted = match command {
             Command::Apply(request) => apply_volumes(cluster, actor, &request),

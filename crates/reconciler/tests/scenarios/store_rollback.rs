@@ -80,8 +80,11 @@ fn empty_store_refuses_the_nodes_of_the_previous_cluster() {
     );
     assert!(has_warning(&model, "`voldrain controller restore`"));
     assert!(!has_warning(&model, "empty data directory"));
-    let error = model.core.check_condition(&api::Condition::VolumesHealthy).unwrap_err();
-    assert!(error.kind == ErrorKind::Unsafe && error.message.contains("store may be lost"), "{error}");
+    let wait_error = model.core.check_condition(&api::Condition::VolumesHealthy).unwrap_err();
+    let deletion = Command::DeleteVolume { volume: "volume".into(), force: true };
+    for error in [wait_error, model.execute(deletion).unwrap_err()] {
+        assert!(error.kind == ErrorKind::Unsafe && error.message.contains("store may be lost"), "{error}");
+    }
 }
 
 #[test]
