@@ -41,6 +41,13 @@ Copied etcd directories leave no trace in etcd, so only a controller's watermark
 - A spare that stopped less than 5 s of changes before the copy sees exactly what it would see after a power loss. That is
   the documented rollback in place.
 
+## Measured
+
+The simulator ran 2,100 seeds with restores and 2,100 with rebuilds, about 11,000 rollbacks, without a failure. The last
+1,200 of each also delete volumes and check labels across them. A model of 300 nodes and 45,000 volumes was rebuilt with a
+wave away: adoption took about 8 s of the leader's CPU in a development build on a machine that was compiling, and encoding
+for nodes about half of the time that publishing a commit takes. A drain and a failover were not timed against 0.2.0.
+
 ## Size
 
 `rollback/` did not shrink: 958 lines before and 1,036 after, with the merge rule in 150 more. It now also adopts labels,

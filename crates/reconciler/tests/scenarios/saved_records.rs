@@ -363,3 +363,19 @@ fn oldest_tombstones_expire_in_the_store_and_on_the_holders() {
     assert_eq!(tombstones.last().unwrap().to_string(), "tombstone/host/0000018000");
     assert_eq!(model.nodes[0].inventory.records.len(), model.store.len());
 }
+
+#[test]
+fn fleet_is_rebuilt_while_a_wave_is_away() {
+    let mut model = Model::new(60, 6);
+    model.create_fleet(3000);
+    let wave = Vec::from_iter((0..60).step_by(6));
+    model.drain(&wave, "patch", true);
+    model.wait_for_state(&wave, NodeState::Retired);
+    kill_nodes(&mut model, wave.clone());
+    lose_store(&mut model, None);
+    let summary = model.core.get_summary();
+    assert_eq!((summary.volumes.total, summary.unreported_nodes.len()), (3000, 10));
+    restart_nodes(&mut model, wave.clone());
+    model.wait_for_state(&wave, NodeState::Retired);
+    assert_eq!(model.core.get_summary().volumes.unavailable, 0);
+}
