@@ -68,7 +68,7 @@ impl HealthMeter {
             let default = if disk == DiskKey::DataDirectory { DiskActivity::default() } else { activity };
             let previous = previous_activities.get(&disk).unwrap_or(&default);
             work_bytes += activity.transferred_bytes - previous.transferred_bytes;
-            late_time = late_time.max(activity.late_time - previous.late_time);
+            late_time = late_time.max(activity.late_time.saturating_sub(previous.late_time));
         }
         HealthSample {
             duration_us: (now - replace(&mut self.sample_start, now)).as_micros() as u64,

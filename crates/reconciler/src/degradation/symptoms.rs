@@ -1,9 +1,10 @@
 //! Finds the nodes whose measurements neither load nor the state of the whole fleet explains.
 //!
-//! Samples are summed in rounds. A symptom counts if it occurs in `CONFIRMATION_ROUND_COUNT` close rounds. Late
-//! work counts when it ends, so one stall is never enough. Load slows many nodes or makes one do more, whereas a
+//! Samples are summed in rounds. A symptom counts if it occurs in `CONFIRMATION_ROUND_COUNT` close rounds. One
+//! pause of a process is never enough. Load slows many nodes or makes one do more, whereas a
 //! faulty node is slow at a rate of work that it, or the median node, has sustained without a symptom.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ const LINK_ROUND_COUNT: u32 = 8;
 /// The fewest late round trips or lost segments in a round.
 const MIN_EVENT_COUNT: u64 = 3;
 const MIN_LATE_DISK_SHARE: f64 = 0.3;
+/// A shorter stall of a disk may touch enough rounds, and is over by then.
+const MIN_LATE_DISK_TIME_US: u64 = 400_000;
 const MIN_LATE_ROUND_TRIP_SHARE: f64 = 0.25;
 const MIN_LOST_SEGMENT_SHARE: f64 = 0.03;
 /// A share must also be this many times that of the other nodes.
@@ -54,6 +57,10 @@ impl Ratio {
         };
     }
 
+    fn subtract(self, other: Self) -> Self {
+        Self { part: self.part.saturating_sub(other.part), total: self.total.saturating_sub(other.total) }
+    }
+
     fn get_value(self) -> f64 {
         self.part as f64 / self.total.max(1) as f64
     }
@@ -61,10 +68,8 @@ impl Ratio {
     /// Returns it in percent, if it reaches `min_share` and stands out from the rest of `fleet`.
     fn find_outlier(self, fleet: Self, min_share: f64) -> Option<u8> {
         // The added item keeps a few samples of the others from passing for a quiet fleet.
-        let others = Self {
-            part: fleet.part.saturating_sub(self.part).saturating_add(1),
-            total: fleet.total.saturating_sub(self.total).saturating_add(1),
-        };
+        let mut others = fleet.subtract(self);
+        others.add(1u64, 1u64);
         (self.get_value() >= min_share.max(others.get_value() * OUTLIER_FACTOR))
             .then(|| (self.get_value() * 100.0).min(100.0) as u8)
     }
@@ -127,10 +132,26 @@ struct Round {
     late_disk_time: Ratio,
     round_trips: Ratio,
     segments: Ratio,
+    /// The two nodes with the most late time, in a fleet that can spare one from a comparison.
+    latest_disks: Vec<(NodeId, Ratio)>,
 }
 
 impl Round {
-    fn find_symptom(&self, node: &NodeRound) -> Option<Evidence> {
+    fn find_latest_disks(&mut self) {
+        let mut disks = Vec::from_iter(self.nodes.iter().map(|(id, node)| (*id, node.late_disk_time)));
+        disks.retain(|(_, time)| time.total > 0);
+        disks.sort_by_key(|(id, time)| (Reverse(time.part), *id));
+        disks.truncate(if disks.len() > 2 * MIN_REFERENCE_COUNT + 1 { 2 } else { 0 });
+        self.latest_disks = disks;
+    }
+
+    /// Leaves out the worst disk other than that of `id`, so that one faulty disk does not hide a second.
+    fn get_disk_reference(&self, id: NodeId) -> Ratio {
+        let worst = self.latest_disks.iter().find(|(other, _)| *other != id);
+        worst.map_or(self.late_disk_time, |(_, time)| self.late_disk_time.subtract(*time))
+    }
+
+    fn find_symptom(&self, id: NodeId, node: &NodeRound) -> Option<Evidence> {
         let find_loss = |traffic: &Traffic| traffic.find_outlier(self.segments, MIN_LOST_SEGMENT_SHARE);
         if let Some(percent) = find_loss(&node.sent_segments) {
             Some(Evidence::OutboundLoss { percent })
@@ -146,9 +167,30 @@ impl Round {
             // A process that does not run sees its disk's completions late.
             None
         } else {
-            let percent = node.late_disk_time.find_outlier(self.late_disk_time, MIN_LATE_DISK_SHARE)?;
+            let percent =
+                node.late_disk_time.find_outlier(self.get_disk_reference(id), MIN_LATE_DISK_SHARE)?;
             Some(Evidence::SlowDisk { percent })
         }
+    }
+}
+
+/// The sums over the recent rounds with a symptom.
+#[derive(Default)]
+struct SymptomPeriod {
+    round_count: u32,
+    work: Ratio,
+    late_disk_time_us: u64,
+}
+
+impl SymptomPeriod {
+    /// Returns whether the period is now long enough to judge.
+    fn add_round(&mut self, node: &NodeRound, evidence: Evidence) -> bool {
+        self.round_count += 1;
+        self.work.add(node.work.part, node.work.total);
+        self.late_disk_time_us = self.late_disk_time_us.saturating_add(node.late_disk_time.part);
+        self.round_count >= CONFIRMATION_ROUND_COUNT
+            && (!matches!(evidence, Evidence::SlowDisk { .. })
+                || self.late_disk_time_us >= MIN_LATE_DISK_TIME_US)
     }
 }
 
@@ -156,9 +198,7 @@ impl Round {
 struct NodeHistory {
     /// The rounds without a symptom that may still pass before the count starts again.
     remaining_gap_count: u32,
-    /// The recent rounds with a symptom, and the work done in them.
-    symptom_round_count: u32,
-    symptom_work: Ratio,
+    symptoms: SymptomPeriod,
     /// A moving average over the rounds without a symptom.
     usual_work_rate: f64,
     exempt_until: Timestamp,
@@ -207,7 +247,7 @@ impl SymptomDetector {
             let node = round.nodes.entry(id).or_default();
             node.work.add(sample.work_bytes, sample.duration_us);
             node.cpu_share = node.cpu_share.max(sample.cpu_time_us as f64 / sample.duration_us.max(1) as f64);
-            if sample.work_bytes > 0 {
+            if sample.work_bytes > 0 || sample.late_disk_time_us > 0 {
                 node.late_disk_time.add(sample.late_disk_time_us, sample.duration_us);
                 round.late_disk_time.add(sample.late_disk_time_us, sample.duration_us);
             }
@@ -255,6 +295,7 @@ impl SymptomDetector {
     ) -> BTreeMap<NodeId, Finding> {
         let mut round = std::mem::take(&mut self.round);
         round.nodes.retain(|id, _| is_reachable(*id));
+        round.find_latest_disks();
         self.histories.retain(|id, _| is_reachable(*id));
         let working_nodes = round.nodes.iter().filter(|(_, node)| node.work.part > 0);
         let mut usual_rates =
@@ -265,7 +306,7 @@ impl SymptomDetector {
         for (&id, node) in &round.nodes {
             let history = self.histories.entry(id).or_default();
             tracing::trace!(node = %id, measured = ?node, fleet = ?[round.late_disk_time, round.round_trips, round.segments]);
-            let Some(evidence) = round.find_symptom(node) else {
+            let Some(evidence) = round.find_symptom(id, node) else {
                 if node.late_disk_time.get_value() >= MIN_LATE_DISK_SHARE
                     && round.late_disk_time.get_value() >= MIN_LATE_DISK_SHARE
                 {
@@ -276,18 +317,16 @@ impl SymptomDetector {
                 }
                 match history.remaining_gap_count.checked_sub(1) {
                     Some(count) => history.remaining_gap_count = count,
-                    None => (history.symptom_round_count, history.symptom_work) = Default::default(),
+                    None => history.symptoms = SymptomPeriod::default(),
                 }
                 continue;
             };
             // The peers' reports of one pause may fall into two rounds, so a gap would let two pauses suffice.
             let is_continuous = matches!(evidence, Evidence::LateReplies { .. });
             history.remaining_gap_count = if is_continuous { 0 } else { MAX_GAP_ROUND_COUNT };
-            history.symptom_round_count += 1;
-            history.symptom_work.add(node.work.part, node.work.total);
             findings.insert(id, Finding::Inconclusive);
-            if history.symptom_round_count == CONFIRMATION_ROUND_COUNT {
-                let (rate, usual_rate) = (history.symptom_work.get_value(), history.usual_work_rate);
+            if history.symptoms.add_round(node, evidence) {
+                let (rate, usual_rate) = (history.symptoms.work.get_value(), history.usual_work_rate);
                 let is_exempt = now < history.exempt_until;
                 tracing::debug!(%id, %evidence, rate, usual_rate, median_rate, node.cpu_share, is_exempt, "a symptom");
                 let is_overloaded =
@@ -301,7 +340,7 @@ impl SymptomDetector {
                 } else if now >= history.exempt_until && usual_rates.len() > MIN_REFERENCE_COUNT {
                     findings.insert(id, Finding::Confirmed(evidence));
                 }
-                (history.symptom_round_count, history.symptom_work) = Default::default();
+                history.symptoms = SymptomPeriod::default();
             }
         }
         findings

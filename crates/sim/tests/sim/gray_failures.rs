@@ -130,12 +130,15 @@ fn node_that_loses_received_packets_is_excluded_until_it_passes_a_probe() {
 
 #[test]
 fn disk_that_finishes_few_requests_is_excluded() {
-    check_fleet(NODE_COUNT, |world| {
-        world.set_disk_delay(FAULTY_NODE, MILLISECOND * 100..MILLISECOND * 150);
-        send_requests(world, 3, |_, _| {})?;
-        assert_eq!(world.list_degraded_nodes(), ["node-0"]);
-        run_load(world, None, 1)
-    });
+    for delay_ms in [100, 1000] {
+        check_fleet(NODE_COUNT, |world| {
+            world.set_disk_delay(FAULTY_NODE, MILLISECOND * delay_ms..MILLISECOND * (delay_ms + 50));
+            send_requests(world, 3, |_, _| {})?;
+            assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+            world.check_no_error_within(seconds(1))?;
+            run_load(world, None, 1)
+        });
+    }
 }
 
 #[test]
