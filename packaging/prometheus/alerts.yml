@@ -67,6 +67,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A rollout has stopped, and its wave may still be retired. Run `voldrain rollout status`.
+      - alert: VoldrainRolloutHeld
+        expr: max(voldrain_rollouts_held{reason=~"unhealthy-node|redundancy|pause|latency|blocked"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The fleet's health holds a rollout. Run `voldrain rollout status`.
       - alert: VoldrainSwitchoversSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(voldrain_switchover_pause_seconds_bucket[30m]))) > 0.05
         labels: {severity: warning}

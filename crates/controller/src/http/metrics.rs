@@ -16,7 +16,8 @@ use prometheus_client::registry::Registry;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use voldrain_api::{
-    Capacity, Certificate, ClusterSummary, Distribution, Drain, NodeQuery, NodeState, RolloutState, SlowCause,
+    Capacity, Certificate, ClusterSummary, Distribution, Drain, HoldReason, NodeQuery, NodeState,
+    RolloutState, SlowCause,
 };
 
 use super::ServerState;
@@ -66,6 +67,7 @@ struct ClusterMetrics {
     summary: ClusterSummary,
     node_states: Vec<NodeState>,
     rollout_states: Vec<RolloutState>,
+    hold_reasons: Vec<HoldReason>,
     drains: Vec<Drain>,
     node_certificates: Vec<Certificate>,
     pass_times: Distribution,
@@ -78,6 +80,7 @@ struct ClusterMetrics {
 
 impl ClusterMetrics {
     fn collect(state: &LeaderState, slow_volumes: SlowVolumeCounts) -> Self {
+        let rollouts = state.reconciler.list_rollouts();
         Self {
             slow_volumes,
             faulty_disk_count: state.reconciler.count_faulty_disks(),
@@ -85,7 +88,8 @@ impl ClusterMetrics {
             shared_domain_volume_count: state.reconciler.get_background().shared_domain_volume_count,
             summary: state.build_summary(),
             node_states: state.reconciler.iter_nodes(&NodeQuery::default()).map(|node| node.state).collect(),
-            rollout_states: state.reconciler.list_rollouts().iter().map(|rollout| rollout.state).collect(),
+            rollout_states: rollouts.iter().map(|rollout| rollout.state).collect(),
+            hold_reasons: rollouts.iter().filter_map(|rollout| Some(rollout.hold.as_ref()?.reason)).collect(),
             node_certificates: state.reconciler.list_node_certificates(),
             drains: state.reconciler.list_drains(),
             pass_times: state.pass_times.build_distribution(),
@@ -143,6 +147,8 @@ impl ClusterMetrics {
             summary.degraded_nodes.iter().map(|name| (name.as_str(), 1)))?;
         writer.write_gauges("rollouts", "Rollouts by state.", "state",
             RolloutState::ALL.iter().map(|state| (state.as_str(), count_equal(&self.rollout_states, state))))?;
+        writer.write_gauges("rollouts_held", "Running rollouts whose next wave is held, by reason.", "reason",
+            HoldReason::ALL.iter().map(|reason| (reason.as_str(), count_equal(&self.hold_reasons, reason))))?;
         writer.write_gauges("slow_volumes", "Volumes that were slow in the last 10 s, by cause.", "cause",
             SlowCause::ALL.iter().map(|cause| (cause.as_str(), self.slow_volumes.by_cause.get(cause).copied().unwrap_or(0))))?;
         writer.write_gauges("slow_volumes_by_node", "Slow volumes of the 10 nodes that cause the most.", "node", self.list_slow_nodes())?;
