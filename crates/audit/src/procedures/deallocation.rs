@@ -19,8 +19,8 @@ fn get_allocated_bytes(node: &Daemon) -> Result<u64> {
     node.disk.list_shard_files("container-").iter().map(|path| Ok(fs::metadata(path)?.blocks() * 512)).sum()
 }
 
-/// A fully written volume is deallocated, and must read as zeros. Its blocks shared some extents with other
-/// volumes, so the files must shrink by half of its size, and another volume must reuse nine tenths.
+/// A fully written volume is deallocated, and must read as zeros. The files must shrink by nine tenths of
+/// its size, and another volume must take no more than a tenth beyond that.
 pub async fn check_freed_space(fixture: &Fixture) -> Result<()> {
     let Fixture { api, cluster, load, .. } = fixture;
     // Otherwise the first writes to other volumes' blocks would take the space that this one frees.
@@ -57,7 +57,7 @@ pub async fn check_freed_space(fixture: &Fixture) -> Result<()> {
     for (node, written_bytes) in nodes.iter().zip(&written_sizes) {
         retry_until_ok(async || {
             let freed_bytes = written_bytes.saturating_sub(get_allocated_bytes(node)?);
-            ensure!(freed_bytes > VOLUME_BYTES / 2, "{} has freed only {freed_bytes} bytes", node.name);
+            ensure!(freed_bytes > VOLUME_BYTES / 10 * 9, "{} has freed only {freed_bytes} bytes", node.name);
             Ok(())
         })
         .await?;

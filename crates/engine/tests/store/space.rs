@@ -334,3 +334,35 @@ fn free_blocks_of_partly_used_extents_serve_another_store_of_a_full_disk() {
         fixture.check_remaining_blocks();
     }
 }
+
+#[test]
+fn discard_returns_nine_tenths_of_a_volume_that_was_written_beside_another() {
+    use rand::{Rng, SeedableRng};
+    const BLOCK_COUNT: u64 = 256 * 256;
+    for write_block_count in [32, 64, 256] {
+        let (disk, mut store) = create_store_with(1, StoreConfig::default());
+        let (mut now, mut random) = (Timestamp::default(), rand::rngs::SmallRng::seed_from_u64(1));
+        store.create_replica(OTHER_REPLICA, voldrain_types::VolumeId(2));
+        let mut write_other_replica = |store: &mut voldrain_engine::Store, now: &mut Timestamp| {
+            let (first_block, block_count) = (random.random_range(0..2048), random.random_range(1..=8_u64).pow(2));
+            let operation = match random.random_range(0..10) {
+                0 => Operation::Zero { first_block, block_count },
+                _ => build_write(first_block, block_count, 2),
+            };
+            commit_operation(store, OTHER_REPLICA, operation);
+            run_for(store, now, Duration::from_millis(20));
+        };
+        (0..500).for_each(|_| write_other_replica(&mut store, &mut now));
+        for first_block in (0..BLOCK_COUNT).step_by(write_block_count as usize) {
+            commit_operation(&mut store, REPLICA, build_write(first_block, write_block_count, 1));
+            write_other_replica(&mut store, &mut now);
+        }
+        write_checkpoint(&mut store);
+        let written_bytes = disk.get_allocated_bytes("container-");
+        commit_operation(&mut store, REPLICA, Operation::Zero { first_block: 0, block_count: BLOCK_COUNT });
+        (0..3000).for_each(|_| write_other_replica(&mut store, &mut now));
+        let freed_mebibytes = (written_bytes - disk.get_allocated_bytes("container-")) / MIB;
+        println!("writes of {write_block_count} blocks: {freed_mebibytes} MiB were freed");
+        assert!(freed_mebibytes > 256 * 9 / 10);
+    }
+}
