@@ -8,6 +8,8 @@ Injected `EIO`s showed that the engine took a failed read for a fact about the d
 
 **In writeback** the store asks for the page's blocks, and replaces the page once all have arrived. The first copied block proves nothing, because a source may have it in memory. Counting copies into gaps failed in the crash model. Without progress for 10 s the store fails with its log intact. Failing one replica would cost less, but its changes must then leave the shared log, and nothing else holds them.
 
+**A copy** took a failed read for corruption. An evacuation then copied the block as corrupt, and deleted its only intact replica. Scans now report the error, and that block waits until it is readable or overwritten.
+
 **Addresses** stay allocated while a read overlaps them. Waiting for all older reads is simpler, but one slow scan would then hold back all freed space.
 
 **Checksums.** A seeded CRC does not help: a CRC is linear, so pages that end with their own still collide. Blocks now have 32 bits of XXH3. A reader also accepts CRC-32C, which needs no flag in leaves, log records and tails, and lets random damage pass with probability 2^-31 instead of 2^-32. The CPU cost was not measured. `verify` asks for XXH3 in a field that 0.2.0 ignores, and repeats the round with CRC-32C if a reply shows that.

@@ -385,7 +385,8 @@ impl Query {
             }
         };
         let extents = pieces.chunk_by(is_continuation).map(build_extent).collect();
-        StoreEvent::ScanFinished { tag: self.tag, result: ScanResult { extents, next_block } }
+        let has_read_error = self.read_error_counts.values().any(|count| *count >= IMMEDIATE_READ_ATTEMPTS);
+        StoreEvent::ScanFinished { tag: self.tag, result: ScanResult { extents, next_block, has_read_error } }
     }
 }
 

@@ -562,7 +562,7 @@ impl Replica {
                     && state.gaps.iter().any(|gap| gap.blocks.contains(&next_block) && gap.after <= after));
             if is_lacking {
                 let reply = ScanReply {
-                    result: ScanResult { extents: Vec::new(), next_block },
+                    result: ScanResult { extents: Vec::new(), next_block, has_read_error: false },
                     covered_through: after,
                     committed: Some(committed),
                 };

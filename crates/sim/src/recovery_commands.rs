@@ -26,6 +26,7 @@ enum Step {
     MountEarlierDisk,
     CopyDisks,
     RollBackDisks,
+    FailLogReads,
     StartNodes,
     ReplaceNode,
     RecoverVolume,
@@ -36,12 +37,13 @@ enum Step {
     Verify,
 }
 
-const WEIGHTS: [(Step, u32); 13] = [
+const WEIGHTS: [(Step, u32); 14] = [
     (Step::InjectFaults, 8),
     (Step::MountEmptyDisk, 3),
     (Step::MountEarlierDisk, 5),
     (Step::CopyDisks, 2),
     (Step::RollBackDisks, 3),
+    (Step::FailLogReads, 2),
     (Step::StartNodes, 4),
     (Step::ReplaceNode, 10),
     (Step::RecoverVolume, 8),
@@ -121,6 +123,10 @@ impl World {
                     self.roll_back_disk(index);
                     self.start_node(index);
                 }
+                None
+            }
+            (Step::FailLogReads, _) => {
+                group.into_iter().for_each(|index| self.restart_with_unreadable_log(index));
                 None
             }
             (Step::StartNodes, _) => {

@@ -34,6 +34,8 @@ pub struct ScanResult {
     /// The end of the prefix: above the requested start, and equal to the requested end when no
     /// selected block remains.
     pub next_block: u64,
+    /// A read has failed, so the `Corrupt` blocks may be intact.
+    pub has_read_error: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

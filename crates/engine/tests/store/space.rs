@@ -344,7 +344,8 @@ fn discard_returns_nine_tenths_of_a_volume_that_was_written_beside_another() {
         let (mut now, mut random) = (Timestamp::default(), rand::rngs::SmallRng::seed_from_u64(1));
         store.create_replica(OTHER_REPLICA, voldrain_types::VolumeId(2));
         let mut write_other_replica = |store: &mut voldrain_engine::Store, now: &mut Timestamp| {
-            let (first_block, block_count) = (random.random_range(0..2048), random.random_range(1..=8_u64).pow(2));
+            let (first_block, block_count) =
+                (random.random_range(0..2048), random.random_range(1..=8_u64).pow(2));
             let operation = match random.random_range(0..10) {
                 0 => Operation::Zero { first_block, block_count },
                 _ => build_write(first_block, block_count, 2),

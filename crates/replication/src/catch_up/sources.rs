@@ -12,6 +12,8 @@ pub(super) struct SourceHistory {
     corrupt_blocks: BTreeSet<(ReplicaId, u64)>,
     /// Likewise, each that has reported that it lacks the first write of a block's gap.
     lacking_blocks: BTreeSet<(ReplicaId, u64)>,
+    /// Those of `corrupt_blocks` whose last read failed, so that they may be intact.
+    unreadable_blocks: BTreeSet<(ReplicaId, u64)>,
     /// A target uses the replica. Otherwise the record may be from a restored store, and lack members.
     pub has_session: bool,
 }
@@ -21,8 +23,12 @@ impl SourceHistory {
         self.failed_sources.push(source);
     }
 
-    pub fn note_corrupt_block(&mut self, source: ReplicaId, block: u64) {
+    pub fn note_corrupt_block(&mut self, source: ReplicaId, block: u64, has_read_error: bool) {
         self.corrupt_blocks.insert((source, block));
+        match has_read_error {
+            true => self.unreadable_blocks.insert((source, block)),
+            false => self.unreadable_blocks.remove(&(source, block)),
+        };
     }
 
     pub fn note_lacking_block(&mut self, source: ReplicaId, block: u64) {
@@ -58,7 +64,7 @@ impl SourceHistory {
     }
 
     /// Whether every member other than `destination` has reported `block` corrupt or lacking, or is a delta
-    /// that starts after the write `stamp`. An absent member may have the last intact copy, and would be
+    /// that starts after the write `stamp`. An absent or unreadable member may have the last intact copy, and would be
     /// removed once `destination` is in sync.
     pub fn is_write_lost(
         &self,
@@ -68,6 +74,7 @@ impl SourceHistory {
         stamp: SequenceNumber,
     ) -> bool {
         self.has_session
+            && self.unreadable_blocks.iter().all(|(_, unreadable_block)| *unreadable_block != block)
             && record.members.iter().filter(|member| member.replica != destination).all(|member| {
                 self.corrupt_blocks.contains(&(member.replica, block))
                     || self.lacking_blocks.contains(&(member.replica, block))

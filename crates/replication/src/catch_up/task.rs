@@ -117,7 +117,7 @@ impl PendingCopy {
         if block != self.blocks.start {
             return None;
         }
-        sources.note_corrupt_block(self.source, block);
+        sources.note_corrupt_block(self.source, block, result.has_read_error);
         Some(stamp)
     }
 

@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use voldrain_api as api;
-use voldrain_disk_io::OpenMode;
+use voldrain_disk_io::{AccessKind, Fault, OpenMode};
 use voldrain_reconciler::Command;
 
 use crate::process::get_node_name;
@@ -57,6 +57,17 @@ impl World {
             self.list_volumes().into_iter().filter(|volume| volume.health == api::VolumeHealth::Unavailable);
         self.environment.monitor.coverage.awaited_declaration_count += waiting.count() as u64;
         Ok(())
+    }
+
+    /// Every read of the log fails until the faults stop.
+    pub fn restart_with_unreadable_log(&mut self, index: usize) {
+        self.damage_disk(index, |disk| {
+            disk.set_fault_rule(|access| {
+                (access.kind == AccessKind::Read && access.path.starts_with("journal")).then_some(Fault::Fail)
+            })
+        });
+        self.kill_node(index);
+        self.start_node(index);
     }
 
     /// Kills a node, and deletes, truncates or flips a bit in one file of its store.

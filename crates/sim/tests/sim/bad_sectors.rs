@@ -1,7 +1,6 @@
 //! A sector that stays unreadable is repaired from another replica, and left as it is without one.
 
-use voldrain_api::VolumeHealth;
-use voldrain_disk_io::{AccessKind, Fault};
+use voldrain_api::{Role, VolumeHealth};
 use voldrain_history::Operation;
 use voldrain_sim::{Settings, World};
 
@@ -22,17 +21,6 @@ fn check_three_nodes(replica_nodes: &[usize], script: impl Fn(&mut World) -> Out
     }
 }
 
-fn restart_with_unreadable_log(world: &mut World, node: usize) -> Outcome {
-    world.damage_disk(node, |disk| {
-        disk.set_fault_rule(|access| {
-            (access.kind == AccessKind::Read && access.path.starts_with("journal")).then_some(Fault::Fail)
-        })
-    });
-    world.kill_node(node);
-    world.start_node(node);
-    world.run_for(seconds(1))
-}
-
 fn make_leaf_unreadable(world: &mut World, node: usize) {
     let leaf = world.locate_block(node, 0).leaf;
     world.damage_disk(node, |disk| disk.set_bad_sector(&leaf.file_name, leaf.offset));
@@ -42,7 +30,8 @@ fn make_leaf_unreadable(world: &mut World, node: usize) {
 fn writes_of_an_unreadable_log_are_copied_from_other_replicas() {
     for node in [0, 1] {
         check_three_nodes(&[0, 1, 2], |world| {
-            restart_with_unreadable_log(world, node)?;
+            world.restart_with_unreadable_log(node);
+            world.run_for(seconds(1))?;
             world.wait_for_healthy_volumes()?;
             assert!(world.get_coverage().catch_up_bytes > 0);
             world.check_identical_replicas()
@@ -55,7 +44,7 @@ fn unreadable_logs_without_another_copy_give_back_every_write_later() {
     for nodes in [&[0][..], &[0, 1, 2]] {
         check_three_nodes(nodes, |world| {
             world.set_paused(voldrain_sim::Machine::Controller(0), true);
-            nodes.iter().try_for_each(|node| restart_with_unreadable_log(world, *node))?;
+            nodes.iter().for_each(|node| world.restart_with_unreadable_log(*node));
             world.set_paused(voldrain_sim::Machine::Controller(0), false);
             check_stall(world, 1, Operation::Read)
         });
@@ -87,4 +76,21 @@ fn unreadable_leaves_without_another_copy_give_back_every_block_later() {
             world.wait_for_volume(|volume| volume.health == VolumeHealth::Unavailable)
         });
     }
+}
+
+#[test]
+fn evacuation_keeps_the_only_copy_of_an_unreadable_block() {
+    check_three_nodes(&[0], |world| {
+        let data = world.locate_block(0, CORRUPT_BLOCK).data;
+        world.damage_disk(0, |disk| disk.set_bad_sector(&data.file_name, data.offset));
+        world.evacuate(&[0])?;
+        world.run_for(seconds(30))?;
+        let replicas = world.get_volume(0).unwrap().replicas;
+        assert_eq!(
+            Vec::from_iter(replicas.iter().map(|replica| replica.role)),
+            [Role::InSync, Role::Syncing]
+        );
+        world.damage_disk(0, |disk| disk.clear_fault_rule());
+        world.wait_for_volume(|volume| volume.replicas.len() == 1 && volume.target_node != "node-0")
+    });
 }

@@ -39,6 +39,7 @@ define_schema! {
     message ScanResult for voldrain_storage::ScanResult {
         1 => extents: Vec<Extent>,
         2 => next_block: u64,
+        3 => has_read_error: bool,
     }
 
     message Extent for voldrain_storage::Extent {
