@@ -6,6 +6,7 @@
 
 mod evidence;
 pub(crate) mod links;
+mod starvation;
 mod symptoms;
 
 use std::collections::BTreeMap;

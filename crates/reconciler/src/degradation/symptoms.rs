@@ -13,6 +13,7 @@ use voldrain_types::control::NodeStatistics;
 use voldrain_types::{NodeId, Timestamp};
 
 use super::Evidence;
+use super::starvation::{DiskRound, StarvationDetector, get_median};
 
 const CONFIRMATION_ROUND_COUNT: u32 = 3;
 /// A slow disk finishes nothing in some rounds, and a lossy node loses nothing.
@@ -137,6 +138,15 @@ struct Round {
 }
 
 impl Round {
+    fn list_disks(&self) -> Vec<DiskRound> {
+        let working_nodes = self.nodes.iter().filter(|(_, node)| node.late_disk_time.total > 0);
+        Vec::from_iter(working_nodes.map(|(&id, node)| DiskRound {
+            node: id,
+            late_share: node.late_disk_time.get_value(),
+            work_rate: node.work.get_value(),
+        }))
+    }
+
     fn find_latest_disks(&mut self) {
         let mut disks = Vec::from_iter(self.nodes.iter().map(|(id, node)| (*id, node.late_disk_time)));
         disks.retain(|(_, time)| time.total > 0);
@@ -223,6 +233,7 @@ pub(super) enum Finding {
 #[derive(Default)]
 pub(super) struct SymptomDetector {
     round: Round,
+    starvation: StarvationDetector,
     histories: BTreeMap<NodeId, NodeHistory>,
     /// By source and destination.
     watched_links: FxHashMap<[NodeId; 2], WatchedLink>,
@@ -298,10 +309,9 @@ impl SymptomDetector {
         round.find_latest_disks();
         self.histories.retain(|id, _| is_reachable(*id));
         let working_nodes = round.nodes.iter().filter(|(_, node)| node.work.part > 0);
-        let mut usual_rates =
+        let usual_rates =
             Vec::from_iter(working_nodes.filter_map(|(id, _)| Some(self.histories.get(id)?.usual_work_rate)));
-        usual_rates.sort_by(f64::total_cmp);
-        let median_rate = usual_rates.get(usual_rates.len() / 2).copied().unwrap_or_default();
+        let median_rate = get_median(usual_rates.iter().copied());
         let mut findings = BTreeMap::new();
         for (&id, node) in &round.nodes {
             let history = self.histories.entry(id).or_default();
@@ -342,6 +352,10 @@ impl SymptomDetector {
                 }
                 history.symptoms = SymptomPeriod::default();
             }
+        }
+        for disk in self.starvation.finish_round(&round.list_disks()) {
+            let percent = (disk.late_share * 100.0).min(100.0) as u8;
+            findings.insert(disk.node, Finding::Confirmed(Evidence::SlowDisk { percent }));
         }
         findings
     }

@@ -142,6 +142,21 @@ fn disk_that_finishes_few_requests_is_excluded() {
 }
 
 #[test]
+fn very_slow_disk_is_excluded_although_all_round_trips_are_late() {
+    check_fleet(NODE_COUNT, |world| {
+        world.set_disk_delay(FAULTY_NODE, MILLISECOND * 250..MILLISECOND * 300);
+        // Each node stops for 50 ms of every 80 ms, at its own phase.
+        send_requests(world, 5, |world, step| {
+            (0..NODE_COUNT)
+                .for_each(|node| world.set_paused(Machine::Node(node), (step + node as u64) % 8 < 5));
+        })?;
+        assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+        (0..NODE_COUNT).for_each(|node| world.set_paused(Machine::Node(node), false));
+        run_load(world, None, 1)
+    });
+}
+
+#[test]
 fn single_stalls_of_one_disk_or_process_exclude_nothing() {
     check_fleet(NODE_COUNT, |world| {
         // The stalls last 300 ms, and drift through the controller's rounds.
