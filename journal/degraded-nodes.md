@@ -10,10 +10,25 @@ because some of its writes were fast. A lossy node made progress, so nothing rea
 | CPU | Round trips that peers measure | The node's own scheduler statistics: they miss network delay |
 | Load or fault | Work against the usual and the median rate | A fixed throughput: it depends on the hardware |
 | Probe | Syncing replicas that get real writes and are not awaited | Expiry: hosts feel every readmission |
+| One bad link | Targets switch over to the third replica | Dropping the far replica: it costs a copy, and needs probes |
 
-**Results** are from the simulator only (`gray_failures.rs`: 8 nodes, 800 requests a second, two seeds, alone and with
-a node retired). The tests require no request over 750 ms before the verdict, and none over 50 ms in the following 30 s.
-The thresholds were not tuned on real machines, and the cost of the samples was not measured.
+The simulator's tests (`gray_failures.rs`) require no request over 750 ms before the verdict, and none over 50 ms in the
+following 30 s.
+
+## Measurements
+
+`scripts/measure-faults`: 16 nodes in namespaces on 32 cores, ext4 on loop devices in tmpfs, about 36,000 IOPS, 5 to 14 s of
+fault. One run each. The slowest request, in ms:
+
+| Fault | 0.2.0 | Rounds of 300 ms, quiet machine | e795b41, with 24 to 45% steal (control) |
+|---|---|---|---|
+| Disk at 200 IOPS | 8,053 | 7,922, no verdict | 1,041 (866); mid wave 2,808 (325); 19,648 (3,865), no verdict |
+| A tenth of the CPU | 8,000 | 1,091 | 770 (459) |
+| 10% of sent, of received packets lost | | 66, 101 | |
+
+Both 500 ms goals are missed: a starved node's backlog is as old as the fault, and a verdict takes three rounds of 200 ms.
+Two rounds would give one pause of a process a verdict. The run without a verdict led to `starvation.rs`, which is tested
+only in the simulator.
 
 ## Wrong guesses
 
@@ -21,9 +36,19 @@ The thresholds were not tuned on real machines, and the cost of the samples was 
   runs. Degraded peers now get one every 20 ms.
 - That one rebuild at a time always ends. A volume on two degraded nodes kept the first node's replica until the
   second was rebuilt, which waited for the first.
+- That a slow disk finishes three late requests in each round. A cgroup's limit gave two to four at 8,500 IOPS.
+- That lateness can be counted at completions of small requests. Under load the log's writes are large, and a throttled one
+  takes seconds. It now counts in flight, with 32 MB/s allowed for the size.
+- That overload means more than 1.5 times a node's own usual work. A hot node that tipped over at its usual rate got a
+  verdict in three of three runs. Work cannot tell it from a throttled node that still meets its demand, but the shard's CPU
+  time can. One run since gave no verdict.
+- That every round without a symptom shows the usual rate. A saturated link finishes too few round trips for a symptom.
+- That 0 late of a few round trips is a quiet fleet. On an idle, noisy network the probes of one node renewed its verdict.
+- That the other disks are a fair reference. One hung disk among eight hid a slow one, and a paused process looks like a
+  slow disk.
 
 ## Not built
 
-Faster detection of a power loss or a cut link, timeouts that follow a link's delay, and the resignation of a degraded
-leader. The per-volume `Slow` report remains, for nodes beyond the cap and for too little traffic to compare. A disk that
-is slow only for reads passes its probe.
+A verdict for one disk of several: it degrades the whole node. The per-volume `Slow` report remains, for nodes beyond the cap
+and for too little traffic to compare; it dropped 6 replicas in one overloaded run with 26% steal. A disk that is slow only
+for reads passes its probe.

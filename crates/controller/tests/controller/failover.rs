@@ -162,3 +162,24 @@ async fn store_is_attested_by_more_nodes_than_may_join_at_once() {
     };
     tokio::time::timeout(TEST_TIMEOUT, join_all((0..NODE_COUNT).map(receive_snapshot))).await.unwrap();
 }
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn leader_that_hears_no_node_resigns_to_its_standby() {
+    let cluster = ReplicatedCluster::start(Duration::from_secs(2)).await;
+    let first_leader = cluster.client.get_cluster().await.unwrap().leader;
+    let index: usize = first_leader.trim_start_matches("controller-").parse().unwrap();
+    // More nodes than are online join, and then send nothing on their open streams.
+    let mut silent_streams = Vec::new();
+    for number in 0..=cluster.nodes.len() {
+        let hello = build_hello(&format!("silent-{number}"));
+        silent_streams.push(open_stream(cluster.controllers[index].node_address, None, hello).await.unwrap());
+    }
+    let wait_for_successor = async {
+        while !cluster.client.get_cluster().await.is_ok_and(|summary| summary.leader != first_leader) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, wait_for_successor).await.unwrap();
+    wait_for_online_nodes(&cluster.client, 5).await;
+}
