@@ -108,6 +108,7 @@ function createPlots({ periods, totals, samples, nodes }) {
     createSection(
       "plots",
       "Over time",
+      ...(periods.length > 1 ? [createNote("A dashed line stands for the time between two windows.")] : []),
       createTimePlot("Longest wait of any volume", scale, selectField("longest_wait_us"), formatDuration),
       createTimePlot(
         "Volumes at reduced redundancy",

@@ -43,8 +43,8 @@ export function createRolloutBadge(rollout) {
   if (rollout.state === "completed" && skippedCount > 0) {
     return createBadge("attention", `ended, ${formatCount(skippedCount)} left behind`);
   }
-  if (rollout.state === "running" && rollout.hold) return createBadge("attention", "held");
   if (rollout.state === "running" && !rollout.runner) return createBadge("attention", "no runner");
+  if (rollout.state === "running" && rollout.hold) return createBadge("attention", "held");
   return createBadge(rollout.state);
 }
 

@@ -123,6 +123,8 @@ fn format_summary(report: &RolloutReport) -> String {
     let state =
         format!("{}{}", rollout.state, if report.is_final { "" } else { " (the report is not final)" });
     let fields = [("Rollout", rollout.label.clone()), ("State", state)].into_iter().chain(periods).chain([
+        ("Command", format_list(&rollout.settings.command)),
+        ("Check", format_list(&rollout.settings.check_command)),
         ("Time at work", format_time_span(totals.working_time_ms)),
         ("Nodes done", format!("{} of {}", list_nodes(RolloutNodePhase::Done).count(), rollout.nodes.len())),
         ("Left behind", format_list(list_nodes(RolloutNodePhase::Skipped))),
@@ -144,9 +146,9 @@ fn format_summary(report: &RolloutReport) -> String {
     let mut nodes = report.nodes.clone();
     nodes.sort_by_key(|node| std::cmp::Reverse(sum_phase_times_ms(node, is_out_of_service)));
     nodes.truncate(SUMMARY_NODE_COUNT);
-    // The timelines have each node's steps.
+    // The timelines have the start of each node's command.
     let mut events = report.events.clone();
-    events.retain(|event| event.kind != "rollout" || event.node.is_none());
+    events.retain(|event| !(event.kind == "rollout" && event.message.contains("starts the command")));
     let mut event_title = "Events".to_owned();
     if events.len() > SUMMARY_EVENT_COUNT {
         events.sort_by_key(|event| !event.is_by_operator());

@@ -71,7 +71,7 @@ define_table!(Attachment, |attachment| {
 
 define_table!(Drain, |drain| {
     "NODE" => drain.node,
-    "STATE" => drain.state,
+    "STATE" => if drain.evacuate && drain.remaining_count > 0 { "evacuating" } else { drain.state.as_str() },
     "LABELS" => format_list(&drain.labels),
     "RETIRE" => format_boolean(drain.retire),
     "REMAINING" => drain.remaining_count,

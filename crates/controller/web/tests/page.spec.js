@@ -71,6 +71,7 @@ test("a blocked evacuation and a blocked retirement are not shown as drained", a
   await expect(page.locator("#blockers")).toContainText("no-replica-node");
   const [drain] = JSON.parse((await workspace.runCommand("get drains -o json")).stdout);
   expect([drain.evacuate, drain.remaining_count, drain.blockers.length]).toEqual([true, 2, 2]);
+  expect((await workspace.runCommand("get drains")).stdout).toMatch(/node-0 +evacuating/);
 
   await workspace.post("evacuate", { nodes: ["node-0"], cancel: true });
   await workspace.runCommand("drain node-0 node-1 --label both --retire --no-wait");

@@ -103,7 +103,11 @@ async fn formats_describe_an_aborted_rollout() {
             .all(|text| summary.contains(text)),
         "{summary}"
     );
-    assert!(!summary.contains("not final"), "{summary}");
+    assert!(!summary.contains("not final") && !summary.contains("starts the command"), "{summary}");
+    assert!(
+        summary.lines().any(|line| line.starts_with("Command:") && line.ends_with(" false")),
+        "{summary}"
+    );
     let csv = workspace.run_ok("rollout report --label kernel --format csv").await.stdout;
     assert!(csv.starts_with("volume,longest_wait_us,") && csv.lines().count() == 13, "{csv}");
     let report = workspace.get_json("rollout report --label kernel --search VOLUME-10").await;
