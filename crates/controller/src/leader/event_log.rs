@@ -16,12 +16,12 @@ use voldrain_reconciler::Pause;
 
 use crate::store::envelope::{unwrap_payload, wrap_payload};
 use crate::store::events::{EVENT_KEY_PREFIX, decode_events, encode_events};
-use crate::store::{Records, Write};
+use crate::store::{Records, Write, count_value_bytes};
 
 /// The reconciler's 256 events a transaction then touch at most 5 chunks of a ring.
 const CHUNK_LENGTH: usize = 64;
-/// The most chunks that one transaction rewrites only to add pauses.
-const MAX_AMENDED_CHUNK_COUNT: usize = 8;
+/// Once a transaction has this much of the log, it rewrites no further chunk only to add pauses.
+const MAX_AMENDED_BYTES: usize = 128 << 10;
 
 struct RingLayout {
     key_prefix: &'static str,
@@ -113,15 +113,19 @@ impl EventLog {
                 changed_slots.insert((ring_index, self.append_to_ring(ring_index, sequence)));
             }
         }
-        let max_slot_count = changed_slots.len() + MAX_AMENDED_CHUNK_COUNT;
-        while changed_slots.len() < max_slot_count
+        let mut writes = Vec::from_iter(
+            changed_slots.iter().map(|&(ring_index, slot)| self.encode_chunk(ring_index, slot)),
+        );
+        while count_value_bytes(&writes) < MAX_AMENDED_BYTES
             && let Some(sequence) = self.amended_sequences.pop_first()
         {
             for (ring_index, ring) in self.rings.iter().enumerate() {
-                changed_slots.extend(find_chunk(ring, sequence).map(|index| (ring_index, ring[index].slot)));
+                let slot = find_chunk(ring, sequence).map(|index| ring[index].slot);
+                let slot = slot.filter(|&slot| changed_slots.insert((ring_index, slot)));
+                writes.extend(slot.map(|slot| self.encode_chunk(ring_index, slot)));
             }
         }
-        changed_slots.into_iter().map(|(ring_index, slot)| self.encode_chunk(ring_index, slot)).collect()
+        writes
     }
 
     /// Returns the slot of the chunk that took `sequence`.

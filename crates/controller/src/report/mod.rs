@@ -32,11 +32,13 @@ use self::recorder::{MAX_FINAL_REPORT_COUNT, MAX_PERIODIC_BYTES, Recorder};
 pub use self::storage::StoredReport;
 use self::table::Durability;
 use crate::activity::ActivityStore;
-use crate::store::{Leadership, StoreError, Write};
+use crate::store::{Leadership, StoreError, Write, count_value_bytes};
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// Leaves the store to the reconciler between two periodic writes.
 const WRITE_INTERVAL: Duration = Duration::from_millis(20);
+/// With the reports' writes, such a transaction stays within etcd's default limit of 1.5 MiB.
+const MAX_EXTENDED_TRANSACTION_BYTES: usize = 896 << 10;
 /// A long wait is read for this long after its end. A node keeps those that it could not send to a leader.
 const LONG_WAIT_AGE_MS: u64 = 120_000;
 
@@ -79,7 +81,10 @@ impl Reports {
         let mut recorder = self.lock_recorder().await;
         let now_ms = get_unix_time_ms();
         recorder.observe_transaction(now_ms, transaction, |node| self.activity.get_silence(node));
-        writes.extend(recorder.take_writes(now_ms, Durability::Immediate));
+        // Otherwise the next write has the changes.
+        if count_value_bytes(&writes) <= MAX_EXTENDED_TRANSACTION_BYTES {
+            writes.extend(recorder.take_writes(now_ms, Durability::Immediate));
+        }
         self.leadership.commit_writes(writes).await
     }
 
@@ -129,7 +134,7 @@ impl Reports {
         if writes.is_empty() {
             return Ok(false);
         }
-        let size_bytes: usize = writes.iter().flat_map(|write| &write.value).map(|value| value.len()).sum();
+        let size_bytes = count_value_bytes(&writes);
         self.leadership.commit_writes(writes).await.map(|()| size_bytes >= MAX_PERIODIC_BYTES)
     }
 

@@ -10,7 +10,7 @@ use voldrain_types::*;
 use super::recorder::{MAX_FINAL_REPORT_COUNT, Recorder};
 use super::storage::StoredReport;
 use super::table::{Durability, SHARD_COUNT};
-use crate::store::{Records, Write};
+use crate::store::{Records, Write, count_value_bytes};
 
 const SILENCE: Duration = Duration::from_millis(300);
 
@@ -82,7 +82,7 @@ impl Fixture {
     }
 
     fn apply_writes(&mut self, writes: Vec<Write>) {
-        let size_bytes = writes.iter().flat_map(|write| &write.value).map(|value| value.len()).sum();
+        let size_bytes = count_value_bytes(&writes);
         self.max_commit_bytes = self.max_commit_bytes.max(size_bytes);
         for Write { key, value } in writes {
             match value {

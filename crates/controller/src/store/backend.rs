@@ -56,6 +56,10 @@ pub struct Write {
     pub value: Option<Bytes>,
 }
 
+pub fn count_value_bytes(writes: &[Write]) -> usize {
+    writes.iter().flat_map(|write| &write.value).map(Bytes::len).sum()
+}
+
 /// An opaque value that changes with each heartbeat of a leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Heartbeat(pub [i64; 2]);

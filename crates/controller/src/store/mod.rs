@@ -27,6 +27,7 @@ mod standby;
 
 pub use backend::{
     Backend, Compaction, Condition, Heartbeat, LogPosition, MAX_OPERATION_COUNT, StoreError, Usage, Write,
+    count_value_bytes,
 };
 pub use checksum::{append_checksum, strip_checksum};
 pub use embedded::EmbeddedBackend;
