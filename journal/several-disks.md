@@ -33,6 +33,7 @@ a replica, each disk is admitted by itself, and admitting an unknown old disk of
 | Simulator, seed 32 of the first 200 | `delete disk` on a working disk replaced a required member at once by an empty one, while the old one still acknowledged writes | Only after its node reports it failed |
 | Seeds 34, 52, 65, 94 | A disk that was moved onto the path of a missing one made the path name two disks, and the advised command acted on the wrong one | The path names the disk in use, and the message gives the other's id |
 | Real processes | `replace disk` within 2 s of the mount saw the report of the removed disk, and accepted that one again | A disk with data always needs `--accept-data-loss`, and the command retries for 5 s |
+| A disk removed for 8 s under load | Its replicas reported failure before the heartbeat said that the disk was closed, so all were rebuilt at once. Three-node tests had no node to rebuild on | The replica itself reports `DiskClosed` |
 | A full btrfs | With only the stores' files exempt from copy-on-write, the node could not save its identity, and the disk stayed closed | The flag is set on the disk's directory |
 
 # Stranded space

@@ -300,6 +300,7 @@ impl Volume {
     pub fn report_replica_status(&mut self, context: &mut Context) {
         let state = self.replica.get_state(context);
         let condition = match state {
+            None if self.replica.disk.is_none() => ReplicaCondition::DiskClosed,
             None if self.replica.is_diverged() => ReplicaCondition::Diverged,
             None if context.store.is_damaged(self.replica.id) => ReplicaCondition::Damaged,
             None => ReplicaCondition::Failed,

@@ -119,6 +119,8 @@ pub enum ReplicaCondition {
     Incomplete { has_source: bool },
     /// Its storage failed. Until the node restarts it only describes its log.
     Failed,
+    /// Its additional disk is not open. It answers nothing until that returns.
+    DiskClosed,
     /// It failed because its blocks are lost, so a restart does not help. Its node can hold a new replica.
     Damaged,
     /// It belongs to an abandoned history. It answers nothing, is replaced, and remains as an orphan.
@@ -146,7 +148,11 @@ impl ReplicaStatus {
     }
 
     pub fn is_failed(&self) -> bool {
-        self.condition == ReplicaCondition::Failed || self.is_damaged()
+        self.condition == ReplicaCondition::Failed || self.is_disk_closed() || self.is_damaged()
+    }
+
+    pub fn is_disk_closed(&self) -> bool {
+        self.condition == ReplicaCondition::DiskClosed
     }
 
     /// Whether the volume cannot use its blocks, even after a restart.

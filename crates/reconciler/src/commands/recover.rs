@@ -109,7 +109,7 @@ fn check_recoverable(
             ErrorKind::Unsafe,
             format!(
                 "the replica on node {node} is intact, but its storage has failed; repair the storage and \
-                 restart the node, or stop the node to give up that replica"
+                 restart the node, or stop the node or run `voldrain delete disk` to give up that replica"
             ),
         )
     } else if is_retirement_final(cluster, source) {

@@ -27,7 +27,7 @@ pub fn describe_disk(node: &Node, disk: DiskKey) -> String {
     }
 }
 
-/// Returns the data directory, the recorded disks, and then the listed paths that have none.
+/// Returns the data directory, and then by path the recorded disks and the listed paths that have none.
 pub fn list_disk_statuses(cluster: &ClusterState, node: &Node) -> Vec<api::DiskStatus> {
     let disks = &node.record.disks;
     let build_status = |disk: DiskKey, id, (state, message)| {
@@ -76,6 +76,7 @@ pub fn list_disk_statuses(cluster: &ClusterState, node: &Node) -> Vec<api::DiskS
             message: Some(describe_found_disk(cluster, node, found)),
         });
     }
+    statuses[1..].sort_by(|left, right| left.path.cmp(&right.path));
     statuses
 }
 

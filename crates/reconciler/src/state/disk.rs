@@ -112,9 +112,4 @@ impl Node {
             || self.has_disk_stage(disk, None, FaultStage::Abandoned)
             || self.has_disk_stage(disk, Some(DiskHealth::Hung), FaultStage::Abandoned)
     }
-
-    /// Whether the disk is not open and may still return, like an offline node.
-    pub fn is_disk_awaited(&self, disk: DiskKey) -> bool {
-        self.get_disk_health(disk).is_none() && !self.is_disk_abandoned(disk)
-    }
 }

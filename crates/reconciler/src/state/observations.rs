@@ -110,6 +110,11 @@ impl ClusterState {
             }
         }
         let (is_stalled, disk_health) = (statistics.is_inventory_stalled, statistics.disk_health);
+        let get_health = |disk: &voldrain_types::DiskStatistics| (disk.id, disk.health);
+        let previous_disks = self.nodes[&id].observed.statistics.additional_disks.iter();
+        if !previous_disks.map(get_health).eq(statistics.additional_disks.iter().map(get_health)) {
+            self.mark_node_dirty(id);
+        }
         let previous = std::mem::replace(&mut self.observe_node(id).statistics, statistics);
         if previous.disk_health != disk_health {
             self.mark_node_dirty(id);

@@ -5,6 +5,7 @@ use voldrain_types::{Member, MemberHealth, NodeId, Role, TargetPhase};
 
 use crate::certificates::describe_expired_nodes;
 use crate::disks::DiskAdmission;
+use crate::disks::views::get_disk_name;
 use crate::rollback::RollbackRecovery;
 use crate::rollback::confirmation::{is_disk_known, iter_missing_members};
 use crate::state::{ClusterState, Volume};
@@ -60,11 +61,22 @@ pub fn list_lossless_remedies(cluster: &ClusterState, volume: &Volume) -> Vec<St
     };
     let can_return = |member: &&Member| is_absent(cluster, volume, member) && !is_lost(member);
     let is_intact = |member: &&Member| !is_absent(cluster, volume, member) && !volume.is_incomplete(member);
+    let is_disk_closed = |member: &Member| {
+        let node = &cluster.nodes[&member.node];
+        node.is_reachable() && node.get_disk_health(member.disk).is_none()
+    };
     let describe_return = |members: Vec<&Member>| {
         let (failed, away): (Vec<&Member>, Vec<&Member>) = members.into_iter().partition(|member| {
             cluster.nodes[&member.node].is_reachable() && volume.has_storage_failed(member)
         });
-        let steps = [("start", away), ("repair the storage of and restart", failed)].into_iter();
+        let (closed, failed): (Vec<&Member>, Vec<&Member>) =
+            failed.into_iter().partition(|member| is_disk_closed(member));
+        let steps = [
+            ("start", away),
+            ("mount the missing disk of", closed),
+            ("repair the storage of and restart", failed),
+        ]
+        .into_iter();
         let steps = steps.filter(|(_, members)| !members.is_empty()).map(|(verb, members)| {
             format!("{verb} {}", cluster.join_node_names(members.iter().map(|member| member.node)))
         });
@@ -85,13 +97,19 @@ pub fn list_lossless_remedies(cluster: &ClusterState, volume: &Volume) -> Vec<St
         |member: &&Member| volume.find_replica_status(member).is_some_and(|status| status.is_trusted());
     let declaration = match required[..] {
         [member]
-            if !cluster.nodes[&member.node].is_reachable()
+            if (!cluster.nodes[&member.node].is_reachable() || is_disk_closed(member))
                 && !intact.is_empty()
                 && intact.len() + 1 == record.iter_required_members().count()
                 && !intact.iter().any(is_trusted) =>
         {
             let node = cluster.get_node_name(member.node);
-            Some(format!("if the disk of {node} is lost, run `voldrain replace node {node}`"))
+            let command = match is_disk_closed(member) {
+                true => {
+                    format!("delete disk {node}:{}", get_disk_name(&cluster.nodes[&member.node], member.disk))
+                }
+                false => format!("replace node {node}"),
+            };
+            Some(format!("if the disk of {node} is lost, run `voldrain {command}`"))
         }
         _ => None,
     };

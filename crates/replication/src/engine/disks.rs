@@ -34,7 +34,10 @@ impl<S: ReplicaStore + 'static> Engine<StoreSet<S>> {
         self.process_store_events();
         // Its replicas open again if the disk returns, as after a restart.
         store.list_replicas().iter().for_each(|replica| _ = self.failed_replicas.remove(replica));
-        self.volumes.values_mut().for_each(|volume| _ = volume.replica.disk.take_if(|other| *other == disk));
+        let closed = self.volumes.iter().filter(|(_, volume)| volume.replica.disk == Some(disk));
+        for id in std::collections::BTreeSet::from_iter(closed.map(|(id, _)| *id)) {
+            self.with_volume(id, |volume, _| (volume.replica.disk, volume.replica.has_status_change) = (None, true));
+        }
         self.context.disk_monitors.remove_disk(disk);
         self.context.health_meter.remove_disk(disk);
         self.probed_request_counts.remove(&disk);

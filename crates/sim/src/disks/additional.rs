@@ -58,7 +58,8 @@ pub fn run_several_disks(settings: Settings) -> Result<Coverage, Failure> {
         ..settings
     })?;
     let unreliable_node = world.environment.random.random_range(0..world.environment.settings.node_count);
-    (world.allows_recovery, world.allows_disk_faults) = (false, false);
+    // With them, the node also returns with old data on all its disks, or with none.
+    (world.allows_recovery, world.allows_disk_faults) = (false, settings.seed % 2 == 1);
     let mut copy = None;
     for _ in 0..ROUND_COUNT {
         world.inject_disk_fault(unreliable_node, &mut copy);

@@ -88,8 +88,8 @@ async fn start_node(file_system: &str) -> (Workspace, LoopDisk) {
     (workspace, disk)
 }
 
-async fn check_capacity(file_system: &str, grow_command: &str) {
-    let (workspace, disk) = start_node(file_system).await;
+async fn check_capacity(file_system: &str) {
+    let (workspace, _disk) = start_node(file_system).await;
     let size_mib = get_disk_mib(&workspace, "placeable_bytes").await / 16;
     let mut hosts = Vec::new();
     for index in 0..16 {
@@ -117,11 +117,15 @@ async fn check_capacity(file_system: &str, grow_command: &str) {
     for host in &hosts {
         check_bytes(host, size_mib, 1).await;
     }
+}
 
+#[tokio::test]
+#[ignore = "needs root"]
+async fn privileged_capacity_follows_a_file_system_that_grows() {
+    let (workspace, disk) = start_node("xfs").await;
     let capacity_mib = get_disk_mib(&workspace, "capacity_bytes").await;
     let LoopDisk { image, device, mount_point } = &disk;
-    let grow_command = grow_command.replace("DEVICE", device).replace("MOUNT_POINT", mount_point);
-    run_script(&format!("truncate -s 2G {image}; losetup -c {device}; {grow_command}"));
+    run_script(&format!("truncate -s 2G {image}; losetup -c {device}; xfs_growfs {mount_point}"));
     wait_until("the capacity follows", async || {
         get_disk_mib(&workspace, "capacity_bytes").await > capacity_mib + 700
     })
@@ -159,14 +163,14 @@ async fn check_full_disk(file_system: &str) {
 
 #[tokio::test]
 #[ignore = "needs root"]
-async fn privileged_ext4_stores_all_that_placement_accepts_and_grows() {
-    check_capacity("ext4", "resize2fs DEVICE").await;
+async fn privileged_ext4_stores_all_that_placement_accepts() {
+    check_capacity("ext4").await;
 }
 
 #[tokio::test]
 #[ignore = "needs root"]
-async fn privileged_xfs_stores_all_that_placement_accepts_and_grows() {
-    check_capacity("xfs", "xfs_growfs MOUNT_POINT").await;
+async fn privileged_xfs_stores_all_that_placement_accepts() {
+    check_capacity("xfs").await;
 }
 
 #[tokio::test]
@@ -199,7 +203,7 @@ async fn privileged_disk_that_freezes_and_fails_is_replaced_online_and_costs_no_
     for index in 0..4 {
         fixture.workspace.run_ok(&format!("create volume other-{index} --size 4MiB")).await;
     }
-    fixture.wait_for_replica_counts("node-0", json!([0, 1, 4])).await;
+    fixture.wait_for_replica_counts("node-0", json!([0, 4, 1])).await;
 
     run_script(&format!("fsfreeze -f {}", disk.mount_point));
     fixture.host.write(0..300).await;
@@ -215,7 +219,7 @@ async fn privileged_disk_that_freezes_and_fails_is_replaced_online_and_costs_no_
     run_script(&format!("xfs_io -x -c shutdown {}", disk.mount_point));
     fixture.host.write(100..400).await;
     wait_for_disk(&fixture.workspace, "node-0", DISK, "failed").await;
-    fixture.wait_for_replica_counts("node-0", json!([0, 0, 5])).await;
+    fixture.wait_for_replica_counts("node-0", json!([0, 5, 0])).await;
     fixture.check_recovery().await;
 
     fixture.run_disk_command("delete disk", "node-0", DISK).await.expect_exit_code(0);

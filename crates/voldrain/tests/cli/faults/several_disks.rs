@@ -127,7 +127,8 @@ async fn replicas_spread_over_disks_and_survive_a_crash_and_swapped_paths() {
 
 #[tokio::test]
 async fn unmounted_disk_costs_only_its_replicas_and_catches_up_when_it_returns() {
-    let mut fixture = Fixture::with_two_disks("--nodes 3").await;
+    // A needless rebuild would go to the fourth node.
+    let mut fixture = Fixture::with_two_disks("--nodes 4").await;
     fixture.control("kill", "node-0").await;
     fixture.rename_disk("node-0", "a", "unmounted");
     fs::create_dir(get_disk_path(&fixture.workspace, "node-0", "a")).unwrap();
@@ -271,4 +272,22 @@ async fn replaced_data_directory_keeps_the_replicas_of_the_other_disks() {
     assert_eq!(fixture.count_replicas("node-0").await, json!([0, 1, 1]));
     let copied_bytes = fixture.workspace.get_node("node-0").await["catch_up_bytes"].as_u64().unwrap();
     assert!(copied_bytes < 1 << 20, "{copied_bytes} bytes were copied");
+}
+
+#[tokio::test]
+async fn volume_that_waits_for_a_missing_disk_names_the_command_that_gives_it_up() {
+    let mut fixture = Fixture::with_two_disks("--nodes 3").await;
+    fixture.control("kill", "node-2").await;
+    fixture.host.write(0..300).await;
+    fixture.control("kill", "node-0 node-1").await;
+    fixture.rename_disk("node-0", "a", "unmounted");
+    fixture.control("start", &NODES.join(" ")).await;
+    let command = format!("delete disk {}", get_disk_name(&fixture.workspace, "node-0", "a"));
+    wait_until("the volume names both remedies", async || {
+        let message = get_volume(&fixture.workspace).await["message"].to_string();
+        message.contains("mount the missing disk of node-0") && message.contains(&command)
+    })
+    .await;
+    fixture.workspace.run_ok(&command).await;
+    fixture.check_recovery().await;
 }
