@@ -217,7 +217,12 @@ impl NodeCore {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        let output = self.outputs.pop_front()?;
+        // Heartbeats list the open disks, and the first one of a run precedes their admission.
+        if matches!(&output, Output::AdmittedDisks(claims) if !claims.is_empty()) {
+            self.streams.request_heartbeat(&mut self.outputs);
+        }
+        Some(output)
     }
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {

@@ -36,7 +36,9 @@ impl<S: ReplicaStore + 'static> Engine<StoreSet<S>> {
         store.list_replicas().iter().for_each(|replica| _ = self.failed_replicas.remove(replica));
         let closed = self.volumes.iter().filter(|(_, volume)| volume.replica.disk == Some(disk));
         for id in std::collections::BTreeSet::from_iter(closed.map(|(id, _)| *id)) {
-            self.with_volume(id, |volume, _| (volume.replica.disk, volume.replica.has_status_change) = (None, true));
+            self.with_volume(id, |volume, _| {
+                (volume.replica.disk, volume.replica.has_status_change) = (None, true)
+            });
         }
         self.context.disk_monitors.remove_disk(disk);
         self.context.health_meter.remove_disk(disk);
