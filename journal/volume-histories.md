@@ -31,7 +31,10 @@ A member whose position the list excludes is diverged. Scans check the same at b
 
 **The simulator** compares in-sync replicas on copies of their disks. Its first version failed on a correct run: a catch-up omits
 a block that a later entry overwrites, so blocks in a tail are not compared. `--recovery-commands` swaps disks and issues the
-commands at random. Of its first 1,200 runs, 8 failed, all through faults of its own operator or checks.
+commands at random. Of its first 1,200 runs, 8 failed, all through faults of its own operator or checks. With unreadable logs
+added, 5 of 3,000 failed: one [real fault](read-errors.md), one faulty check, two with blocks that were corrupt on every replica
+after accepted losses, and one in which `delete node --force` changed an unconfirmed record, which the monitor does not follow.
+The cause of the corrupt blocks was not confirmed, and logs now fail only in runs that accept no loss.
 
 **Open.** A replica of 0.2.0, or one that has missed 32 epochs, is compared by its sequence number and by the background
 verification only. The mark of a forked replica is in memory, and the target sets it again after a restart.

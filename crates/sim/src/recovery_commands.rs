@@ -125,7 +125,8 @@ impl World {
                 }
                 None
             }
-            (Step::FailLogReads, _) => {
+            // With old disks in place of the others, the blocks that a lost log leaves corrupt have no source.
+            (Step::FailLogReads, _) if !allows_loss => {
                 group.into_iter().for_each(|index| self.restart_with_unreadable_log(index));
                 None
             }
@@ -148,7 +149,12 @@ impl World {
                     force,
                 })
             }
-            (Step::DeleteNode, _) => Some(Command::RemoveNode { node, force }),
+            (Step::DeleteNode, _) => {
+                // A deleted node registers again without its labels.
+                self.label_commands.remove(&index);
+                self.retirements.retired_nodes.remove(&index);
+                Some(Command::RemoveNode { node, force })
+            }
             (Step::Evacuate, _) => {
                 Some(Command::Evacuate(api::EvacuateRequest { nodes: vec![node], cancel: is_variant }))
             }
@@ -158,7 +164,7 @@ impl World {
                 assume_current: !is_variant,
             })),
             (Step::Verify, Some(volume)) => Some(Command::Verify { volume }),
-            (Step::RollBackDisks | Step::RecoverVolume | Step::Verify, _) => None,
+            (Step::RollBackDisks | Step::FailLogReads | Step::RecoverVolume | Step::Verify, _) => None,
         };
         command.into_iter().for_each(|command| _ = self.submit_command(command));
         Ok(())

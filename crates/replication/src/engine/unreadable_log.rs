@@ -2,22 +2,25 @@
 
 use voldrain_storage::ReplicaStore;
 use voldrain_types::control::Assignment;
-use voldrain_types::{DiskKey, Role};
+use voldrain_types::{DiskKey, Member, Role};
 
 use super::Engine;
 use crate::volume::Volume;
 
 impl<S: ReplicaStore + 'static> Engine<S> {
-    /// Resumes the store of `disk` once the controller has dropped each of its replicas in favour of an in-sync one. Until
+    /// Resumes the store of `disk` once the controller has dropped each of its replicas for `min_copies` in-sync ones. Until
     /// then nothing is written, so a disk that recovers gives back every write.
     pub(super) fn try_discard_unreadable_log(&mut self, disk: DiskKey) {
         let (store, node) = (&self.context.store, self.context.node);
         let has_other_copy = |volume: &Volume| {
             let record = &volume.record;
+            let is_copy = |member: &&Member| {
+                member.role == Role::InSync && self.context.links.is_peer_online(member.node)
+            };
+            // Beside a delta, a stale replica is the second copy of the older writes.
             let is_dropped = record.find_member(node).is_some_and(|member| !member.role.is_required())
-                && record.members.iter().any(|member| {
-                    member.role == Role::InSync && self.context.links.is_peer_online(member.node)
-                });
+                && record.members.iter().all(Member::is_full)
+                && record.members.iter().filter(is_copy).count() >= usize::from(record.min_copies);
             let is_confirmed = volume.startup_fence == record.epoch;
             is_confirmed && !record.requires_full_comparison() && (is_dropped || !record.is_initialized())
         };

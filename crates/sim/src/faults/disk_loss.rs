@@ -70,6 +70,10 @@ impl World {
         self.start_node(index);
     }
 
+    pub fn has_failed_store(&self, index: usize) -> bool {
+        self.nodes[&index].has_failed_store()
+    }
+
     /// Kills a node, and deletes, truncates or flips a bit in one file of its store.
     pub(crate) fn damage_random_file(&mut self, index: usize) {
         self.kill_node(index);

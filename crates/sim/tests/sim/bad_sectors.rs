@@ -94,3 +94,18 @@ fn evacuation_keeps_the_only_copy_of_an_unreadable_block() {
         world.wait_for_volume(|volume| volume.replicas.len() == 1 && volume.target_node != "node-0")
     });
 }
+
+#[test]
+fn unreadable_log_of_a_stale_replica_is_kept_while_a_delta_depends_on_it() {
+    check_three_nodes(&[0, 1], |world| {
+        retire_node(world, 1)?;
+        write_blocks(world, 0..4)?;
+        // Otherwise the delta would become a full replica.
+        world.drain(&[2], false)?;
+        world.restart_with_unreadable_log(1);
+        world.run_for(seconds(5))?;
+        assert_eq!(find_delta_node(world), 2);
+        assert!(world.has_failed_store(1));
+        Ok(())
+    });
+}
