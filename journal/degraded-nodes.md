@@ -46,6 +46,10 @@ only in the simulator.
 - That 0 late of a few round trips is a quiet fleet. On an idle, noisy network the probes of one node renewed its verdict.
 - That the other disks are a fair reference. One hung disk among eight hid a slow one, and a paused process looks like a
   slow disk.
+- That 20 ms is late everywhere. On 16 virtual machines with round trips of 5 to 15 ms, three runs without a fault each had a
+  verdict (51fcdc9). The limit is now six times a shard's median, up to 60 ms. That was not measured there again.
+- That a probe loads a disk as hosts do. On those machines a disk at 200 IOPS passed, because its catch-up is paced, and then
+  held requests for 2.1 s (51fcdc9). Lateness has counted in flight since, but the probe is unchanged.
 
 ## Not built
 

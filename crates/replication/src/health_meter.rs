@@ -12,6 +12,11 @@ use voldrain_types::{DiskKey, HostOperation, NodeId, Timestamp};
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(90);
 /// A shard that only writes sends no barriers, so it measures one round trip this often.
 const ROUND_TRIP_INTERVAL: Duration = Duration::from_millis(10);
+/// On a slow network, a round trip is late only at this many times the median.
+const LATE_MEDIAN_FACTOR: u32 = 6;
+/// Keeps the limit below the pauses of a CPU quota, whose period is 100 ms.
+const MAX_MEDIAN_ROUND_TRIP: Duration = Duration::from_millis(10);
+const MEDIAN_STEP: Duration = Duration::from_micros(20);
 
 #[derive(Default)]
 pub(crate) struct HealthMeter {
@@ -20,6 +25,8 @@ pub(crate) struct HealthMeter {
     host_bytes: u64,
     links: BTreeMap<NodeId, LinkSample>,
     next_round_trip_at: Timestamp,
+    /// Over all peers. Each round trip moves it one `MEDIAN_STEP` toward itself.
+    median_round_trip: Duration,
 }
 
 impl HealthMeter {
@@ -34,7 +41,12 @@ impl HealthMeter {
     pub fn record_round_trip(&mut self, now: Timestamp, peer: NodeId, duration: Duration) {
         let link = self.links.entry(peer).or_insert(LinkSample { peer, ..LinkSample::default() });
         link.round_trip_count += 1;
-        link.late_round_trip_count += u32::from(duration > LATE_ROUND_TRIP_TIME);
+        let limit = LATE_ROUND_TRIP_TIME.max(self.median_round_trip * LATE_MEDIAN_FACTOR);
+        link.late_round_trip_count += u32::from(duration > limit);
+        self.median_round_trip = match duration > self.median_round_trip {
+            true => (self.median_round_trip + MEDIAN_STEP).min(MAX_MEDIAN_ROUND_TRIP),
+            false => self.median_round_trip.saturating_sub(MEDIAN_STEP),
+        };
         self.next_round_trip_at = now + ROUND_TRIP_INTERVAL;
     }
 
@@ -76,6 +88,21 @@ impl HealthMeter {
             cpu_time_us: 0,
             late_disk_time_us: late_time.as_micros() as u64,
             links: take(&mut self.links).into_values().collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_trip_is_late_relative_to_the_median() {
+        for (median_ms, duration_ms, expected_count) in [(1, 30, 1), (8, 30, 0), (8, 55, 1)] {
+            let (mut meter, now) = (HealthMeter::default(), Timestamp::ZERO);
+            (0..1000).for_each(|_| meter.record_round_trip(now, NodeId(1), Duration::from_millis(median_ms)));
+            meter.record_round_trip(now, NodeId(2), Duration::from_millis(duration_ms));
+            assert_eq!(meter.links[&NodeId(2)].late_round_trip_count, expected_count);
         }
     }
 }
