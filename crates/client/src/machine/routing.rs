@@ -19,9 +19,11 @@ use crate::{Error, PathAccess, VolumeInfo};
 const MAX_REQUEST_COUNT: usize = 1 << 16;
 /// The payload in flight on one association beyond which a lane gets no second large command.
 const MAX_LARGE_BYTES_IN_FLIGHT: usize = 4 << 20;
-/// A command that has waited this long is exempt from `MAX_LARGE_BYTES_IN_FLIGHT`. A node lets a rate limit yield
-/// before a command times out, but only for the commands that it has.
-const MAX_LARGE_COMMAND_DELAY: Duration = Duration::from_secs(2);
+/// A lane is exempt from `MAX_LARGE_BYTES_IN_FLIGHT` if its first request has waited `MIN_EXEMPT_WAIT` and its
+/// backlog would extend that to `MIN_EXEMPT_LATENCY`. A node lets a rate limit yield only for the commands that it
+/// has. A shorter backlog stays here, because a command that the node returns loses its turn.
+const MIN_EXEMPT_WAIT: Duration = Duration::from_secs(2);
+const MIN_EXEMPT_LATENCY: Duration = Duration::from_secs(15);
 /// A lane with this many commands in flight cannot use the last quarter of a queue.
 const BUSY_LANE_COMMAND_COUNT: usize = 4;
 
@@ -36,6 +38,8 @@ struct Lane {
     /// Indices of requests, oldest first.
     waiting: VecDeque<usize>,
     in_flight_count: usize,
+    /// The latency of the last command that completed, divided by its `Dispatch::lane_depth`.
+    service_time: Duration,
     /// The peer in whose `blocked_lanes` this lane is.
     blocking_peer: Option<usize>,
 }
@@ -64,6 +68,8 @@ impl VolumeState {
 pub(super) struct Dispatch {
     pub peer_index: usize,
     pub sent_at: Timestamp,
+    /// The commands of its lane in flight when it was sent, itself included.
+    lane_depth: u32,
 }
 
 pub(super) struct Request {
@@ -106,28 +112,35 @@ impl HostMachine {
         Ok(())
     }
 
+    fn is_exempt(&self, lane: &Lane) -> bool {
+        let backlog = lane.service_time * (lane.waiting.len() + lane.in_flight_count) as u32;
+        lane.waiting.front().is_some_and(|index| {
+            let wait_time = self.shared.now.saturating_sub(self.requests[*index].submitted_at);
+            wait_time >= MIN_EXEMPT_WAIT && wait_time + backlog >= MIN_EXEMPT_LATENCY
+        })
+    }
+
     fn has_room(&self, peer_index: usize, key: LaneKey) -> bool {
         let peer = &self.peers[peer_index];
         let Some(association) = &peer.association else { return false };
-        let Lane { in_flight_count, ref waiting, .. } =
-            self.volumes[key.volume.0].lanes[usize::from(key.is_large)];
-        let is_overdue =
-            |index: &usize| self.shared.now >= self.requests[*index].submitted_at + MAX_LARGE_COMMAND_DELAY;
+        let lane = &self.volumes[key.volume.0].lanes[usize::from(key.is_large)];
+        let in_flight_count = lane.in_flight_count;
         let depth = association.get_io_queue_depth();
         let slot_count = if in_flight_count < BUSY_LANE_COMMAND_COUNT { depth } else { depth - depth / 4 };
         association.get_io_command_count() < slot_count
             && (!key.is_large
                 || in_flight_count == 0
                 || peer.large_bytes_in_flight < MAX_LARGE_BYTES_IN_FLIGHT
-                || waiting.front().is_some_and(is_overdue))
+                || self.is_exempt(lane))
     }
 
     fn send_next_request(&mut self, peer_index: usize, key: LaneKey) {
         let lane = self.get_lane(key);
         let Some(request_index) = lane.waiting.pop_front() else { return };
         lane.in_flight_count += 1;
+        let lane_depth = lane.in_flight_count as u32;
         let request = &mut self.requests[request_index];
-        request.dispatch = Some(Dispatch { peer_index, sent_at: self.shared.now });
+        request.dispatch = Some(Dispatch { peer_index, sent_at: self.shared.now, lane_depth });
         let peer = &mut self.peers[peer_index];
         if key.is_large {
             peer.large_bytes_in_flight += request.operation.get_transfer_bytes();
@@ -206,6 +219,10 @@ impl HostMachine {
 
     /// Ends a request that is not in its lane's waiting list.
     pub(super) fn complete_request(&mut self, request_index: usize, result: Result<Bytes, Error>) {
+        let Request { lane, dispatch, .. } = self.requests[request_index];
+        if let Some(Dispatch { sent_at, lane_depth, .. }) = dispatch {
+            self.get_lane(lane).service_time = self.shared.now.saturating_sub(sent_at) / lane_depth;
+        }
         self.clear_dispatch(request_index);
         let tag = self.requests.remove(request_index).tag;
         self.shared.events.push_back(Event::Completed { tag, result });
