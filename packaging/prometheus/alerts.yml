@@ -110,7 +110,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} disks are missing, kept out, hung or failed. Run `voldrain get disks`."
+          summary: "{{ $value }} disks are missing, refused, hung or failed. Run `voldrain get disks`."
       - alert: VoldrainDiskFillingUp
         expr: max by (node) (voldrain_disk_used_percent) >= 85
         for: 5m

@@ -141,7 +141,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations:
-              summary: 2 disks are missing, kept out, hung or failed. Run `voldrain get disks`.
+              summary: 2 disks are missing, refused, hung or failed. Run `voldrain get disks`.
       - {eval_time: 35m, alertname: VoldrainDiskFull, exp_alerts: []}
       - eval_time: 35m
         alertname: VoldrainCapacityLow

@@ -25,7 +25,7 @@ define_string_enum! {
         /// Its node cannot open it.
         Missing = "missing",
         /// The disk at its path is not the recorded one.
-        KeptOut = "kept-out",
+        Refused = "refused",
         Hung = "hung",
         Failed = "failed",
         /// An operator has given it up.
@@ -61,7 +61,7 @@ define_string_enum! {
         CancelEvacuation = "cancel-evacuation",
         /// Gives it up: the node closes it, and its replicas are rebuilt.
         Delete = "delete",
-        /// Gives it up, and accepts the disk that is kept out at its path.
+        /// Gives it up, and accepts the disk that is refused at its path.
         Replace = "replace",
     }
 }
@@ -89,7 +89,7 @@ define_string_enum! {
     }
 }
 
-/// A process that is kept out because of its disks.
+/// A process that is refused because of its disks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RefusedDisk {
     pub ids: Vec<Uuid>,
@@ -110,7 +110,7 @@ pub struct ReplaceNodeRequest {
 
 define_string_enum! {
     ReplacementOutcome {
-        /// The disk that was kept out is accepted, and its node is about to join.
+        /// The disk that was refused is accepted, and its node is about to join.
         Accepted = "accepted",
         /// The recorded disk is lost. The next empty disk under this name is accepted.
         DeclaredLost = "declared-lost",

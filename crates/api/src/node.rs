@@ -92,7 +92,7 @@ pub struct Node {
     /// The ids of its latest former disks.
     #[serde(default)]
     pub superseded_disks: Vec<Uuid>,
-    /// The processes that connect under its name and are kept out.
+    /// The processes that connect under its name and are refused.
     #[serde(default)]
     pub refused_disks: Vec<RefusedDisk>,
     /// Replicas on its disks that no volume record names.

@@ -16,10 +16,10 @@ use voldrain_types::{BLOCK_SIZE, LONG_WAIT_THRESHOLD, ReplicaId, Timestamp, Volu
 
 use crate::changes::Change;
 use crate::context::{Context, SpaceDemand};
+use crate::devices::{LoadedPage, Pins, Waiter};
 use crate::format::{Address, BLOCK_BYTES, EXTENT_BLOCKS, count_regions, get_length, push_range};
 use crate::io::{Lane, Purpose};
 use crate::log::Acknowledgement;
-use crate::media::{LoadedPage, Pins, Waiter};
 use crate::record::{Action, Bypass, DataSource, compute_checksums};
 use crate::replica::count_reserved_blocks;
 use crate::view::{Lookup, Source, View};
@@ -60,7 +60,7 @@ struct Queue {
     /// The pages that show whether the first record overwrites existing blocks.
     pins: Pins,
     /// Why the first record last had to wait.
-    obstacle: Option<Obstacle>,
+    wait_reason: Option<WaitReason>,
 }
 
 struct BypassWrite {
@@ -108,9 +108,9 @@ fn get_cost(action: &Action, is_bypassed: bool) -> Cost {
 /// Applies a record of the log, which was submitted or is replayed.
 pub fn apply_logged_action(context: &mut Context, id: ReplicaId, action: &Action, source: DataSource) {
     let cost = get_cost(action, matches!(source, DataSource::Bypassed(_)));
-    context.replicas.apply_action(&mut context.tree, &context.media.containers, id, action, source);
+    context.replicas.apply_action(&mut context.tree, &context.devices.containers, id, action, source);
     context.replicas.generation.unlogged_bytes += cost.unlogged_bytes;
-    context.replicas.mark_changed(context.media.io.now, id, cost.log_bytes + cost.unlogged_bytes);
+    context.replicas.mark_changed(context.devices.io.now, id, cost.log_bytes + cost.unlogged_bytes);
 }
 
 /// Logs and applies a record, whatever the limits.
@@ -130,7 +130,7 @@ pub fn log_action(
         index.filter(|_| is_awaited).map(|index| Acknowledgement { replica: id, volume, index });
     let data = action.list_data().map(|(_, data)| data).filter(|_| matches!(source, DataSource::Logged));
     context.log.append_record(
-        context.media.io.now,
+        context.devices.io.now,
         &action.encode_record(id, &source),
         data,
         acknowledgement,
@@ -140,7 +140,7 @@ pub fn log_action(
 
 /// Why a record waits.
 #[derive(Clone, Copy, Debug)]
-enum Obstacle {
+enum WaitReason {
     /// Its own data is not durable yet.
     Bypass,
     Writeback,
@@ -212,7 +212,7 @@ impl Admission {
         let route = choose_route(&action, context.config.min_bypass_bytes);
         if route == Route::Log
             && !self.queues.contains_key(&id)
-            && self.find_obstacle(context, id, &action, false).is_none()
+            && self.find_wait_reason(context, id, &action, false).is_none()
         {
             return log_action(context, id, Some(index), &action, DataSource::Logged);
         }
@@ -224,7 +224,7 @@ impl Admission {
                 changes: VecDeque::new(),
                 pending_bypass_count: 0,
                 pins: Pins::default(),
-                obstacle: None,
+                wait_reason: None,
             }
         });
         let mut add_change = |change| queue.changes.push_back((index, change));
@@ -244,7 +244,7 @@ impl Admission {
         self.throttled_record_count += u64::from(route == Route::Log);
         self.queued_bytes += action.count_data_blocks() * BLOCK_BYTES;
         queue.pending_bypass_count += usize::from(route == Route::BypassPending);
-        queue.records.push_back(QueuedRecord { index, action, route, queued_at: context.media.io.now });
+        queue.records.push_back(QueuedRecord { index, action, route, queued_at: context.devices.io.now });
     }
 
     /// Drops the records of a replica that is being deleted.
@@ -263,33 +263,33 @@ impl Admission {
     fn free_abandoned_bypass(&mut self, context: &mut Context, id: u64) {
         if self.bypasses[&id].is_abandoned && self.bypasses[&id].remaining_write_count == 0 {
             let runs = self.bypasses.remove(&id).into_iter().flat_map(|write| write.bypass.runs);
-            let media = &mut context.media;
-            runs.flat_map(|run| media.containers.list_intact_parts(run))
-                .for_each(|run| media.allocator.free_run(run));
+            let devices = &mut context.devices;
+            runs.flat_map(|run| devices.containers.list_intact_parts(run))
+                .for_each(|run| devices.allocator.free_run(run));
         }
     }
 
-    fn find_obstacle(
+    fn find_wait_reason(
         &self,
         context: &mut Context,
         id: ReplicaId,
         action: &Action,
         is_bypassed: bool,
-    ) -> Option<Obstacle> {
+    ) -> Option<WaitReason> {
         let cost = get_cost(action, is_bypassed);
         if cost.reserved_block_count > 0 {
             if self.is_throttled(context, id, cost) {
-                return Some(Obstacle::Writeback);
+                return Some(WaitReason::Writeback);
             }
             let has_space = match is_bypassed || action.count_data_blocks() == 0 {
                 true => context.get_available_block_count() >= cost.reserved_block_count as i64,
                 false => context.has_space_for_new_data(cost.reserved_block_count),
             };
             if !has_space {
-                return Some(Obstacle::Space { block_count: cost.reserved_block_count });
+                return Some(WaitReason::Space { block_count: cost.reserved_block_count });
             }
         }
-        (!context.log.reserve_room(cost.log_bytes)).then_some(Obstacle::LogRoom)
+        (!context.log.reserve_room(cost.log_bytes)).then_some(WaitReason::LogRoom)
     }
 
     fn is_throttled(&self, context: &Context, id: ReplicaId, cost: Cost) -> bool {
@@ -326,13 +326,13 @@ impl Admission {
             match self.admit_first_record(context, id) {
                 Ok(()) if self.queues[&id].records.is_empty() => drop(self.queues.remove(&id)),
                 Ok(()) => self.turns.push_back(id),
-                Err(obstacle) => {
+                Err(wait_reason) => {
                     waiting.push_back(id);
-                    self.queues.entry(id).and_modify(|queue| queue.obstacle = Some(obstacle));
-                    match obstacle {
-                        Obstacle::Bypass | Obstacle::Writeback => {}
-                        Obstacle::LogRoom => needs_log_room = true,
-                        Obstacle::Space { block_count } => pressure.space.block_count += block_count,
+                    self.queues.entry(id).and_modify(|queue| queue.wait_reason = Some(wait_reason));
+                    match wait_reason {
+                        WaitReason::Bypass | WaitReason::Writeback => {}
+                        WaitReason::LogRoom => needs_log_room = true,
+                        WaitReason::Space { block_count } => pressure.space.block_count += block_count,
                     }
                 }
             }
@@ -340,46 +340,46 @@ impl Admission {
         self.turns = waiting;
         self.start_bypasses(context, &mut pressure.space);
         pressure.needs_checkpoint = (needs_log_room && context.log.is_growth_refused())
-            || (pressure.space.block_count > 0 && context.media.containers.is_full());
+            || (pressure.space.block_count > 0 && context.devices.containers.is_full());
         pressure
     }
 
-    fn admit_first_record(&mut self, context: &mut Context, id: ReplicaId) -> Result<(), Obstacle> {
+    fn admit_first_record(&mut self, context: &mut Context, id: ReplicaId) -> Result<(), WaitReason> {
         let record = &self.queues[&id].records[0];
         match record.route {
-            Route::BypassPending => return Err(Obstacle::Bypass),
+            Route::BypassPending => return Err(WaitReason::Bypass),
             Route::Bypass { id } if self.bypasses[&id].remaining_write_count > 0 => {
-                return Err(Obstacle::Bypass);
+                return Err(WaitReason::Bypass);
             }
             Route::Bypass { .. } | Route::Log => {}
         }
-        match self.find_obstacle(context, id, &record.action, record.route != Route::Log) {
+        match self.find_wait_reason(context, id, &record.action, record.route != Route::Log) {
             None => {}
-            Some(obstacle @ Obstacle::Space { block_count }) if context.media.containers.is_full() => {
+            Some(wait_reason @ WaitReason::Space { block_count }) if context.devices.containers.is_full() => {
                 let log_bytes = get_cost(&record.action, record.route != Route::Log).log_bytes;
                 if context.get_available_block_count() < block_count as i64
                     || !self.check_overwrite(context, id)
                 {
-                    return Err(obstacle);
+                    return Err(wait_reason);
                 }
                 if !context.log.reserve_room(log_bytes) {
-                    return Err(Obstacle::LogRoom);
+                    return Err(WaitReason::LogRoom);
                 }
             }
-            Some(obstacle) => return Err(obstacle),
+            Some(wait_reason) => return Err(wait_reason),
         }
         let queue = self.queues.get_mut(&id).expect("a replica with a turn has a queue");
         let QueuedRecord { index, action, route, queued_at } =
             queue.records.pop_front().expect("a queue is not empty");
         while queue.changes.pop_front_if(|(change_index, _)| *change_index == index).is_some() {}
         queue.pins = Pins::default();
-        let wait_time = context.media.io.now.saturating_sub(queued_at);
-        if let Some(obstacle) = queue.obstacle.take().filter(|_| wait_time >= LONG_WAIT_THRESHOLD) {
+        let wait_time = context.devices.io.now.saturating_sub(queued_at);
+        if let Some(wait_reason) = queue.wait_reason.take().filter(|_| wait_time >= LONG_WAIT_THRESHOLD) {
             let (wait_ms, generation_bytes) = (wait_time.as_millis(), context.get_generation_bytes());
             let progress = self.writeback_progress;
             tracing::debug!(
                 wait_ms,
-                ?obstacle,
+                ?wait_reason,
                 generation_bytes,
                 progress,
                 "a record waited long for the log"
@@ -409,7 +409,7 @@ impl Admission {
                 map,
                 replica.changes.find_changes(blocks.clone()),
                 blocks.clone(),
-                &context.media,
+                &context.devices,
                 &queue.pins,
             );
             let mut block = blocks.start;
@@ -424,7 +424,7 @@ impl Admission {
         if let Some(Lookup::Missing(key, _)) = first_unallocated
             && !queue.pins.is_loading()
         {
-            context.media.load_page(key, Lane::HostRead, Waiter::Admission(id), &mut queue.pins);
+            context.devices.load_page(key, Lane::HostRead, Waiter::Admission(id), &mut queue.pins);
         }
         first_unallocated.is_none()
     }
@@ -451,7 +451,7 @@ impl Admission {
                 continue;
             };
             let block_count = records[position].action.count_data_blocks();
-            let has_space = if context.media.containers.is_full() {
+            let has_space = if context.devices.containers.is_full() {
                 // Scattered free blocks must do. An overwrite frees as many blocks as it takes.
                 let required_count =
                     block_count + get_cost(&records[position].action, true).reserved_block_count;
@@ -461,7 +461,8 @@ impl Admission {
                         && self.check_overwrite(context, id))
             } else {
                 context.has_space_for_new_data(block_count)
-                    && context.media.allocator.get_free_extent_count() >= block_count.div_ceil(EXTENT_BLOCKS)
+                    && context.devices.allocator.get_free_extent_count()
+                        >= block_count.div_ceil(EXTENT_BLOCKS)
             };
             let queue = self.queues.get_mut(&id).expect("a replica with a turn has a queue");
             if !has_space {
@@ -505,7 +506,7 @@ fn choose_route(action: &Action, min_bypass_bytes: u64) -> Route {
 
 /// Allocates new blocks for the data of `action`, and starts one durable write for each run of them.
 fn write_bypass(context: &mut Context, bypass_id: u64, action: &Action) -> Bypass {
-    let media = &mut context.media;
+    let devices = &mut context.devices;
     let mut parts: VecDeque<Bytes> = action.list_data().map(|(_, data)| data.clone()).collect();
     let checksums = compute_checksums(parts.iter());
     let lane = if matches!(action, Action::Apply(Record::Append { .. })) {
@@ -517,7 +518,7 @@ fn write_bypass(context: &mut Context, bypass_id: u64, action: &Action) -> Bypas
     while remaining_block_count > 0 {
         let min_block_count =
             if remaining_block_count >= EXTENT_BLOCKS { EXTENT_BLOCKS } else { MIN_BYPASS_RUN };
-        let run = media
+        let run = devices
             .allocator
             .allocate_run(remaining_block_count, min_block_count)
             .expect("enough blocks are free");
@@ -529,8 +530,8 @@ fn write_bypass(context: &mut Context, bypass_id: u64, action: &Action) -> Bypas
             parts.pop_front_if(|part| part.is_empty());
             remaining_length -= length;
         }
-        let (file, offset) = media.containers.locate_for_write(run.start);
-        media.io.push_operation(
+        let (file, offset) = devices.containers.locate_for_write(run.start);
+        devices.io.push_operation(
             lane,
             Purpose::Bypass { bypass_id },
             Operation::WriteDurably { file, offset, data },

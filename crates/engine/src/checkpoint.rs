@@ -16,13 +16,13 @@ use crate::admission::{Admission, Pressure};
 use crate::allocator::ExtentState;
 use crate::catalog::Catalog;
 use crate::context::Context;
+use crate::devices::LoadedPage;
 use crate::disk::HOST_IDLE_DURATION;
 use crate::format::messages::{CatalogChange, Span, Summary, TailEntry};
 use crate::format::{Address, EXTENT_BYTES, push_range};
 use crate::io::{Lane, Purpose};
 use crate::log::LogPosition;
 use crate::map::{MapId, Owner};
-use crate::media::LoadedPage;
 use crate::record::{DataSource, compute_checksums, encode_entry, get_entry_data};
 use crate::replica::FrozenReplica;
 use crate::writeback::Writeback;
@@ -150,7 +150,7 @@ impl Checkpointer {
             replicas,
             log_position,
             durable_frame_end: log_position.number,
-            start_time: context.media.io.now,
+            start_time: context.devices.io.now,
             is_urgent: std::mem::take(&mut self.is_requested),
             request_count: 0,
         });
@@ -167,14 +167,14 @@ impl Checkpointer {
             None => self.get_start_deadline(context),
             // Host I/O drives the pace. Once it has stopped, nothing is paced.
             Some(Checkpoint { phase: Phase::WritingBack(_), .. }) => {
-                Some(context.media.io.now + HOST_IDLE_DURATION)
+                Some(context.devices.io.now + HOST_IDLE_DURATION)
             }
             Some(_) => None,
         }
     }
 
     fn is_due(&mut self, context: &Context, pressure: Pressure) -> bool {
-        let now = context.media.io.now;
+        let now = context.devices.io.now;
         if context.tree.has_entries() {
             self.entries_since.get_or_insert(now);
         }
@@ -195,15 +195,15 @@ impl Checkpointer {
         pressure: Pressure,
         is_stopping: bool,
     ) {
-        let media = &mut context.media;
-        self.released.extend(self.pinned.extract_if(.., |run| !media.active_reads.has_overlap(run)));
+        let devices = &mut context.devices;
+        self.released.extend(self.pinned.extract_if(.., |run| !devices.active_reads.has_overlap(run)));
         let first_kept = self.released.len().saturating_sub(MAX_ITEMS_PER_CALL);
         if !self.released.is_empty() {
             for run in self.released.drain(first_kept..) {
-                if media.active_reads.has_overlap(&run) {
+                if devices.active_reads.has_overlap(&run) {
                     self.pinned.push(run);
                 } else {
-                    media.allocator.free_run(run);
+                    devices.allocator.free_run(run);
                 }
             }
             context.has_more_work = true;
@@ -227,8 +227,10 @@ impl Checkpointer {
         while checkpoint.request_count == 0 {
             if let Phase::WritingCatalog { freed, reset_containers } = checkpoint.phase {
                 self.released.extend(freed);
-                reset_containers.into_iter().for_each(|index| context.media.containers.forget_damaged(index));
-                context.log.shrink_unused_file(&mut context.media.io);
+                reset_containers
+                    .into_iter()
+                    .for_each(|index| context.devices.containers.forget_damaged(index));
+                context.log.shrink_unused_file(&mut context.devices.io);
                 context.has_more_work = true;
                 self.checkpoint_count += 1;
                 return;
@@ -245,8 +247,8 @@ impl Checkpointer {
         if self.partial_write_count == 0
             && let Some(entries) = context.tree.take_partial_entries(min_bytes as usize)
         {
-            for operation in self.catalog.build_partial_writes(&entries, &context.media.io.pool) {
-                context.media.io.push_operation(Lane::Writeback, Purpose::PartialCatalogFrame, operation);
+            for operation in self.catalog.build_partial_writes(&entries, &context.devices.io.pool) {
+                context.devices.io.push_operation(Lane::Writeback, Purpose::PartialCatalogFrame, operation);
                 self.partial_write_count += 1;
             }
         }
@@ -273,13 +275,13 @@ impl Checkpointer {
             }
             Phase::WritingBack(mut writeback) => {
                 let (target_progress, depth) = choose_pace(context, checkpoint, writeback.get_progress());
-                context.media.start_writes(depth.request_count, depth.size_bytes);
+                context.devices.start_writes(depth.request_count, depth.size_bytes);
                 writeback.advance(context, target_progress, depth.request_count);
-                let queued_count = context.media.get_queued_write_count();
-                context.media.start_writes(depth.request_count, depth.size_bytes);
+                let queued_count = context.devices.get_queued_write_count();
+                context.devices.start_writes(depth.request_count, depth.size_bytes);
                 context.has_more_work |= queued_count >= depth.request_count
-                    && context.media.get_queued_write_count() < depth.request_count;
-                context.tree.advance_sweep(&context.media.allocator, MAX_ITEMS_PER_CALL);
+                    && context.devices.get_queued_write_count() < depth.request_count;
+                context.tree.advance_sweep(&context.devices.allocator, MAX_ITEMS_PER_CALL);
                 self.required_block_count = writeback.required_block_count;
                 next_phase = writeback.is_finished().then_some(Phase::SavingStates);
                 checkpoint.phase = Phase::WritingBack(writeback);
@@ -291,31 +293,32 @@ impl Checkpointer {
                     let block_count = logged
                         .map(|(entry, _)| entry.operation.get_data_length() / BLOCK_SIZE)
                         .sum::<usize>() as u64;
-                    let has_space = block_count == 0 || context.media.can_allocate(block_count);
+                    let has_space = block_count == 0 || context.devices.can_allocate(block_count);
                     self.required_block_count = if has_space { 0 } else { block_count };
                     has_space
                 }) {
                     save_state(context, replica);
                 }
-                context.media.close_batches();
-                context.media.start_writes(MEDIUM_DEPTH.request_count, MEDIUM_DEPTH.size_bytes);
+                context.devices.close_batches();
+                context.devices.start_writes(MEDIUM_DEPTH.request_count, MEDIUM_DEPTH.size_bytes);
                 next_phase = checkpoint.replicas.is_empty().then_some(Phase::Draining);
                 checkpoint.phase = Phase::SavingStates;
             }
-            Phase::Draining if context.media.has_unwritten_blocks() => {
-                context.media.start_writes(MEDIUM_DEPTH.request_count, MEDIUM_DEPTH.size_bytes);
+            Phase::Draining if context.devices.has_unwritten_blocks() => {
+                context.devices.start_writes(MEDIUM_DEPTH.request_count, MEDIUM_DEPTH.size_bytes);
             }
             Phase::Draining => {
-                let media = &mut context.media;
-                let probe_count = media.containers.probe_files(&mut media.io);
-                let files = media.containers.write_headers(&mut media.io, checkpoint.log_position.generation);
+                let devices = &mut context.devices;
+                let probe_count = devices.containers.probe_files(&mut devices.io);
+                let files =
+                    devices.containers.write_headers(&mut devices.io, checkpoint.log_position.generation);
                 checkpoint.request_count = probe_count + files.len();
                 next_phase = Some(Phase::WritingHeaders { files });
             }
             Phase::WritingHeaders { files } => {
                 checkpoint.request_count = files.len();
                 for file in files {
-                    context.media.io.push_operation(
+                    context.devices.io.push_operation(
                         Lane::Writeback,
                         Purpose::ContainerSync,
                         Operation::Flush { file },
@@ -342,15 +345,15 @@ impl Checkpointer {
         admission: &Admission,
         checkpoint: &mut Checkpoint,
     ) -> Option<Phase> {
-        let Context { media, tree, .. } = context;
-        let mut reset_containers = media.containers.list_damaged();
+        let Context { devices, tree, .. } = context;
+        let mut reset_containers = devices.containers.list_damaged();
         reset_containers.retain(|index| tree.maps.values().all(|map| !map.containers.contains(index)));
         for index in &reset_containers {
-            media.allocator.set_extents(media.containers.get_extents(*index), ExtentState::Absent);
+            devices.allocator.set_extents(devices.containers.get_extents(*index), ExtentState::Absent);
         }
-        let changes = std::iter::from_fn(|| media.allocator.pop_change()).take(MAX_ITEMS_PER_CALL);
+        let changes = std::iter::from_fn(|| devices.allocator.pop_change()).take(MAX_ITEMS_PER_CALL);
         if changes.map(|change| tree.add_store_entry(change)).count() == MAX_ITEMS_PER_CALL
-            || !tree.advance_sweep(&media.allocator, MAX_ITEMS_PER_CALL)
+            || !tree.advance_sweep(&devices.allocator, MAX_ITEMS_PER_CALL)
         {
             return None;
         }
@@ -358,16 +361,16 @@ impl Checkpointer {
         tree.freed.sort_unstable_by_key(|run| run.start);
         std::mem::take(&mut tree.freed).into_iter().for_each(|run| tree.free_later(run));
         let freed: Vec<_> =
-            tree.freed.drain(..).flat_map(|run| media.containers.list_intact_parts(run)).collect();
+            tree.freed.drain(..).flat_map(|run| devices.containers.list_intact_parts(run)).collect();
         let bypassed = context.replicas.generation.bypassed.iter().chain(admission.list_bypass_runs());
         let bypassed: Vec<_> =
-            bypassed.flat_map(|run| media.containers.list_intact_parts(run.clone())).collect();
+            bypassed.flat_map(|run| devices.containers.list_intact_parts(run.clone())).collect();
         let summary = Summary {
             generation: checkpoint.log_position.generation,
             first_frame: checkpoint.log_position.number,
             durable_frame_end: context.log.get_durable_frame_end(),
-            container_extent_count: media.containers.extent_count,
-            containers: media.containers.describe_containers(&reset_containers),
+            container_extent_count: devices.containers.extent_count,
+            containers: devices.containers.describe_containers(&reset_containers),
             unreferenced: freed
                 .iter()
                 .chain(&self.released)
@@ -377,20 +380,25 @@ impl Checkpointer {
                 .collect(),
         };
         let (entries, is_sweep_finished) = tree.take_final_entries();
-        for operation in self.catalog.build_final_writes(entries, summary, is_sweep_finished, &media.io.pool)
+        for operation in
+            self.catalog.build_final_writes(entries, summary, is_sweep_finished, &devices.io.pool)
         {
-            media.io.push_operation(Lane::Writeback, Purpose::CatalogFrame, operation);
+            devices.io.push_operation(Lane::Writeback, Purpose::CatalogFrame, operation);
             checkpoint.request_count += 1;
         }
-        self.catalog.reserve_space(&mut media.io, media.allocator.get_backed_extent_count() * EXTENT_BYTES);
+        self.catalog
+            .reserve_space(&mut devices.io, devices.allocator.get_backed_extent_count() * EXTENT_BYTES);
         Some(Phase::WritingCatalog { freed, reset_containers })
     }
 
     /// Forgets the released blocks of containers that have become damaged.
     pub fn drop_lost_blocks(&mut self, context: &Context) {
         self.released.append(&mut self.pinned);
-        self.released =
-            self.released.drain(..).flat_map(|run| context.media.containers.list_intact_parts(run)).collect();
+        self.released = self
+            .released
+            .drain(..)
+            .flat_map(|run| context.devices.containers.list_intact_parts(run))
+            .collect();
     }
 
     /// Takes the completion of a probe, a header write, a flush or a catalog write.
@@ -418,7 +426,7 @@ impl Checkpointer {
 
 /// Returns how far writeback should be by now, and how deep its queue may be to get there.
 fn choose_pace(context: &Context, checkpoint: &Checkpoint, progress: f64) -> (f64, Depth) {
-    let io = &context.media.io;
+    let io = &context.devices.io;
     if !io.disk.has_host_io(io.now) {
         return (1.0, HIGH_DEPTH.get_share(context));
     }
@@ -455,8 +463,12 @@ fn save_entry(context: &mut Context, map: MapId, entry: &Entry, source: DataSour
             let blocks =
                 (0..data.len()).step_by(BLOCK_SIZE).map(|offset| data.slice(offset..offset + BLOCK_SIZE));
             let mut runs = Vec::new();
-            for address in context.media.write_new_blocks(blocks.collect()) {
-                context.tree.get_map_mut(map).containers.insert(context.media.containers.get_index(address));
+            for address in context.devices.write_new_blocks(blocks.collect()) {
+                context
+                    .tree
+                    .get_map_mut(map)
+                    .containers
+                    .insert(context.devices.containers.get_index(address));
                 push_range(&mut runs, address..address + 1);
             }
             (runs, Bytes::from(checksums), true)

@@ -6,10 +6,10 @@ use voldrain_storage::StoreEvent;
 
 use crate::StoreConfig;
 use crate::containers::SpaceBalance;
+use crate::devices::{Devices, MAX_BATCHED_BLOCKS};
 use crate::disk::DiskLoad;
 use crate::format::{BLOCK_BYTES, EXTENT_BLOCKS};
 use crate::log::Log;
-use crate::media::{MAX_BATCHED_BLOCKS, Media};
 use crate::replica::Replicas;
 use crate::tree::Tree;
 
@@ -26,7 +26,7 @@ pub struct SpaceDemand {
 
 pub struct Context {
     pub config: StoreConfig,
-    pub media: Media,
+    pub devices: Devices,
     pub tree: Tree,
     pub log: Log,
     pub replicas: Replicas,
@@ -48,11 +48,11 @@ impl Context {
     /// Returns the number of free blocks that no admitted record may need. It can be negative.
     pub fn get_available_block_count(&self) -> i64 {
         let reserved_count = self.replicas.get_reserved_block_count() + self.checkpoint_reserved_block_count;
-        self.media.allocator.get_free_block_count() as i64 - (reserved_count + MAX_BATCHED_BLOCKS) as i64
+        self.devices.allocator.get_free_block_count() as i64 - (reserved_count + MAX_BATCHED_BLOCKS) as i64
     }
 
     fn get_headroom_block_count(&self) -> i64 {
-        let container_bytes = self.media.allocator.get_backed_block_count() * BLOCK_BYTES;
+        let container_bytes = self.devices.allocator.get_backed_block_count() * BLOCK_BYTES;
         (self.config.get_headroom_bytes(container_bytes) / BLOCK_BYTES) as i64
     }
 
@@ -63,7 +63,7 @@ impl Context {
     }
 
     pub fn get_space_balance(&self, demand: SpaceDemand) -> SpaceBalance {
-        let free_extent_count = self.media.allocator.get_free_extent_count();
+        let free_extent_count = self.devices.allocator.get_free_extent_count();
         if self.tree.maps.is_empty() {
             return SpaceBalance::Surplus { extent_count: free_extent_count, block_count: 0 };
         }

@@ -26,7 +26,7 @@ impl Store {
     /// Returns where the last checkpoint stored the block, unless it has no data there. This blocks, checks
     /// no checksum, and may not be called while a checkpoint runs.
     pub fn locate_block(&self, replica: ReplicaId, block: u64) -> Option<BlockLocation> {
-        let containers = &self.context.media.containers;
+        let containers = &self.context.devices.containers;
         let read_page = |address: Address| {
             let (file, offset) = containers.locate_block(address)?;
             file.read_bytes(offset, BLOCK_SIZE).ok()

@@ -8,10 +8,10 @@ use voldrain_types::SequenceNumber;
 
 use crate::cache::PageKind;
 use crate::changes::ChangeMap;
+use crate::devices::{Devices, PageKey, Pins};
 use crate::format::messages::{self, CatalogChange};
 use crate::format::pages::{PagePointer, REGION_ENTRY_BYTES, Region};
 use crate::format::{Address, GROUP_REGIONS};
-use crate::media::{Media, PageKey, Pins};
 
 /// Identifies a map within a store. A replica's id would not do: a map outlives its replica until its
 /// blocks are freed.
@@ -47,7 +47,7 @@ impl Group {
     }
 
     /// Returns the entry of `region`, which may be its index in the group or in the replica.
-    pub fn find_region(&self, region: u64, media: &Media, pins: &Pins) -> Result<Region, PageKey> {
+    pub fn find_region(&self, region: u64, devices: &Devices, pins: &Pins) -> Result<Region, PageKey> {
         let index = (region % GROUP_REGIONS) as u8;
         if let Some((_, entry)) =
             self.pending_regions.iter().find(|(pending_index, _)| *pending_index == index)
@@ -56,7 +56,7 @@ impl Group {
         }
         Ok(match self.base {
             GroupBase::Zeros { stamp } => Region::Zeros { stamp },
-            GroupBase::Page(pointer) => match media.find_page(pins, PageKind::Group, pointer)? {
+            GroupBase::Page(pointer) => match devices.find_page(pins, PageKind::Group, pointer)? {
                 Some(page) => Region::read_from(page, index.into()),
                 None => Region::Unreadable { max_stamp: self.max_stamp },
             },

@@ -15,6 +15,7 @@ use crate::catalog::{self, Catalog, Contents};
 use crate::checkpoint::Checkpointer;
 use crate::containers::{self, Containers};
 use crate::context::Context;
+use crate::devices::Devices;
 use crate::format::frame::{FrameKind, FrameReader};
 use crate::format::messages::{self, Summary};
 use crate::format::pages::ADDRESS_LIMIT;
@@ -22,7 +23,6 @@ use crate::format::{BLOCK_BYTES, EXTENT_BYTES, FORMAT_VERSION, get_length};
 use crate::io::Io;
 use crate::log::{self, Log};
 use crate::map::{MapId, Owner};
-use crate::media::Media;
 use crate::read_retry::retry_read;
 use crate::record::{Action, Bypass, DataSource, decode_entry, decode_state};
 use crate::replay::{RecoveredLog, create_placeholder};
@@ -175,7 +175,7 @@ impl Store {
         let [first_file, second_file] =
             files.log.map(|file| file.get_length().map(|length| (file, length / BLOCK_BYTES * BLOCK_BYTES)));
         let mut context = Context {
-            media: Media::new(io, containers, allocator, Cache::new(&config)),
+            devices: Devices::new(io, containers, allocator, Cache::new(&config)),
             tree: Tree::new(maps, config.min_sweep_bytes),
             log: Log::new(store_id, [first_file?, second_file?], recovered_log.head, &config),
             replicas: Replicas::default(),
@@ -214,8 +214,8 @@ impl Store {
 
     pub(crate) fn finish_recovery(&mut self, summary: Summary, has_hole: bool) -> Result<(), StoreError> {
         self.begin_run(summary)?;
-        let media = &mut self.context.media;
-        media.containers.reallocate_free_extents(&mut media.allocator)?;
+        let devices = &mut self.context.devices;
+        devices.containers.reallocate_free_extents(&mut devices.allocator)?;
         if has_hole {
             // The log cannot be replayed in the same way once new records follow the hole.
             self.request_checkpoint();
@@ -227,13 +227,13 @@ impl Store {
 
     /// Fails the replica if it is damaged. `is_changed` says that the log has a record of it.
     fn check_damage(&mut self, id: ReplicaId, is_changed: bool) {
-        let Context { media, tree, replicas, .. } = &self.context;
+        let Context { devices, tree, replicas, .. } = &self.context;
         let Some(replica) = replicas.get_replica(id) else { return };
         if let Some(reason) = replica.damage.clone() {
             return self.fail_replica(id, Health::Damaged, &reason);
         }
         let containers = &tree.maps[&replica.map].containers;
-        let Some(index) = containers.iter().find(|index| media.containers.is_damaged(**index)) else {
+        let Some(index) = containers.iter().find(|index| devices.containers.is_damaged(**index)) else {
             return;
         };
         let reason = format!("{} is damaged", containers::get_file_name(*index));
@@ -247,13 +247,13 @@ impl Store {
     /// Loads the data of the replica's tail, and cuts the tail at the first corrupt entry. Even the tail of
     /// a failed replica can be copied to others. Returns whether it is intact.
     fn check_tail(&mut self, id: ReplicaId, read_error: &mut Option<io::Error>) -> bool {
-        let Context { media, replicas, .. } = &mut self.context;
+        let Context { devices, replicas, .. } = &mut self.context;
         let Some(replica) = replicas.get_replica_mut(id) else { return true };
         let mut first_damaged = None;
         for entry in &mut replica.state.tail {
             let is_intact = match (replica.tail_sources.get(&entry.position.sequence), &mut entry.operation) {
                 (Some(DataSource::Bypassed(bypass)), Operation::Write { data, .. }) => {
-                    *data = read_runs(media, bypass, read_error);
+                    *data = read_runs(devices, bypass, read_error);
                     matches!(DataSource::check_data(data, &bypass.checksums), DataSource::Logged)
                 }
                 (source, _) => source.is_none(),
@@ -279,11 +279,11 @@ impl Store {
     /// torn write could otherwise complete. The catalog also learns that the log is in use.
     fn begin_run(&mut self, summary: Summary) -> Result<(), StoreError> {
         self.context.log.request_frame();
-        self.context.log.start_requests(&mut self.context.media.io);
-        while let Some(request) = self.context.media.io.poll_request() {
+        self.context.log.start_requests(&mut self.context.devices.io);
+        while let Some(request) = self.context.devices.io.poll_request() {
             self.handle_completion(request.execute());
             if self.get_failure().is_none() {
-                self.context.log.start_requests(&mut self.context.media.io);
+                self.context.log.start_requests(&mut self.context.devices.io);
             }
         }
         self.check_progress(self.context.log.is_idle())?;
@@ -292,7 +292,7 @@ impl Store {
             Vec::new(),
             summary,
             false,
-            &self.context.media.io.pool,
+            &self.context.devices.io.pool,
         );
         Ok(writes.into_iter().try_for_each(|write| write.execute().map(drop))?)
     }
@@ -308,15 +308,15 @@ impl Store {
 
 /// Returns the blocks at the addresses of `bypass`. Those of a damaged container are zeros, and so
 /// are unreadable ones, which set `read_error`.
-fn read_runs(media: &Media, bypass: &Bypass, read_error: &mut Option<io::Error>) -> Bytes {
+fn read_runs(devices: &Devices, bypass: &Bypass, read_error: &mut Option<io::Error>) -> Bytes {
     let mut buffer =
         Buffer::new_zeroed(bypass.runs.iter().map(get_length).sum::<u64>() as usize * BLOCK_SIZE);
     let mut run_offset = 0;
     for run in &bypass.runs {
-        for part in media.containers.list_intact_parts(run.clone()) {
+        for part in devices.containers.list_intact_parts(run.clone()) {
             let start = (run_offset + part.start - run.start) as usize * BLOCK_SIZE;
             let data = &mut buffer[start..start + get_length(&part) as usize * BLOCK_SIZE];
-            if let Some((file, offset)) = media.containers.locate_block(part.start)
+            if let Some((file, offset)) = devices.containers.locate_block(part.start)
                 && let Err(error) = retry_read(|| file.read_at(data, offset))
             {
                 data.fill(0);
@@ -329,7 +329,7 @@ fn read_runs(media: &Media, bypass: &Bypass, read_error: &mut Option<io::Error>)
 }
 
 fn load_replica(
-    media: &Media,
+    devices: &Devices,
     map: MapId,
     stored: &messages::Replica,
     read_error: &mut Option<io::Error>,
@@ -339,7 +339,7 @@ fn load_replica(
         let bypass =
             Bypass { runs: entry.runs.iter().map(Into::into).collect(), checksums: entry.checksums.clone() };
         let (data, source) = if entry.is_copy {
-            let data = read_runs(media, &bypass, read_error);
+            let data = read_runs(devices, &bypass, read_error);
             let source = DataSource::check_data(&data, &bypass.checksums);
             (data, source)
         } else {
@@ -362,7 +362,7 @@ fn load_replica(
 fn load_replicas(context: &mut Context, read_error: &mut Option<io::Error>) -> Result<(), StoreError> {
     for (id, map) in &context.tree.maps {
         if let Owner::Replica(stored) = &map.owner {
-            let replica = load_replica(&context.media, *id, stored, read_error)?;
+            let replica = load_replica(&context.devices, *id, stored, read_error)?;
             context.replicas.insert_replica(ReplicaId(stored.id), replica);
         }
     }

@@ -17,11 +17,11 @@ use voldrain_types::{BLOCK_SIZE, ReplicaId, SequenceNumber};
 use crate::admission::Admission;
 use crate::changes::ChangeMap;
 use crate::context::Context;
+use crate::devices::{Devices, LoadedPage, PageKey, Pins, Waiter};
 use crate::format::checksum::{compute_data_checksum, has_data_checksum};
 use crate::format::{Address, get_length};
 use crate::io::{Lane, Purpose};
 use crate::map::MapId;
-use crate::media::{LoadedPage, Media, PageKey, Pins, Waiter};
 use crate::read_retry::IMMEDIATE_READ_ATTEMPTS;
 use crate::view::{Lookup, Piece, Source, View};
 
@@ -196,7 +196,7 @@ impl Query {
         }
         let changes =
             replica.changes.find_changes(blocks.clone()).chain(admission.list_queued_changes(self.replica));
-        let view = View::new(map, changes, blocks, &context.media, &self.pins);
+        let view = View::new(map, changes, blocks, &context.devices, &self.pins);
         match self.kind {
             QueryKind::Read => select_for_read(view),
             QueryKind::Scan { mode, max_bytes } => {
@@ -205,7 +205,7 @@ impl Query {
         }
     }
 
-    fn read_data(&mut self, media: &mut Media, id: u64, mut addresses: Vec<Address>) {
+    fn read_data(&mut self, devices: &mut Devices, id: u64, mut addresses: Vec<Address>) {
         // A read of a host may have fetched data beside its leaf, which a gap must not overlap.
         let (max_block_count, max_gap) = if self.get_lane() == Lane::Paced {
             (MAX_SCAN_READ_BLOCKS, MAX_SCAN_GAP_BLOCKS)
@@ -219,34 +219,35 @@ impl Query {
                 Some(run)
                     if address <= run.end + max_gap
                         && address - run.start < max_block_count
-                        && media.containers.get_index(address) == media.containers.get_index(run.start) =>
+                        && devices.containers.get_index(address)
+                            == devices.containers.get_index(run.start) =>
                 {
                     run.end = address + 1;
                 }
                 _ => runs.push(address..address + 1),
             }
         }
-        runs.into_iter().for_each(|run| self.read_run(media, id, run));
+        runs.into_iter().for_each(|run| self.read_run(devices, id, run));
     }
 
-    fn read_run(&mut self, media: &mut Media, id: u64, addresses: Range<Address>) {
+    fn read_run(&mut self, devices: &mut Devices, id: u64, addresses: Range<Address>) {
         self.read_count += 1;
-        media.read_blocks(addresses.clone(), self.get_lane(), Purpose::Data { query: id, addresses });
+        devices.read_blocks(addresses.clone(), self.get_lane(), Purpose::Data { query: id, addresses });
     }
 
     /// Takes from memory what is there, and returns the addresses that remain to be read.
-    fn find_unread_addresses(&self, media: &Media, pieces: &mut [Piece]) -> Vec<Address> {
+    fn find_unread_addresses(&self, devices: &Devices, pieces: &mut [Piece]) -> Vec<Address> {
         let mut addresses = Vec::new();
         for piece in pieces {
             let Source::Stored { address, checksum } = piece.source else { continue };
             // A scan verifies the device, so it does not use the cache.
-            let cached = media
+            let cached = devices
                 .cache
                 .get_block(self.map, piece.blocks.start, piece.stamp, checksum)
                 .filter(|_| matches!(self.kind, QueryKind::Read));
-            if let Some(data) = cached.or_else(|| media.get_unwritten_block(address)) {
+            if let Some(data) = cached.or_else(|| devices.get_unwritten_block(address)) {
                 piece.source = Source::Memory(data.clone());
-            } else if media.containers.is_block_lost(address)
+            } else if devices.containers.is_block_lost(address)
                 || self.failed_versions.contains(&(address, piece.stamp, checksum))
             {
                 piece.source = Source::Corrupt;
@@ -258,14 +259,14 @@ impl Query {
     }
 
     /// Returns whether all the data that was read has its checksum.
-    fn check_data(&mut self, media: &mut Media, pieces: &[Piece]) -> bool {
+    fn check_data(&mut self, devices: &mut Devices, pieces: &[Piece]) -> bool {
         let mut is_intact = true;
         for piece in pieces {
             let Source::Stored { address, checksum } = piece.source else { continue };
             match find_fetched_block(&self.fetched, address).filter(|data| has_data_checksum(data, checksum))
             {
                 Some(data) if matches!(self.kind, QueryKind::Read) => {
-                    media.cache.insert_block(self.map, piece.blocks.start, piece.stamp, checksum, data);
+                    devices.cache.insert_block(self.map, piece.blocks.start, piece.stamp, checksum, data);
                 }
                 Some(_) => {}
                 None => {
@@ -282,32 +283,32 @@ impl Query {
         let map_change_count = context.tree.maps[&self.map].get_change_count();
         while self.read_count == 0 && !self.pins.is_loading() {
             match std::mem::replace(&mut self.stage, Stage::LoadingPages { map_change_count }) {
-                Stage::ReadingData(selection) if self.check_data(&mut context.media, &selection.pieces) => {
+                Stage::ReadingData(selection) if self.check_data(&mut context.devices, &selection.pieces) => {
                     return Some(self.build_event(selection));
                 }
                 Stage::LoadingPages { map_change_count: count } if count == map_change_count => {}
                 Stage::ReadingData(_) | Stage::LoadingPages { .. } => self.fetched.clear(),
             }
             let selection = self.select_blocks(context, admission);
-            let media = &mut context.media;
+            let devices = &mut context.devices;
             match selection {
                 Ok(mut selection) => {
-                    let addresses = self.find_unread_addresses(media, &mut selection.pieces);
-                    self.read_data(media, id, addresses);
+                    let addresses = self.find_unread_addresses(devices, &mut selection.pieces);
+                    self.read_data(devices, id, addresses);
                     self.stage = Stage::ReadingData(selection);
                 }
                 Err(MissingPages { mut keys, mut expected_addresses }) => {
                     self.round_count += 1;
                     keys.dedup();
                     keys.into_iter().for_each(|key| {
-                        media.load_page(key, self.get_lane(), Waiter::Query(id), &mut self.pins)
+                        devices.load_page(key, self.get_lane(), Waiter::Query(id), &mut self.pins)
                     });
                     expected_addresses.retain(|address| {
-                        media.get_unwritten_block(*address).is_none()
-                            && !media.containers.is_block_lost(*address)
+                        devices.get_unwritten_block(*address).is_none()
+                            && !devices.containers.is_block_lost(*address)
                     });
                     self.fetched.clear();
-                    self.read_data(media, id, expected_addresses);
+                    self.read_data(devices, id, expected_addresses);
                 }
             }
         }
@@ -464,10 +465,10 @@ impl Queries {
         context: &mut Context,
         admission: &Admission,
         id: u64,
-        update: impl FnOnce(&mut Query, &mut Media),
+        update: impl FnOnce(&mut Query, &mut Devices),
     ) {
         let Some(query) = self.running.get_mut(&id) else { return };
-        update(query, &mut context.media);
+        update(query, &mut context.devices);
         if let Some(event) = query.advance(context, admission, id) {
             self.running_scan_count -= usize::from(query.get_lane() == Lane::Paced);
             self.running.remove(&id);
@@ -493,20 +494,20 @@ impl Queries {
         addresses: Range<Address>,
         result: io::Result<Output>,
     ) {
-        self.advance_query(context, admission, id, |query, media| {
+        self.advance_query(context, admission, id, |query, devices| {
             query.read_count -= 1;
             match result {
                 Ok(output) => drop(query.fetched.insert(addresses.start, output.into_data().freeze())),
-                Err(_) if media.containers.is_block_lost(addresses.start) => {}
+                Err(_) if devices.containers.is_block_lost(addresses.start) => {}
                 // One bad sector fails the whole read, so the blocks are read again one by one.
                 Err(_) if get_length(&addresses) > 1 => {
-                    addresses.for_each(|address| query.read_run(media, id, address..address + 1))
+                    addresses.for_each(|address| query.read_run(devices, id, address..address + 1))
                 }
                 Err(_) => {
                     let error_count = query.read_error_counts.entry(addresses.start).or_default();
                     *error_count += 1;
                     if *error_count < IMMEDIATE_READ_ATTEMPTS {
-                        query.read_run(media, id, addresses);
+                        query.read_run(devices, id, addresses);
                     }
                 }
             }

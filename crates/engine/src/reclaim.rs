@@ -7,11 +7,11 @@ use voldrain_types::SequenceNumber;
 use crate::cache::PageKind;
 use crate::checkpoint::MAX_FREED_RANGES;
 use crate::context::Context;
+use crate::devices::{Devices, LoadedPage, PageKey, Pins, Waiter};
 use crate::format::pages::{BlockEntry, Region, list_block_entries};
 use crate::format::{Address, GROUP_REGIONS, push_range};
 use crate::io::Lane;
 use crate::map::Group;
-use crate::media::{LoadedPage, Media, PageKey, Pins, Waiter};
 
 /// Bounds the time of one call of `advance`.
 const MAX_GROUPS_PER_CALL: usize = 16;
@@ -23,11 +23,15 @@ pub struct Reclaimer {
 
 /// Returns the addresses of the group's pages and blocks, or the pages that are needed to find them.
 /// The blocks of an unreadable page cannot be found, and stay allocated.
-fn list_addresses(group: &Group, media: &Media, pins: &Pins) -> Result<Vec<Range<Address>>, Vec<PageKey>> {
+fn list_addresses(
+    group: &Group,
+    devices: &Devices,
+    pins: &Pins,
+) -> Result<Vec<Range<Address>>, Vec<PageKey>> {
     let mut pages: Vec<Address> = group.get_page_address().into_iter().collect();
     let (mut runs, mut missing_keys) = (Vec::new(), Vec::new());
     for region in 0..GROUP_REGIONS {
-        let Region::Leaf(leaf) = group.find_region(region, media, pins).map_err(|key| vec![key])? else {
+        let Region::Leaf(leaf) = group.find_region(region, devices, pins).map_err(|key| vec![key])? else {
             continue;
         };
         pages.push(leaf.page.address);
@@ -35,7 +39,7 @@ fn list_addresses(group: &Group, media: &Media, pins: &Pins) -> Result<Vec<Range
             push_range(&mut runs, addresses);
             continue;
         }
-        match media.find_page(pins, PageKind::Leaf, leaf.page) {
+        match devices.find_page(pins, PageKind::Leaf, leaf.page) {
             Ok(page) => {
                 let entries = page.into_iter().flat_map(|page| list_block_entries(page));
                 entries
@@ -52,7 +56,7 @@ fn list_addresses(group: &Group, media: &Media, pins: &Pins) -> Result<Vec<Range
 
 impl Reclaimer {
     pub fn advance(&mut self, context: &mut Context) {
-        let Context { tree, media, .. } = context;
+        let Context { tree, devices, .. } = context;
         for _ in 0..MAX_GROUPS_PER_CALL {
             let Some(&id) = tree.garbage.first() else { return };
             if self.pins.is_loading() || tree.freed.len() >= MAX_FREED_RANGES {
@@ -62,7 +66,7 @@ impl Reclaimer {
                 tree.remove_map(id);
                 continue;
             };
-            match list_addresses(group, media, &self.pins) {
+            match list_addresses(group, devices, &self.pins) {
                 Ok(runs) => {
                     tree.zero_groups(id, index..index + 1, SequenceNumber(0));
                     runs.into_iter().for_each(|run| tree.free_later(run));
@@ -70,10 +74,10 @@ impl Reclaimer {
                 }
                 Err(keys) => {
                     // On a full disk, hosts may be waiting for this space.
-                    let lane = if media.containers.is_full() { Lane::Writeback } else { Lane::Paced };
+                    let lane = if devices.containers.is_full() { Lane::Writeback } else { Lane::Paced };
                     return keys
                         .into_iter()
-                        .for_each(|key| media.load_page(key, lane, Waiter::Reclaim, &mut self.pins));
+                        .for_each(|key| devices.load_page(key, lane, Waiter::Reclaim, &mut self.pins));
                 }
             }
         }

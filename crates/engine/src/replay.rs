@@ -231,7 +231,7 @@ impl Replayer<'_> {
                 format!("{file_name} is damaged: frames {} to {} are lost", self.next.number, number - 1);
             self.damage.add_hole(reason, context.replicas.list_states_mut());
             for id in context.replicas.list_ids() {
-                context.replicas.mark_changed(context.media.io.now, id, 0);
+                context.replicas.mark_changed(context.devices.io.now, id, 0);
             }
         }
         self.next = LogPosition { generation, number, offset: 0 };
@@ -304,11 +304,15 @@ impl Replayer<'_> {
             };
         }
         if let DataSource::Bypassed(bypass) = &source {
-            let media = &mut context.media;
+            let devices = &mut context.devices;
             for run in &bypass.runs {
-                let index = media.containers.get_index(run.start);
-                self.store.damage.extend(media.containers.open_container(index, 0, &mut media.allocator)?);
-                if !media.containers.is_damaged(index) && !media.allocator.mark_used(run.clone()) {
+                let index = devices.containers.get_index(run.start);
+                self.store.damage.extend(devices.containers.open_container(
+                    index,
+                    0,
+                    &mut devices.allocator,
+                )?);
+                if !devices.containers.is_damaged(index) && !devices.allocator.mark_used(run.clone()) {
                     return Err(new_corrupt_error(header, &format!("the blocks {run:?} are in use already")));
                 }
             }

@@ -16,12 +16,12 @@ use crate::cache::{Cache, PageKind};
 use crate::checkpoint::Checkpointer;
 use crate::containers;
 use crate::context::Context;
+use crate::devices::Waiter;
 use crate::disk::StoreReport;
 use crate::format::messages::Summary;
 use crate::format::pages::PagePointer;
 use crate::format::{BLOCK_BYTES, GROUP_BLOCKS, REGION_BLOCKS, get_unit_blocks};
 use crate::io::{Lane, Purpose};
-use crate::media::Waiter;
 use crate::page_repair::PageRepairs;
 use crate::query::{Queries, QueryKind};
 use crate::read_retry::{IMMEDIATE_READ_ATTEMPTS, MAX_READ_ATTEMPTS};
@@ -69,7 +69,7 @@ pub struct Store {
 impl Store {
     pub(crate) fn new(context: Context, checkpointer: Checkpointer, directory_lock: DirectoryLock) -> Self {
         Self {
-            report_key: context.media.io.disk.add_store(),
+            report_key: context.devices.io.disk.add_store(),
             context,
             checkpointer,
             damage: Vec::new(),
@@ -90,18 +90,18 @@ impl Store {
     }
 
     pub fn set_time(&mut self, now: Timestamp) {
-        self.context.media.io.now = self.context.media.io.now.max(now);
+        self.context.devices.io.now = self.context.devices.io.now.max(now);
         self.has_new_time = true;
     }
 
     pub fn poll_request(&mut self) -> Option<Request> {
         // Reads go out before any background work is planned.
-        if let Some(request) = self.context.media.io.poll_request() {
+        if let Some(request) = self.context.devices.io.poll_request() {
             return Some(request);
         }
         if std::mem::take(&mut self.has_input) | std::mem::take(&mut self.has_new_time) {
             self.advance();
-            if let Some(request) = self.context.media.io.poll_request() {
+            if let Some(request) = self.context.devices.io.poll_request() {
                 return Some(request);
             }
         }
@@ -112,20 +112,20 @@ impl Store {
     /// Returns how long the caller may sleep if no completion arrives. Zero means that
     /// `poll_request` or `poll_event` must be called again.
     pub fn get_timeout(&self) -> Option<Duration> {
-        let Context { media, log, events, has_more_work, .. } = &self.context;
+        let Context { devices, log, events, has_more_work, .. } = &self.context;
         if self.has_input || *has_more_work || !events.is_empty() {
             return Some(Duration::ZERO);
         }
         let deadlines = [
-            media.containers.get_next_deadline(),
+            devices.containers.get_next_deadline(),
             log.get_next_deadline(),
             self.checkpointer.get_next_deadline(&self.context),
-            self.is_copy_paced.then(|| media.io.disk.get_start_time(media.io.now)),
+            self.is_copy_paced.then(|| devices.io.disk.get_start_time(devices.io.now)),
         ];
         // A failed store still reads.
         let deadline = deadlines.into_iter().flatten().min().filter(|_| self.get_failure().is_none());
-        let deadline = deadline.into_iter().chain(media.io.get_next_deadline()).min()?;
-        Some(deadline.saturating_sub(media.io.now))
+        let deadline = deadline.into_iter().chain(devices.io.get_next_deadline()).min()?;
+        Some(deadline.saturating_sub(devices.io.now))
     }
 
     fn advance(&mut self) {
@@ -160,23 +160,24 @@ impl Store {
         }
         pressure.space.block_count += self.checkpointer.required_block_count;
         let balance = context.get_space_balance(pressure.space);
-        let media = &mut context.media;
-        media.containers.balance_space(
-            &mut media.io,
-            &mut media.allocator,
+        let devices = &mut context.devices;
+        devices.containers.balance_space(
+            &mut devices.io,
+            &mut devices.allocator,
             balance,
             context.disk_load.has_full_store,
         );
-        context.log.start_requests(&mut media.io);
-        self.is_copy_paced = self.is_copy_paced && media.io.disk.get_start_time(media.io.now) > media.io.now;
+        context.log.start_requests(&mut devices.io);
+        self.is_copy_paced =
+            self.is_copy_paced && devices.io.disk.get_start_time(devices.io.now) > devices.io.now;
     }
 
     pub fn handle_completion(&mut self, completion: Completion) {
         self.has_input = true;
-        let Some((purpose, result)) = self.context.media.io.finish_request(completion) else { return };
+        let Some((purpose, result)) = self.context.devices.io.finish_request(completion) else { return };
         let is_read = matches!(purpose, Purpose::Page { .. } | Purpose::Data { .. });
         if !is_read && self.get_failure().is_some() {
-            return self.context.media.io.cancel_queued_changes();
+            return self.context.devices.io.cancel_queued_changes();
         }
         if let Err(error) = self.dispatch_result(purpose, result) {
             self.fail_store(error.to_string());
@@ -185,11 +186,11 @@ impl Store {
 
     fn dispatch_result(&mut self, purpose: Purpose, result: io::Result<Output>) -> io::Result<()> {
         let context = &mut self.context;
-        let media = &mut context.media;
+        let devices = &mut context.devices;
         match purpose {
             Purpose::LogFrame => result.map(|_| context.log.finish_write(&mut context.events))?,
             Purpose::LogResize { file_index } => {
-                context.log.finish_resize(media.io.now, file_index, result)?
+                context.log.finish_resize(devices.io.now, file_index, result)?
             }
             Purpose::CatalogFrame | Purpose::ContainerSync => {
                 result.map(|_| self.checkpointer.finish_request())?
@@ -203,14 +204,14 @@ impl Store {
                 }
             }
             Purpose::ContainerResize => {
-                media.containers.handle_resize_result(&mut media.io, &mut media.allocator, result)?
+                devices.containers.handle_resize_result(&mut devices.io, &mut devices.allocator, result)?
             }
-            Purpose::Writeback { addresses } => result.map(|_| media.finish_write(addresses))?,
+            Purpose::Writeback { addresses } => result.map(|_| devices.finish_write(addresses))?,
             Purpose::Bypass { bypass_id } => {
                 result.map(|_| self.admission.finish_bypass_write(context, bypass_id))?
             }
             Purpose::Data { query, addresses } => {
-                media.active_reads.remove_read(&addresses);
+                devices.active_reads.remove_read(&addresses);
                 self.queries.handle_data(context, &self.admission, query, addresses, result)
             }
             Purpose::Page { pointer, lane, attempt_count } => {
@@ -230,7 +231,7 @@ impl Store {
         let mut is_needed = false;
         if result.is_err()
             && attempt_count >= IMMEDIATE_READ_ATTEMPTS
-            && let Some((kind, step_id)) = self.context.media.find_waiting_step(pointer, lane)
+            && let Some((kind, step_id)) = self.context.devices.find_waiting_step(pointer, lane)
         {
             let has_progress;
             (is_needed, has_progress) = self.request_page_repair(pointer, kind, step_id);
@@ -241,7 +242,7 @@ impl Store {
             }
         }
         let context = &mut self.context;
-        let Some((loaded, waiters)) = context.media.finish_page_read(pointer, lane, attempt_count, result)
+        let Some((loaded, waiters)) = context.devices.finish_page_read(pointer, lane, attempt_count, result)
         else {
             return Ok(());
         };
@@ -285,16 +286,17 @@ impl Store {
     }
 
     fn handle_removed_container(&mut self, index: u32) {
-        let media = &mut self.context.media;
-        media.containers.abandon_container(&mut media.io, &mut media.allocator, index);
+        let devices = &mut self.context.devices;
+        devices.containers.abandon_container(&mut devices.io, &mut devices.allocator, index);
         self.checkpointer.drop_lost_blocks(&self.context);
         let reason = format!("{} was removed", containers::get_file_name(index));
         for id in self.list_replicas() {
-            let Context { media, tree, replicas, .. } = &mut self.context;
+            let Context { devices, tree, replicas, .. } = &mut self.context;
             let Some(replica) = replicas.get_replica(id) else { continue };
             let used_containers = &mut tree.get_map_mut(replica.map).containers;
-            used_containers
-                .extend(self.admission.list_queued_runs(id).map(|run| media.containers.get_index(run.start)));
+            used_containers.extend(
+                self.admission.list_queued_runs(id).map(|run| devices.containers.get_index(run.start)),
+            );
             if used_containers.contains(&index) {
                 log_action(
                     &mut self.context,
@@ -319,7 +321,7 @@ impl Store {
     }
 
     pub(crate) fn fail_store(&mut self, reason: String) {
-        self.context.media.io.cancel_queued_changes();
+        self.context.devices.io.cancel_queued_changes();
         self.list_replicas()
             .into_iter()
             .for_each(|replica| self.fail_replica(replica, Health::Failed, &reason));
@@ -395,13 +397,13 @@ impl Store {
     /// Whether no request is queued or in flight and nothing remains to be done at once. Records may still
     /// wait, if the disk is full.
     pub fn is_idle(&self) -> bool {
-        !self.has_input && !self.context.has_more_work && self.context.media.io.is_idle()
+        !self.has_input && !self.context.has_more_work && self.context.devices.io.is_idle()
     }
 
     /// Whether a shutdown has finished, or can get no further because the disk is full or has failed.
     pub fn is_stopped(&self) -> bool {
         let is_blocked =
-            self.context.media.containers.is_full() || self.context.media.io.has_delayed_requests();
+            self.context.devices.containers.is_full() || self.context.devices.io.has_delayed_requests();
         self.is_idle()
             && match self.lifecycle {
                 Lifecycle::Running => false,
@@ -450,19 +452,19 @@ impl Store {
 
     /// Empties the caches, so that the next reads go to the device.
     pub fn evict_caches(&mut self) {
-        self.context.media.cache = Cache::new(&self.context.config);
+        self.context.devices.cache = Cache::new(&self.context.config);
     }
 
     fn get_space_usage(&self) -> SpaceUsage {
-        let Context { media, tree, log, .. } = &self.context;
-        let container_bytes = media.allocator.get_backed_block_count() * BLOCK_BYTES;
+        let Context { devices, tree, log, .. } = &self.context;
+        let container_bytes = devices.allocator.get_backed_block_count() * BLOCK_BYTES;
         SpaceUsage {
             allocated_bytes: container_bytes
                 + log.get_allocated_bytes()
                 + self.checkpointer.catalog.get_allocated_bytes(),
-            used_bytes: media.allocator.get_used_block_count() * BLOCK_BYTES,
-            free_bytes: media.allocator.get_free_block_count() * BLOCK_BYTES,
-            fragmented_bytes: media.allocator.get_fragmented_block_count() * BLOCK_BYTES,
+            used_bytes: devices.allocator.get_used_block_count() * BLOCK_BYTES,
+            free_bytes: devices.allocator.get_free_block_count() * BLOCK_BYTES,
+            fragmented_bytes: devices.allocator.get_fragmented_block_count() * BLOCK_BYTES,
             reclaimable_bytes: tree
                 .garbage
                 .iter()
@@ -476,39 +478,39 @@ impl Store {
     }
 
     fn publish_report(&mut self) {
-        let media = &self.context.media;
+        let devices = &self.context.devices;
         let report = StoreReport {
             space: self.get_space_usage(),
-            is_full: media.containers.is_full(),
+            is_full: devices.containers.is_full(),
             is_writing_back: self.checkpointer.get_progress().is_some(),
             backlog_bytes: self.get_backlog_bytes(),
-            oldest_request_time: media.io.get_oldest_start_time(),
+            oldest_request_time: devices.io.get_oldest_start_time(),
         };
-        self.context.disk_load = media.io.disk.publish_report(self.report_key, report);
+        self.context.disk_load = devices.io.disk.publish_report(self.report_key, report);
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {
-        let Context { media, tree, log, replicas, .. } = &self.context;
+        let Context { devices, tree, log, replicas, .. } = &self.context;
         let frozen_block_count: u64 =
             tree.maps.values().map(|map| map.frozen_changes.get_logged_block_count()).sum();
         StoreStatistics {
-            io: media.io.counts,
+            io: devices.io.counts,
             log_sync_count: log.sync_count,
             checkpoint_count: self.checkpointer.checkpoint_count,
             cached_read_count: self.queries.cached_read_count,
             disk_read_count: self.queries.disk_read_count,
             throttled_record_count: self.admission.throttled_record_count,
             bypassed_bytes: self.admission.bypassed_bytes,
-            corrected_page_count: media.corrected_page_count,
+            corrected_page_count: devices.corrected_page_count,
             dirty_bytes: (replicas.count_logged_blocks() + frozen_block_count) * BLOCK_BYTES,
             backlog_bytes: self.get_backlog_bytes(),
             waiting_replica_count: self.admission.get_waiting_replica_count() as u64,
-            is_full: media.containers.is_full(),
-            in_flight_count: media.io.get_in_flight_count() as u64,
-            oldest_request_age: media
+            is_full: devices.containers.is_full(),
+            in_flight_count: devices.io.get_in_flight_count() as u64,
+            oldest_request_age: devices
                 .io
                 .get_oldest_start_time()
-                .map(|time| media.io.now.saturating_sub(time)),
+                .map(|time| devices.io.now.saturating_sub(time)),
             space: self.get_space_usage(),
         }
     }
@@ -516,7 +518,7 @@ impl Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        self.context.media.io.disk.remove_store(self.report_key);
+        self.context.devices.io.disk.remove_store(self.report_key);
     }
 }
 
@@ -563,7 +565,7 @@ impl ReplicaStore for Store {
             self.fail_replica(replica, Health::Failed, &reason);
             return self.last_index;
         }
-        let io = &self.context.media.io;
+        let io = &self.context.devices.io;
         if let Record::Install { extents, progress } = &record {
             let data_bytes = extents.iter().map(|extent| extent.get_data_length() as u64).sum();
             io.disk.charge_optional_work(io.now, 1, data_bytes);
@@ -601,7 +603,7 @@ impl ReplicaStore for Store {
     }
 
     fn is_congested(&self) -> bool {
-        let io = &self.context.media.io;
+        let io = &self.context.devices.io;
         self.get_failure().is_none()
             && (io.disk.get_start_time(io.now) > io.now
                 || self.context.log.has_full_frame()
@@ -609,11 +611,11 @@ impl ReplicaStore for Store {
     }
 
     fn get_activity(&self) -> DiskActivity {
-        self.context.media.io.get_activity()
+        self.context.devices.io.get_activity()
     }
 
     fn is_waiting_for_space(&self, replica: ReplicaId) -> bool {
-        self.context.media.containers.is_full() && self.admission.get_queued_state(replica).is_some()
+        self.context.devices.containers.is_full() && self.admission.get_queued_state(replica).is_some()
     }
 
     fn has_unreadable_log(&self, _: DiskKey) -> bool {

@@ -7,10 +7,10 @@ use voldrain_types::{BLOCK_SIZE, SequenceNumber};
 
 use crate::cache::PageKind;
 use crate::changes::{Change, ChangeMap, Content, get_checksum};
+use crate::devices::{Devices, PageKey, Pins};
 use crate::format::pages::{BlockContent, BlockEntry, LeafSummary, Region};
 use crate::format::{Address, GROUP_BLOCKS, REGION_BLOCKS, get_unit_blocks};
 use crate::map::{BlockMap, GroupLookup};
-use crate::media::{Media, PageKey, Pins};
 
 #[derive(Clone, Debug)]
 pub enum Source {
@@ -52,7 +52,7 @@ pub enum Lookup {
 
 pub struct View<'a> {
     map: &'a BlockMap,
-    media: &'a Media,
+    devices: &'a Devices,
     pins: &'a Pins,
     changes: ChangeMap,
     pub blocks: Range<u64>,
@@ -68,13 +68,13 @@ impl<'a> View<'a> {
         map: &'a BlockMap,
         later_changes: impl Iterator<Item = &'b Change>,
         blocks: Range<u64>,
-        media: &'a Media,
+        devices: &'a Devices,
         pins: &'a Pins,
     ) -> Self {
         let mut changes = ChangeMap::default();
         changes.copy_changes(map.frozen_changes.find_changes(blocks.clone()), &blocks);
         changes.copy_changes(later_changes, &blocks);
-        Self { map, media, pins, changes, blocks, leaf: None, leaf_count: 0 }
+        Self { map, devices, pins, changes, blocks, leaf: None, leaf_count: 0 }
     }
 
     /// Returns what the blocks from `block` on hold, and where that ends. Blocks in the map whose stamps
@@ -129,13 +129,13 @@ impl<'a> View<'a> {
             GroupLookup::Mapped(group) => group,
         };
         let unreadable = (Lookup::Found(SequenceNumber(0), Source::Corrupt), region_end);
-        match group.find_region(region, self.media, self.pins) {
+        match group.find_region(region, self.devices, self.pins) {
             Err(key) => (Lookup::Missing(key, None), group_end),
             Ok(entry) if is_skipped(entry.get_max_stamp()) => (Lookup::Skipped, region_end),
             Ok(Region::Zeros { stamp }) => (Lookup::Found(stamp, Source::Zeros), region_end),
             Ok(Region::Unreadable { .. }) => unreadable,
             Ok(Region::Leaf(summary)) => {
-                match self.media.find_page(self.pins, PageKind::Leaf, summary.page) {
+                match self.devices.find_page(self.pins, PageKind::Leaf, summary.page) {
                     Err(key) => (Lookup::Missing(key, Some(summary)), region_end),
                     Ok(None) => unreadable,
                     Ok(Some(leaf)) => {

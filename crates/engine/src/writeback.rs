@@ -16,6 +16,7 @@ use voldrain_types::{BLOCK_SIZE, SequenceNumber};
 use crate::cache::PageKind;
 use crate::changes::{Change, Content, get_checksum};
 use crate::context::Context;
+use crate::devices::{LoadedPage, PageKey, Pins, Waiter};
 use crate::format::checksum::compute_data_checksum;
 use crate::format::messages::CatalogChange;
 use crate::format::pages::{
@@ -26,7 +27,6 @@ use crate::format::{
 };
 use crate::io::Lane;
 use crate::map::{Group, GroupBase, GroupLookup, MapId};
-use crate::media::{LoadedPage, PageKey, Pins, Waiter};
 
 /// Bounds the time of one call of `advance`, in regions and ranges of groups.
 const MAX_UNITS_PER_CALL: usize = 16;
@@ -40,12 +40,12 @@ struct Step {
     pins: Pins,
 }
 
-enum Obstacle {
+enum WaitReason {
     Page(PageKey),
     Space { block_count: u64 },
 }
 
-impl From<PageKey> for Obstacle {
+impl From<PageKey> for WaitReason {
     fn from(key: PageKey) -> Self {
         Self::Page(key)
     }
@@ -116,7 +116,7 @@ impl Writeback {
     pub fn advance(&mut self, context: &mut Context, target_progress: f64, depth: usize) {
         self.required_block_count = 0;
         for _ in 0..MAX_UNITS_PER_CALL {
-            if context.media.get_queued_write_count() >= depth {
+            if context.devices.get_queued_write_count() >= depth {
                 return;
             }
             let is_due = target_progress >= 1.0 || self.get_progress() < target_progress;
@@ -134,13 +134,13 @@ impl Writeback {
             match result {
                 Ok(()) if changes.find_changes(step.blocks.clone()).next().is_some() => continue,
                 Ok(()) => drop(self.steps.remove(&step_id)),
-                Err(Obstacle::Page(key)) => context.media.load_page(
+                Err(WaitReason::Page(key)) => context.devices.load_page(
                     key,
                     Lane::Writeback,
                     Waiter::WritebackStep(step_id),
                     &mut step.pins,
                 ),
-                Err(Obstacle::Space { block_count }) => {
+                Err(WaitReason::Space { block_count }) => {
                     self.required_block_count = block_count;
                     return;
                 }
@@ -153,7 +153,7 @@ impl Writeback {
     fn start_step(&mut self, context: &mut Context) -> bool {
         while let Some(&id) = self.remaining_maps.front() {
             let map = context.tree.maps.get_mut(&id).expect("a frozen map exists");
-            if map.containers.iter().any(|index| context.media.containers.is_damaged(*index)) {
+            if map.containers.iter().any(|index| context.devices.containers.is_damaged(*index)) {
                 // The replica is marked as damaged, and its blocks may lie in a file that must not change.
                 context.checkpoint_reserved_block_count -= map.frozen_changes.get_reserved_block_count();
                 map.frozen_changes.discard_all(&mut context.tree.freed);
@@ -186,7 +186,11 @@ impl Writeback {
 }
 
 /// Applies the first remaining changes of `step`: to a range of whole groups, or else to one region.
-fn apply_next_unit(context: &mut Context, step: &Step, garbage: &mut Option<MapId>) -> Result<(), Obstacle> {
+fn apply_next_unit(
+    context: &mut Context,
+    step: &Step,
+    garbage: &mut Option<MapId>,
+) -> Result<(), WaitReason> {
     let map = &context.tree.maps[&step.map];
     let Some(change) = map.frozen_changes.find_changes(step.blocks.clone()).next() else { return Ok(()) };
     let change = change.slice_blocks(step.blocks.clone());
@@ -219,18 +223,18 @@ fn apply_to_region(
     step: &Step,
     first_change: &Change,
     garbage: &mut Option<MapId>,
-) -> Result<(), Obstacle> {
+) -> Result<(), WaitReason> {
     let region = first_change.blocks.start / REGION_BLOCKS;
     let (blocks, group_index) = (get_unit_blocks(region, REGION_BLOCKS), region / GROUP_REGIONS);
-    let (map, media) = (&context.tree.maps[&step.map], &context.media);
+    let (map, devices) = (&context.tree.maps[&step.map], &context.devices);
     let (new_group, old_entry, group_page) = match map.find_group(group_index) {
         GroupLookup::Zeros { stamp, .. } => (Some(Group::new_zeros(stamp)), Region::Zeros { stamp }, None),
         GroupLookup::Mapped(group) => {
             let page = match group.base {
-                GroupBase::Page(pointer) => media.find_page(&step.pins, PageKind::Group, pointer)?.cloned(),
+                GroupBase::Page(pointer) => devices.find_page(&step.pins, PageKind::Group, pointer)?.cloned(),
                 GroupBase::Zeros { .. } => None,
             };
-            (None, group.find_region(region, media, &step.pins)?, page)
+            (None, group.find_region(region, devices, &step.pins)?, page)
         }
     };
     let is_replaced_whole = first_change.blocks.start == blocks.start
@@ -244,18 +248,18 @@ fn apply_to_region(
     let is_leaf_needed = !is_zeroed_whole && !is_one_run_replaced;
     let old_leaf = match old_entry {
         Region::Leaf(leaf) if is_leaf_needed => {
-            media.find_page(&step.pins, PageKind::Leaf, leaf.page)?.cloned()
+            devices.find_page(&step.pins, PageKind::Leaf, leaf.page)?.cloned()
         }
         _ => None,
     };
     let logged_changes = map.frozen_changes.find_changes(blocks.clone());
     let block_count = logged_changes.map(Change::get_logged_block_count).sum::<u64>().min(REGION_BLOCKS) + 2;
-    if !media.can_allocate(block_count) {
-        return Err(Obstacle::Space { block_count });
+    if !devices.can_allocate(block_count) {
+        return Err(WaitReason::Space { block_count });
     }
 
     if let Region::Leaf(leaf) = old_entry {
-        context.media.cache.remove_page(PageKind::Leaf, leaf.page);
+        context.devices.cache.remove_page(PageKind::Leaf, leaf.page);
         match leaf.get_all_addresses() {
             None if !is_leaf_needed => {
                 let mut group = Group::new_zeros(SequenceNumber(0));
@@ -311,7 +315,7 @@ fn apply_to_region(
 }
 
 fn rewrite_group_page(context: &mut Context, map: MapId, index: u64, group: Group, old_page: Option<Bytes>) {
-    let mut page = context.media.io.pool.allocate(BLOCK_SIZE);
+    let mut page = context.devices.io.pool.allocate(BLOCK_SIZE);
     let fill_page = |page: &mut [u8], entry: Region| {
         (0..GROUP_REGIONS as usize).for_each(|index| entry.write_to(page, index))
     };
@@ -321,14 +325,14 @@ fn rewrite_group_page(context: &mut Context, map: MapId, index: u64, group: Grou
         (GroupBase::Page(_), None) => fill_page(&mut page, Region::Unreadable { max_stamp: group.max_stamp }),
     }
     if let GroupBase::Page(pointer) = group.base {
-        context.media.cache.remove_page(PageKind::Group, pointer);
+        context.devices.cache.remove_page(PageKind::Group, pointer);
         context.tree.free_later(pointer.address..pointer.address + 1);
     }
     group.pending_regions.iter().for_each(|(index, entry)| entry.write_to(&mut page, (*index).into()));
     let stamps = (0..GROUP_REGIONS as usize).map(|index| Region::read_from(&page, index).get_max_stamp());
     let max_stamp = stamps.max().unwrap_or(group.max_stamp);
-    let pointer = context.media.write_page(PageKind::Group, page);
-    context.tree.get_map_mut(map).containers.insert(context.media.containers.get_index(pointer.address));
+    let pointer = context.devices.write_page(PageKind::Group, page);
+    context.tree.get_map_mut(map).containers.insert(context.devices.containers.get_index(pointer.address));
     let group = Group { base: GroupBase::Page(pointer), pending_regions: Vec::new(), max_stamp, ..group };
     context.tree.insert_group(map, index, group);
 }
@@ -346,7 +350,7 @@ struct LeafBuilder {
 
 impl LeafBuilder {
     fn new(context: &Context, map: MapId, old_entry: Region, old_leaf: Option<Bytes>) -> Self {
-        let mut page = context.media.io.pool.allocate(BLOCK_SIZE);
+        let mut page = context.devices.io.pool.allocate(BLOCK_SIZE);
         let fill_page = |page: &mut [u8], entry: BlockEntry| {
             (0..REGION_BLOCKS as usize).for_each(|index| entry.write_to(page, index))
         };
@@ -393,14 +397,14 @@ impl LeafBuilder {
                     let data = data.slice(offset as usize * BLOCK_SIZE..(offset as usize + 1) * BLOCK_SIZE);
                     let checksum = compute_data_checksum(&data);
                     if get_length(&change.blocks) <= MAX_CACHED_WRITE_BLOCKS {
-                        context.media.cache.insert_block(self.map, block, stamp, checksum, &data);
+                        context.devices.cache.insert_block(self.map, block, stamp, checksum, &data);
                     }
                     let Some(address) = old.get_address() else {
                         self.new_blocks.push((index, stamp, checksum));
                         self.new_data.push(data);
                         continue;
                     };
-                    context.media.write_block(address, data);
+                    context.devices.write_block(address, data);
                     BlockContent::Stored { address, checksum }
                 }
             };
@@ -414,11 +418,11 @@ impl LeafBuilder {
 
     /// Writes the new blocks and the leaf, and returns the region's entry.
     fn write_leaf(mut self, context: &mut Context) -> Region {
-        let (media, map) = (&mut context.media, context.tree.get_map_mut(self.map));
+        let (devices, map) = (&mut context.devices, context.tree.get_map_mut(self.map));
         for (address, (index, stamp, checksum)) in
-            media.write_new_blocks(self.new_data).into_iter().zip(self.new_blocks)
+            devices.write_new_blocks(self.new_data).into_iter().zip(self.new_blocks)
         {
-            map.containers.insert(media.containers.get_index(address));
+            map.containers.insert(devices.containers.get_index(address));
             BlockEntry { stamp, content: BlockContent::Stored { address, checksum } }
                 .write_to(&mut self.page, index);
         }
@@ -448,8 +452,8 @@ impl LeafBuilder {
                 longest_run = run;
             }
         }
-        let page = media.write_page(PageKind::Leaf, self.page);
-        map.containers.insert(media.containers.get_index(page.address));
+        let page = devices.write_page(PageKind::Leaf, self.page);
+        map.containers.insert(devices.containers.get_index(page.address));
         Region::Leaf(LeafSummary { page, max_stamp, stored_block_count, longest_run })
     }
 }

@@ -36,7 +36,7 @@ enum SaveState {
     },
 }
 
-pub(crate) struct InventoryKeeper {
+pub(crate) struct InventoryTracker {
     /// Includes the waiting messages.
     inventory: Inventory,
     /// Also follows heartbeats, which are not saved.
@@ -49,7 +49,7 @@ pub(crate) struct InventoryKeeper {
     waiting_messages: VecDeque<(u64, ControllerMessage)>,
 }
 
-impl InventoryKeeper {
+impl InventoryTracker {
     /// `inventory` is what an earlier run saved.
     pub fn new(inventory: Inventory) -> Self {
         Self {
@@ -191,9 +191,9 @@ mod tests {
         ControllerMessage::Update(Update { revision, peers: vec![peer], ..Update::default() })
     }
 
-    fn start_save(keeper: &mut InventoryKeeper, now: Timestamp) -> Option<StoreRevision> {
+    fn start_save(tracker: &mut InventoryTracker, now: Timestamp) -> Option<StoreRevision> {
         let mut outputs = VecDeque::new();
-        keeper.process(now, &mut outputs);
+        tracker.process(now, &mut outputs);
         outputs.pop_front().map(|output| match output {
             Output::Save(Save::Inventory(inventory)) => inventory.revision,
             output => panic!("unexpected {output:?}"),
@@ -202,35 +202,35 @@ mod tests {
 
     #[test]
     fn updates_are_released_after_the_save_that_covers_them_and_share_saves() {
-        let (mut keeper, now) = (InventoryKeeper::new(Inventory::default()), Timestamp::ZERO);
-        keeper.enqueue_message(build_update(1)).unwrap();
-        assert_eq!(start_save(&mut keeper, now), Some(StoreRevision(1)));
-        keeper.enqueue_message(build_update(2)).unwrap();
-        keeper.enqueue_message(build_update(3)).unwrap();
-        assert_eq!((start_save(&mut keeper, now), keeper.poll_message()), (None, None));
-        keeper.handle_save_result(now, Ok(()));
-        assert_eq!((keeper.poll_message(), keeper.poll_message()), (Some(build_update(1)), None));
-        assert_eq!(start_save(&mut keeper, now), Some(StoreRevision(3)));
-        keeper.handle_save_result(now, Ok(()));
-        assert_eq!(std::iter::from_fn(|| keeper.poll_message()).count(), 2);
+        let (mut tracker, now) = (InventoryTracker::new(Inventory::default()), Timestamp::ZERO);
+        tracker.enqueue_message(build_update(1)).unwrap();
+        assert_eq!(start_save(&mut tracker, now), Some(StoreRevision(1)));
+        tracker.enqueue_message(build_update(2)).unwrap();
+        tracker.enqueue_message(build_update(3)).unwrap();
+        assert_eq!((start_save(&mut tracker, now), tracker.poll_message()), (None, None));
+        tracker.handle_save_result(now, Ok(()));
+        assert_eq!((tracker.poll_message(), tracker.poll_message()), (Some(build_update(1)), None));
+        assert_eq!(start_save(&mut tracker, now), Some(StoreRevision(3)));
+        tracker.handle_save_result(now, Ok(()));
+        assert_eq!(std::iter::from_fn(|| tracker.poll_message()).count(), 2);
         // A repeated update changes nothing, so it needs no save.
-        keeper.enqueue_message(build_update(3)).unwrap();
-        assert_eq!((start_save(&mut keeper, now), keeper.poll_message()), (None, Some(build_update(3))));
+        tracker.enqueue_message(build_update(3)).unwrap();
+        assert_eq!((start_save(&mut tracker, now), tracker.poll_message()), (None, Some(build_update(3))));
     }
 
     #[test]
     fn slow_or_failed_save_releases_nothing_and_is_reported_until_a_retry_succeeds() {
-        let (mut keeper, now) = (InventoryKeeper::new(Inventory::default()), STALL_TIMEOUT);
-        keeper.enqueue_message(build_update(1)).unwrap();
-        start_save(&mut keeper, Timestamp::ZERO).unwrap();
-        assert!(start_save(&mut keeper, now / 2).is_none() && !keeper.is_stalled());
-        assert!(start_save(&mut keeper, now).is_none() && keeper.is_stalled());
-        keeper.handle_save_result(now, Err("no space".to_owned()));
-        assert_eq!((start_save(&mut keeper, now), keeper.poll_message()), (None, None));
-        let now = keeper.get_next_deadline().unwrap();
-        start_save(&mut keeper, now).unwrap();
-        assert!(keeper.is_stalled());
-        keeper.handle_save_result(now, Ok(()));
-        assert!(!keeper.is_stalled() && keeper.poll_message().is_some());
+        let (mut tracker, now) = (InventoryTracker::new(Inventory::default()), STALL_TIMEOUT);
+        tracker.enqueue_message(build_update(1)).unwrap();
+        start_save(&mut tracker, Timestamp::ZERO).unwrap();
+        assert!(start_save(&mut tracker, now / 2).is_none() && !tracker.is_stalled());
+        assert!(start_save(&mut tracker, now).is_none() && tracker.is_stalled());
+        tracker.handle_save_result(now, Err("no space".to_owned()));
+        assert_eq!((start_save(&mut tracker, now), tracker.poll_message()), (None, None));
+        let now = tracker.get_next_deadline().unwrap();
+        start_save(&mut tracker, now).unwrap();
+        assert!(tracker.is_stalled());
+        tracker.handle_save_result(now, Ok(()));
+        assert!(!tracker.is_stalled() && tracker.poll_message().is_some());
     }
 }

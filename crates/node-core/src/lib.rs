@@ -27,7 +27,7 @@ use voldrain_types::{DiskClaim, FoundDisk, NodeId, RunId, Timestamp, VolumeId};
 
 use self::found_disks::FoundDisks;
 use self::identity::Identity;
-use self::inventory::InventoryKeeper;
+use self::inventory::InventoryTracker;
 use self::outbox::Outbox;
 pub use self::reporter::{Reporter, ShardReport};
 use self::shutdown::Shutdown;
@@ -107,7 +107,7 @@ pub struct NodeCore {
     outbox: Outbox,
     identity: Identity,
     found_disks: FoundDisks,
-    inventory: InventoryKeeper,
+    inventory: InventoryTracker,
     shutdown: Shutdown,
     /// With the stream on which it was last sent. `None` without TLS.
     credentials: Option<(CredentialStatus, Option<StreamId>)>,
@@ -122,7 +122,7 @@ impl NodeCore {
             inbox: VecDeque::new(),
             outbox: Outbox::new(config.shard_count),
             identity: Identity::new(disks, random.random()),
-            inventory: InventoryKeeper::new(inventory),
+            inventory: InventoryTracker::new(inventory),
             found_disks: FoundDisks::default(),
             shutdown: Shutdown::NotRequested,
             credentials: None,

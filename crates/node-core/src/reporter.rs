@@ -48,7 +48,7 @@ impl Reporter {
         self.pending.get_or_insert_default()
     }
 
-    /// Starts a complete report. The engine repeats its statuses by itself.
+    /// Starts a complete report. The replicator repeats its statuses by itself.
     pub fn start_snapshot(&mut self, snapshot_number: u64) {
         self.snapshot_number = snapshot_number;
         self.pending = None;

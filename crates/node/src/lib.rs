@@ -1,6 +1,6 @@
 //! The node daemon: the sockets, threads and clocks around the NVMe target, replication and storage.
 //!
-//! Each shard is an event loop that owns a replication engine, a store on each disk and an NVMe
+//! Each shard is an event loop that owns a replicator, a store on each disk and an NVMe
 //! target. A volume belongs to one shard and so do all connections of one host; a request for another
 //! shard's volume crosses by an ordered mailbox. The control thread does everything else.
 

@@ -77,7 +77,7 @@ pub fn list_certificate_warnings(cluster: &ClusterState) -> Vec<String> {
     warnings
 }
 
-/// Returns why node `id` is kept out, if its expired certificate is the cause.
+/// Returns why node `id` is refused, if its expired certificate is the cause.
 pub fn describe_expired_node(cluster: &ClusterState, id: NodeId) -> Option<String> {
     find_refused_certificate(cluster, cluster.get_node_name(id))?
         .describe_expiry(cluster.wall_clock_ms, RESTART_MARGIN)

@@ -1,4 +1,4 @@
-//! Engine settings.
+//! Replicator settings.
 
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ pub enum Safeguard {
 }
 
 #[derive(Clone, Debug)]
-pub struct EngineConfig {
+pub struct ReplicationConfig {
     pub run: RunId,
     pub shard_index: u16,
     pub shard_count: u16,
@@ -81,12 +81,12 @@ pub struct EngineConfig {
     /// The copies that are being written, when the shard has no other traffic. Otherwise half as many. Twice as
     /// many are requested ahead, and four times as many of the smaller ones.
     pub copy_count: usize,
-    /// With any value the engine loses data or returns stale reads.
+    /// With any value the replicator loses data or returns stale reads.
     #[cfg(removable_safeguards)]
     pub removed_safeguard: Option<Safeguard>,
 }
 
-impl EngineConfig {
+impl ReplicationConfig {
     pub fn new(run: RunId, shard_index: u16, shard_count: u16) -> Self {
         Self {
             run,

@@ -16,7 +16,9 @@ use crate::health_meter::HealthMeter;
 use crate::links::Links;
 use crate::message::{Address, ScanRequest};
 use crate::wait_log::WaitLog;
-use crate::{ConnectionId, EngineConfig, EngineStatistics, LinkClass, LinkKey, Output, Reply, Request};
+use crate::{
+    ConnectionId, LinkClass, LinkKey, Output, ReplicationConfig, ReplicationStatistics, Reply, Request,
+};
 
 /// A scan that this shard runs for another replica.
 pub(crate) struct ServedScan {
@@ -36,10 +38,10 @@ pub(crate) struct RequestedScan {
     pub sent_at: Timestamp,
 }
 
-/// `store` is the last field so that a reference to the engine's concrete context coerces to the
+/// `store` is the last field so that a reference to the replicator's concrete context coerces to the
 /// default one, which keeps the state machines free of type parameters.
 pub(crate) struct Context<S: ?Sized = dyn ReplicaStore> {
-    pub config: EngineConfig,
+    pub config: ReplicationConfig,
     pub node: NodeId,
     pub now: Timestamp,
     /// When this process last ran again after a pause. Time before it counts toward no timeout.
@@ -58,19 +60,19 @@ pub(crate) struct Context<S: ?Sized = dyn ReplicaStore> {
     pub local_replies: VecDeque<Reply>,
     /// The volume and the credit of each read that the store has not finished, by its tag.
     pub reads: FxHashMap<u64, (VolumeId, Charge)>,
-    /// Set during `Engine::process_without_reads`.
+    /// Set during `Replicator::process_without_reads`.
     pub defers_reads: bool,
-    /// Volumes whose reads start in the next `Engine::process`.
+    /// Volumes whose reads start in the next `Replicator::process`.
     pub deferred_readers: Vec<VolumeId>,
     pub served_scans: BTreeMap<u64, ServedScan>,
     pub requested_scans: BTreeMap<u64, RequestedScan>,
-    pub statistics: EngineStatistics,
+    pub statistics: ReplicationStatistics,
     last_tag: u64,
     pub store: S,
 }
 
 impl<S> Context<S> {
-    pub fn new(config: EngineConfig, store: S) -> Self {
+    pub fn new(config: ReplicationConfig, store: S) -> Self {
         Self {
             links: Links::new(config.run),
             credits: Credits::new(&config),
@@ -91,7 +93,7 @@ impl<S> Context<S> {
             deferred_readers: Vec::new(),
             served_scans: BTreeMap::new(),
             requested_scans: BTreeMap::new(),
-            statistics: EngineStatistics::default(),
+            statistics: ReplicationStatistics::default(),
             last_tag: 0,
             store,
         }

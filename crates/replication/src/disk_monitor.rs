@@ -6,7 +6,7 @@ use std::time::Duration;
 use voldrain_storage::{DiskActivity, ReplicaStore};
 use voldrain_types::{DiskKey, Timestamp};
 
-use crate::EngineConfig;
+use crate::ReplicationConfig;
 
 /// The period over which the disk's throughput is measured.
 const WINDOW_DURATION: Duration = Duration::from_millis(200);
@@ -19,7 +19,7 @@ pub(crate) struct DiskMonitors(BTreeMap<DiskKey, DiskMonitor>);
 impl DiskMonitors {
     pub fn update(
         &mut self,
-        config: &EngineConfig,
+        config: &ReplicationConfig,
         now: Timestamp,
         running_time: Duration,
         store: &dyn ReplicaStore,
@@ -61,7 +61,7 @@ impl DiskMonitor {
     /// `running_time` is the time since the process was last paused, during which it could see no completion.
     pub fn update(
         &mut self,
-        config: &EngineConfig,
+        config: &ReplicationConfig,
         now: Timestamp,
         running_time: Duration,
         activity: DiskActivity,

@@ -1,6 +1,6 @@
 //! Target and replica state machines. They own no socket, file, clock or random source.
 //!
-//! One [`Engine`] runs the targets and replicas of one shard. `docs/protocol.md` states the
+//! One [`Replicator`] runs the targets and replicas of one shard. `docs/protocol.md` states the
 //! invariants (I1 to I9) that the comments in this crate refer to.
 
 mod block_limit;
@@ -9,7 +9,6 @@ mod config;
 mod context;
 mod copy_scheduler;
 mod disk_monitor;
-mod engine;
 mod flow;
 mod health_meter;
 mod link_silence;
@@ -17,15 +16,16 @@ mod links;
 pub mod message;
 mod output;
 mod replica;
+mod replicator;
 mod target;
 mod verify;
 mod volume;
 mod wait_log;
 mod wire;
 
-pub use config::{EngineConfig, Safeguard};
-pub use engine::{Engine, ExplainedWait, FinishedRequest};
+pub use config::{ReplicationConfig, Safeguard};
 pub use link_silence::LinkSilence;
 pub use message::{Reply, Request};
-pub use output::{ConnectionId, EngineStatistics, LinkClass, LinkKey, Output};
+pub use output::{ConnectionId, LinkClass, LinkKey, Output, ReplicationStatistics};
+pub use replicator::{ExplainedWait, FinishedRequest, Replicator};
 pub use wire::{CodecError, MAX_FRAME_BYTES, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, WireMessage};

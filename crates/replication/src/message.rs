@@ -8,7 +8,7 @@ use std::ops::Range;
 use voldrain_storage::{Entry, Lineage, ScanMode, ScanResult};
 use voldrain_types::{Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
 
-/// Increases with each session that an engine opens.
+/// Increases with each session that a replicator opens.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SessionId(pub u64);
 

@@ -1,4 +1,4 @@
-//! What the engine asks of the daemon that drives it.
+//! What the replicator asks of the daemon that drives it.
 
 use voldrain_types::control::{DeletionOrder, UnassignedReplica};
 use voldrain_types::health::HealthSample;
@@ -50,7 +50,7 @@ pub enum Output {
         volume: VolumeId,
         state: PathState,
     },
-    /// Pass the state of the link's socket to `Engine::handle_link_silence`.
+    /// Pass the state of the link's socket to `Replicator::handle_link_silence`.
     InspectLink(LinkKey),
     /// The daemon adds its CPU time and the segment counts of its sockets.
     HealthSample(HealthSample),
@@ -75,9 +75,9 @@ pub enum Output {
     },
 }
 
-/// Counters since the engine was created.
+/// Counters since the replicator was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct EngineStatistics {
+pub struct ReplicationStatistics {
     /// Resync and rebuild bytes received.
     pub catch_up_bytes: u64,
     /// Blocks received to replace ones that failed their checksum.
@@ -88,6 +88,6 @@ pub struct EngineStatistics {
     pub credit_wait_count: u64,
     /// Host requests that a rate limit delayed.
     pub rate_limited_count: u64,
-    /// Those of them that reached `EngineConfig::max_rate_limit_delay`, and so exceeded the limit.
+    /// Those of them that reached `ReplicationConfig::max_rate_limit_delay`, and so exceeded the limit.
     pub rate_limit_overrun_count: u64,
 }

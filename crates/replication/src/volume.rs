@@ -33,9 +33,9 @@ pub(crate) struct Volume {
     verification: Option<Box<Verification>>,
     path_state: PathState,
     reported_condition: Option<ReplicaCondition>,
-    /// The result of `list_nodes` under which the engine has indexed this volume.
+    /// The result of `list_nodes` under which the replicator has indexed this volume.
     pub indexed_nodes: Vec<NodeId>,
-    /// Whether the engine lists this volume for the next `advance`, and for the next tick.
+    /// Whether the replicator lists this volume for the next `advance`, and for the next tick.
     pub is_woken: bool,
     pub is_ticking: bool,
 }

@@ -12,7 +12,7 @@ use voldrain_types::{NodeId, Timestamp, VolumeId, WaitCause, WaitSource};
 
 use crate::flow::Direction;
 
-/// Exceeds `EngineConfig::request_timeout`.
+/// Exceeds `ReplicationConfig::request_timeout`.
 const RETENTION: Duration = Duration::from_secs(12);
 /// How long a shard takes after a pause to read what has arrived during it.
 const RESUME_DURATION: Duration = Duration::from_millis(10);

@@ -1,6 +1,6 @@
 //! A deterministic simulation of a whole cluster.
 //!
-//! It runs the production replication engine, disk store with its recovery, NVMe target, client and
+//! It runs the production replicator, disk store with its recovery, NVMe target, client and
 //! reconciler on simulated clocks, disks and TCP. A seed fixes everything, so it replays a failure.
 
 mod bandwidth;

@@ -102,7 +102,7 @@ impl World {
         self.label_commands.retain(|index, _| saved_names.contains(&get_node_name(*index)));
     }
 
-    /// A disk whose acceptance neither the backup nor another node has recorded is kept out as foreign. The
+    /// A disk whose acceptance neither the backup nor another node has recorded is refused as foreign. The
     /// operator then repeats `voldrain replace node`, as the refusal advises.
     fn approve_forgotten_disks(&mut self) {
         let mut recorded_ids = self.list_recorded_disks();

@@ -12,7 +12,7 @@ use rustls::server::WebPkiClientVerifier;
 use voldrain_types::control::{Authority, CredentialStatus};
 use x509_parser::prelude::{ASN1Time, X509Certificate, X509Error};
 
-/// A node that is kept out connects again several times a second, so one that has not for this long is down.
+/// A node that is refused connects again several times a second, so one that has not for this long is down.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(15);
 
 pub fn get_unix_time_ms() -> u64 {

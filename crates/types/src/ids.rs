@@ -53,7 +53,7 @@ define_integer_newtypes! {
     DiskGeneration(u64);
     /// Tells copies of one disk apart. Chosen at random, and saved on the disk before the store has it.
     GenerationToken(u64);
-    /// The tenure of one target. The first epoch of a volume is 1.
+    /// The term of one target. The first epoch of a volume is 1.
     Epoch(u64);
     /// Increases with every change of a volume's members or their roles, across epochs.
     MembershipVersion(u64);

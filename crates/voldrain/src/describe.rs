@@ -56,7 +56,7 @@ async fn describe_node(context: &Context, name: String) -> Result<()> {
             ("Replicas", format!("{} ({} out of sync)", node.replica_count, node.out_of_sync_replica_count)),
             ("Allocated", allocation),
             ("Disks", format_list(&disks)),
-            ("Kept out", format_list(&refusals)),
+            ("Refused", format_list(&refusals)),
             ("Orphans", node.orphan_count.to_string()),
             ("Catch-up received", format_size(node.catch_up_bytes)),
             ("Replication endpoint", node.replication_endpoint),

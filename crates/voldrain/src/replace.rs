@@ -13,7 +13,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum ReplaceCommand {
-    /// Accept the empty or different disk that is kept out under a node's name. If the node is offline,
+    /// Accept the empty or different disk that is refused under a node's name. If the node is offline,
     /// declare its disk lost. The superseded disk is not erased, and is never trusted again by itself
     #[command(after_help = "Example:\n  voldrain replace node node-3")]
     Node {
@@ -24,7 +24,7 @@ pub enum ReplaceCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
-    /// Accept the empty disk that is kept out at the path of one of a node's `disks`. The replicas of the
+    /// Accept the empty disk that is refused at the path of one of a node's `disks`. The replicas of the
     /// recorded disk are rebuilt
     #[command(after_help = "Example:\n  voldrain replace disk node-3:/mnt/b/voldrain")]
     Disk {

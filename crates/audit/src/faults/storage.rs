@@ -52,7 +52,7 @@ pub async fn erase_disk(node: &Daemon, downtime: Duration) -> Result<()> {
     node.start()
 }
 
-/// Runs `replace node` whenever a disk that the check has swapped is kept out, and never accepts a loss
+/// Runs `replace node` whenever a disk that the check has swapped is refused, and never accepts a loss
 /// of data. No other refusal gets a remedy, so it ends as a cluster that does not recover.
 pub async fn accept_swapped_disks(fixture: &Fixture) -> Infallible {
     loop {

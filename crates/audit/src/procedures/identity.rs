@@ -1,4 +1,4 @@
-//! An operator's mistakes with disks. Each wrong disk must be kept out and named, and undoing the
+//! An operator's mistakes with disks. Each wrong disk must be refused and named, and undoing the
 //! mistake must be the only repair.
 
 use std::time::Duration;
@@ -23,14 +23,14 @@ const CLONE_NUMBER: u8 = 10;
 /// How long a volume without any of its disks is watched for a completed read.
 const STALL_DURATION: Duration = Duration::from_secs(2);
 
-/// Waits until `process` is listed as kept out for `reason`, and `status` names it.
+/// Waits until `process` is listed as refused for `reason`, and `status` names it.
 async fn wait_for_refusal(fixture: &Fixture, process: &Daemon, reason: &str) -> Result<()> {
     let endpoint = format!("{}:{REPLICATION_PORT}", get_address(process.number));
     let is_refused = |node: &Value| {
         let mut refusals = get_items(&node["refused_disks"]).iter();
         refusals.any(|refusal| refusal["reason"] == reason && refusal["replication_endpoint"] == endpoint)
     };
-    let expectation = format!("the {reason} disk at {endpoint} to be kept out");
+    let expectation = format!("the {reason} disk at {endpoint} to be refused");
     fixture.api.poll(&format!("/v1/nodes/{}", process.name), &expectation, is_refused).await?;
     let warning = format!("{} at {endpoint}", process.name);
     let has_warning = |summary: &Value| summary["warnings"].to_string().contains(&warning);
@@ -76,7 +76,7 @@ pub async fn check_unmounted_disk_in_rollout(fixture: &Fixture, rng: &mut StdRng
     start_without_disk(node).await?;
     wait_for_refusal(fixture, node, "empty").await?;
     api.poll(&path, "a failed rollout", |rollout| rollout["state"] == "failed").await?;
-    timeout(RECOVERY_TIMEOUT, load.read_all_blocks()).await.context("a volume needs the kept-out node")?;
+    timeout(RECOVERY_TIMEOUT, load.read_all_blocks()).await.context("a volume needs the refused node")?;
     let rollout = api.get(&path).await?;
     let pending_count = list_nodes_in_phase(&rollout, "pending").len();
     ensure!(pending_count == cluster.nodes.len() - WAVE_SIZE, "a later wave has started: {rollout}");

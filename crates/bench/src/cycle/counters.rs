@@ -39,8 +39,8 @@ impl Counts {
 pub struct CounterSampler {
     /// The last sample of each run of a node or a leader.
     samples: HashMap<String, Counts>,
-    /// Distinguishes two tenures of one controller.
-    pub leader_tenure: u32,
+    /// Distinguishes two terms of one controller.
+    pub leader_term: u32,
     pub summary: ClusterSummary,
 }
 
@@ -57,7 +57,7 @@ impl CounterSampler {
             delta_count: counters.delta_count,
             ..Counts::default()
         };
-        let leader_key = format!("{}/{}", self.summary.leader, self.leader_tenure);
+        let leader_key = format!("{}/{}", self.summary.leader, self.leader_term);
         let node_samples = client.list_nodes(&NodeQuery::default()).await?.into_iter().map(|node| {
             let (catch_up_bytes, single_copy_write_count) =
                 (node.catch_up_bytes, node.single_copy_write_count);

@@ -155,7 +155,7 @@ impl Run<'_> {
         let mut leader_recovery_s = None;
         if self.args.scenario == Scenario::KillLeader {
             self.sample_counts().await?;
-            self.sampler.leader_tenure += 1;
+            self.sampler.leader_term += 1;
             leader_recovery_s =
                 Some(testbed.replace_leader(&self.sampler.summary.leader).await?.as_secs_f64());
         }

@@ -18,7 +18,7 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
         .routes(routes!(delete_orphan))
 }
 
-/// Accept the disk that is kept out under a node's name, or declare its recorded disk lost
+/// Accept the disk that is refused under a node's name, or declare its recorded disk lost
 #[utoipa::path(post, path = "/v1/nodes/{name}/replace", tag = "nodes", params(("name" = String, Path)),
     request_body = ReplaceNodeRequest, responses((status = OK, body = NodeReplacement)))]
 async fn replace_node(

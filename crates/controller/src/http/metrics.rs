@@ -102,7 +102,7 @@ impl ClusterMetrics {
         let summary = &self.summary;
         for (name, help, value) in [
             ("nodes_offline", "Nodes that are offline.", summary.node_count - summary.online_node_count),
-            ("disks_faulty", "Disks of online nodes that are missing, kept out, hung or failed.", self.faulty_disk_count),
+            ("disks_faulty", "Disks of online nodes that are missing, refused, hung or failed.", self.faulty_disk_count),
             ("hosts", "Known hosts.", summary.host_count),
             ("volumes_with_delta", "Volumes that have a delta replica.", volumes.with_delta),
             ("volumes_sharing_failure_domain", "Volumes with two replicas in one failure domain.", self.shared_domain_volume_count),

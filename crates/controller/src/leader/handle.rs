@@ -37,7 +37,7 @@ pub(super) enum Request {
     Command { actor: String, command: Command, reply_sender: ReplySender },
 }
 
-/// Valid for one tenure. Afterwards every call fails with `NotLeader`.
+/// Valid for one term. Afterwards every call fails with `NotLeader`.
 #[derive(Clone)]
 pub struct LeaderHandle {
     pub(super) node_events: mpsc::Sender<(StreamId, NodeEvent)>,
@@ -55,7 +55,7 @@ impl LeaderHandle {
         self.join_permits.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
-    /// Waits for room in the queue. When the tenure has ended, the stream is closed anyway.
+    /// Waits for room in the queue. When the term has ended, the stream is closed anyway.
     pub async fn send_node_event(&self, stream: StreamId, event: NodeEvent) {
         _ = self.node_events.send((stream, event)).await;
     }
@@ -94,7 +94,7 @@ impl LeaderHandle {
         self.send_request(Request::Command { actor, command, reply_sender }, receiver).await
     }
 
-    /// Completes when the state may have changed since the previous call, or the tenure has ended.
+    /// Completes when the state may have changed since the previous call, or the term has ended.
     pub async fn wait_for_change(&mut self) {
         _ = self.changes.changed().await;
     }

@@ -27,7 +27,7 @@ fn list_control_plane_hosts(config: &Config) -> Vec<String> {
     hosts
 }
 
-/// Runs until the tenure ends.
+/// Runs until the term ends.
 pub async fn send_measurements(
     activity: Arc<ActivityStore>,
     store_health: watch::Receiver<StoreHealth>,

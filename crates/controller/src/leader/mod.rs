@@ -1,4 +1,4 @@
-//! One tenure as the leader: the event loop that owns the reconciler.
+//! One term as the leader: the event loop that owns the reconciler.
 //!
 //! The loop never waits for a socket or the store. Each pass takes node messages first and then
 //! API requests, each for a bounded time, so a failover waits for at most one request.

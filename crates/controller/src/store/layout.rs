@@ -30,7 +30,7 @@ pub const LOG_LENGTH: u64 = 128;
 /// Identifies a transaction. The term tells apart histories that diverged in a restore from backup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Head {
-    /// Chosen at random for each tenure of a leader.
+    /// Chosen at random for each term of a leader.
     pub term: u64,
     pub sequence: u64,
     pub digest: Digest,

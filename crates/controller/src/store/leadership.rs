@@ -1,4 +1,4 @@
-//! One tenure of a leader: its transactions and its heartbeat.
+//! One term of a leader: its transactions and its heartbeat.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;

@@ -4,7 +4,7 @@
 use std::mem::{replace, take};
 use std::time::Duration;
 
-use voldrain_replication::EngineStatistics;
+use voldrain_replication::ReplicationStatistics;
 use voldrain_types::{HostOperation, Timestamp};
 
 use crate::metrics::Metrics;
@@ -13,7 +13,7 @@ const REQUEST_PUBLISH_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Counters {
-    published_statistics: EngineStatistics,
+    published_statistics: ReplicationStatistics,
     io_counts_published_at: Timestamp,
     published_connection_count: usize,
     published_buffer_bytes: usize,
@@ -54,7 +54,7 @@ impl Counters {
         metrics.host_written_bytes.inc_by(take(&mut self.written_bytes));
     }
 
-    pub fn publish_engine_statistics(&mut self, metrics: &Metrics, current: EngineStatistics) {
+    pub fn publish_replicator_statistics(&mut self, metrics: &Metrics, current: ReplicationStatistics) {
         let previous = replace(&mut self.published_statistics, current);
         if current != previous {
             metrics.credit_waits.inc_by(current.credit_wait_count - previous.credit_wait_count);

@@ -23,7 +23,7 @@ use anyhow::{Context, Result, anyhow};
 use tokio::sync::mpsc::UnboundedSender;
 use voldrain_node_core::{ShardCommand, ShardReport};
 use voldrain_nvme::server::{ConnectionOptions, Handshake};
-use voldrain_replication::{EngineConfig, LinkKey};
+use voldrain_replication::{LinkKey, ReplicationConfig};
 use voldrain_types::{
     DiskId, HostId, HostRequest, HostResponse, NodeId, PathState, RunId, Timestamp, VolumeId,
 };
@@ -38,7 +38,7 @@ use crate::socket::Socket;
 
 /// A shard that spends this long in one loop iteration stops the node's heartbeats.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
-/// The least memory of a shard's NVMe server, and of its engine.
+/// The least memory of a shard's NVMe server, and of its replicator.
 const MIN_BUFFER_BYTES: usize = 4 << 20;
 const WAKER_TOKEN: mio::Token = mio::Token(usize::MAX);
 
@@ -199,7 +199,7 @@ pub(crate) fn start_shards(
     for ((index, poll), store) in (0..shard_count).zip(polls).zip(stores) {
         let (shards, notifier) = (shards.clone(), ExitNotifier(events.clone()));
         let buffer_bytes = (config.buffer_memory_bytes / 2 / usize::from(shard_count)).max(MIN_BUFFER_BYTES);
-        let config = EngineConfig { buffer_bytes, ..EngineConfig::new(run, index, shard_count) };
+        let config = ReplicationConfig { buffer_bytes, ..ReplicationConfig::new(run, index, shard_count) };
         threads.push(std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
             time_slice.map(time_slice::set_time_slice).transpose().context("cannot apply time_slice")?;
             if let Err(error) = voldrain_disk_io::mark_thread_as_io_flusher() {

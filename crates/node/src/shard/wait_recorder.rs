@@ -50,7 +50,7 @@ impl WaitRecorder {
     /// Records that the shard did not run for the last `duration`.
     pub fn record_pause(&mut self, duration: Duration, source: WaitSource) {
         let pause = build_wait(None, duration, false, source);
-        // The engine and `check_for_pause` may both notice it.
+        // The replicator and `check_for_pause` may both notice it.
         let is_same =
             |last: &&mut LongWait| pause.ended_at_ms < last.ended_at_ms + MIN_PAUSE.as_millis() as u64;
         match self.pauses.last_mut().filter(is_same) {
@@ -59,7 +59,7 @@ impl WaitRecorder {
         }
     }
 
-    /// Notices the pauses that the engine does not, because it has no request in progress and so no short timer.
+    /// Notices the pauses that the replicator does not, because it has no request in progress and so no short timer.
     /// Requests that arrive meanwhile wait in their sockets.
     pub fn check_for_pause(&mut self, now: Timestamp, has_active_targets: bool) {
         if let Some(due_at) = self.check_due_at.take_if(|due_at| *due_at <= now)

@@ -1,7 +1,7 @@
 //! Admits the additional disks of a node one by one, and follows their condition.
 //!
 //! A member names its disk by id, and a disk's successor holds other replicas. So a disk that is absent or
-//! kept out costs only its own replicas, and no empty disk ever answers for them.
+//! refused costs only its own replicas, and no empty disk ever answers for them.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ const MAX_ERROR_BYTES: usize = 1024;
 /// One disk in this many nodes is rebuilt at a time because it hangs or is missing, and at least one.
 const NODES_PER_REBUILD: usize = 100;
 
-/// Returns why the disk that `node` has found at `path` is kept out.
+/// Returns why the disk that `node` has found at `path` is refused.
 pub(super) fn check_found_disk(
     cluster: &ClusterState,
     node: &Node,

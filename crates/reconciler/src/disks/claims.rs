@@ -6,7 +6,7 @@ use voldrain_types::{DiskClaim, DiskOrigin, DiskRecord, NodeDisks};
 
 use crate::NodeRecord;
 
-/// Why a disk is kept out.
+/// Why a disk is refused.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Mismatch {
     Empty,

@@ -98,7 +98,7 @@ impl DiskAdmission {
         Ok(())
     }
 
-    /// Accepts the disk that is kept out at the path of `disk`.
+    /// Accepts the disk that is refused at the path of `disk`.
     fn replace_disk(
         &self,
         cluster: &mut ClusterState,
@@ -164,7 +164,7 @@ impl DiskAdmission {
             );
         }
         for (id, disk) in replaced {
-            // A disk that is refused stays listed as kept out, and is tried again.
+            // A disk that is refused stays listed as refused, and is tried again.
             let _ = self.replace_disk(cluster, None, id, &disk, false);
         }
     }

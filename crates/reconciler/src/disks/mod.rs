@@ -4,7 +4,7 @@
 //! before the node gets its snapshot. A disk is current if it holds the store's token. So of two copies
 //! only the one that started last is admitted, and a crash between any two steps locks no disk out.
 //!
-//! A process that is kept out keeps connecting, so the refusals need no record in the store.
+//! A process that is refused keeps connecting, so the refusals need no record in the store.
 
 pub(crate) mod additional;
 mod claims;
@@ -27,7 +27,7 @@ use crate::state::{ClusterState, Node};
 const MAX_DISK_COUNT: usize = 64;
 const MAX_TOKEN_COUNT: usize = 256;
 const MAX_REFUSAL_COUNT: usize = 4096;
-/// A process that is kept out connects several times a second, so after this long it has stopped.
+/// A process that is refused connects several times a second, so after this long it has stopped.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(3);
 /// How long an ephemeral disk may wait for its volumes to fail over before it is reported.
 const EPHEMERAL_REPORT_DELAY: Duration = Duration::from_secs(5);
@@ -48,7 +48,7 @@ impl Refusal {
     fn describe(&self) -> String {
         let Hello { name, replication_endpoint, disks, .. } = &self.hello;
         let ids = Vec::from_iter(disks.iter().map(|claim| claim.id.to_string())).join(", ");
-        format!("node {name} at {replication_endpoint} is kept out, because its disk {ids} {}", self.mismatch)
+        format!("node {name} at {replication_endpoint} is refused, because its disk {ids} {}", self.mismatch)
     }
 }
 
@@ -67,7 +67,7 @@ impl From<String> for Rejection {
 
 #[derive(Default)]
 pub(crate) struct DiskAdmission {
-    /// The processes that are kept out, by node name and replication endpoint.
+    /// The processes that are refused, by node name and replication endpoint.
     refusals: BTreeMap<(String, String), Refusal>,
     evacuations: evacuation::Evacuations,
 }
@@ -201,7 +201,7 @@ impl DiskAdmission {
         }))
     }
 
-    /// Returns a sentence about a process that is kept out under the node's name.
+    /// Returns a sentence about a process that is refused under the node's name.
     pub fn describe_refused_disk(&self, cluster: &ClusterState, id: NodeId) -> Option<String> {
         self.list_refused_disks(cluster, id).into_iter().next().map(|refused| refused.message)
     }
@@ -212,7 +212,7 @@ impl DiskAdmission {
         Some(describe_refusal(cluster, refusal))
     }
 
-    /// Returns each other cluster whose nodes are kept out, with the one that has seen its highest revision.
+    /// Returns each other cluster whose nodes are refused, with the one that has seen its highest revision.
     pub fn list_foreign_clusters(&self) -> BTreeMap<uuid::Uuid, (String, voldrain_types::StoreRevision)> {
         let mut refusals = Vec::from_iter(self.refusals.values());
         refusals.sort_by_key(|refusal| refusal.hello.seen_revision);
@@ -229,7 +229,7 @@ impl DiskAdmission {
         );
         if let count @ 1.. = refusals.count() {
             warnings.push(format!(
-                "{count} more nodes are kept out because of their disks; see `voldrain get nodes`"
+                "{count} more nodes are refused because of their disks; see `voldrain get nodes`"
             ));
         }
         let lost =

@@ -19,7 +19,7 @@ const MAX_LISTED_VOLUMES: usize = 10;
 pub(crate) enum Replacement {
     /// The records show the outcome already.
     Done(ReplacementOutcome),
-    /// The recorded disks must be superseded, by those of a process that is kept out if there is one.
+    /// The recorded disks must be superseded, by those of a process that is refused if there is one.
     Supersede(ReplacementOutcome, Option<Box<Hello>>),
 }
 
@@ -66,7 +66,7 @@ impl DiskAdmission {
         Ok(Replacement::Supersede(outcome, candidate.map(Box::new)))
     }
 
-    /// Returns the `Hello` of the process that is kept out under the node's name, if it may be accepted.
+    /// Returns the `Hello` of the process that is refused under the node's name, if it may be accepted.
     fn find_candidate(&self, cluster: &ClusterState, node: &Node) -> Result<Option<Hello>, ApiError> {
         let name = &node.record.name;
         let refusals = Vec::from_iter(self.iter_refusals(name));
@@ -106,11 +106,11 @@ impl DiskAdmission {
     /// Whether nothing suggests that `member` lacks the data that its role promises.
     fn is_intact(&self, cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
         let node = &cluster.nodes[&member.node];
-        let is_kept_out = !node.is_reachable() && self.iter_refusals(&node.record.name).next().is_some();
+        let is_refused = !node.is_reachable() && self.iter_refusals(&node.record.name).next().is_some();
         let is_defective = volume
             .find_replica_status(member)
             .is_some_and(|status| status.is_empty() || status.is_incomplete() || status.is_failed());
-        !(is_kept_out
+        !(is_refused
             || is_defective
             || (node.record.has_ephemeral_disks && !node.is_reachable())
             || cluster.is_disk_lost(member)

@@ -65,7 +65,7 @@ pub fn list_disk_statuses(cluster: &ClusterState, node: &Node) -> Vec<api::DiskS
             node: node.record.name.clone(),
             path: found.path.clone(),
             id: found.claim.as_ref().map(|claim| claim.id.0),
-            state: if found.claim.is_some() { DiskState::KeptOut } else { DiskState::Missing },
+            state: if found.claim.is_some() { DiskState::Refused } else { DiskState::Missing },
             evacuating: false,
             replica_count: 0,
             capacity_bytes: 0,
@@ -117,9 +117,9 @@ fn describe_recorded_disk(
         (None, _) => {
             let cause = found
                 .map_or("is not in `disks`".to_owned(), |found| describe_found_disk(cluster, node, found));
-            let is_kept_out = found.is_some_and(|found| found.claim.is_some() && found.error.is_none());
-            let (state, remedy) = match is_kept_out {
-                true => (DiskState::KeptOut, "accept an empty one with `voldrain replace"),
+            let is_refused = found.is_some_and(|found| found.claim.is_some() && found.error.is_none());
+            let (state, remedy) = match is_refused {
+                true => (DiskState::Refused, "accept an empty one with `voldrain replace"),
                 false => (DiskState::Missing, "give it up with `voldrain delete"),
             };
             (state, format!("{cause}; mount the recorded disk, or {remedy} disk {argument}`"))
@@ -135,13 +135,13 @@ fn describe_found_disk(cluster: &ClusterState, node: &Node, found: &FoundDisk) -
     };
     let is_recorded = node.record.disks.find_additional(DiskKey::Additional(claim.id)).is_some();
     match (check_found_disk(cluster, node, &found.path, claim), find_outdated_node(cluster)) {
-        (Err(mismatch), _) => format!("is kept out, because it {mismatch}"),
-        (Ok(()), _) if is_recorded => format!("is kept out, because it {}", Mismatch::Cloned),
+        (Err(mismatch), _) => format!("is refused, because it {mismatch}"),
+        (Ok(()), _) if is_recorded => format!("is refused, because it {}", Mismatch::Cloned),
         (Ok(()), Some(other)) => {
-            format!("is kept out until node {} is upgraded", cluster.get_node_name(other))
+            format!("is refused until node {} is upgraded", cluster.get_node_name(other))
         }
         (Ok(()), None) => {
-            format!("is kept out, because a node may have {MAX_ADDITIONAL_DISK_COUNT} additional disks")
+            format!("is refused, because a node may have {MAX_ADDITIONAL_DISK_COUNT} additional disks")
         }
     }
 }

@@ -86,7 +86,7 @@ pub(crate) struct RollbackRecovery {
 
 impl RollbackRecovery {
     /// Separates this leader's revisions from those of any lost history.
-    pub fn start_tenure(cluster: &mut ClusterState) -> Self {
+    pub fn start_term(cluster: &mut ClusterState) -> Self {
         let mut recovery =
             Self { phase: Phase::Running, evidence: None, settling: (cluster.record.revision, cluster.now) };
         if cluster.record.revision == StoreRevision::default() && !cluster.record.history.is_restored {

@@ -133,9 +133,9 @@ impl Pass<'_> {
     fn skip_late_node(&mut self, rollout: &mut RolloutRecord, index: usize, condition: NodeCondition) {
         let duration =
             self.progress.timers.measure_duration(rollout.entries[index].node, condition, self.cluster.now);
-        // A skip would hide the hazard, and the next wave would meet it too.
+        // A skip would hide the stop condition, and the next wave would meet it too.
         if rollout.late_node_timeout.is_none_or(|timeout| duration < timeout)
-            || self.find_hazard(rollout.entries[index].node).is_some()
+            || self.find_stop_condition(rollout.entries[index].node).is_some()
         {
             return;
         }

@@ -1,7 +1,7 @@
 //! The health gate: a wave starts only while the fleet is no worse than the rollout's baseline.
 //!
 //! A node is excused if it is in the baseline, is cordoned or drained, or was left behind, because an operator
-//! knows about it. Unlike a hazard, a hold ends by itself.
+//! knows about it. Unlike a stop condition, a hold ends by itself.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

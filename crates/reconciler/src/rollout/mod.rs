@@ -14,11 +14,11 @@ mod commands;
 mod copies;
 mod entries;
 mod gate;
-mod hazards;
 mod hold;
 mod measurements;
 mod schedule;
 mod start;
+mod stop_conditions;
 mod timers;
 mod waves;
 mod window;
@@ -231,8 +231,8 @@ impl Pass<'_> {
         if rollout.state != RolloutState::Running || rollout.is_runner_missing() {
             rollout.wave_started_at_ms = None;
         }
-        let has_hazard = self.check_hazards(&mut rollout);
-        if rollout.state == RolloutState::Running && !has_hazard {
+        let has_stop_condition = self.check_stop_conditions(&mut rollout);
+        if rollout.state == RolloutState::Running && !has_stop_condition {
             self.advance_wave(&mut rollout);
         }
         if rollout.state == RolloutState::Rebalancing {

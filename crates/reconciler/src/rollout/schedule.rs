@@ -57,7 +57,7 @@ impl<'a> Availability<'a> {
         }
     }
 
-    pub fn describe_obstacle(&self, rollout: &RolloutRecord, id: NodeId) -> Option<String> {
+    pub fn describe_wait_reason(&self, rollout: &RolloutRecord, id: NodeId) -> Option<String> {
         let node = self.cluster.nodes.get(&id)?;
         let is_down = |node: &Node| node.is_offline() || node.record.is_shutdown_requested;
         if let Some(description) = describe_foreign_label(node, &rollout.label) {
@@ -92,7 +92,7 @@ impl<'a> Availability<'a> {
     fn select_wave(&self, rollout: &RolloutRecord) -> Option<(u32, Vec<NodeId>)> {
         let available = rollout
             .iter_pending_entries()
-            .filter(|entry| self.describe_obstacle(rollout, entry.node).is_none());
+            .filter(|entry| self.describe_wait_reason(rollout, entry.node).is_none());
         // Of the current wave, a released node keeps its turn. One that was passed over has a message.
         let is_planned =
             |entry: &&RolloutEntry| (entry.wave, entry.message.is_none()) > (rollout.wave, false);
@@ -166,14 +166,14 @@ impl Pass<'_> {
             } else if entry.step == RolloutStep::Pending
                 && entry.wave <= wave
                 && entry.message.is_none()
-                && let Some(obstacle) = availability.describe_obstacle(rollout, entry.node)
+                && let Some(wait_reason) = availability.describe_wait_reason(rollout, entry.node)
             {
                 self.log(
                     None,
                     Some(entry.node),
-                    format!("rollout {} passes over the node: {obstacle}", rollout.label),
+                    format!("rollout {} passes over the node: {wait_reason}", rollout.label),
                 );
-                rollout.entries[index].message = Some(format!("passed over: {obstacle}"));
+                rollout.entries[index].message = Some(format!("passed over: {wait_reason}"));
             }
         }
     }
@@ -222,9 +222,10 @@ impl Pass<'_> {
         let availability = Availability::new(cluster, self.measurements, rollout);
         let Some((wave, nodes)) = availability.select_wave(rollout) else {
             let nodes = Vec::from_iter(rollout.iter_pending_entries().map(|entry| entry.node));
-            let obstacle =
-                nodes.first().and_then(|&id| Some((id, availability.describe_obstacle(rollout, id)?)));
-            let cause = obstacle.map(|(id, obstacle)| format!("{}: {obstacle}; ", cluster.get_node_name(id)));
+            let wait_reason =
+                nodes.first().and_then(|&id| Some((id, availability.describe_wait_reason(rollout, id)?)));
+            let cause = wait_reason
+                .map(|(id, wait_reason)| format!("{}: {wait_reason}; ", cluster.get_node_name(id)));
             let names = cluster.abbreviate_node_names(nodes.iter().copied());
             let message =
                 format!("{}the rollout waits for its last nodes: {names}", cause.unwrap_or_default());

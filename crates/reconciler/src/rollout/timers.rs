@@ -10,7 +10,7 @@ pub(super) enum NodeCondition {
     NotRestarted,
     OfflineDuringCatchUp,
     HostsNotReconnected,
-    Hazard,
+    StopCondition,
     Unavailable,
 }
 

@@ -56,9 +56,9 @@ impl Reconciler {
     }
 
     pub fn count_faulty_disks(&self) -> u64 {
-        use api::DiskState::{Failed, Hung, KeptOut, Missing};
+        use api::DiskState::{Failed, Hung, Missing, Refused};
         let statuses = self.cluster.iter_nodes().flat_map(|node| list_disk_statuses(&self.cluster, node));
-        statuses.filter(|status| matches!(status.state, Missing | KeptOut | Hung | Failed)).count() as u64
+        statuses.filter(|status| matches!(status.state, Missing | Refused | Hung | Failed)).count() as u64
     }
 
     pub(super) fn list_placement_warnings(&self) -> Vec<String> {

@@ -21,7 +21,7 @@ pub fn get_listed_role(
         member.role
     } else if cluster.is_disk_lost(member)
         || volume.is_damaged(member)
-        // The node has returned with an empty or different disk, which is kept out.
+        // The node has returned with an empty or different disk, which is refused.
 || (!cluster.nodes[&member.node].is_reachable() && disks.describe_refused_disk(cluster, member.node).is_some())
     {
         Role::Stale

@@ -25,9 +25,10 @@ impl Reconciler {
         let (mut waves, mut unavailable_nodes) = (BTreeMap::<u32, Vec<NodeId>>::new(), Vec::new());
         for entry in rollout.iter_pending_entries().filter(|entry| cluster.nodes.contains_key(&entry.node)) {
             waves.entry(entry.wave).or_default().push(entry.node);
-            let obstacle = availability.describe_obstacle(&rollout, entry.node);
+            let wait_reason = availability.describe_wait_reason(&rollout, entry.node);
             unavailable_nodes.extend(
-                obstacle.map(|obstacle| format!("{}: {obstacle}", cluster.get_node_name(entry.node))),
+                wait_reason
+                    .map(|wait_reason| format!("{}: {wait_reason}", cluster.get_node_name(entry.node))),
             );
         }
         let wave_duration = estimate_wave_duration(cluster, &rollout);

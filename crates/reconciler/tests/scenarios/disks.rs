@@ -11,7 +11,7 @@ use crate::model::{Model, build_disk};
 use crate::operator::*;
 
 impl Model {
-    /// Restarts the node on `disk`, and returns why it is kept out.
+    /// Restarts the node on `disk`, and returns why it is refused.
     fn restart_with_disk(&mut self, index: usize, disk: DiskClaim) -> Option<RefusalReason> {
         self.kill_node(index);
         self.nodes[index].disk = Some(disk);
@@ -62,7 +62,7 @@ fn additional_disk_joins_only_once_no_node_runs_an_older_release() {
         model.run_for(Duration::from_secs(1));
         let status = model.get_node(0).disk_statuses.remove(1);
         let expected = match is_old_release {
-            true => (api::DiskState::KeptOut, Some("is kept out until node node-1 is upgraded")),
+            true => (api::DiskState::Refused, Some("is refused until node node-1 is upgraded")),
             false => (api::DiskState::Opening, None),
         };
         assert_eq!((status.state, status.message.as_deref()), expected);

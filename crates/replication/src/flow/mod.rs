@@ -22,7 +22,7 @@ pub(crate) use self::grants::{DEFAULT_GRANT_BYTES, Grants};
 pub(crate) use self::rate_limit::RateLimiter;
 pub(crate) use self::usage::{Intensity, Usage};
 pub(crate) use self::window::{Charge, Class, Turn, Window};
-use crate::{EngineConfig, LinkKey};
+use crate::{LinkKey, ReplicationConfig};
 
 /// How long after a light request the windows that it passed through keep their queues short.
 pub(crate) const CONTENTION_DURATION: Duration = Duration::from_millis(500);
@@ -72,7 +72,7 @@ pub(crate) struct Credits {
 }
 
 impl Credits {
-    pub fn new(config: &EngineConfig) -> Self {
+    pub fn new(config: &ReplicationConfig) -> Self {
         Self {
             min_window_bytes: config.min_window_bytes,
             max_unawaited_bytes: config.buffer_bytes / 2,

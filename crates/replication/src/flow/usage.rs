@@ -5,7 +5,7 @@ use std::time::Duration;
 use voldrain_types::{BLOCK_SIZE, Timestamp};
 
 use super::Class;
-use crate::EngineConfig;
+use crate::ReplicationConfig;
 
 const USAGE_HALF_LIFE: Duration = Duration::from_millis(500);
 /// How much a volume that starts to wait may be served ahead of those that are waiting.
@@ -54,7 +54,7 @@ impl Intensity {
     /// Returns the class of a request of `length_bytes` in a volume that has `depth` requests outstanding.
     pub fn classify_request(
         &mut self,
-        config: &EngineConfig,
+        config: &ReplicationConfig,
         now: Timestamp,
         length_bytes: usize,
         depth: usize,

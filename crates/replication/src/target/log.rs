@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use voldrain_storage::{Entry, Lineage, Operation};
 use voldrain_types::{Epoch, Position, SequenceNumber};
 
-use crate::EngineConfig;
+use crate::ReplicationConfig;
 
 #[derive(Default)]
 pub(super) struct Log {
@@ -36,7 +36,7 @@ impl Log {
             || self.entries.binary_search_by_key(&position, |entry| entry.position).is_ok()
     }
 
-    pub fn is_full(&self, config: &EngineConfig) -> bool {
+    pub fn is_full(&self, config: &ReplicationConfig) -> bool {
         self.entries.len() >= config.window_entry_count || self.data_bytes >= config.window_bytes
     }
 

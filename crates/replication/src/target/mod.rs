@@ -34,7 +34,7 @@ use crate::flow::{Class, Direction, RateLimiter};
 use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply, Request, Safeguard};
 
 /// Members keep entries in memory until they hear of the commit, so a commit this large does not wait for
-/// `EngineConfig::commit_delay`.
+/// `ReplicationConfig::commit_delay`.
 const MIN_ANNOUNCED_COMMIT_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,7 +51,7 @@ enum Stage {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Admission {
     Open,
-    /// A host request exceeded `EngineConfig::hold_limit`, and the cause has not cleared.
+    /// A host request exceeded `ReplicationConfig::hold_limit`, and the cause has not cleared.
     Stalled,
     /// A newer epoch has asked for a handoff. `requester` is set until the writes in flight have finished.
     HandingOff {

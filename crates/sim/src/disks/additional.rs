@@ -225,7 +225,7 @@ impl World {
                 self.kill_node(index);
                 self.start_node(index);
             }
-            (DiskState::KeptOut | DiskState::Lost, Some(slot)) => {
+            (DiskState::Refused | DiskState::Lost, Some(slot)) => {
                 let identity = &self.get_disk(index).additional[slot].identity;
                 if identity.origin == voldrain_types::DiskOrigin::Empty
                     && node.disk_statuses.iter().all(|other| other.id != Some(identity.id.0))

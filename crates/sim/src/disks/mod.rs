@@ -59,7 +59,7 @@ impl World {
         }
     }
 
-    /// Runs `voldrain replace node` for each approved disk that is kept out.
+    /// Runs `voldrain replace node` for each approved disk that is refused.
     pub(crate) fn accept_approved_disks(&mut self) {
         if self.environment.now < self.next_disk_check {
             return;

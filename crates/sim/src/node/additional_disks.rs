@@ -96,13 +96,13 @@ impl NodeProcess {
                     disk.is_open = true;
                     for (shard, mut store) in self.shards.iter_mut().zip(stores) {
                         store.set_time(environment.now);
-                        shard.engine.add_disk(environment.now, claim.id, store);
+                        shard.replicator.add_disk(environment.now, claim.id, store);
                     }
                 }
                 Err(error) => disk.open_error = Some(error.to_string()),
             }
         }
-        self.drain_engine(environment);
+        self.drain_replicator(environment);
         self.report_found_disks();
     }
 
@@ -114,8 +114,8 @@ impl NodeProcess {
                 .retain(|_, work| !matches!(work, DiskWork::Request(store, _) if store.disk == key));
             self.hung_requests.remove(&key);
             self.observe_replicas(environment);
-            self.shards.iter_mut().for_each(|shard| drop(shard.engine.remove_disk(environment.now, id)));
-            self.drain_engine(environment);
+            self.shards.iter_mut().for_each(|shard| drop(shard.replicator.remove_disk(environment.now, id)));
+            self.drain_replicator(environment);
         }
     }
 
@@ -135,8 +135,8 @@ impl NodeProcess {
     }
 
     fn get_disk_health(&self, disk: DiskKey) -> DiskHealth {
-        let mut stores = self.shards.iter().filter_map(|shard| shard.engine.get_store().find_store(disk));
-        let is_hung = self.shards.iter().any(|shard| shard.engine.is_disk_hung(disk));
+        let mut stores = self.shards.iter().filter_map(|shard| shard.replicator.get_store().find_store(disk));
+        let is_hung = self.shards.iter().any(|shard| shard.replicator.is_disk_hung(disk));
         DiskHealth::new(stores.any(|store: &Store| store.get_failure().is_some()), is_hung)
     }
 

@@ -115,7 +115,7 @@ impl NodeProcess {
         match command {
             ShardCommand::Snapshot { node, snapshot_number, update, .. } => {
                 self.disk.is_approved = false;
-                self.drain_engine(environment);
+                self.drain_replicator(environment);
                 self.shards.iter_mut().for_each(|shard| shard.reporter.start_snapshot(snapshot_number));
                 let config = nvme::ServerConfig {
                     node,
@@ -126,16 +126,16 @@ impl NodeProcess {
                 nvme.skips_round_trip =
                     environment.settings.removed_safeguard == Some(Safeguard::WriteRoundTrip);
                 nvme.handle_snapshot(now, &update);
-                self.shards.iter_mut().for_each(|shard| shard.engine.handle_snapshot(now, node, &update));
+                self.shards.iter_mut().for_each(|shard| shard.replicator.handle_snapshot(now, node, &update));
                 self.finish_update(environment, &update);
             }
             ShardCommand::Update(update) => {
                 self.nvme.iter_mut().for_each(|nvme| nvme.handle_update(now, &update));
-                self.shards.iter_mut().for_each(|shard| shard.engine.handle_update(now, &update));
+                self.shards.iter_mut().for_each(|shard| shard.replicator.handle_update(now, &update));
                 self.finish_update(environment, &update);
             }
             ShardCommand::Verify { request_id, volume } => {
-                self.get_volume_shard(volume).engine.start_verify(now, request_id, volume)
+                self.get_volume_shard(volume).replicator.start_verify(now, request_id, volume)
             }
         }
     }
@@ -143,7 +143,7 @@ impl NodeProcess {
     fn finish_update(&mut self, environment: &mut Environment, update: &Update) {
         self.peers
             .extend(update.peers.iter().map(|peer| (peer.id, resolve_endpoint(&peer.replication_endpoint))));
-        self.drain_engine(environment);
+        self.drain_replicator(environment);
         self.shards.iter_mut().for_each(|shard| shard.reporter.handle_update(update));
     }
 }

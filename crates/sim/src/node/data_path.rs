@@ -1,10 +1,10 @@
-//! Routes the outputs of a simulated node's engine and NVMe server, and reports them to the monitor.
+//! Routes the outputs of a simulated node's replicator and NVMe server, and reports them to the monitor.
 
 use bytes::Buf;
 use voldrain_engine::Store;
 use voldrain_nvme::server as nvme;
 use voldrain_replication::message::{SessionReply, SessionRequest};
-use voldrain_replication::{ConnectionId, Engine, Output, Reply, Request};
+use voldrain_replication::{ConnectionId, Output, Replicator, Reply, Request};
 use voldrain_storage::{ReplicaStore, StoreSet};
 use voldrain_types::control::NodeMessage;
 use voldrain_types::{HostOperation, PathState, TargetPhase, VolumeId};
@@ -31,12 +31,13 @@ impl NodeProcess {
             }
             _ => {}
         }
-        let get_last = |engine: &Engine<StoreSet<Store>>| {
-            Some(engine.get_store().get_state(append_address?.replica)?.get_last_position())
+        let get_last = |replicator: &Replicator<StoreSet<Store>>| {
+            Some(replicator.get_store().get_state(append_address?.replica)?.get_last_position())
         };
-        let last_before = get_last(&self.shards[shard].engine);
-        self.shards[shard].engine.handle_request(environment.now, ConnectionId(socket.0), request);
-        if let Some(address) = append_address.filter(|_| get_last(&self.shards[shard].engine) != last_before)
+        let last_before = get_last(&self.shards[shard].replicator);
+        self.shards[shard].replicator.handle_request(environment.now, ConnectionId(socket.0), request);
+        if let Some(address) =
+            append_address.filter(|_| get_last(&self.shards[shard].replicator) != last_before)
         {
             environment.monitor.observe_accepted_entry(address.replica, address.epoch);
         }
@@ -47,13 +48,13 @@ impl NodeProcess {
         &mut self.shards[usize::from(index)]
     }
 
-    pub(super) fn drain_engine(&mut self, environment: &mut Environment) {
+    pub(super) fn drain_replicator(&mut self, environment: &mut Environment) {
         (0..self.shards.len()).for_each(|shard| self.drain_shard(environment, shard));
     }
 
     fn drain_shard(&mut self, environment: &mut Environment, shard: usize) {
         let (now, machine) = (environment.now, Machine::Node(self.index));
-        while let Some(output) = self.shards[shard].engine.poll_output() {
+        while let Some(output) = self.shards[shard].replicator.poll_output() {
             match output {
                 Output::Connect(key) => {
                     let socket = environment.network.connect_link(machine, self.peers[&key.node], key.shard);
@@ -106,7 +107,7 @@ impl NodeProcess {
                         .link_sockets
                         .get(&key)
                         .and_then(|socket| environment.network.find_silence(*socket));
-                    self.shards[shard].engine.handle_link_silence(now, key, silence);
+                    self.shards[shard].replicator.handle_link_silence(now, key, silence);
                 }
                 Output::HealthSample(sample) => self.report_health(environment, shard, sample),
                 Output::TargetStatus(status) => {
@@ -139,7 +140,7 @@ impl NodeProcess {
     }
 
     pub(super) fn observe_replicas(&self, environment: &mut Environment) {
-        for store in self.shards.iter().map(|shard| shard.engine.get_store()) {
+        for store in self.shards.iter().map(|shard| shard.replicator.get_store()) {
             for replica in store.list_replicas() {
                 if let Some(state) = store.get_state(replica) {
                     environment.monitor.observe_replica(replica, state);
@@ -150,12 +151,12 @@ impl NodeProcess {
 
     fn observe_acknowledgement(&self, environment: &mut Environment, shard: usize, volume: VolumeId) {
         self.observe_replicas(environment);
-        let store = self.shards[shard].engine.get_store();
+        let store = self.shards[shard].replicator.get_store();
         let mut states = store.list_replicas().into_iter().filter_map(|replica| store.get_state(replica));
         if let Some(state) = states.find(|state| state.volume == volume) {
             environment.monitor.observe_acknowledgement(volume, state.committed);
         }
-        let count = self.shards[shard].engine.get_statistics().single_copy_write_count;
+        let count = self.shards[shard].replicator.get_statistics().single_copy_write_count;
         let allows_single_copy = environment
             .monitor
             .records
@@ -180,7 +181,7 @@ impl NodeProcess {
                         self.write_volumes.insert(request.tag, request.volume);
                     }
                     let index = request.volume.get_shard_index(environment.settings.shard_count);
-                    self.shards[usize::from(index)].engine.handle_host_request(environment.now, request);
+                    self.shards[usize::from(index)].replicator.handle_host_request(environment.now, request);
                 }
                 nvme::Output::Transmit(key) | nvme::Output::Close(key) => {
                     let Some(socket) = self.nvme_sockets.get(&key).copied() else { continue };
@@ -202,7 +203,7 @@ impl NodeProcess {
                 nvme::Output::LongWait { .. } => {}
                 nvme::Output::CancelRequests { host, volume } => self.shards
                     [usize::from(volume.get_shard_index(environment.settings.shard_count))]
-                .engine
+                .replicator
                 .cancel_host_requests(host, volume),
                 nvme::Output::HostStatus(status) => {
                     self.shards[0].reporter.get_pending().report.hosts.push(status)

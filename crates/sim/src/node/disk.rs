@@ -21,7 +21,7 @@ pub struct NodeDisk {
     /// By the index in the path.
     pub additional: Vec<AdditionalDevice>,
     pub identity: DiskClaim,
-    /// The operator accepts it with `replace node`, if it is kept out.
+    /// The operator accepts it with `replace node`, if it is refused.
     pub is_approved: bool,
     pub inventory: Inventory,
     /// Every save of the inventory fails.
@@ -138,7 +138,7 @@ impl NodeProcess {
     pub fn iter_stores(&mut self) -> impl Iterator<Item = (StoreKey, &mut Store)> {
         self.shards.iter_mut().enumerate().flat_map(|(shard, state)| {
             state
-                .engine
+                .replicator
                 .get_store_mut()
                 .iter_stores_mut()
                 .map(move |(disk, store)| (StoreKey { shard, disk }, store))
@@ -146,7 +146,7 @@ impl NodeProcess {
     }
 
     fn get_store(&mut self, key: StoreKey) -> &mut Store {
-        let stores = self.shards[key.shard].engine.get_store_mut();
+        let stores = self.shards[key.shard].replicator.get_store_mut();
         stores.find_store_mut(key.disk).expect("the requests of a closed disk are dropped")
     }
 
@@ -201,8 +201,11 @@ impl NodeProcess {
 
     /// Finishes the requests of a node's only store, and a checkpoint, at once.
     pub fn write_checkpoint(&mut self) -> &mut Store {
-        let store =
-            self.shards[0].engine.get_store_mut().find_store_mut(DiskKey::DataDirectory).expect("it exists");
+        let store = self.shards[0]
+            .replicator
+            .get_store_mut()
+            .find_store_mut(DiskKey::DataDirectory)
+            .expect("it exists");
         for (_, work) in self.disk_work.extract_if(.., |_, work| matches!(work, DiskWork::Request(..))) {
             if let DiskWork::Request(_, request) = work {
                 store.handle_completion(request.finish());

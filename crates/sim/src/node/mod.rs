@@ -1,6 +1,6 @@
-//! A simulated node: the production engines, stores and NVMe server on simulated disks and a simulated network.
+//! A simulated node: the production replicators, stores and NVMe server on simulated disks and a simulated network.
 //!
-//! Each shard has its engine, its links and a store on each disk. One NVMe server serves the hosts of all shards.
+//! Each shard has its replicator, its links and a store on each disk. One NVMe server serves the hosts of all shards.
 
 mod additional_disks;
 mod control;
@@ -17,7 +17,7 @@ use voldrain_engine::{Store, StoreError};
 use voldrain_node_core::{NodeCore, Reporter, StreamId};
 use voldrain_nvme::server as nvme;
 use voldrain_replication::message::{Address, SessionId};
-use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkKey};
+use voldrain_replication::{ConnectionId, LinkKey, ReplicationConfig, Replicator};
 use voldrain_storage::StoreSet;
 use voldrain_types::{DiskKey, NodeId, ReplicaId, ReplicaStatus, RunId, Timestamp, VolumeId};
 
@@ -42,7 +42,7 @@ fn has_tight_limits(environment: &Environment) -> bool {
 }
 
 pub struct Shard {
-    pub engine: Engine<StoreSet<Store>>,
+    pub replicator: Replicator<StoreSet<Store>>,
     reporter: Reporter,
     link_sockets: BTreeMap<LinkKey, Socket>,
 }
@@ -85,17 +85,17 @@ impl NodeProcess {
         let run = RunId(environment.random.random());
         let default_window_bytes = if has_tight_limits(environment) { 16 << 10 } else { 256 << 10 };
         let shard_count = environment.settings.shard_count;
-        let build_config = |shard_index| EngineConfig {
+        let build_config = |shard_index| ReplicationConfig {
             window_entry_count: environment.settings.window_entry_count,
             min_window_bytes: environment.settings.min_window_bytes.unwrap_or(default_window_bytes),
             copy_bytes: 16 << 10,
             slow_duration: Duration::from_secs(2),
             busy_bytes_per_second: 4 << 20,
             removed_safeguard: environment.settings.removed_safeguard,
-            ..EngineConfig::new(run, shard_index, shard_count)
+            ..ReplicationConfig::new(run, shard_index, shard_count)
         };
         let shards = Vec::from_iter((0..).zip(stores).map(|(shard_index, store)| Shard {
-            engine: Engine::new(build_config(shard_index), StoreSet::new(store)),
+            replicator: Replicator::new(build_config(shard_index), StoreSet::new(store)),
             reporter: Reporter::new(shard_index, shard_count),
             link_sockets: BTreeMap::new(),
         }));
@@ -132,7 +132,7 @@ impl NodeProcess {
 
     /// Ends the process in the middle of its queued disk work.
     pub fn crash(mut self, environment: &mut Environment, has_power: bool) -> NodeDisk {
-        for statistics in self.shards.iter().map(|shard| shard.engine.get_statistics()) {
+        for statistics in self.shards.iter().map(|shard| shard.replicator.get_statistics()) {
             environment.monitor.coverage.catch_up_bytes += statistics.catch_up_bytes;
             environment.monitor.coverage.repaired_block_count += statistics.repaired_block_count;
         }
@@ -167,7 +167,9 @@ impl Process for NodeProcess {
                 match self.peers.iter().rfind(|(_, peer)| Some(**peer) == machine) {
                     Some((source, _)) => {
                         let shard = environment.network.get_requested_shard(socket);
-                        self.shards[shard].engine.handle_connection_opened(ConnectionId(socket.0), *source);
+                        self.shards[shard]
+                            .replicator
+                            .handle_connection_opened(ConnectionId(socket.0), *source);
                         self.sockets.insert(socket, SocketRole::Inbound(shard));
                     }
                     None => environment.network.close(socket),
@@ -179,7 +181,7 @@ impl Process for NodeProcess {
                 environment.network.send(socket, Message::FromNode(Box::new(hello)));
             }
             (Packet::Connected, Some(SocketRole::Link(shard, key)), _) => {
-                self.shards[*shard].engine.handle_link_up(now, *key)
+                self.shards[*shard].replicator.handle_link_up(now, *key)
             }
             (Packet::Data(Message::FromController(message)), Some(SocketRole::Control(stream)), _) => {
                 self.core.handle_message(now, *stream, message);
@@ -189,7 +191,7 @@ impl Process for NodeProcess {
                 self.handle_request(environment, shard, socket, request)
             }
             (Packet::Data(Message::Reply(reply)), Some(SocketRole::Link(shard, key)), _) => {
-                self.shards[*shard].engine.handle_reply(now, *key, reply)
+                self.shards[*shard].replicator.handle_reply(now, *key, reply)
             }
             (Packet::Data(Message::Nvme(bytes)), Some(SocketRole::Nvme(key, buffer)), Some(nvme)) => {
                 buffer.extend_from_slice(&bytes);
@@ -198,7 +200,7 @@ impl Process for NodeProcess {
             (Packet::Closed, Some(_), nvme) => match (self.sockets.remove(&socket), nvme) {
                 (Some(SocketRole::Link(shard, key)), _) => {
                     self.shards[shard].link_sockets.remove(&key);
-                    self.shards[shard].engine.handle_link_down(now, key);
+                    self.shards[shard].replicator.handle_link_down(now, key);
                 }
                 (Some(SocketRole::Nvme(key, _)), Some(nvme)) => {
                     self.nvme_sockets.remove(&key);
@@ -208,13 +210,13 @@ impl Process for NodeProcess {
                     self.core.handle_closed(now, stream, "it is closed")
                 }
                 (Some(SocketRole::Inbound(shard)), _) => {
-                    self.shards[shard].engine.handle_connection_closed(ConnectionId(socket.0))
+                    self.shards[shard].replicator.handle_connection_closed(ConnectionId(socket.0))
                 }
                 _ => {}
             },
             _ => {}
         }
-        self.drain_engine(environment);
+        self.drain_replicator(environment);
     }
 
     fn run(&mut self, environment: &mut Environment) -> Option<Timestamp> {
@@ -224,9 +226,9 @@ impl Process for NodeProcess {
         loop {
             let mut has_deferred_reads = false;
             for shard in &mut self.shards {
-                has_deferred_reads |= shard.engine.process_without_reads(now);
+                has_deferred_reads |= shard.replicator.process_without_reads(now);
             }
-            self.drain_engine(environment);
+            self.drain_replicator(environment);
             if self.drain_nvme(environment) || has_deferred_reads {
                 continue;
             }
@@ -243,7 +245,7 @@ impl Process for NodeProcess {
                 .filter_map(|(_, store)| store.get_timeout())
                 .min()
                 .map(|timeout| now + timeout),
-            self.shards.iter().filter_map(|shard| shard.engine.get_next_deadline()).min(),
+            self.shards.iter().filter_map(|shard| shard.replicator.get_next_deadline()).min(),
             self.nvme.as_ref().and_then(nvme::NvmeServer::get_next_deadline),
             self.disk_work.keys().next().map(|(due_at, _)| *due_at),
             self.core.get_next_deadline(),

@@ -22,6 +22,6 @@ fn run_wrong_disks(seed: u64) -> Outcome {
 }
 
 #[test]
-fn wrong_disk_is_kept_out_under_random_faults_and_the_right_one_returns() {
+fn wrong_disk_is_refused_under_random_faults_and_the_right_one_returns() {
     (0..100).into_par_iter().try_for_each(run_wrong_disks).unwrap_or_else(|failure| panic!("{failure}"));
 }

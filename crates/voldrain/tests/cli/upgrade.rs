@@ -65,7 +65,7 @@ async fn write_fixture(path: &Path) {
     write_block(3, BLOCK_VALUES[3]).await;
     workspace.run_ok("backup store backup").await;
     workspace.run_ok("cluster kill --dir cluster controller-0").await;
-    // The copy of a killed node is kept out as a clone, so the nodes stop cleanly and get their logs back.
+    // The copy of a killed node is refused as a clone, so the nodes stop cleanly and get their logs back.
     for node in ["node-0", "node-1"] {
         let paths = workspace.get_path(&format!("cluster/{node}/data/shard-0")).read_dir().unwrap();
         let paths = paths.map(|entry| entry.unwrap().path());
@@ -131,7 +131,7 @@ async fn cluster_resumes_from_the_files_of_each_release() {
 }
 
 #[tokio::test]
-async fn empty_mount_point_at_the_first_start_after_the_upgrade_is_kept_out() {
+async fn empty_mount_point_at_the_first_start_after_the_upgrade_is_refused() {
     let workspace = unpack_fixture(&get_fixture_directory().join("cluster-8422b84.tar.gz")).await;
     let (mount_point, disk) = (workspace.get_path("cluster/node-1/data"), workspace.get_path("disk"));
     fs::rename(&mount_point, &disk).unwrap();

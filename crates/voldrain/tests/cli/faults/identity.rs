@@ -39,10 +39,10 @@ impl Fixture {
         ))
     }
 
-    /// Waits until a disk is kept out for `reason`, and checks that `status` names the node and the disk.
+    /// Waits until a disk is refused for `reason`, and checks that `status` names the node and the disk.
     async fn wait_for_refusal(&self, name: &str, reason: &str) {
         let mut refused = Value::Null;
-        wait_until(&format!("a disk of {name} is kept out as {reason}"), async || {
+        wait_until(&format!("a disk of {name} is refused as {reason}"), async || {
             refused = self.workspace.get_node(name).await["refused_disks"][0].clone();
             refused["reason"] == reason
         })
@@ -142,7 +142,7 @@ async fn only_copy_is_superseded_only_on_request_and_can_be_recovered() {
 }
 
 /// Crashes the original and starts the clone in `saved` first. Then expects the original's data afterwards.
-async fn check_clone_is_kept_out(fixture: &mut Fixture) {
+async fn check_clone_is_refused(fixture: &mut Fixture) {
     fixture.host.write(0..256).await;
     fixture.control("kill", "node-0").await;
     let _clone = fixture.spawn_at_other_address("--data-dir saved");
@@ -156,23 +156,23 @@ async fn check_clone_is_kept_out(fixture: &mut Fixture) {
 }
 
 #[tokio::test]
-async fn clone_of_a_stopped_node_is_kept_out() {
+async fn clone_of_a_stopped_node_is_refused() {
     let mut fixture = Fixture::with_single_replica("--nodes 1").await;
     fixture.control("stop", "node-0").await;
     fixture.save_disk("node-0");
     fixture.control("start", "node-0").await;
-    check_clone_is_kept_out(&mut fixture).await;
+    check_clone_is_refused(&mut fixture).await;
 }
 
 #[tokio::test]
-async fn file_copy_of_a_running_node_is_kept_out() {
+async fn file_copy_of_a_running_node_is_refused() {
     let mut fixture = Fixture::with_single_replica("--nodes 1").await;
     fixture.save_disk("node-0");
-    check_clone_is_kept_out(&mut fixture).await;
+    check_clone_is_refused(&mut fixture).await;
 }
 
 #[tokio::test]
-async fn exact_clone_that_connects_beside_its_original_is_kept_out_for_good() {
+async fn exact_clone_that_connects_beside_its_original_is_refused_for_good() {
     let mut fixture = Fixture::with_single_replica("--nodes 1").await;
     let generation = fixture.workspace.get_node("node-0").await["disks"][0]["generation"].as_u64();
     fixture.save_disk("node-0");
@@ -216,7 +216,7 @@ async fn node_without_a_configured_name_takes_that_of_its_disk() {
 }
 
 #[tokio::test]
-async fn disks_of_two_nodes_that_were_swapped_are_kept_out() {
+async fn disks_of_two_nodes_that_were_swapped_are_refused() {
     let fixture = Fixture::new("--nodes 3").await;
     fixture.control("kill", "node-0 node-1").await;
     for is_swapped in [true, false] {

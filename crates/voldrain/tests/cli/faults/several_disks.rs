@@ -133,7 +133,7 @@ async fn unmounted_disk_costs_only_its_replicas_and_catches_up_when_it_returns()
     fixture.rename_disk("node-0", "a", "unmounted");
     fs::create_dir(get_disk_path(&fixture.workspace, "node-0", "a")).unwrap();
     fixture.control("start", "node-0").await;
-    let message = wait_for_disk(&fixture.workspace, "node-0", "a", "kept-out").await["message"].to_string();
+    let message = wait_for_disk(&fixture.workspace, "node-0", "a", "refused").await["message"].to_string();
     assert!(message.contains("is empty") && message.contains("replace disk"), "{message}");
     fixture.wait_for_other_volume().await;
     fixture.wait_for_role("node-0", "stale").await;
@@ -167,7 +167,7 @@ async fn disk_that_stays_missing_is_rebuilt_on_another_disk_of_its_node() {
 }
 
 #[tokio::test]
-async fn disk_is_replaced_online_and_its_predecessor_is_kept_out() {
+async fn disk_is_replaced_online_and_its_predecessor_is_refused() {
     let mut fixture = Fixture::with_two_disks("--nodes 3").await;
     let run_id = fixture.workspace.get_node("node-0").await["run_id"].take();
     fixture.run_disk_command("delete disk", "node-0", "a").await.expect_exit_code(0);
@@ -185,12 +185,12 @@ async fn disk_is_replaced_online_and_its_predecessor_is_kept_out() {
 
     fixture.rename_disk("node-0", "a", "new");
     fixture.rename_disk("node-0", "old", "a");
-    wait_for_disk(&fixture.workspace, "node-0", "a", "kept-out").await;
+    wait_for_disk(&fixture.workspace, "node-0", "a", "refused").await;
     fixture.check_recovery().await;
 }
 
 #[tokio::test]
-async fn old_copy_and_disk_of_another_node_are_kept_out() {
+async fn old_copy_and_disk_of_another_node_are_refused() {
     let mut fixture = Fixture::with_two_disks("--nodes 3").await;
     let get_path = |node, disk| get_disk_path(&fixture.workspace, node, disk);
     fixture.control("kill", "node-0").await;
@@ -199,7 +199,7 @@ async fn old_copy_and_disk_of_another_node_are_kept_out() {
     set_disks(&fixture.workspace, "node-0", &["a", "b", "copy", "foreign"]);
     fixture.control("start", "node-0").await;
     for (disk, expected) in [("copy", "clone"), ("foreign", "belongs to node node-1")] {
-        let status = wait_for_disk(&fixture.workspace, "node-0", disk, "kept-out").await;
+        let status = wait_for_disk(&fixture.workspace, "node-0", disk, "refused").await;
         assert!(status["message"].to_string().contains(expected), "{status}");
     }
     fixture.host.write(0..300).await;
@@ -210,7 +210,7 @@ async fn old_copy_and_disk_of_another_node_are_kept_out() {
     fixture.rename_disk("node-0", "a", "original");
     fixture.rename_disk("node-0", "copy", "a");
     fixture.control("start", "node-0").await;
-    wait_for_disk(&fixture.workspace, "node-0", "a", "kept-out").await;
+    wait_for_disk(&fixture.workspace, "node-0", "a", "refused").await;
     let outcome = fixture.run_disk_command("replace disk", "node-0", "a").await.expect_exit_code(3);
     assert!(outcome.stderr.contains("outdated copy"), "{outcome:?}");
     fixture.run_disk_command("replace disk --accept-data-loss", "node-0", "a").await.expect_exit_code(0);

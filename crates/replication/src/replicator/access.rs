@@ -5,11 +5,11 @@
 
 use voldrain_storage::ReplicaStore;
 
-use super::Engine;
+use super::Replicator;
 use crate::message::SessionRequest;
 use crate::{ConnectionId, Request};
 
-impl<S: ReplicaStore + 'static> Engine<S> {
+impl<S: ReplicaStore + 'static> Replicator<S> {
     pub(super) fn is_permitted(&self, connection: ConnectionId, request: &Request) -> bool {
         let (volume, target_epoch) = match request {
             // A replica takes entries only from the connection that opened its session.

@@ -95,7 +95,7 @@ enum BatchKind {
     Data,
 }
 
-pub struct Media {
+pub struct Devices {
     pub io: Io,
     pub containers: Containers,
     pub allocator: Allocator,
@@ -111,7 +111,7 @@ pub struct Media {
     written_block_count: u64,
 }
 
-impl Media {
+impl Devices {
     pub fn new(io: Io, containers: Containers, allocator: Allocator, cache: Cache) -> Self {
         Self {
             io,

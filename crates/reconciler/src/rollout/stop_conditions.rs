@@ -10,30 +10,33 @@ use super::{Pass, reject_action};
 use crate::certificates::{describe_expired_node, describe_rejoin_risk};
 use crate::{RolloutRecord, RolloutStep};
 
-/// A hazard keeps commands and waves from starting at once, and fails the rollout after this long. A shorter
+/// A stop condition keeps commands and waves from starting at once, and fails the rollout after this long. A shorter
 /// one may be a certificate and its key that are being replaced one after the other.
-const HAZARD_TIMEOUT: Duration = Duration::from_secs(3);
+const STOP_CONDITION_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Pass<'_> {
     /// Returns why the rollout must not go on because of node `id`, whichever its step, until an operator has acted.
-    pub fn find_hazard(&self, id: NodeId) -> Option<String> {
+    pub fn find_stop_condition(&self, id: NodeId) -> Option<String> {
         self.disks.describe_refused_disk(self.cluster, id).or_else(|| describe_expired_node(self.cluster, id))
     }
 
-    /// Returns whether any node has a hazard, and fails a running rollout whose hazard persists.
-    pub fn check_hazards(&mut self, rollout: &mut RolloutRecord) -> bool {
-        let hazards: Vec<(NodeId, String)> = self.iter_hazards(rollout).collect();
-        for (node, hazard) in &hazards {
+    /// Returns whether any node has a stop condition, and fails a running rollout whose stop condition persists.
+    pub fn check_stop_conditions(&mut self, rollout: &mut RolloutRecord) -> bool {
+        let stop_conditions: Vec<(NodeId, String)> = self.iter_stop_conditions(rollout).collect();
+        for (node, stop_condition) in &stop_conditions {
             let duration =
-                self.progress.timers.measure_duration(*node, NodeCondition::Hazard, self.cluster.now);
-            if duration >= HAZARD_TIMEOUT && rollout.state == RolloutState::Running {
-                self.set_rollout_state(None, rollout, RolloutState::Failed, Some(hazard.clone()));
+                self.progress.timers.measure_duration(*node, NodeCondition::StopCondition, self.cluster.now);
+            if duration >= STOP_CONDITION_TIMEOUT && rollout.state == RolloutState::Running {
+                self.set_rollout_state(None, rollout, RolloutState::Failed, Some(stop_condition.clone()));
             }
         }
-        !hazards.is_empty()
+        !stop_conditions.is_empty()
     }
 
-    fn iter_hazards<'a>(&'a self, rollout: &'a RolloutRecord) -> impl Iterator<Item = (NodeId, String)> {
+    fn iter_stop_conditions<'a>(
+        &'a self,
+        rollout: &'a RolloutRecord,
+    ) -> impl Iterator<Item = (NodeId, String)> {
         let next_wave = (!rollout.has_wave_in_progress())
             .then(|| rollout.find_pending_wave(rollout.wave).unwrap_or(u32::MAX));
         rollout.entries.iter().filter(|entry| self.cluster.nodes.contains_key(&entry.node)).filter_map(
@@ -45,7 +48,7 @@ impl Pass<'_> {
                     _ => false,
                 };
                 let rejoin_risk = is_due.then(|| describe_rejoin_risk(self.cluster, entry.node)).flatten();
-                Some((entry.node, rejoin_risk.or_else(|| self.find_hazard(entry.node))?))
+                Some((entry.node, rejoin_risk.or_else(|| self.find_stop_condition(entry.node))?))
             },
         )
     }
@@ -61,8 +64,8 @@ impl Pass<'_> {
             format!("node {name} is no longer retired")
         } else if let Some(volume) = volumes.find(|volume| volume.is_restoring()) {
             format!("volume {} is being restored, and may copy from node {name}", volume.get_record().name)
-        } else if let Some((_, hazard)) = self.iter_hazards(rollout).next() {
-            hazard
+        } else if let Some((_, stop_condition)) = self.iter_stop_conditions(rollout).next() {
+            stop_condition
         } else {
             return Ok(());
         };

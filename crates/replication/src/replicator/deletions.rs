@@ -7,17 +7,17 @@ use voldrain_storage::{LogIndex, ReplicaStore};
 use voldrain_types::ReplicaId;
 use voldrain_types::control::{DeletionOrder, UnassignedReplica};
 
-use super::Engine;
-use crate::{EngineConfig, Output};
+use super::Replicator;
+use crate::{Output, ReplicationConfig};
 
-impl<S: ReplicaStore + 'static> Engine<S> {
+impl<S: ReplicaStore + 'static> Replicator<S> {
     pub(super) fn apply_deletion_order(&mut self, order: DeletionOrder) {
         let DeletionOrder { volume, replica } = order;
         let stored_volume = self.context.store.get_state(replica).map(|state| state.volume);
         if self.volumes.get(&volume).is_some_and(|volume| volume.replica.id == replica) {
             return tracing::error!(%replica, %volume, "ignoring the order to delete an assigned replica");
         }
-        let EngineConfig { shard_index, shard_count, .. } = self.context.config;
+        let ReplicationConfig { shard_index, shard_count, .. } = self.context.config;
         if stored_volume == Some(volume) {
             self.failed_replicas.remove(&replica);
             let disk = self.context.store.get_disk(replica);

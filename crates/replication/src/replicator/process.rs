@@ -6,14 +6,14 @@ use std::time::Duration;
 use voldrain_storage::{LogIndex, ReplicaStore, StoreEvent};
 use voldrain_types::{DiskKey, ReplicaId, Timestamp, VolumeId};
 
-use super::Engine;
+use super::Replicator;
 use crate::context::Context;
 use crate::flow::{Direction, Resource};
 use crate::link_silence::{INSPECTION_DELAY, LinkSilence};
 use crate::message::{Revocation, ScanReply};
 use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply};
 
-/// The interval between link probes, which is all that an idle engine does.
+/// The interval between link probes, which is all that an idle replicator does.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The resolution of timeouts.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -22,7 +22,7 @@ const PAUSE_THRESHOLD: Duration = Duration::from_millis(300);
 /// A link with an unanswered scan is closed when it delivers no reply for this many link timeouts.
 const SCAN_TIMEOUT_FACTOR: u32 = 3;
 
-impl<S: ReplicaStore + 'static> Engine<S> {
+impl<S: ReplicaStore + 'static> Replicator<S> {
     /// Like `process`, but leaves the store reads that wait for a new barrier to the next call, so that
     /// the caller can send the barriers first. Returns whether it left any.
     pub fn process_without_reads(&mut self, now: Timestamp) -> bool {

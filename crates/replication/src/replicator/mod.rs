@@ -21,14 +21,14 @@ pub use self::waits::{ExplainedWait, FinishedRequest};
 use crate::context::Context;
 use crate::copy_scheduler::CopyScheduler;
 use crate::volume::Volume;
-use crate::{ConnectionId, EngineConfig, EngineStatistics, Output};
+use crate::{ConnectionId, Output, ReplicationConfig, ReplicationStatistics};
 
 /// Replication for one shard of a node.
 ///
-/// Pass in a batch of events with the `handle_*` methods, call [`Engine::process`], and drain
-/// [`Engine::poll_output`]. Call `process` also after the store has made progress, and at
-/// [`Engine::get_next_deadline`]. Until its first snapshot the engine has no volumes (I9).
-pub struct Engine<S> {
+/// Pass in a batch of events with the `handle_*` methods, call [`Replicator::process`], and drain
+/// [`Replicator::poll_output`]. Call `process` also after the store has made progress, and at
+/// [`Replicator::get_next_deadline`]. Until its first snapshot the replicator has no volumes (I9).
+pub struct Replicator<S> {
     volumes: FxHashMap<VolumeId, Volume>,
     /// The volumes that each other node has a member of.
     shared_volumes: FxHashMap<NodeId, FxHashSet<VolumeId>>,
@@ -53,8 +53,8 @@ pub struct Engine<S> {
     context: Context<S>,
 }
 
-impl<S: ReplicaStore + 'static> Engine<S> {
-    pub fn new(config: EngineConfig, store: S) -> Self {
+impl<S: ReplicaStore + 'static> Replicator<S> {
+    pub fn new(config: ReplicationConfig, store: S) -> Self {
         Self {
             volumes: FxHashMap::default(),
             shared_volumes: FxHashMap::default(),
@@ -85,7 +85,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         self.context.links.get_node_name(node)
     }
 
-    pub fn get_statistics(&self) -> EngineStatistics {
+    pub fn get_statistics(&self) -> ReplicationStatistics {
         self.context.statistics
     }
 
@@ -99,14 +99,14 @@ impl<S: ReplicaStore + 'static> Engine<S> {
         })
     }
 
-    /// Whether every replica here is stale, so that no I/O depends on this engine.
+    /// Whether every replica here is stale, so that no I/O depends on this replicator.
     pub fn is_retired(&self) -> bool {
         let mut members =
             self.volumes.values().filter_map(|volume| volume.record.find_member(self.context.node));
         members.all(|member| member.role == Role::Stale)
     }
 
-    /// Whether a request has been on `disk` for longer than `EngineConfig::hung_disk_timeout`.
+    /// Whether a request has been on `disk` for longer than `ReplicationConfig::hung_disk_timeout`.
     pub fn is_disk_hung(&self, disk: DiskKey) -> bool {
         self.context.disk_monitors.is_hung(disk)
     }

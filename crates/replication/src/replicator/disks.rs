@@ -3,9 +3,9 @@
 use voldrain_storage::{ReplicaStore, StoreSet};
 use voldrain_types::{DiskId, DiskKey, Timestamp};
 
-use super::Engine;
+use super::Replicator;
 
-impl<S: ReplicaStore + 'static> Engine<StoreSet<S>> {
+impl<S: ReplicaStore + 'static> Replicator<StoreSet<S>> {
     /// Opens the assigned replicas that waited for the disk, and reports its other ones.
     pub fn add_disk(&mut self, now: Timestamp, id: DiskId, store: S) {
         self.context.now = now;

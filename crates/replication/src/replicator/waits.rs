@@ -6,10 +6,10 @@ use voldrain_types::{
     HostOperation, HostRequest, LONG_WAIT_THRESHOLD, Timestamp, VolumeId, WaitCause, WaitSource,
 };
 
-use super::Engine;
+use super::Replicator;
 use crate::flow::Direction;
 
-/// What `Engine::explain_wait` needs to know of a request once it has been answered.
+/// What `Replicator::explain_wait` needs to know of a request once it has been answered.
 #[derive(Clone, Copy)]
 pub struct FinishedRequest {
     pub volume: VolumeId,
@@ -20,7 +20,7 @@ pub struct FinishedRequest {
 }
 
 impl FinishedRequest {
-    /// `submitted_at` is when `request` is passed to the engine.
+    /// `submitted_at` is when `request` is passed to the replicator.
     pub fn new(submitted_at: Timestamp, request: &HostRequest) -> Self {
         let HostRequest { volume, received_at, delay_cause, .. } = *request;
         let is_read = matches!(request.operation, HostOperation::Read { .. });
@@ -34,7 +34,7 @@ pub struct ExplainedWait<'a> {
     pub source: WaitSource,
 }
 
-impl<S> Engine<S> {
+impl<S> Replicator<S> {
     /// Returns what `request` mostly waited for, if it took `LONG_WAIT_THRESHOLD` until `now`.
     pub fn explain_wait(&self, now: Timestamp, request: &FinishedRequest) -> Option<ExplainedWait<'_>> {
         let (waits, node) = (&self.context.waits, self.context.node);

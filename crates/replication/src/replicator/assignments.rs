@@ -7,12 +7,12 @@ use voldrain_storage::ReplicaStore;
 use voldrain_types::control::{Assignment, Update};
 use voldrain_types::{Epoch, NodeId, Timestamp, VolumeId};
 
-use super::Engine;
-use crate::EngineConfig;
+use super::Replicator;
+use crate::ReplicationConfig;
 use crate::message::Revocation;
 use crate::volume::Volume;
 
-impl<S: ReplicaStore + 'static> Engine<S> {
+impl<S: ReplicaStore + 'static> Replicator<S> {
     /// Applies the node's complete state, and reports every status again. Replicas of this shard that
     /// `update` neither assigns nor deletes are kept. Volumes of other shards are ignored.
     pub fn handle_snapshot(&mut self, now: Timestamp, node: NodeId, update: &Update) {
@@ -45,7 +45,7 @@ impl<S: ReplicaStore + 'static> Engine<S> {
             self.context.links.remove_peer(*node);
             self.are_links_outdated = true;
         }
-        let EngineConfig { shard_index, shard_count, .. } = self.context.config;
+        let ReplicationConfig { shard_index, shard_count, .. } = self.context.config;
         let assigned_volumes = update.assignments.iter().map(|assignment| &assignment.record.id);
         let volumes = assigned_volumes.chain(&update.removed_volumes).filter_map(|id| self.volumes.get(id));
         let previous_replicas = Vec::from_iter(volumes.map(|volume| volume.replica.id));

@@ -1,8 +1,8 @@
-//! Three engines on an instant network: flow control, links, and who may send requests.
+//! Three replicators on an instant network: flow control, links, and who may send requests.
 
-#[path = "engines/flow_control.rs"]
+#[path = "replicators/flow_control.rs"]
 mod flow_control;
-#[path = "engines/waits.rs"]
+#[path = "replicators/waits.rs"]
 mod waits;
 
 use std::collections::VecDeque;
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use voldrain_disk_io::MemoryDisk;
 use voldrain_engine::{Disk, Store, StoreConfig};
 use voldrain_replication::message::*;
-use voldrain_replication::{ConnectionId, Engine, EngineConfig, LinkClass, LinkKey, Output};
+use voldrain_replication::{ConnectionId, LinkClass, LinkKey, Output, ReplicationConfig, Replicator};
 use voldrain_storage::{Entry, Operation, Record, ReplicaStore, ScanMode};
 use voldrain_types::control::{Assignment, Peer, Update};
 use voldrain_types::*;
@@ -26,7 +26,7 @@ fn open_store(disk: &MemoryDisk) -> Store {
 
 /// Two volumes with a replica on every node and a target on node 0.
 struct Cluster {
-    engines: Vec<Engine<Store>>,
+    replicators: Vec<Replicator<Store>>,
     disks: Vec<MemoryDisk>,
     records: [VolumeRecord; 2],
     now: Timestamp,
@@ -101,18 +101,18 @@ impl Cluster {
         };
         let snapshot = Update { peers: (0..NODE_COUNT).map(build_peer).collect(), ..Default::default() };
         let disks: Vec<_> = (0..NODE_COUNT).map(|_| MemoryDisk::new(1)).collect();
-        let start_engine = |node: u32| {
+        let start_replicator = |node: u32| {
             let store = open_store(&disks[node as usize]);
-            let config = EngineConfig::new(RunId(1), 0, 1);
-            let mut engine = Engine::new(config, store);
-            engine.handle_snapshot(Timestamp::ZERO, NodeId(node), &snapshot);
+            let config = ReplicationConfig::new(RunId(1), 0, 1);
+            let mut replicator = Replicator::new(config, store);
+            replicator.handle_snapshot(Timestamp::ZERO, NodeId(node), &snapshot);
             (0..=NODE_COUNT).for_each(|source| {
-                engine.handle_connection_opened(ConnectionId(source.into()), NodeId(source))
+                replicator.handle_connection_opened(ConnectionId(source.into()), NodeId(source))
             });
-            engine
+            replicator
         };
         let mut cluster = Self {
-            engines: (0..NODE_COUNT).map(start_engine).collect(),
+            replicators: (0..NODE_COUNT).map(start_replicator).collect(),
             disks,
             records: [0, 1].map(build_record),
             now: Timestamp::ZERO,
@@ -137,9 +137,9 @@ impl Cluster {
         let assignments =
             self.records.clone().map(|record| Assignment { record: record.into(), should_prepare: false });
         let update = Update { assignments: assignments.into(), ..Default::default() };
-        for (index, engine) in self.engines.iter_mut().enumerate() {
+        for (index, replicator) in self.replicators.iter_mut().enumerate() {
             if self.isolated_index != Some(index) {
-                engine.handle_update(self.now, &update);
+                replicator.handle_update(self.now, &update);
             }
         }
         self.run_for(MILLISECOND);
@@ -151,7 +151,7 @@ impl Cluster {
             self.now += MILLISECOND;
             self.run_slow_link();
             // Enough rounds for the longest exchange, which is a switchover.
-            (0..8 * self.engines.len()).for_each(|step| self.run_engine(step % NODE_COUNT as usize));
+            (0..8 * self.replicators.len()).for_each(|step| self.run_replicator(step % NODE_COUNT as usize));
         }
     }
 
@@ -162,25 +162,25 @@ impl Cluster {
             link.queue.pop_front_if(|(_, length_bytes, _)| *length_bytes <= link.transferred_bytes)
         {
             link.transferred_bytes -= length_bytes;
-            self.engines[1].handle_request(self.now, ConnectionId(source as u64), request);
+            self.replicators[1].handle_request(self.now, ConnectionId(source as u64), request);
         }
         if link.queue.is_empty() {
             link.transferred_bytes = 0;
         }
     }
 
-    fn run_engine(&mut self, index: usize) {
+    fn run_replicator(&mut self, index: usize) {
         let (now, isolated_index) = (self.now, self.isolated_index);
         let is_connected = |other: usize| isolated_index != Some(index) && isolated_index != Some(other);
         if self.stalled_index != Some(index) {
-            self.engines[index].get_store_mut().run_requests();
+            self.replicators[index].get_store_mut().run_requests();
         }
-        self.engines[index].process(now);
-        while let Some(output) = self.engines[index].poll_output() {
+        self.replicators[index].process(now);
+        while let Some(output) = self.replicators[index].poll_output() {
             match output {
                 Output::Connect(key) => {
                     self.connect_times.push((index, now));
-                    self.engines[index].handle_link_up(now, key)
+                    self.replicators[index].handle_link_up(now, key)
                 }
                 Output::SendRequest(key, request) => {
                     self.request_count += 1;
@@ -193,7 +193,7 @@ impl Cluster {
                         };
                         link.queue.push_back((index, length_bytes, request));
                     } else if is_connected(key.node.0 as usize) {
-                        self.engines[key.node.0 as usize].handle_request(
+                        self.replicators[key.node.0 as usize].handle_request(
                             now,
                             ConnectionId(index as u64),
                             request,
@@ -202,7 +202,7 @@ impl Cluster {
                 }
                 Output::SendReply(connection, reply) if is_connected(connection.0 as usize) => {
                     let key = LinkKey { node: NodeId(index as u32), shard: 0, class: LinkClass::Live };
-                    self.engines[connection.0 as usize].handle_reply(now, key, reply);
+                    self.replicators[connection.0 as usize].handle_reply(now, key, reply);
                 }
                 Output::HostResponse(response) => self.responses.push(response),
                 Output::TargetStatus(status) => {
@@ -234,7 +234,7 @@ impl Cluster {
 
     fn submit_request(&mut self, node: usize, epoch: u64, volume: u64, operation: HostOperation) {
         let request = self.build_request(epoch, volume, operation);
-        self.engines[node].handle_host_request(self.now, request);
+        self.replicators[node].handle_host_request(self.now, request);
     }
 
     /// Returns whether a request to volume 0 succeeds within a millisecond.
@@ -263,13 +263,13 @@ fn barriers_can_be_sent_before_the_store_read() {
     let mut cluster = Cluster::start();
     assert!(cluster.try_request(0, 1, build_write(4096)));
     cluster.submit_request(0, 1, 0, READ);
-    let (engine, now) = (&mut cluster.engines[0], cluster.now);
-    assert!(engine.process_without_reads(now));
-    let outputs: Vec<_> = std::iter::from_fn(|| engine.poll_output()).collect();
+    let (replicator, now) = (&mut cluster.replicators[0], cluster.now);
+    assert!(replicator.process_without_reads(now));
+    let outputs: Vec<_> = std::iter::from_fn(|| replicator.poll_output()).collect();
     assert!(matches!(outputs[..], [Output::SendRequest(..), Output::SendRequest(..)]), "{outputs:?}");
-    assert_eq!(engine.get_store().get_statistics().cached_read_count, 0);
-    assert!(!engine.process_without_reads(now));
-    assert_eq!(engine.get_store().get_statistics().cached_read_count, 1);
+    assert_eq!(replicator.get_store().get_statistics().cached_read_count, 0);
+    assert!(!replicator.process_without_reads(now));
+    assert_eq!(replicator.get_store().get_statistics().cached_read_count, 1);
 }
 
 #[test]
@@ -288,11 +288,11 @@ fn exchange_request(
     destination: usize,
     request: Request,
 ) -> Option<Reply> {
-    let engine = &mut cluster.engines[destination];
-    engine.handle_request(cluster.now, ConnectionId(source.into()), request);
-    engine.get_store_mut().run_requests();
-    engine.process(cluster.now);
-    let outputs = Vec::from_iter(std::iter::from_fn(|| engine.poll_output()));
+    let replicator = &mut cluster.replicators[destination];
+    replicator.handle_request(cluster.now, ConnectionId(source.into()), request);
+    replicator.get_store_mut().run_requests();
+    replicator.process(cluster.now);
+    let outputs = Vec::from_iter(std::iter::from_fn(|| replicator.poll_output()));
     outputs.into_iter().find_map(|output| match output {
         Output::SendReply(connection, reply) if connection == ConnectionId(source.into()) => Some(reply),
         _ => None,
@@ -361,7 +361,7 @@ fn target_reads_a_write_that_was_committed_while_its_own_session_was_closed() {
     cluster.records[0].members[1].role = Role::Syncing;
     cluster.move_target(1, None);
     // The session opens, and then the disk stalls again until the session has timed out.
-    cluster.engines[1].get_store_mut().run_requests();
+    cluster.replicators[1].get_store_mut().run_requests();
     cluster.run_for(6000 * MILLISECOND);
     cluster.isolated_index = None;
     cluster.send_records();
@@ -396,12 +396,12 @@ fn unassigned_replica_is_kept_and_reported() {
         }
 
         let store = open_store(&disk);
-        let mut engine = Engine::new(EngineConfig::new(RunId(1), 0, 1), store);
+        let mut replicator = Replicator::new(ReplicationConfig::new(RunId(1), 0, 1), store);
         let snapshot = Update::default();
-        engine.handle_snapshot(Timestamp::ZERO, NodeId(0), &snapshot);
-        let mut outputs = std::iter::from_fn(|| engine.poll_output());
+        replicator.handle_snapshot(Timestamp::ZERO, NodeId(0), &snapshot);
+        let mut outputs = std::iter::from_fn(|| replicator.poll_output());
         assert!(outputs.any(|output| matches!(output, Output::UnassignedReplica(report) if report.has_data)));
-        assert!(engine.get_store().get_state(replica).is_some());
+        assert!(replicator.get_store().get_state(replica).is_some());
     }
 }
 
@@ -410,16 +410,16 @@ fn second_verify_finds_corruption_in_blocks_that_the_first_has_compared() {
     let mut cluster = Cluster::start();
     assert!(cluster.try_request(0, 1, build_write(4096)));
     cluster.run_for(2000 * MILLISECOND);
-    cluster.engines[1].get_store_mut().request_checkpoint();
+    cluster.replicators[1].get_store_mut().request_checkpoint();
     cluster.run_for(MILLISECOND);
     // The first comparison has read node 1 and waits for node 2.
     cluster.stalled_index = Some(2);
-    cluster.engines[0].start_verify(cluster.now, 1, VolumeId(0));
+    cluster.replicators[0].start_verify(cluster.now, 1, VolumeId(0));
     cluster.run_for(10 * MILLISECOND);
-    let store = cluster.engines[1].get_store();
+    let store = cluster.replicators[1].get_store();
     let location = store.locate_block(cluster.records[0].members[1].replica, 0).unwrap().data;
     cluster.disks[1].corrupt_bit(&location.file_name, location.offset, 0);
-    cluster.engines[0].start_verify(cluster.now, 2, VolumeId(0));
+    cluster.replicators[0].start_verify(cluster.now, 2, VolumeId(0));
     cluster.stalled_index = None;
     cluster.run_for(100 * MILLISECOND);
     let reports = cluster.verify_reports.iter();

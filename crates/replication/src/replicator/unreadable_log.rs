@@ -4,10 +4,10 @@ use voldrain_storage::ReplicaStore;
 use voldrain_types::control::Assignment;
 use voldrain_types::{DiskKey, Member, Role};
 
-use super::Engine;
+use super::Replicator;
 use crate::volume::Volume;
 
-impl<S: ReplicaStore + 'static> Engine<S> {
+impl<S: ReplicaStore + 'static> Replicator<S> {
     /// Resumes the store of `disk` once the controller has dropped each of its replicas for `min_copies` in-sync ones. Until
     /// then nothing is written, so a disk that recovers gives back every write.
     pub(super) fn try_discard_unreadable_log(&mut self, disk: DiskKey) {

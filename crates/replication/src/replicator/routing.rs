@@ -3,13 +3,13 @@
 use voldrain_storage::ReplicaStore;
 use voldrain_types::{HostError, HostId, HostRequest, NodeId, Timestamp, VolumeId};
 
-use super::Engine;
+use super::Replicator;
 use crate::flow::DEFAULT_GRANT_BYTES;
 use crate::message::ScanReply;
 use crate::target::{Target, TargetEnv};
 use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply, Request};
 
-impl<S: ReplicaStore + 'static> Engine<S> {
+impl<S: ReplicaStore + 'static> Replicator<S> {
     pub fn handle_host_request(&mut self, now: Timestamp, request: HostRequest) {
         self.context.now = now;
         self.context.last_foreground_at = now;

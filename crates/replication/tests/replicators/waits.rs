@@ -11,12 +11,12 @@ fn explain_wait(operation: HostOperation, inject_fault: impl Fn(&mut Cluster)) -
     inject_fault(&mut cluster);
     let request = cluster.build_request(1, 0, operation);
     let timing = FinishedRequest::new(cluster.now, &request);
-    cluster.engines[0].handle_host_request(cluster.now, request);
+    cluster.replicators[0].handle_host_request(cluster.now, request);
     cluster.run_for(50 * MILLISECOND);
-    assert!(cluster.engines[0].explain_wait(cluster.now, &timing).is_none());
+    assert!(cluster.replicators[0].explain_wait(cluster.now, &timing).is_none());
     cluster.run_for(350 * MILLISECOND);
     assert!(cluster.responses.iter().all(|response| response.tag != 0), "the request did not wait");
-    let wait = cluster.engines[0].explain_wait(cluster.now, &timing).unwrap();
+    let wait = cluster.replicators[0].explain_wait(cluster.now, &timing).unwrap();
     assert_eq!((wait.volume_name, wait.duration), ("0", 400 * MILLISECOND));
     (wait.source.cause, wait.source.node.0)
 }

@@ -124,7 +124,7 @@ fn volume_that_waits_for_the_credit_of_a_dead_link_reports_it_and_gives_up_its_p
 fn tail_is_sent_again_within_the_window_after_a_link_reopens() {
     let mut cluster = start_with_slow_link(32 << 10);
     let key = LinkKey { node: NodeId(1), shard: 0, class: LinkClass::Live };
-    cluster.engines[0].handle_link_down(cluster.now, key);
+    cluster.replicators[0].handle_link_down(cluster.now, key);
     // Meanwhile the other members take a full window of each volume.
     (0..2).for_each(|volume| cluster.submit_writes(volume, 64, 128 << 10));
     for _ in 0..1000 {
@@ -223,7 +223,7 @@ fn abandoned_requests_behind_a_rate_limit_are_answered_at_once() {
     cluster.set_rate_limits(1, 0);
     cluster.submit_writes(0, 30, 4096);
     for (host, expected_count) in [(HostId(2), 0), (HostId(1), 29)] {
-        cluster.engines[0].cancel_host_requests(host, VolumeId(0));
+        cluster.replicators[0].cancel_host_requests(host, VolumeId(0));
         cluster.run_for(MILLISECOND);
         assert_eq!(cluster.count_responses(0, Err(HostError::Busy)), expected_count);
     }

@@ -5,10 +5,10 @@ use std::collections::BinaryHeap;
 
 use voldrain_storage::ReplicaStore;
 
-use super::Engine;
+use super::Replicator;
 use crate::flow::{Direction, Turn, TurnOutcome};
 
-impl<S: ReplicaStore + 'static> Engine<S> {
+impl<S: ReplicaStore + 'static> Replicator<S> {
     pub(super) fn schedule_waiting_volumes(&mut self, direction: Direction) {
         let now = self.context.now;
         let mut ids = self.context.credits.take_due_volumes(direction);
