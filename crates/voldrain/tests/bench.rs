@@ -147,6 +147,30 @@ fn operator_commands_restart_the_nodes_of_an_existing_cluster_which_is_left_clea
 }
 
 #[test]
+fn hosts_authenticate_to_an_existing_cluster_with_tls_and_are_deleted() {
+    let directory = TempDir::new().unwrap();
+    let spec = ClusterSpec { has_tls: true, ..ClusterSpec::new(BINARY, 4) };
+    let _cluster = tokio::runtime::Runtime::new()
+        .unwrap()
+        .block_on(LocalCluster::up(directory.path(), &spec))
+        .unwrap()
+        .into_guard();
+    run_benchmark(directory.path(), &format!("{SMALL_CYCLE} --away 500ms --no-control --config config.toml"));
+    let output = build_command(directory.path(), "get hosts -o json --config config.toml").output().unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap(), serde_json::json!([]));
+}
+
+#[test]
+fn placement_scenario_repairs_with_the_fewest_moves_and_fills_the_new_node() {
+    let report = &run_cycle("--nodes 8 --failure-domains 4 --scenario placement --away 100ms")["placement"];
+    assert!(
+        report["min_repair_count"].as_u64() > Some(0) && report["balance_count"].as_u64() > Some(0),
+        "{report}"
+    );
+    assert_eq!(report["repair_count"], report["min_repair_count"]);
+}
+
+#[test]
 fn io_benchmark_runs_every_shape() {
     let flags = "bench io --volume-size 4MiB --depth 8 --iops 200 --duration 300ms --no-disk";
     let report = run_benchmark(TempDir::new().unwrap().path(), flags);

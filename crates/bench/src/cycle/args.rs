@@ -32,6 +32,8 @@ pub enum Scenario {
     FaultMidWave,
     /// A rollout over all nodes, while volumes are created, attached, detached and deleted
     Rollout,
+    /// Repair shared failure domains, balance over a tenth more nodes, then a rollout by failure domain
+    Placement,
     /// Load for --duration without faults
     Soak,
     /// Load for --duration, while something else injects faults
@@ -48,7 +50,10 @@ impl Scenario {
 
     /// Whether no node fails, so that nothing may fail over and no pause may exceed the promised limit.
     pub fn is_planned(self) -> bool {
-        matches!(self, Self::Cycle | Self::KillLeader | Self::StopNode | Self::Rollout | Self::Soak)
+        matches!(
+            self,
+            Self::Cycle | Self::KillLeader | Self::StopNode | Self::Rollout | Self::Placement | Self::Soak
+        )
     }
 }
 

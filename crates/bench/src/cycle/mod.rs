@@ -7,6 +7,7 @@ mod fault;
 mod fault_report;
 mod html;
 mod layout;
+mod placement;
 mod report;
 mod rollout;
 mod run;
@@ -47,6 +48,14 @@ pub fn run_cycle(args: &CycleArgs, config: Option<&Path>) -> Result<Report> {
     }
     let default_domain_count = if args.layout == Layout::Uneven { args.nodes } else { DEFAULT_DOMAIN_COUNT };
     let domain_count = args.failure_domains.unwrap_or(default_domain_count.min(args.nodes));
+    ensure!(
+        args.scenario != Scenario::Placement
+            || (config.is_none()
+                && args.layout == Layout::Domains
+                && args.wave_size.is_none()
+                && args.nodes.is_multiple_of(domain_count)),
+        "--scenario placement needs --nodes as a multiple of --failure-domains, and no --config, --layout or --wave-size"
+    );
     let mut options = args.cluster.clone();
     options.isolate |= args.fault.fault.is_some();
     run_on_testbed(config, &options, args.nodes, domain_count, async |testbed| {
@@ -65,15 +74,25 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
     let mut locations: Vec<_> =
         nodes.map(|node| NodeLocation { node: node.name, failure_domain: node.failure_domain }).collect();
     layout::sort_locations(&mut locations);
-    let default_wave_size = (!args.scenario.has_drain() && args.scenario != Scenario::Rollout).then_some(1);
+    let default_wave_size = (!args.scenario.has_drain()
+        && !matches!(args.scenario, Scenario::Rollout | Scenario::Placement))
+    .then_some(1);
     let wave_size = args.wave_size.or(default_wave_size).map(|size| size as usize);
     let wave_count = if args.scenario == Scenario::Fault { 1 } else { args.waves as usize };
     let waves = layout::choose_waves(&locations, args.layout, wave_size, wave_count)?;
+    let node_count = locations.len();
+    let (layout, cordon) = match args.scenario {
+        Scenario::Placement => {
+            (Layout::Uneven, Some(placement::prepare_fleet(testbed, &mut locations).await?))
+        }
+        _ => (args.layout, None),
+    };
     let volume_count = args.volumes.map_or(locations.len() * VOLUMES_PER_NODE, |count| count as usize);
     let host_count = args.hosts.map_or(volume_count.div_ceil(VOLUMES_PER_HOST), |count| count as usize);
     let get_names =
         |nodes: &Vec<usize>| nodes.iter().map(|node| locations[*node].node.clone()).collect::<Vec<_>>();
-    let placements = layout::place_replicas(&locations, args.layout, &waves, volume_count, &mut random)?;
+    let overlapped_waves = if cordon.is_some() { &[] } else { &waves[..] };
+    let placements = layout::place_replicas(&locations, layout, overlapped_waves, volume_count, &mut random)?;
     // Hosts take consecutive volumes, so that a host's volumes do not share a target node.
     let placements = placements
         .iter()
@@ -99,7 +118,14 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
     log_progress("connecting the hosts");
     let start_time = Instant::now();
     let probe_iops = (args.probes * layout::Group::ALL.len()) as f64 / PROBE_INTERVAL.as_secs_f64();
-    let mut load = Load::connect(&volumes, f64::from(args.iops) + probe_iops, seed, &args.worker).await?;
+    let mut load = Load::connect(
+        &volumes,
+        testbed.host_secret.as_deref(),
+        f64::from(args.iops) + probe_iops,
+        seed,
+        &args.worker,
+    )
+    .await?;
     load.covers_nodes |= testbed.is_isolated();
     let connect_s = start_time.elapsed().as_secs_f64();
     let start_time = Instant::now();
@@ -113,10 +139,10 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
     fault_log.read_new_events(&testbed.client).await?;
     let settings = Settings {
         scenario: args.scenario,
-        layout: args.layout,
+        layout,
         mix: args.mix,
         seed,
-        node_count: locations.len(),
+        node_count,
         volume_count,
         volume_size_bytes: args.volume_size.as_u64(),
         working_set_bytes: working_sets.iter().map(|set| set.get_block_count() * BLOCK_SIZE as u64).sum(),
@@ -131,6 +157,7 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
     let outcome = match (args.scenario, args.fault.fault) {
         (Scenario::Fault, Some(fault)) => run.run_faults_alone(fault).await,
         (Scenario::Rollout, _) => run.run_rollout(waves[0].len()).await,
+        _ if let Some(cordon) = &cordon => run.run_placement(cordon, waves[0].len()).await,
         _ if is_steady => run.run_steady_load().await,
         _ => run.run_waves(waves.iter().map(get_names).collect()).await,
     };

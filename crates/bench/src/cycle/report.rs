@@ -12,6 +12,7 @@ use super::args::{Layout, ReportOptions, Scenario};
 use super::counters::Counts;
 use super::fault_report::FaultReport;
 use super::layout::{Group, count_overlap};
+use super::placement::PlacementReport;
 use super::run::Phase;
 use super::slow_volumes::SlowVolume;
 use crate::load::{Mix, PhaseResult, Quantiles};
@@ -188,6 +189,7 @@ pub struct Report {
     pub switchover_hold: ControllerQuantiles,
     pub store_latency: ControllerQuantiles,
     pub churned_volume_count: u64,
+    pub placement: Option<PlacementReport>,
     pub daemon_usage: Option<DaemonUsage>,
     pub waves: Vec<WaveReport>,
     pub faults: Vec<FaultReport>,

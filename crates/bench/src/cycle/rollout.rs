@@ -21,7 +21,7 @@ async fn churn_volume(testbed: &Testbed, round: u64, busy_volume: &Volume) -> Re
     let client = &testbed.client;
     let names = testbed.create_volumes(&format!("churn{round}"), 1 << 20, [(Vec::new(), 0)]).await?;
     let volume = client.get_volume(&names[0]).await?;
-    let options = LoadOptions { iops: 100.0, seed: round };
+    let options = LoadOptions { iops: 100.0, seed: round, host_secret: testbed.host_secret.clone() };
     let mut load = VerifiedLoad::start(std::slice::from_ref(&volume), options).await?;
     let host_nqn = busy_volume.attachments[0].host_nqn.clone();
     client.set_volume(&volume.name, &SetVolumeRequest { shared: Some(true), ..Default::default() }).await?;
@@ -65,7 +65,7 @@ impl Run<'_> {
     }
 
     /// Acts as `voldrain rollout run`, with every wave's nodes down together.
-    async fn drive_rollout(&mut self, nodes: &[String], wave_size: usize) -> Result<()> {
+    pub async fn drive_rollout(&mut self, nodes: &[String], wave_size: usize) -> Result<()> {
         let (testbed, client, restart) = (self.testbed, &self.testbed.client, &self.args.restart);
         let label = testbed.get_name("rollout");
         let (wave_size, nodes) = (wave_size as u32, nodes.to_vec());

@@ -14,6 +14,7 @@ use super::args::CycleArgs;
 use super::counters::{CounterSampler, Counts};
 use super::fault_report::FaultReport;
 use super::layout::{self, Group};
+use super::placement::PlacementReport;
 use super::report::{Measurements, Report, Settings, Setup, WaveReport};
 use super::slow_volumes::add_waits;
 use super::statistics::summarize_phases;
@@ -60,6 +61,7 @@ pub struct Run<'a> {
     pub faults: Vec<FaultReport>,
     pub failures: Vec<String>,
     pub churned_volume_count: u64,
+    pub placement: Option<PlacementReport>,
     /// Measured during the control run.
     pub daemon_usage: Option<DaemonUsage>,
     load: Load,
@@ -92,6 +94,7 @@ impl<'a> Run<'a> {
             faults: Vec::new(),
             failures: Vec::new(),
             churned_volume_count: 0,
+            placement: None,
             daemon_usage: None,
             load,
             query,
@@ -248,6 +251,7 @@ impl<'a> Run<'a> {
             switchover_hold: (&self.sampler.summary.switchover_pauses).into(),
             store_latency: (&self.sampler.summary.store_latency).into(),
             churned_volume_count: self.churned_volume_count,
+            placement: self.placement,
             daemon_usage: self.daemon_usage,
             waves: self.waves,
             failures: self.failures,

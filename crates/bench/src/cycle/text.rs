@@ -161,6 +161,7 @@ impl Report {
         let slowest_volumes = self.measurements.run.slowest_volumes.iter().take(SLOW_VOLUME_COUNT);
         facts.extend(slowest_volumes.map(|volume| ("Slow volume", volume.to_string())));
         facts.extend(self.faults.iter().map(|fault| ("Fault", fault.to_string())));
+        facts.extend(self.placement.iter().map(|placement| ("Placement", placement.to_string())));
         facts.extend(self.daemon_usage.map(|usage| ("Daemons", usage.to_string())));
         if self.churned_volume_count > 0 {
             facts.push((

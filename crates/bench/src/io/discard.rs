@@ -35,7 +35,9 @@ impl ScatteredVolume {
         let names = testbed.create_volumes(&set_name, args.discard_size.0, [(nodes, 0)]).await?;
         let attachment = testbed.client.get_volume(&names[0]).await?.attachments.pop();
         let attachment = attachment.with_context(|| format!("{} has no host", names[0]))?;
-        let host = Host::start(HostConfig::new(&attachment.host_nqn, list_endpoints(&attachment).collect()))?;
+        let mut config = HostConfig::new(&attachment.host_nqn, list_endpoints(&attachment).collect());
+        config.secret = testbed.host_secret.clone().map(voldrain_client::HostSecret);
+        let host = Host::start(config)?;
         let volume = host.open_volume(attachment.nsid).await?;
         let block_count = args.discard_size.0 / BLOCK_SIZE as u64;
         let written_offsets: Vec<u64> = (0..args.discard_writes)

@@ -107,8 +107,14 @@ async fn run_shapes(args: &IoArgs, shapes: &[Shape], testbed: &Testbed) -> Resul
     testbed.create_volumes("io", args.volume_size.as_u64(), placements).await?;
     let query = VolumeQuery { search: Some(testbed.get_name("io")), ..VolumeQuery::default() };
     // A closed loop takes whatever rate the workers can reach.
-    let mut load =
-        Load::connect(&testbed.client.list_volumes(&query).await?, 1e6, seed, &args.worker).await?;
+    let mut load = Load::connect(
+        &testbed.client.list_volumes(&query).await?,
+        testbed.host_secret.as_deref(),
+        1e6,
+        seed,
+        &args.worker,
+    )
+    .await?;
     load.set_working_sets(&working_sets).await?;
     load.prefill_volumes().await?;
     fault_log.read_new_events(&testbed.client).await?;

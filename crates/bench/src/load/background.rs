@@ -17,11 +17,13 @@ pub struct LoadOptions {
     /// The open-loop rate over all volumes, skewed as in `bench patch-cycle`.
     pub iops: f64,
     pub seed: u64,
+    /// The DH-HMAC-CHAP secret of all hosts.
+    pub host_secret: Option<String>,
 }
 
 impl Default for LoadOptions {
     fn default() -> Self {
-        Self { iops: 500.0, seed: 1 }
+        Self { iops: 500.0, seed: 1, host_secret: None }
     }
 }
 
@@ -47,7 +49,14 @@ impl VerifiedLoad {
     /// no other process may use those hosts' NQNs.
     pub async fn start(volumes: &[Volume], options: LoadOptions) -> Result<Self> {
         let worker_options = WorkerOptions { is_in_process: true, ..WorkerOptions::default() };
-        let mut load = Load::connect(volumes, options.iops, options.seed, &worker_options).await?;
+        let mut load = Load::connect(
+            volumes,
+            options.host_secret.as_deref(),
+            options.iops,
+            options.seed,
+            &worker_options,
+        )
+        .await?;
         let mut random = StdRng::seed_from_u64(options.seed);
         let workloads = create_skewed_workloads(volumes.len(), options.iops, Mix::Applications, &mut random);
         let volumes = (workloads.into_iter().enumerate())

@@ -128,14 +128,22 @@ pub fn list_endpoints(attachment: &Attachment) -> impl Iterator<Item = Endpoint>
 }
 
 /// Groups `volumes` by their first attachment. Returns each host with the indexes of its volumes.
-fn plan_hosts(volumes: &[Volume]) -> Result<Vec<(HostPlan, Vec<usize>)>> {
+fn plan_hosts(volumes: &[Volume], secret: Option<&str>) -> Result<Vec<(HostPlan, Vec<usize>)>> {
     let mut hosts = BTreeMap::new();
     for (index, volume) in volumes.iter().enumerate() {
         let attachment =
             volume.attachments.first().with_context(|| format!("{} has no host", volume.name))?;
         let (host, indexes) = hosts.entry(&attachment.host_nqn).or_insert_with(|| {
             let host_nqn = attachment.host_nqn.clone();
-            (HostPlan { host_nqn, endpoints: Vec::new(), volumes: Vec::new() }, Vec::new())
+            (
+                HostPlan {
+                    host_nqn,
+                    secret: secret.map(str::to_owned),
+                    endpoints: Vec::new(),
+                    volumes: Vec::new(),
+                },
+                Vec::new(),
+            )
         });
         for endpoint in list_endpoints(attachment) {
             if !host.endpoints.contains(&endpoint) {
@@ -153,11 +161,12 @@ impl Load {
     /// Connects the first host of each of `volumes`, which must never have been written.
     pub async fn connect(
         volumes: &[Volume],
+        host_secret: Option<&str>,
         expected_iops: f64,
         seed: u64,
         options: &WorkerOptions,
     ) -> Result<Self> {
-        let hosts = plan_hosts(volumes)?;
+        let hosts = plan_hosts(volumes, host_secret)?;
         let association_count: usize = hosts.iter().map(|(host, _)| host.endpoints.len() + 1).sum();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let default_count = ((expected_iops / IOPS_PER_WORKER).ceil() as usize)

@@ -13,7 +13,7 @@ use voldrain_types::control::Endpoint;
 
 use super::{PhaseResult, WorkingSet, Workload};
 
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 
 /// Latency is recorded separately for this many groups of volumes.
 pub const GROUP_COUNT: usize = 3;
@@ -59,6 +59,7 @@ pub struct VolumePlan {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct HostPlan {
     pub host_nqn: String,
+    pub secret: Option<String>,
     pub endpoints: Vec<Endpoint>,
     pub volumes: Vec<VolumePlan>,
 }

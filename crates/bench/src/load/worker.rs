@@ -118,6 +118,7 @@ async fn connect_host(
     keep_alive_interval: Duration,
 ) -> Result<(Host, Vec<(VolumePlan, Volume)>)> {
     let mut config = HostConfig::new(&plan.host_nqn, plan.endpoints);
+    config.secret = plan.secret.map(voldrain_client::HostSecret);
     config.keep_alive_interval = keep_alive_interval;
     let host = Host::start(config)?;
     host.wait_until_connected().await.with_context(|| format!("host {} cannot connect", plan.host_nqn))?;

@@ -21,8 +21,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
 use voldrain_api::{
-    ApplyRequest, Client, ClientConfig, Condition, DetachRequest, LabelRequest, Node, NodeQuery, NodeState,
-    RolloutAction, RolloutState, Size, VolumeQuery, VolumeSpec,
+    ApplyRequest, Client, ClientConfig, Condition, DeleteHostQuery, DetachRequest, HostSecret,
+    HostSecretRequest, LabelRequest, Node, NodeQuery, NodeState, RolloutAction, RolloutState, Size,
+    VolumeQuery, VolumeSpec,
 };
 use voldrain_cluster::{ClusterSpec, LocalCluster, Settings, StoreKind, merge_settings, parse_setting};
 
@@ -36,7 +37,7 @@ use crate::print_message;
 
 /// The longest wait for one step of a scenario.
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(300);
-const CLEANUP_CONCURRENCY: usize = 256;
+const REQUEST_CONCURRENCY: usize = 256;
 
 /// How to start a temporary cluster.
 #[derive(Clone, Debug, clap::Args)]
@@ -60,6 +61,11 @@ pub struct ClusterOptions {
     /// Use mutual TLS on the API, the control streams and the replication links
     #[arg(long)]
     pub tls: bool,
+
+    /// Give the load's hosts a secret, so that they need not be in the nodes' trusted_networks. Implied by the
+    /// --config of a `cluster up --tls` without that setting
+    #[arg(long, help_heading = "Load generators")]
+    pub authenticate_hosts: bool,
 
     /// A line for each node's configuration file
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
@@ -96,6 +102,8 @@ pub struct Testbed {
     pub machine: Machine,
     /// Set if the daemons are processes of this machine.
     pub local: Option<LocalCluster>,
+    /// The secret of every host of this run.
+    pub host_secret: Option<String>,
     /// Begins the name of every volume, host and label of this run.
     prefix: String,
     /// The nodes that this run has taken down and not yet brought back.
@@ -230,7 +238,12 @@ impl Testbed {
         let prefix = format!("bench-{:08x}", rand::random::<u32>());
         let cache = CacheControl::new(&options.cache, &prefix, local.as_ref())?;
         let (absent_nodes, stopped_nodes) = Default::default();
-        Ok(Self { client, machine, local, prefix, absent_nodes, stopped_nodes, cache })
+        let spec = local.as_ref().map(LocalCluster::get_spec);
+        let needs_secret = options.authenticate_hosts
+            || spec.is_some_and(|spec| spec.has_tls && !spec.node_settings.contains_key("trusted_networks"));
+        let host_secret =
+            needs_secret.then(|| voldrain_nvme::auth::Secret::from_key(rand::random()).to_text());
+        Ok(Self { client, machine, local, host_secret, prefix, absent_nodes, stopped_nodes, cache })
     }
 
     /// Whether the nodes run on this machine, behind addresses that the hosts' namespace lacks.
@@ -295,9 +308,25 @@ impl Testbed {
         };
         let volumes: Vec<_> = placements.into_iter().enumerate().map(create_spec).collect();
         let names: Vec<_> = volumes.iter().map(|spec| spec.name.clone()).collect();
+        let hosts = BTreeSet::from_iter(volumes.iter().flat_map(|spec| spec.hosts.clone()));
         self.client.apply(&ApplyRequest { volumes, dry_run: false }).await?;
+        self.set_host_secrets(hosts).await?;
         self.wait_until(Condition::VolumesReady { volumes: names.clone() }).await?;
         Ok(names)
+    }
+
+    async fn set_host_secrets(&self, hosts: BTreeSet<String>) -> Result<()> {
+        let Some(secret) = &self.host_secret else { return Ok(()) };
+        (stream::iter(hosts).map(Ok).try_for_each_concurrent(REQUEST_CONCURRENCY, async |host_nqn| {
+            let request = HostSecretRequest {
+                host_nqn,
+                secret: Some(HostSecret(secret.clone())),
+                revoke_previous: false,
+            };
+            self.client.set_host_secret(&request).await?;
+            self.wait_until(Condition::HostSecretApplied { host_nqn: request.host_nqn }).await
+        }))
+        .await
     }
 
     async fn remove_own_objects(&self) -> Result<()> {
@@ -319,7 +348,7 @@ impl Testbed {
         }
         let query = VolumeQuery { search: Some(self.prefix.clone()), ..VolumeQuery::default() };
         let volumes = stream::iter(client.list_volumes(&query).await?).map(anyhow::Ok);
-        (volumes.try_for_each_concurrent(CLEANUP_CONCURRENCY, async |volume| {
+        (volumes.try_for_each_concurrent(REQUEST_CONCURRENCY, async |volume| {
             for attachment in volume.attachments {
                 client
                     .detach(&volume.name, &DetachRequest { host_nqn: attachment.host_nqn, force: false })
@@ -328,6 +357,12 @@ impl Testbed {
             client.delete_volume(&volume.name, &Default::default()).await?;
             Ok(())
         }))
-        .await
+        .await?;
+        for host in client.list_hosts(&Default::default()).await? {
+            if host.host_nqn.contains(&self.prefix) {
+                client.delete_host(&host.host_nqn, &DeleteHostQuery { force: true }).await?;
+            }
+        }
+        Ok(())
     }
 }
