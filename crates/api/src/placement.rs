@@ -27,6 +27,9 @@ pub struct ReplicaMove {
 pub struct ReplicaPlan {
     pub moves: Vec<ReplicaMove>,
     pub total_bytes: u64,
+    /// Overcommitted nodes that were passed over for some replica, because their free space may not hold it.
+    #[serde(default)]
+    pub nodes_without_space: Vec<String>,
 }
 
 /// `POST /v1/background`: pause or resume repair, replica balancing and scheduled verification.

@@ -15,6 +15,8 @@ const SAMPLE_SIZE: usize = 16;
 #[derive(Default)]
 pub(crate) struct Placement {
     pub size_bytes: u64,
+    /// A lower bound on the part of `size_bytes` that was never written, and is not copied.
+    pub unwritten_bytes: u64,
     /// A delta may also take the space that the file system has beyond the node's capacity.
     pub is_delta: bool,
     /// Nodes that hold a member already.
@@ -101,15 +103,19 @@ impl Reservations {
 
     /// Returns whether the disk lacks the free space now, whether it would be allocated beyond what it can
     /// store, and its fill. Positive floats are ordered like their bits.
-    fn get_disk_cost(&self, node: &Node, disk: DiskKey, size_bytes: u64) -> (bool, bool, u64) {
+    fn get_disk_cost(&self, node: &Node, disk: DiskKey, placement: &Placement) -> (bool, bool, u64) {
         let space = node.get_disk_space(disk);
-        let allocated_bytes = self.get_allocated_bytes(node, disk) + size_bytes;
+        let allocated_bytes = self.get_allocated_bytes(node, disk) + placement.size_bytes;
         let fill = allocated_bytes as f64 / node.get_disk_capacity(disk) as f64;
-        // Only an overcommitted disk is eligible without the space.
-        let lacks_space =
-            space.is_some_and(|space| space.is_overcommitted() && space.free_bytes < size_bytes);
         let is_overfull = fill > 1.0 || space.is_some_and(|space| allocated_bytes > space.storable_bytes);
-        (lacks_space, is_overfull, fill.to_bits())
+        (self.lacks_space(node, disk, placement), is_overfull, fill.to_bits())
+    }
+
+    /// Only an overcommitted disk is eligible without the space.
+    pub fn lacks_space(&self, node: &Node, disk: DiskKey, placement: &Placement) -> bool {
+        let copied_bytes = placement.size_bytes.saturating_sub(placement.unwritten_bytes);
+        node.get_disk_space(disk)
+            .is_some_and(|space| space.is_overcommitted() && space.free_bytes < copied_bytes)
     }
 
     /// Returns the least full disk of `node` that can take the member, whether or not the node is schedulable.
@@ -122,7 +128,7 @@ impl Reservations {
                 && placement.excluded_disk != Some(disk)
                 && ((placement.is_delta && fits_in_headroom) || self.get_free_bytes(node, disk) >= size_bytes)
         };
-        node.iter_disks().filter(can_place).min_by_key(|&disk| self.get_disk_cost(node, disk, size_bytes))
+        node.iter_disks().filter(can_place).min_by_key(|&disk| self.get_disk_cost(node, disk, placement))
     }
 }
 
@@ -174,7 +180,7 @@ pub fn find_best_node(
     let peer_count = placement.peer_nodes.len();
     let rank_node = |node: &Node| {
         let (id, disk) = (node.record.id, reservations.choose_disk(node, placement)?);
-        let (lacks_space, is_overfull, _) = reservations.get_disk_cost(node, disk, placement.size_bytes);
+        let (lacks_space, is_overfull, _) = reservations.get_disk_cost(node, disk, placement);
         // Any node that has the space is better than one that lacks it.
         let penalty = count_shared_domains(cluster, &placement.peer_nodes, id)
             + peer_count * usize::from(placement.avoided_nodes.contains(&id))
@@ -227,6 +233,7 @@ pub fn build_placement(
             .pending_size_bytes
             .filter(|_| is_full)
             .unwrap_or(volume.get_record().size_bytes),
+        unwritten_bytes: 0,
         is_delta: !is_full,
         // A member that this change removes still has its files on its node.
         excluded_nodes: members

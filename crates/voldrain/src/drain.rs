@@ -114,12 +114,21 @@ impl DrainCommand {
                 context.output.print_rows(&nodes)
             }
             Self::Drain { selection: LabelledNodes { nodes, label }, reason, retire, dry_run, wait } => {
-                let request =
+                let mut request =
                     DrainRequest { nodes: nodes.resolve_names(&client).await?, label, retire, reason };
                 if dry_run {
                     return print_plan(context, &client.plan_drain(&request).await?);
                 }
                 let mut drains = client.drain(&request).await?;
+                if !retire
+                    && drains.iter().all(|drain| drain.retire)
+                    && client.get_node(&request.nodes[0]).await?.retire_labels.contains(&request.label)
+                {
+                    print_message(
+                        "the label also retires the nodes: one shares its machine with the only controller, or --retire was given before",
+                    );
+                    request.retire = true;
+                }
                 let result = if wait.no_wait {
                     Ok(())
                 } else {

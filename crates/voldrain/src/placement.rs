@@ -5,7 +5,7 @@ use voldrain_api::{BackgroundRequest, Capacity, Client, Condition, MoveReplicaRe
 
 use crate::Incomplete;
 use crate::context::{Context, WaitOptions};
-use crate::output::{format_boolean, format_fields, format_size};
+use crate::output::{format_boolean, format_fields, format_short_list, format_size, print_message};
 use crate::tables::define_table;
 
 #[derive(clap::Subcommand)]
@@ -104,6 +104,12 @@ pub async fn rebalance_replicas(
     context.output.print(&plan, || {
         format!("planned replica moves: {}, of at most {}", plan.moves.len(), format_size(plan.total_bytes))
     })?;
+    if !plan.nodes_without_space.is_empty() {
+        let nodes = format_short_list(&plan.nodes_without_space);
+        print_message(format!(
+            "warning: these overcommitted nodes lack the free space for some replicas: {nodes}"
+        ));
+    }
     if !dry_run {
         wait.wait_until(client, Condition::ReplicasBalanced, "the replica moves to finish").await?;
     }

@@ -247,7 +247,7 @@ impl Reconciler {
             }
             Command::Cordon(request) => cordon_nodes(cluster, actor, &request),
             Command::Uncordon(request) => uncordon_nodes(cluster, actor, &request),
-            Command::Drain(request) => drain_nodes(cluster, actor, &request),
+            Command::Drain(request) => drain_nodes(cluster, &self.rollouts.measurements, actor, &request),
             Command::Evacuate(request) => evacuate_nodes(cluster, actor, &request),
             Command::RemoveNode { node, force } => delete_node(cluster, actor, &node, force),
             Command::UpdateDisk { node, request } => {

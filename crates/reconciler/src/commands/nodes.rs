@@ -8,7 +8,7 @@ use super::{Accepted, PendingReply, Reply, accept_deletion};
 use crate::drain::{LabelKind, add_label, remove_label};
 use crate::state::{ClusterState, Priority, Volume};
 use crate::validation::{find_node, find_nodes, find_nodes_to_label, validate_label, validate_reason};
-use crate::{LabelDetails, RecordKey};
+use crate::{FleetMeasurements, LabelDetails, RecordKey};
 
 fn accept_nodes(
     ids: Vec<NodeId>,
@@ -48,11 +48,13 @@ pub fn cordon_nodes(
 
 pub fn drain_nodes(
     cluster: &mut ClusterState,
+    measurements: &FleetMeasurements,
     actor: &str,
     request: &api::DrainRequest,
 ) -> Result<Accepted, ApiError> {
     let api::DrainRequest { nodes, label, retire, reason } = request;
-    let kind = if *retire { LabelKind::Retire } else { LabelKind::Drain };
+    let retire = *retire || measurements.includes_only_controller(cluster, &find_nodes(cluster, nodes)?);
+    let kind = if retire { LabelKind::Retire } else { LabelKind::Drain };
     accept_nodes(label_nodes(cluster, actor, nodes, label, kind, reason.clone())?, PendingReply::Drains)
 }
 

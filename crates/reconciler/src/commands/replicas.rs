@@ -100,8 +100,10 @@ pub fn rebalance_replicas(
     request: &api::RebalanceRequest,
 ) -> Result<Accepted, ApiError> {
     check_nodes_decided(cluster)?;
-    let planned = background.plan_all_moves(cluster).into_iter();
-    let moves = Vec::from_iter(planned.map(|planned| {
+    let plan = background.plan_all_moves(cluster);
+    let nodes_without_space =
+        plan.nodes_without_space.take().into_iter().map(|id| cluster.get_node_name(id).to_owned()).collect();
+    let moves = Vec::from_iter(plan.moves.into_iter().map(|planned| {
         build_replica_move(
             cluster,
             &cluster.volumes[&planned.volume],
@@ -115,7 +117,7 @@ pub fn rebalance_replicas(
         let message = format!("moving about {} replicas of {}", moves.len(), ByteSize(total_bytes));
         cluster.log_event("rebalance", Some(actor), None, None, message);
     }
-    Ok(Accepted::with_reply(Reply::ReplicaPlan(api::ReplicaPlan { moves, total_bytes })))
+    Ok(Accepted::with_reply(Reply::ReplicaPlan(api::ReplicaPlan { moves, total_bytes, nodes_without_space })))
 }
 
 pub fn set_background_paused(cluster: &mut ClusterState, actor: &str, is_paused: bool) {

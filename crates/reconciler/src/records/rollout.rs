@@ -28,6 +28,8 @@ pub struct RolloutRecord {
     pub wave_started_at_ms: Option<u64>,
     /// Of the latest waves that were not interrupted.
     pub wave_durations: Vec<Duration>,
+    /// The longest of the pauses that hold the next wave. Each leader counts that hold from its own start.
+    pub excessive_pauses: Vec<crate::SlowVolume>,
 }
 
 /// What was wrong with the fleet when the rollout started, or when an operator last accepted its health.

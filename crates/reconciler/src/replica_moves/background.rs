@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use voldrain_types::{Timestamp, VolumeId};
 
-use super::balance::{MovePlanner, PlannedReplicaMove};
+use super::balance::MovePlanner;
 use super::move_replica;
 use crate::placement::count_shared_domains;
 use crate::state::{ClusterState, Node, Volume};
@@ -70,12 +70,12 @@ impl BackgroundMoves {
     }
 
     /// Returns the moves of a balancing request. A volume that needs several is listed with its first.
-    pub fn plan_all_moves(&self, cluster: &ClusterState) -> Vec<PlannedReplicaMove> {
+    pub fn plan_all_moves<'a>(&self, cluster: &'a ClusterState) -> MovePlanner<'a> {
         let mut planner = MovePlanner::new(cluster, self.moving_volumes.iter().copied(), usize::MAX);
         let volumes = self.iter_repairable_volumes(cluster, VolumeId::default(), usize::MAX);
         volumes.for_each(|volume| planner.plan_repair(volume));
         planner.plan_balance();
-        planner.moves
+        planner
     }
 
     pub fn advance(&mut self, cluster: &mut ClusterState) {
@@ -105,7 +105,7 @@ impl BackgroundMoves {
             && moves.is_empty()
             && self.moving_volumes.is_empty()
             && self.next_repair == VolumeId::default()
-            && self.plan_all_moves(cluster).is_empty();
+            && self.plan_all_moves(cluster).moves.is_empty();
         for planned in moves {
             move_replica(cluster, planned.volume, planned.source, planned.destination, None, planned.reason);
             self.moving_volumes.insert(planned.volume);

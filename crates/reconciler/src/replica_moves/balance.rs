@@ -3,6 +3,9 @@
 //! A repair strictly lowers the number of a volume's replicas that share a domain, and no move raises it. A
 //! balancing move leaves its destination emptier than its source was. So neither kind can oscillate.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_types::{NodeId, VolumeId};
 
@@ -26,6 +29,8 @@ pub(crate) struct MovePlanner<'a> {
     reservations: Reservations,
     move_counts: FxHashMap<NodeId, usize>,
     planned_volumes: FxHashSet<VolumeId>,
+    /// Overcommitted nodes that a balancing move passed over, because their free space may not hold the data.
+    pub nodes_without_space: RefCell<BTreeSet<NodeId>>,
     pub moves: Vec<PlannedReplicaMove>,
 }
 
@@ -42,6 +47,7 @@ impl<'a> MovePlanner<'a> {
             reservations: Default::default(),
             move_counts: Default::default(),
             planned_volumes: Default::default(),
+            nodes_without_space: Default::default(),
             moves: Vec::new(),
         };
         for volume in moving_volumes.filter_map(|id| cluster.volumes.get(&id)) {
@@ -151,6 +157,9 @@ impl<'a> MovePlanner<'a> {
             let shared_count = count_shared_domains(cluster, &placement.peer_nodes, source.record.id);
             let (location, penalty) =
                 find_best_node(cluster, &placement, &self.reservations, [destination.record.id].into_iter())?;
+            if self.reservations.lacks_space(destination, location.disk, &placement) {
+                self.nodes_without_space.borrow_mut().insert(location.node);
+            }
             (penalty <= shared_count).then_some((volume, location))
         };
         let is_within_tolerance = |volume: &&Volume| {

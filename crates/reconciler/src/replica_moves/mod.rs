@@ -31,6 +31,11 @@ pub fn can_move_replica(volume: &Volume) -> bool {
 pub fn build_move_placement(cluster: &ClusterState, volume: &Volume, source: NodeId) -> Placement {
     let mut placement = build_placement(cluster, volume, &volume.get_record().members, MemberKind::Full);
     placement.peer_nodes.retain(|node| *node != source);
+    // The replica holds at most as much data as its whole disk.
+    let member = volume.get_record().find_member(source).filter(|member| member.role == Role::InSync);
+    let space = member.and_then(|member| cluster.nodes[&source].get_disk_space(member.disk));
+    placement.unwritten_bytes =
+        space.map_or(0, |space| placement.size_bytes.saturating_sub(space.used_bytes));
     placement
 }
 

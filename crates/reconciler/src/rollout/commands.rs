@@ -166,6 +166,7 @@ impl Pass<'_> {
             RolloutAction::Accept => {
                 *rollout.baseline = self.get_gate().measure_baseline(&rollout.settings);
                 (self.progress.excessive_pauses, self.progress.hold) = (None, None);
+                rollout.excessive_pauses.clear();
                 self.log(Some(actor), None, format!("rollout {label} accepts the fleet's current health"));
             }
             RolloutAction::Release { node } => {

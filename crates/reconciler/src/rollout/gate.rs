@@ -18,6 +18,7 @@ use crate::{HealthBaseline, RolloutRecord, RolloutStep};
 /// One volume in this many may be degraded or slow, as some always are in a large fleet.
 const TOLERATED_VOLUME_DIVISOR: usize = 1000;
 const MAX_BASELINE_VOLUME_COUNT: usize = 1000;
+const MAX_STORED_PAUSE_COUNT: usize = 20;
 /// Longer than a reboot, so that a pause of a wave's drain holds the next wave.
 pub const PAUSE_HOLD_DURATION: Duration = Duration::from_secs(5 * 60);
 /// A disk is slow if it takes at least this long, and this many times as long as the median disk.
@@ -28,6 +29,19 @@ const SLOW_DISK_FACTOR: u32 = 4;
 pub(super) struct ExcessivePauses {
     measured_at: Timestamp,
     volumes: Vec<SlowVolume>,
+}
+
+impl ExcessivePauses {
+    pub fn from_record(rollout: &RolloutRecord, now: Timestamp) -> Option<Self> {
+        let volumes = rollout.excessive_pauses.clone();
+        (!volumes.is_empty()).then_some(Self { measured_at: now, volumes })
+    }
+
+    /// Returns the volumes to store with the rollout, which are none once the hold has ended.
+    pub fn list_stored_volumes(&self, now: Timestamp) -> Vec<SlowVolume> {
+        let count = if now > self.measured_at + PAUSE_HOLD_DURATION { 0 } else { MAX_STORED_PAUSE_COUNT };
+        self.volumes.iter().take(count).cloned().collect()
+    }
 }
 
 pub(super) struct Gate<'a> {
@@ -193,7 +207,7 @@ impl Gate<'_> {
         let volumes = Vec::from_iter(pauses.volumes.iter().filter(|volume| volume.longest_wait > limit));
         let remaining_time = (pauses.measured_at + PAUSE_HOLD_DURATION).checked_sub(self.cluster.now)?;
         let message = format!(
-            "{} volumes paused for up to {:.1?} (limit: {limit:.1?}), which holds it for another {}s",
+            "{} or more volumes paused for up to {:.1?} (limit: {limit:.1?}), which holds it for another {}s",
             volumes.len(),
             volumes.first()?.longest_wait,
             remaining_time.as_secs()

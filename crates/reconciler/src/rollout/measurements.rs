@@ -23,7 +23,7 @@ pub struct FleetMeasurements {
     pub is_store_quorum_at_risk: bool,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SlowVolume {
     pub name: String,
     pub mean_latency: Duration,
@@ -34,6 +34,12 @@ pub struct SlowVolume {
 }
 
 impl FleetMeasurements {
+    /// A drain of such `nodes` also retires them: once they are off, no controller could drop their replicas.
+    pub(crate) fn includes_only_controller(&self, cluster: &ClusterState, nodes: &[NodeId]) -> bool {
+        self.is_only_controller
+            && self.find_control_plane_nodes(cluster, &[]).iter().any(|id| nodes.contains(id))
+    }
+
     /// Returns why the control plane could not fail over the volumes of `nodes`, of which `pausing_count` need that.
     pub(crate) fn describe_control_plane_risk(
         &self,

@@ -80,10 +80,16 @@ pub(crate) struct Progress {
 impl Rollouts {
     /// A new leader has no measurements yet, so each rollout that has restarted nodes waits for its settle time.
     pub fn new(cluster: &ClusterState) -> Self {
-        let started = cluster.iter_active_rollouts().filter(|rollout| rollout.wave > 0);
-        let build_progress = || Progress { settling_since: Some(cluster.now), ..Default::default() };
+        let build_progress = |rollout: &RolloutRecord| Progress {
+            settling_since: (rollout.wave > 0).then_some(cluster.now),
+            excessive_pauses: ExcessivePauses::from_record(rollout, cluster.now),
+            ..Default::default()
+        };
         Self {
-            progress: started.map(|rollout| (rollout.id, build_progress())).collect(),
+            progress: cluster
+                .iter_active_rollouts()
+                .map(|rollout| (rollout.id, build_progress(rollout)))
+                .collect(),
             ..Default::default()
         }
     }
@@ -107,6 +113,7 @@ impl Rollouts {
             let gate = gate::Gate { cluster, measurements: &measurements };
             if let Some(pauses) = gate.find_excessive_pauses(rollout) {
                 self.progress.entry(rollout.id).or_default().excessive_pauses = Some(pauses);
+                self.is_dirty = true;
             }
         }
         self.measurements = measurements;
@@ -218,6 +225,9 @@ impl Pass<'_> {
         let mut rollout = self.cluster.rollouts[&id].clone();
         self.progress.timers.start_pass();
         self.expire_claim(&mut rollout);
+        let pauses = self.progress.excessive_pauses.as_ref();
+        rollout.excessive_pauses =
+            pauses.map(|pauses| pauses.list_stored_volumes(self.cluster.now)).unwrap_or_default();
         for index in 0..rollout.entries.len() {
             let entry = &mut rollout.entries[index];
             if !self.cluster.nodes.contains_key(&entry.node) {

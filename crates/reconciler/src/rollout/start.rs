@@ -94,6 +94,7 @@ fn build_rollout(
         baseline: Box::new(Gate { cluster, measurements }.measure_baseline(&request.settings)),
         wave_started_at_ms: None,
         wave_durations: Vec::new(),
+        excessive_pauses: Vec::new(),
     }
 }
 

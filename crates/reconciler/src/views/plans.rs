@@ -19,7 +19,8 @@ impl Reconciler {
     pub fn plan_drain(&self, request: &api::DrainRequest) -> Result<api::DrainPlan, ApiError> {
         let cluster = &self.cluster;
         let wave = find_nodes_to_label(cluster, &request.nodes, &request.label)?;
-        let forecast = forecast_drain(cluster, &wave, request.retire);
+        let retire = request.retire || self.rollouts.measurements.includes_only_controller(cluster, &wave);
+        let forecast = forecast_drain(cluster, &wave, retire);
         let list_names =
             |ids: &[VolumeId]| ids.iter().map(|id| cluster.volumes[id].get_record().name.clone()).collect();
         let blockers =

@@ -40,6 +40,7 @@ pub struct ModelNode {
     pub has_failed_storage: bool,
     /// Sent with its heartbeats.
     pub disk_health: DiskHealth,
+    pub disk_space: Option<DiskSpace>,
     /// Targets elsewhere report its replicas as timed out.
     pub has_silent_links: bool,
     /// By how many epochs its replicas are fenced beyond their records.
@@ -474,8 +475,11 @@ impl Model {
         let Some(id) = node.id else { return };
         if self.now >= node.next_message_at {
             self.nodes[index].next_message_at = self.now + NODE_HEARTBEAT_INTERVAL;
-            let statistics =
-                NodeStatistics { disk_health: self.nodes[index].disk_health, ..Default::default() };
+            let statistics = NodeStatistics {
+                disk_health: self.nodes[index].disk_health,
+                disk_space: self.nodes[index].disk_space,
+                ..Default::default()
+            };
             self.send_message(index, NodeMessage::Heartbeat(statistics));
         }
         if self.nodes[index].report.is_some() || !self.nodes[index].dirty_volumes.is_empty() {

@@ -204,3 +204,27 @@ fn volume_of_release_0_2_0_is_compared_soon_after_the_upgrade() {
     model.run_for(Duration::from_secs(70));
     assert_eq!(model.verify_requests.len(), 1);
 }
+
+#[test]
+fn sparse_volumes_larger_than_the_disks_are_balanced_unless_their_data_may_not_fit() {
+    let mut model = Model::new(2, 2);
+    let size = api::Size(NODE_CAPACITY / 4);
+    model.create_volumes(["a", "b"].map(|name| api::VolumeSpec { size, ..build_spec(name, &[0]) }).into());
+    for (used_bytes, move_count, nodes_without_space) in
+        [(1 << 20, 1, vec![]), (3 << 20, 0, vec![get_name(1)])]
+    {
+        let space = voldrain_types::control::DiskSpace {
+            capacity_bytes: NODE_CAPACITY,
+            usable_bytes: 4 << 20,
+            storable_bytes: 4 << 20,
+            used_bytes,
+            free_bytes: (4 << 20) - used_bytes,
+        };
+        model.nodes.iter_mut().for_each(|node| node.disk_space = Some(space));
+        model.run_for(Duration::from_secs(1));
+        let reply =
+            model.execute(Command::RebalanceReplicas(api::RebalanceRequest { dry_run: true })).unwrap();
+        let Reply::ReplicaPlan(plan) = reply else { panic!("{reply:?}") };
+        assert_eq!((plan.moves.len(), plan.nodes_without_space), (move_count, nodes_without_space));
+    }
+}

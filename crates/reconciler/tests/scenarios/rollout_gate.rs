@@ -140,6 +140,25 @@ fn pause_during_a_drain_holds_the_next_wave_for_five_minutes() {
 }
 
 #[test]
+fn hold_for_a_pause_survives_an_election_and_does_not_return_after_it_has_ended() {
+    for is_accepted in [false, true] {
+        let (mut model, _) = start_small_rollout();
+        model.core.set_measurements(measure_slow_volume(1, 5001));
+        model.core.set_measurements(FleetMeasurements::default());
+        model.restart_wave();
+        model.restart_controller();
+        assert_eq!(model.expect_hold(HoldReason::Pause).volumes[0].message, "the disk of node-3 is slow");
+        if is_accepted {
+            model.update_rollout(RolloutAction::Accept).unwrap();
+        } else {
+            model.run_for(Duration::from_secs(300));
+        }
+        model.restart_controller();
+        assert_eq!(model.finish_rollout().len(), 2);
+    }
+}
+
+#[test]
 fn disabled_gate_holds_nothing_and_is_enabled_again_by_the_next_run() {
     let mut model = create_model();
     let settings = RolloutSettings { health_gate_disabled: true, ..Default::default() };

@@ -205,11 +205,14 @@ fn machine_of_the_only_controller_is_ok_to_stop_only_once_it_is_retired() {
         is_only_controller: true,
         ..Default::default()
     });
-    model.drain(&[0], "patch", false);
-    model.wait_for_state(&[0], NodeState::Drained);
+    model.wait_until_healthy();
+    model.run_for(Duration::from_secs(1));
     let answer = model.check_ok_to_stop(&[0]);
     assert!(!answer.ok && answer.control_plane_risk.unwrap().contains("node-0 runs the only controller"));
-    model.drain(&[0], "patch", true);
-    model.wait_for_state(&[0], NodeState::Retired);
-    assert!(model.check_ok_to_stop(&[0]).ok);
+    model.drain(&[1], "patch", false);
+    model.wait_for_state(&[1], NodeState::Drained);
+    assert!(model.get_node(1).retire_labels.is_empty());
+    model.drain(&[0, 1], "patch", false);
+    model.wait_for_state(&[0, 1], NodeState::Retired);
+    assert!(model.check_ok_to_stop(&[0, 1]).ok);
 }

@@ -245,6 +245,7 @@ fn convert_rollout(rollout: v1::RolloutRecord) -> RolloutRecord {
         baseline: Default::default(),
         wave_started_at_ms: None,
         wave_durations: Vec::new(),
+        excessive_pauses: Vec::new(),
     }
 }
 

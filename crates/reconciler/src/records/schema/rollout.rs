@@ -20,6 +20,15 @@ define_schema! {
         13 => baseline: OrDefault<HealthBaseline>,
         14 => wave_started_at_ms: Option<u64>,
         15 => wave_durations: Vec<u64>,
+        16 => excessive_pauses: Vec<SlowVolume>,
+    }
+
+    message SlowVolume for crate::SlowVolume {
+        1 => name: String,
+        2 => mean_latency: u64,
+        3 => longest_wait: u64,
+        4 => node: String,
+        5 => message: String,
     }
 
     message RolloutSettings for voldrain_api::RolloutSettings {
