@@ -19,7 +19,8 @@ twice that. The pause limit is not raised like this: a failover just before the 
 - **A gate needs time to see.** Nodes report 10 s windows every 2 s. Without a settle time the next wave starts before
   the returned node is in any report. It costs 5 minutes in 30 waves, and is skipped without load.
 - **A pause is over before the gate looks.** It happens in the drain, 3 minutes before the next wave. So a pause holds
-  for 5 minutes. A new leader forgets it.
+  for 5 minutes. The 20 longest are stored with the rollout, and a new leader starts the 5 minutes again, because its
+  clock may differ. Kept only in memory, the hold ended with the very failover that a bad wave can cause.
 - **An idle disk reports its last mean for ever.** The slow first writes after a boot would hold the rollout without end,
   so the peers' measurement of that node must agree.
 - **The check runs before the catch-up.** After it the node is already in service: every write waits for its replicas.

@@ -9,6 +9,9 @@ copies. `pause` did not release them.
   client took a claim, and only then does a missing one release nodes.
 - **A restart overrules the exit code.** Treating 255 as success would hide an ssh that never connected, so the node is
   `failed` until it restarts, and the runner waits for that up to the command timeout.
+  That alone was wrong for a real reboot: the rollout was `failed` for 3 minutes of every wave, which fired its alert, could
+  keep the wave's other commands from starting, and left no wave measured for the window. The runner now withholds the
+  result for up to 2 minutes, and reports a success if the daemon stops meanwhile.
 - **A command that times out is unresolved, not failed.** A rerun repeats a failed command, and the remote half of this
   one may still run.
 

@@ -4,9 +4,13 @@ use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use tokio::process::{Child, Command};
+use voldrain_api::{Client, Node};
 
 /// What ssh returns when it loses its connection, as it does when the node reboots.
 const SSH_DISCONNECT_EXIT_CODE: i32 = 255;
+/// How long after that the node's daemon may still run. systemd kills a service after 90 s.
+const NODE_STOP_TIMEOUT: Duration = Duration::from_secs(120);
+const NODE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub enum CommandResult {
@@ -55,6 +59,22 @@ pub async fn wait_for_command(child: std::io::Result<Child>, deadline: Instant) 
             restart_deadline: (status.code() == Some(SSH_DISCONNECT_EXIT_CODE)).then_some(deadline),
         },
     }
+}
+
+/// Turns a lost connection into a success if `node`, as it was before the command, then stops or restarts. A
+/// failure would raise an alert in every wave, and keep the wave's other commands from starting.
+pub async fn resolve_disconnection(client: &Client, node: &Node, result: CommandResult) -> CommandResult {
+    let CommandResult::Failed { restart_deadline: Some(deadline), .. } = result else { return result };
+    let wait_for_stop = async {
+        let has_stopped = |current: Node| !current.online || current.run_id != node.run_id;
+        while !client.get_node(&node.name).await.is_ok_and(has_stopped) {
+            tokio::time::sleep(NODE_POLL_INTERVAL).await;
+        }
+    };
+    let deadline = deadline.min(Instant::now() + NODE_STOP_TIMEOUT);
+    tokio::time::timeout_at(deadline.into(), wait_for_stop)
+        .await
+        .map_or(result, |()| CommandResult::Succeeded)
 }
 
 /// Repeats the check until it passes, because a machine's other services may start after its node.

@@ -20,7 +20,9 @@ use voldrain_api::{
 use crate::Incomplete;
 use crate::output::{format_list, print_blockers, print_message};
 use crate::rollout_claim::{Claim, read_boot_time, wait_for_former_runner};
-use crate::rollout_commands::{CommandResult, run_check, spawn_shell, wait_for_command};
+use crate::rollout_commands::{
+    CommandResult, resolve_disconnection, run_check, spawn_shell, wait_for_command,
+};
 use crate::shell_template::ShellTemplate;
 use crate::tables::get_rollout_nodes;
 
@@ -287,6 +289,7 @@ impl RolloutRunner {
 
     /// Runs the command for `node` if the controller commits its start.
     async fn request_start(&mut self, node: String) -> Result<(), ClientError> {
+        let previous_state = self.client.get_node(&node).await?;
         self.announced_nodes.insert(node.clone());
         let sent_at = read_boot_time();
         let action = RolloutAction::CommandStarted { node: node.clone(), runner: Some(self.claim.get_id()) };
@@ -294,7 +297,7 @@ impl RolloutRunner {
             Ok(rollout) => {
                 // Nothing that can block, such as printing, comes between this check and the spawn.
                 if self.claim.is_certainly_held(sent_at) {
-                    self.start_command(node);
+                    self.start_command(previous_state);
                 } else {
                     print_message(format!(
                         "{node}: not started: the answer took over half of the claim timeout"
@@ -332,14 +335,18 @@ impl RolloutRunner {
         Ok(None)
     }
 
-    fn start_command(&mut self, node: String) {
+    fn start_command(&mut self, previous_state: voldrain_api::Node) {
+        let (node, client) = (previous_state.name.clone(), self.client.clone());
         self.announced_nodes.remove(&node);
         self.busy_nodes.insert(node.clone());
         let mut command = self.template.build_command(&node);
         let child = spawn_shell(&mut command);
         let deadline = Instant::now() + self.rollout.settings.get_command_timeout();
         self.check_deadlines.insert(node.clone(), deadline);
-        self.commands.spawn(async move { (node, wait_for_command(child, deadline).await) });
+        self.commands.spawn(async move {
+            let result = wait_for_command(child, deadline).await;
+            (node, resolve_disconnection(&client, &previous_state, result).await)
+        });
     }
 
     /// Checks run in every state of the rollout, because their nodes stay retired until they pass.

@@ -74,6 +74,14 @@ pub fn set_volume(
     let (record, previous) =
         (cluster.volumes[&id].get_record(), cluster.volumes[&id].stored.pending_redundancy);
     let pending = super::replicas::find_requested_redundancy(record, previous, request)?;
+    let node_count = cluster.nodes.len();
+    if let Some(count) =
+        request.replicas.filter(|&count| count > record.replica_count && usize::from(count) > node_count)
+    {
+        let message =
+            format!("volume {name}: {count} replicas need as many nodes, and the cluster has {node_count}");
+        return Err(ApiError::new(ErrorKind::InsufficientCapacity, message));
+    }
     let accepted = apply_to_existing(cluster, actor, id, |spec| {
         (spec.shared, spec.max_iops, spec.max_bandwidth) =
             (request.shared, request.max_iops, request.max_bandwidth);

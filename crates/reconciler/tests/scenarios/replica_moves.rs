@@ -64,6 +64,9 @@ fn move_keeps_its_source_if_its_destination_dies() {
 fn replica_count_changes_without_making_the_volume_unavailable() {
     let mut model = Model::new(4, 4);
     model.create_volume(&[0]);
+    let request = api::SetVolumeRequest { replicas: Some(5), ..Default::default() };
+    let error = model.execute(Command::SetVolume { volume: "volume".into(), request }).unwrap_err();
+    assert_eq!(error.kind, api::ErrorKind::InsufficientCapacity);
     for (replica_count, min_copies) in [(3, 2), (2, 2), (1, 1)] {
         let request = api::SetVolumeRequest { replicas: Some(replica_count), ..Default::default() };
         model.execute(Command::SetVolume { volume: "volume".into(), request }).unwrap();

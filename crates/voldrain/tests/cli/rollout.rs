@@ -446,10 +446,26 @@ async fn node_that_restarts_after_exit_code_255_is_done() {
     let workspace = create_cluster(4).await;
     let runner = workspace.spawn("rollout run --label patch --wave-size 1 --exec 'exit 255' node-0");
     wait_until("the rollout exists", async || workspace.get_json("rollout status").await != json!([])).await;
+    wait_for_node_in_phase(&workspace, "executing").await;
+    workspace.run_ok("cluster kill --dir cluster node-0").await;
+    wait_for_node_in_phase(&workspace, "restarting").await;
+    workspace.run_ok("cluster start --dir cluster node-0").await;
+    wait_for_outcome(runner).await.expect_exit_code(0);
+    let events = workspace.get_json("get events --kind rollout").await.to_string();
+    assert!(!events.contains("failed"), "{events}");
+    let plan = workspace.get_json("rollout run --label next --wave-size 1 --exec 'exit 255' --dry-run").await;
+    assert!(plan["expected_wave_duration_ms"].is_u64(), "{plan}");
+}
+
+#[tokio::test]
+async fn exit_code_255_fails_a_node_that_keeps_running_until_it_restarts() {
+    let workspace = create_cluster(4).await;
+    let command = "rollout run --label patch --wave-size 1 --command-timeout 3s --exec 'exit 255' node-0";
+    assert_ne!(workspace.run(command).await.exit_code, Some(0));
     wait_for_node_in_phase(&workspace, "failed").await;
     workspace.run_ok("cluster kill --dir cluster node-0").await;
     workspace.run_ok("cluster start --dir cluster node-0").await;
-    wait_for_outcome(runner).await.expect_exit_code(0);
+    wait_for_node_in_phase(&workspace, "done").await;
 }
 
 #[tokio::test]
