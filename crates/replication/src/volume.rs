@@ -158,9 +158,14 @@ impl Volume {
         self.prepare_barrier = assignment
             .should_prepare
             .then(|| self.prepare_barrier.unwrap_or(context.links.get_next_barrier()));
+        let is_own_run =
+            record.target_run == context.config.run || !context.config.has_safeguard(Safeguard::EpochPerRun);
         if self.get_target_epoch() == Some(record.epoch) {
             self.with_target(context, |target, env| {
-                if !target.is_stopped() {
+                // A restored store takes the epoch away from a target whose record it changes without confirmation.
+                if !is_own_run {
+                    target.stop(env);
+                } else if !target.is_stopped() {
                     target.update_record(env, record.clone());
                 }
             });
@@ -169,8 +174,6 @@ impl Volume {
             self.handoff_deadline.get_or_insert(context.now + context.config.link_timeout);
         } else {
             self.remove_target(context);
-            let is_own_run = record.target_run == context.config.run
-                || !context.config.has_safeguard(Safeguard::EpochPerRun);
             if record.target_node == context.node && is_own_run {
                 let (target, mut env) = self.split_borrow(context);
                 *target = Some(Box::new(Target::start(&mut env, record.clone())));

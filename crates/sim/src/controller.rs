@@ -113,21 +113,16 @@ impl ControllerProcess {
         });
         for record in transaction.puts {
             environment.store.records.insert(record.get_key(), record.encode());
-            // An unconfirmed record repeats one of an earlier history, and grants nothing.
             let Record::Volume(volume) = record else { continue };
-            if recovery.is_none_or(|recovery| volume.record.revision >= recovery.first_revision)
-                || !environment.monitor.records.contains_key(&volume.record.id)
-            {
-                environment.monitor.observe_record(volume.record);
-            } else {
-                // A failover that was queued when the rollback was detected is first committed here.
-                environment.monitor.observe_committed_epoch(volume.record.id, volume.record.epoch);
-            }
+            let is_confirmed =
+                recovery.is_none_or(|recovery| volume.record.revision >= recovery.first_revision);
+            environment.monitor.observe_commit(volume.record, is_confirmed);
         }
         for key in transaction.deletes {
             environment.store.records.remove(&key);
             if let RecordKey::Volume(id) = key {
                 environment.monitor.records.remove(&id);
+                environment.monitor.deleted_volumes.insert(id);
             }
         }
         true

@@ -8,8 +8,8 @@ use uuid::Uuid;
 use voldrain_history::{Checker, ViolationKind};
 use voldrain_storage::ReplicaState;
 use voldrain_types::{
-    Epoch, MembershipVersion, NodeId, Position, ReplicaId, Role, RunId, SequenceNumber, VolumeId,
-    VolumeRecord,
+    Epoch, MembershipVersion, NodeId, Position, ReplicaId, Role, RunId, SequenceNumber, StoreRevision,
+    VolumeId, VolumeRecord,
 };
 
 /// What a run exercised, so that a test can require its faults to have had an effect.
@@ -78,6 +78,8 @@ pub struct Monitor {
     pub coverage: Coverage,
     /// The latest committed record of each volume, also after a store rollback.
     pub records: BTreeMap<VolumeId, Arc<VolumeRecord>>,
+    /// The volumes whose deletion was committed, whatever became of the store.
+    pub deleted_volumes: BTreeSet<VolumeId>,
     /// The (host index, volume) pairs that a detach or a deletion was submitted for. Their requests may fail.
     pub revoked_attachments: BTreeSet<(usize, Uuid)>,
     /// The operator has accepted a loss, or several disks of a volume were rolled back.
@@ -85,6 +87,8 @@ pub struct Monitor {
     pub max_latency: Duration,
     pub failed_request_count: u64,
     violation: Option<String>,
+    /// Every record as it was first committed, whatever became of the store.
+    committed_records: BTreeMap<(VolumeId, StoreRevision), Arc<VolumeRecord>>,
     /// Outlives the volume's deletion, which its target sees later.
     latest_epochs: BTreeMap<VolumeId, Epoch>,
     replica_owners: BTreeMap<ReplicaId, (Uuid, NodeId)>,
@@ -116,12 +120,25 @@ impl Monitor {
             .or_else(|| history_violation.map(|violation| format!("history: {violation:?}")))
     }
 
-    pub fn observe_committed_epoch(&mut self, volume: VolumeId, epoch: Epoch) {
-        let latest = self.latest_epochs.entry(volume).or_default();
-        *latest = epoch.max(*latest);
+    /// An unconfirmed `record` that repeats the revision of an earlier one grants nothing that the earlier one did not.
+    pub fn observe_commit(&mut self, record: Arc<VolumeRecord>, is_confirmed: bool) {
+        match self.committed_records.get(&(record.id, record.revision)).filter(|_| !is_confirmed) {
+            Some(original) => _ = self.records.entry(record.id).or_insert_with(|| original.clone()),
+            None => self.observe_record(record),
+        }
     }
 
-    pub fn observe_record(&mut self, record: Arc<VolumeRecord>) {
+    /// Undoes `rewind_records` for a record of the lost history that a node has saved since.
+    pub fn observe_saved_record(&mut self, saved: &VolumeRecord) {
+        if let Some(known) = self.records.get_mut(&saved.id).filter(|known| known.revision < saved.revision)
+            && let Some(original) = self.committed_records.get(&(saved.id, saved.revision))
+        {
+            *known = original.clone();
+        }
+    }
+
+    fn observe_record(&mut self, record: Arc<VolumeRecord>) {
+        self.committed_records.insert((record.id, record.revision), record.clone());
         self.latest_epochs.insert(record.id, record.epoch);
         for member in &record.members {
             let owner = *self.replica_owners.entry(member.replica).or_insert((record.uuid, member.node));
@@ -156,6 +173,7 @@ impl Monitor {
         self.require(required_count >= min_required_count && has_full_member, || {
             format!("I3: too few required members in {record:?}")
         });
+        self.observe_rebuilds_in_place(&previous, &record);
         let is_new_epoch = record.epoch > previous.epoch;
         self.coverage.switchover_count += u64::from(is_new_epoch && record.handoff_node.is_some());
         self.coverage.failover_count += u64::from(is_new_epoch && record.handoff_node.is_none());
@@ -173,6 +191,18 @@ impl Monitor {
         self.coverage.converted_delta_count += converted.count() as u64;
         self.coverage.delta_count +=
             record.iter_delta_starts().count().saturating_sub(previous.iter_delta_starts().count()) as u64;
+    }
+
+    /// A required member that is rebuilt in place is like one whose disk has returned empty: what it had logged until
+    /// then may still be acknowledged, and nothing that its former replica logs later.
+    fn observe_rebuilds_in_place(&mut self, previous: &VolumeRecord, record: &VolumeRecord) {
+        for former in previous.iter_required_members() {
+            if let Some(member) = record.find_member(former.node).filter(|member| member.role == former.role)
+                && let Some(&last) = self.last_sequences.get(&former.replica)
+            {
+                self.last_sequences.entry(member.replica).or_insert(last);
+            }
+        }
     }
 
     pub fn observe_serving(&mut self, volume: VolumeId, epoch: Epoch, run: RunId) {

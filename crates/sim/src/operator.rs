@@ -255,6 +255,11 @@ impl World {
         self.run_command(|world| world.submit_command(Command::Evacuate(request.clone()))).map(drop)
     }
 
+    pub fn force_delete_node(&mut self, node: usize) -> Result<(), Failure> {
+        let command = Command::RemoveNode { node: get_node_name(node), force: true };
+        self.run_command(|world| world.submit_command(command.clone())).map(drop)
+    }
+
     pub fn uncordon(&mut self, nodes: &[usize]) -> Result<(), Failure> {
         self.run_command(|world| world.submit_uncordon(nodes)).map(drop)
     }

@@ -57,9 +57,10 @@ impl World {
         }
         let monitor = &mut self.environment.monitor;
         // A volume that has acknowledged nothing may be lost with its record. Its adoption lists it again.
-        monitor
-            .records
-            .retain(|id, record| record.is_initialized() || records.contains_key(&RecordKey::Volume(*id)));
+        monitor.records.retain(|id, record| {
+            let must_survive = record.is_initialized() && !monitor.deleted_volumes.contains(id);
+            must_survive || records.contains_key(&RecordKey::Volume(*id))
+        });
         monitor.coverage.store_rollback_count += 1;
         if kind == RestoreKind::InPlace {
             let disks = self.nodes.values().map(|node| &node.disk).chain(self.offline_disks.values());

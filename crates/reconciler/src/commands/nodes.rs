@@ -98,7 +98,9 @@ pub fn delete_node(
     if let Some(id) = id {
         check_removable(cluster, id, force)?;
         for volume in cluster.nodes[&id].index.volumes.clone() {
-            cluster.set_needs_all_nodes(volume, cluster.is_unconfirmed(volume), Priority::Command);
+            if cluster.is_unconfirmed(volume) {
+                cluster.suspend_volume(volume);
+            }
             cluster.update_volume(volume, Priority::Command, |record| {
                 record.members.retain(|member| member.node != id);
                 // Only an unconfirmed volume can have its target here.

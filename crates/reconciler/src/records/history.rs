@@ -89,12 +89,9 @@ impl StoreHistory {
     }
 
     /// Returns the lowest new epoch of this leader. It exceeds those of every earlier leader, also of one whose
-    /// transactions a rollback has removed without a trace. A cluster's first leader has none before it.
+    /// transactions a rollback has removed without a trace. A cluster's first leader skips no range.
     pub(crate) fn get_epoch_floor(&self) -> u64 {
-        match &self.skipped_ranges[..] {
-            [_, .., range] => range.last.0,
-            _ => 0,
-        }
+        self.skipped_ranges.last().map_or(0, |range| range.last.0)
     }
 
     pub(crate) fn add_skipped_range(&mut self, range: SkippedRange) {

@@ -242,7 +242,7 @@ fn replace_volume(cluster: &mut ClusterState, saved: StoredVolume, needs_all_nod
     if record.find_member(record.target_node).is_none() {
         record.target_node = in_sync.node;
     }
-    let needs_all_nodes = needs_all_nodes || record.members.len() < saved.record.members.len();
+    let has_lost_members = record.members.len() < saved.record.members.len();
     claim_namespaces(cluster, &mut record);
     if let Some(volume) = cluster.volumes.get(&id) {
         record.name = volume.get_record().name.clone();
@@ -262,8 +262,9 @@ fn replace_volume(cluster: &mut ClusterState, saved: StoredVolume, needs_all_nod
         let StoredVolume { record, previous_targets, .. } = stored.clone();
         *stored = StoredVolume { record, previous_targets, needs_all_nodes, ..saved };
     });
-    // Drops the history of the members that were removed above.
-    cluster.update_volume(id, Priority::Urgent, |_| {});
+    if has_lost_members {
+        cluster.suspend_volume(id);
+    }
 }
 
 /// Keeps the attachments of known hosts. Of two volumes with one namespace identifier, the one with the

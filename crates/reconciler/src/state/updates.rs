@@ -1,8 +1,11 @@
 //! Inserts, changes and removes records. Each function queues its record for a transaction.
 
+use rand::Rng;
 use smallvec::SmallVec;
 use voldrain_types::control::AcceptedSecrets;
-use voldrain_types::{Epoch, HostId, Member, NodeId, ReplicaId, Role, StoreRevision, VolumeId, VolumeRecord};
+use voldrain_types::{
+    Epoch, HostId, Member, NodeId, ReplicaId, Role, RunId, StoreRevision, VolumeId, VolumeRecord,
+};
 
 use super::ClusterState;
 use super::indexes::rename;
@@ -222,6 +225,14 @@ impl ClusterState {
     pub fn set_needs_all_nodes(&mut self, id: VolumeId, needs_all_nodes: bool, priority: Priority) {
         self.get_volume_mut(id).stored.needs_all_nodes = needs_all_nodes;
         self.writes.enqueue(RecordKey::Volume(id), priority);
+    }
+
+    /// Makes an unconfirmed volume whose record loses a member wait for every node, and gives its epoch to a run that
+    /// no process has. That member may be all that keeps a target which the lost history replaced from serving.
+    pub fn suspend_volume(&mut self, id: VolumeId) {
+        let unused_run = RunId(self.rng.random());
+        self.update_volume(id, Priority::Command, |record| record.target_run = unused_run);
+        self.set_needs_all_nodes(id, true, Priority::Command);
     }
 
     /// Gives the volume a new epoch on the current run of `target`. Above the leader's floor, a volume's epoch

@@ -153,6 +153,9 @@ impl NodeProcess {
         self.observe_replicas(environment);
         let store = self.shards[shard].replicator.get_store();
         let mut states = store.list_replicas().into_iter().filter_map(|replica| store.get_state(replica));
+        if let Some(saved) = self.disk.inventory.volumes.get(&volume) {
+            environment.monitor.observe_saved_record(saved);
+        }
         if let Some(state) = states.find(|state| state.volume == volume) {
             environment.monitor.observe_acknowledgement(volume, state.committed);
         }

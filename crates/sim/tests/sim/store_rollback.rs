@@ -252,6 +252,58 @@ fn members_that_were_cut_off_since_the_backup_serve_no_old_data() {
 }
 
 #[test]
+fn deletion_of_a_node_does_not_let_the_target_of_an_unconfirmed_record_serve_old_data() {
+    check_script(|world| {
+        world.run_for(seconds(2))?;
+        world.back_up_store();
+        // Node 2 and a delta continue, while the old target waits for node 2.
+        world.isolate_machines(&[Node(0), Node(1)]);
+        world.run_for(seconds(15))?;
+        write_block(world, 0)?;
+        cut_power(world, 2..6);
+        world.restore_store(Detected);
+        world.heal_network();
+        world.run_for(seconds(40))?;
+        world.force_delete_node(2)?;
+        check_stall(world, 1, Operation::Read)?;
+        world.erase_disk(2);
+        Ok(())
+    });
+}
+
+#[test]
+fn second_leader_reuses_no_epoch_that_a_rollback_in_place_removed_without_a_trace() {
+    check_script(|world| {
+        world.run_for(seconds(2))?;
+        world.back_up_store();
+        // The failover is committed, and no node saves it.
+        (0..6).for_each(|index| world.set_save_delay(index, seconds(60)));
+        world.kill_node(0);
+        world.wait_for_volume(|volume| volume.target_node != "node-0")?;
+        world.run_for(seconds(1) / 10)?;
+        (0..6).for_each(|index| world.set_inventory_unwritable(index, true));
+        cut_power(world, 0..6);
+        (0..6).for_each(|index| world.set_inventory_unwritable(index, false));
+        world.restore_store(InPlace);
+        Ok(())
+    });
+}
+
+#[test]
+fn target_may_act_on_a_record_whose_save_ends_after_a_rollback_in_place() {
+    check_script(|world| {
+        world.run_for(seconds(2))?;
+        world.back_up_store();
+        (0..6).for_each(|index| world.set_save_delay(index, seconds(1)));
+        world.kill_node(2);
+        wait_for_role(world, 2, Role::Stale)?;
+        world.run_for(seconds(1) / 10)?;
+        world.restore_store(InPlace);
+        write_block(world, 0)
+    });
+}
+
+#[test]
 fn restarted_target_reports_the_record_with_which_it_dropped_the_other_members() {
     check_script(|world| {
         restore_beside_outdated_members(world)?;
