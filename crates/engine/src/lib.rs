@@ -15,6 +15,7 @@ mod containers;
 mod context;
 mod devices;
 mod disk;
+mod disk_probe;
 mod error;
 mod format;
 mod io;

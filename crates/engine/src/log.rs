@@ -139,6 +139,11 @@ impl Log {
         }
     }
 
+    /// Returns a file, and the size of a prefix that it keeps when it shrinks.
+    pub fn get_permanent_prefix(&self) -> (FileHandle, u64) {
+        (self.files[0].handle.clone(), self.files[0].length.min(MIN_FILE_BYTES))
+    }
+
     pub fn get_head(&self) -> LogPosition {
         self.head
     }

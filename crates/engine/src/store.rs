@@ -18,6 +18,7 @@ use crate::containers;
 use crate::context::Context;
 use crate::devices::Waiter;
 use crate::disk::StoreReport;
+use crate::disk_probe::DiskProbe;
 use crate::format::messages::Summary;
 use crate::format::pages::PagePointer;
 use crate::format::{BLOCK_BYTES, GROUP_BLOCKS, REGION_BLOCKS, get_unit_blocks};
@@ -196,7 +197,7 @@ impl Store {
                 result.map(|_| self.checkpointer.finish_request())?
             }
             Purpose::PartialCatalogFrame => result.map(|_| self.checkpointer.finish_partial_write())?,
-            Purpose::CatalogGrowth | Purpose::ContainerClose => {}
+            Purpose::CatalogGrowth | Purpose::ContainerClose | Purpose::DiskProbe => {}
             Purpose::ContainerProbe { index } => {
                 self.checkpointer.finish_request();
                 if result.is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
@@ -389,6 +390,7 @@ impl Store {
     pub fn begin_shutdown(&mut self) {
         if self.get_failure().is_none() {
             self.lifecycle = Lifecycle::Stopping;
+            self.context.devices.io.probe = None;
             self.has_input = true;
             self.queries.cancel_queries(|_, kind| matches!(kind, QueryKind::Scan { .. }));
         }
@@ -612,6 +614,12 @@ impl ReplicaStore for Store {
 
     fn get_activity(&self) -> DiskActivity {
         self.context.devices.io.get_activity()
+    }
+
+    fn set_probe_rate(&mut self, _: DiskKey, iops: u32) {
+        let (file, size_bytes) = self.context.log.get_permanent_prefix();
+        self.context.devices.io.probe =
+            DiskProbe::new(file, size_bytes, iops).filter(|_| matches!(self.lifecycle, Lifecycle::Running));
     }
 
     fn is_waiting_for_space(&self, replica: ReplicaId) -> bool {

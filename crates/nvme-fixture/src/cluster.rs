@@ -249,7 +249,7 @@ impl MemoryCluster {
                 name: format!("node-{node}"),
                 run: RunId(0),
                 is_online: true,
-                is_degraded: false,
+                degradation: None,
                 disks: Default::default(),
                 shard_count: 1,
                 replication_endpoint: Endpoint::default(),

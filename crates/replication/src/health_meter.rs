@@ -67,26 +67,33 @@ impl HealthMeter {
         self.activities_at_start.remove(&disk);
     }
 
-    /// Of several disks, the sample describes the one whose requests were late the longest.
     pub fn finish_sample(
         &mut self,
         now: Timestamp,
         activities: impl Iterator<Item = (DiskKey, DiskActivity)>,
     ) -> HealthSample {
         let (mut work_bytes, mut late_time) = (take(&mut self.host_bytes), Duration::ZERO);
+        let (mut latest_disk, mut request_count, mut active_disk_count) = (DiskKey::DataDirectory, 0, 0);
         let previous_activities = take(&mut self.activities_at_start);
         for (disk, activity) in activities {
             self.activities_at_start.insert(disk, activity);
             let default = if disk == DiskKey::DataDirectory { DiskActivity::default() } else { activity };
             let previous = previous_activities.get(&disk).unwrap_or(&default);
             work_bytes += activity.transferred_bytes - previous.transferred_bytes;
-            late_time = late_time.max(activity.late_time.saturating_sub(previous.late_time));
+            (late_time, latest_disk) =
+                (late_time, latest_disk).max((activity.late_time.saturating_sub(previous.late_time), disk));
+            let count = (activity.read_count + activity.write_count)
+                .saturating_sub(previous.read_count + previous.write_count);
+            request_count += count;
+            active_disk_count += u64::from(count > 0);
         }
         HealthSample {
             duration_us: (now - replace(&mut self.sample_start, now)).as_micros() as u64,
             work_bytes,
             cpu_time_us: 0,
             late_disk_time_us: late_time.as_micros() as u64,
+            latest_disk,
+            disk_request_count: request_count / active_disk_count.max(1),
             links: take(&mut self.links).into_values().collect(),
         }
     }

@@ -1,12 +1,13 @@
 //! Outbound links: which should exist, reconnection, and the barriers that confirm reads (I5).
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use voldrain_types::control::Peer;
-use voldrain_types::{Backoff, Member, NodeDisks, NodeId, RunId, Timestamp, VolumeId};
+use voldrain_types::health::PeerDegradation;
+use voldrain_types::{Backoff, DiskKey, Member, NodeDisks, NodeId, RunId, Timestamp, VolumeId};
 
 use crate::link_silence::SilenceMonitor;
 use crate::{LinkClass, LinkKey, Output, Request};
@@ -70,7 +71,7 @@ pub(crate) struct Links {
     /// The links that are still to be probed in this round.
     unprobed_keys: Vec<LinkKey>,
     probed_key: Option<LinkKey>,
-    degraded_peers: BTreeSet<NodeId>,
+    degraded_peers: BTreeMap<NodeId, PeerDegradation>,
     next_degraded_probe_at: Timestamp,
     next_full_probe_at: Timestamp,
     pub silences: SilenceMonitor,
@@ -90,8 +91,8 @@ impl Links {
         self.peers.get(&node).is_some_and(|peer| peer.is_online)
     }
 
-    pub fn is_peer_degraded(&self, node: NodeId) -> bool {
-        self.degraded_peers.contains(&node)
+    pub fn is_peer_degraded(&self, node: NodeId, disk: DiskKey) -> bool {
+        self.degraded_peers.get(&node).is_some_and(|degradation| degradation.covers_disk(disk))
     }
 
     pub fn is_peer_disk_lost(&self, member: &Member) -> bool {
@@ -132,9 +133,9 @@ impl Links {
             shard_count: peer.shard_count,
         };
         let previous = self.peers.insert(peer.id, state);
-        match peer.is_degraded {
-            true => self.degraded_peers.insert(peer.id),
-            false => self.degraded_peers.remove(&peer.id),
+        match peer.degradation {
+            Some(degradation) => self.degraded_peers.insert(peer.id, degradation),
+            None => self.degraded_peers.remove(&peer.id),
         };
         let is_new_run = previous.as_ref().is_none_or(|previous| previous.run != peer.run);
         let has_come_online = peer.is_online && previous.is_some_and(|previous| !previous.is_online);
@@ -343,7 +344,7 @@ impl Links {
             return;
         }
         self.next_degraded_probe_at = now + DEGRADED_PROBE_INTERVAL;
-        for &node in &self.degraded_peers {
+        for &node in self.degraded_peers.keys() {
             let keys = (0..self.peers[&node].shard_count).map(|shard| LinkKey {
                 node,
                 shard,

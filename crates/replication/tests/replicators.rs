@@ -93,7 +93,7 @@ impl Cluster {
             name: String::new(),
             run: RunId(1),
             is_online: true,
-            is_degraded: false,
+            degradation: None,
             disks: Default::default(),
             shard_count: 1,
             replication_endpoint: Default::default(),

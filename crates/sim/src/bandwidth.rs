@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use voldrain_types::Timestamp;
+use voldrain_types::{DiskKey, Timestamp};
 
 use crate::network::{Machine, Socket};
 use crate::{Failure, World};
@@ -25,6 +25,20 @@ impl DiskBandwidth {
     pub fn reserve(&mut self, now: Timestamp, size_bytes: usize) -> Timestamp {
         let Some(bytes_per_second) = self.bytes_per_second else { return now };
         self.busy_until = self.busy_until.max(now) + get_transfer_time(size_bytes, bytes_per_second);
+        self.busy_until
+    }
+}
+
+/// Delays each request of a disk until `interval` after the previous one.
+pub(crate) struct IopsLimit {
+    interval: Duration,
+    busy_until: Timestamp,
+}
+
+impl IopsLimit {
+    /// Returns when a request that arrives at `now` has been served.
+    pub fn reserve(&mut self, now: Timestamp) -> Timestamp {
+        self.busy_until = now.max(self.busy_until + self.interval);
         self.busy_until
     }
 }
@@ -52,6 +66,15 @@ impl InterfaceBandwidth {
 }
 
 impl World {
+    /// Limits one disk of a running node until it restarts, or until `iops` is `None`.
+    pub fn set_disk_iops(&mut self, index: usize, disk: DiskKey, iops: Option<u32>) {
+        let Some(node) = self.nodes.get_mut(&index) else { return };
+        node.iops_limits.remove(&disk);
+        let build_limit =
+            |iops| IopsLimit { interval: Duration::from_secs(1) / iops, busy_until: Timestamp::ZERO };
+        node.iops_limits.extend(iops.map(|iops| (disk, build_limit(iops))));
+    }
+
     /// Limits the disk of a running node until it restarts.
     pub fn set_disk_bandwidth(&mut self, index: usize, bytes_per_second: u64) {
         if let Some(node) = self.nodes.get_mut(&index) {
@@ -75,7 +98,7 @@ impl World {
     /// While `is_hung`, the store of a running node finishes no request.
     pub fn set_disk_hung(&mut self, index: usize, is_hung: bool) {
         if let Some(node) = self.nodes.get_mut(&index) {
-            node.set_disk_hung(self.environment.now, voldrain_types::DiskKey::DataDirectory, is_hung);
+            node.set_disk_hung(self.environment.now, DiskKey::DataDirectory, is_hung);
             self.wake_machine(Machine::Node(index));
         }
     }

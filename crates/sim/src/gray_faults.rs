@@ -7,6 +7,8 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use voldrain_types::health::LinkSample;
 
+use voldrain_types::{DiskKey, Role};
+
 use crate::World;
 use crate::network::Machine;
 
@@ -47,6 +49,14 @@ impl World {
         } else if network.silent_machines.remove(&Machine::Node(index)) {
             network.retransmit_within(Duration::from_millis(1));
         }
+    }
+
+    /// Returns the disk and the role of each replica that a running node has reported.
+    pub fn list_member_roles(&self, index: usize) -> Vec<(DiskKey, Role)> {
+        let members = self.environment.monitor.records.values().flat_map(|record| &record.members);
+        let members =
+            members.filter(|member| self.nodes[&index].replica_statuses.contains_key(&member.replica));
+        members.map(|member| (member.disk, member.role)).collect()
     }
 
     pub fn list_warnings(&self) -> Vec<String> {

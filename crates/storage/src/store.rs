@@ -139,6 +139,9 @@ pub trait ReplicaStore {
 
     fn get_activity(&self) -> DiskActivity;
 
+    /// Adds reads, which count in `DiskActivity::late_time`, so that `disk` gets `iops` requests a second. 0 ends that.
+    fn set_probe_rate(&mut self, disk: DiskKey, iops: u32);
+
     /// Whether records of the replica wait while the disk is full, so that no work of the disk may admit them.
     fn is_waiting_for_space(&self, replica: ReplicaId) -> bool;
 

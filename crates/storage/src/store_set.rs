@@ -160,6 +160,12 @@ impl<S: ReplicaStore> ReplicaStore for StoreSet<S> {
         self.find_store(disk).map(S::get_activity).unwrap_or_default()
     }
 
+    fn set_probe_rate(&mut self, disk: DiskKey, iops: u32) {
+        if let Some((_, store)) = self.stores.iter_mut().find(|(key, _)| *key == disk) {
+            store.set_probe_rate(disk, iops);
+        }
+    }
+
     fn is_waiting_for_space(&self, replica: ReplicaId) -> bool {
         self.get_store(replica).is_waiting_for_space(replica)
     }

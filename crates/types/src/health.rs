@@ -2,12 +2,29 @@
 
 use std::time::Duration;
 
-use crate::NodeId;
+use crate::{DiskKey, NodeId};
 
 /// A host's request that is on the disk for longer is late.
 pub const LATE_DISK_LATENCY: Duration = Duration::from_millis(10);
 /// A barrier that takes longer is late. Barriers wait for no disk.
 pub const LATE_ROUND_TRIP_TIME: Duration = Duration::from_millis(20);
+
+/// What nodes know of a verdict. Targets do not start waiting for the syncing replicas that it covers, unless a
+/// volume needs them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PeerDegradation {
+    /// The verdict covers only `disk`, instead of the whole node.
+    pub is_limited_to_disk: bool,
+    pub disk: DiskKey,
+    /// The requests a second that each shard must have `disk` serve, or 0 outside a probe.
+    pub probe_iops: u32,
+}
+
+impl PeerDegradation {
+    pub fn covers_disk(&self, disk: DiskKey) -> bool {
+        !self.is_limited_to_disk || self.disk == disk
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HealthSample {
@@ -16,8 +33,12 @@ pub struct HealthSample {
     pub work_bytes: u64,
     /// How long the shard's thread ran.
     pub cpu_time_us: u64,
-    /// The time during which at least one request on the disk was late.
+    /// The time during which at least one request on `latest_disk` was late.
     pub late_disk_time_us: u64,
+    /// The disk whose requests were late the longest.
+    pub latest_disk: DiskKey,
+    /// The mean over the disks that finished any request.
+    pub disk_request_count: u64,
     pub links: Vec<LinkSample>,
 }
 

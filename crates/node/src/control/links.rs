@@ -208,7 +208,7 @@ mod tests {
             name: "b".into(),
             run: RunId(1),
             is_online: true,
-            is_degraded: false,
+            degradation: None,
             disks: Default::default(),
             shard_count: 1,
             replication_endpoint: Default::default(),

@@ -42,7 +42,7 @@ pub fn create_peer(id: NodeId) -> Peer {
         name: format!("node-{id}"),
         run: RunId(1),
         is_online: true,
-        is_degraded: false,
+        degradation: None,
         disks: Default::default(),
         shard_count: 1,
         replication_endpoint: Endpoint::default(),

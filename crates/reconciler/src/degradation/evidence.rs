@@ -3,16 +3,21 @@
 use std::fmt;
 
 use voldrain_api::DiskFault;
-use voldrain_types::Timestamp;
 use voldrain_types::control::DiskHealth;
-use voldrain_types::health::{LATE_DISK_LATENCY, LATE_ROUND_TRIP_TIME};
+use voldrain_types::health::{LATE_DISK_LATENCY, LATE_ROUND_TRIP_TIME, PeerDegradation};
+use voldrain_types::{DiskKey, Timestamp};
 
+use crate::disks::views::describe_disk;
 use crate::state::Node;
+
+const SEVERE_DISK_PERCENT: u8 = 70;
+const SEVERE_ROUND_TRIP_PERCENT: u8 = 50;
+const SEVERE_LOSS_PERCENT: u8 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Evidence {
     HungDisk,
-    SlowDisk { percent: u8 },
+    SlowDisk { percent: u8, disk: DiskKey },
     LateReplies { percent: u8 },
     OutboundLoss { percent: u8 },
     InboundLoss { percent: u8 },
@@ -20,6 +25,24 @@ pub(crate) enum Evidence {
 }
 
 impl Evidence {
+    /// Whether requests pile up, so that a verdict cannot wait for long confirmation.
+    pub fn is_severe(self) -> bool {
+        match self {
+            Self::HungDisk | Self::FailedLinks { .. } => true,
+            Self::SlowDisk { percent, .. } => percent >= SEVERE_DISK_PERCENT,
+            Self::LateReplies { percent } => percent >= SEVERE_ROUND_TRIP_PERCENT,
+            Self::OutboundLoss { percent } | Self::InboundLoss { percent } => percent >= SEVERE_LOSS_PERCENT,
+        }
+    }
+
+    pub fn is_loss(self) -> bool {
+        matches!(self, Self::OutboundLoss { .. } | Self::InboundLoss { .. })
+    }
+
+    pub fn get_slow_disk(self) -> Option<DiskKey> {
+        if let Self::SlowDisk { disk, .. } = self { Some(disk) } else { None }
+    }
+
     /// Whether it comes from a comparison with the fleet, and so counts against the cap.
     pub fn is_statistical(self) -> bool {
         !matches!(self, Self::HungDisk | Self::FailedLinks { .. })
@@ -30,7 +53,7 @@ impl fmt::Display for Evidence {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::HungDisk => write!(formatter, "its disk hangs"),
-            Self::SlowDisk { percent } => write!(
+            Self::SlowDisk { percent, .. } => write!(
                 formatter,
                 "requests were over {LATE_DISK_LATENCY:?} late on its disk for {percent}% of the time"
             ),
@@ -64,21 +87,53 @@ pub(crate) struct Degradation {
     pub stage: Stage,
     /// Its replicas are rebuilt elsewhere, in either stage.
     pub is_rebuild_due: bool,
+    /// The additional disk to which the verdict is limited. A node cannot work without its data directory.
+    pub single_disk: Option<DiskKey>,
+    /// Until then its targets switch over. Without it they fail over.
+    pub switchover_deadline: Option<Timestamp>,
+    /// The requests a second from each shard that a slow disk must serve in its probe.
+    pub probe_iops: u32,
+}
+
+impl Degradation {
+    pub fn build_peer_view(self) -> PeerDegradation {
+        let slow_disk = self.evidence.get_slow_disk();
+        let is_disk_probed = slow_disk.is_some() && matches!(self.stage, Stage::Probing { .. });
+        PeerDegradation {
+            is_limited_to_disk: self.single_disk.is_some(),
+            disk: slow_disk.unwrap_or_default(),
+            probe_iops: if is_disk_probed { self.probe_iops } else { 0 },
+        }
+    }
 }
 
 impl Node {
+    /// Whether a verdict covers the whole node.
     pub fn is_degraded(&self) -> bool {
-        self.degradation.is_some()
+        self.degradation.is_some_and(|degradation| degradation.single_disk.is_none())
     }
 
-    /// Whether volumes stop waiting for its replicas. Targets that still reach a node with failed links keep theirs.
-    pub fn is_excluded(&self) -> bool {
-        self.degradation
+    /// Returns the verdict that covers `disk`, alone or with its node.
+    pub fn get_disk_degradation(&self, disk: DiskKey) -> Option<Degradation> {
+        self.degradation.filter(|degradation| degradation.single_disk.is_none_or(|single| single == disk))
+    }
+
+    /// Whether volumes stop waiting for its replicas on `disk`. Targets that still reach a node with failed links keep theirs.
+    pub fn is_excluded(&self, disk: DiskKey) -> bool {
+        self.get_disk_degradation(disk)
             .is_some_and(|degradation| !matches!(degradation.evidence, Evidence::FailedLinks { .. }))
     }
 
     pub fn is_probing(&self) -> bool {
         self.degradation.is_some_and(|degradation| matches!(degradation.stage, Stage::Probing { .. }))
+    }
+
+    /// Whether `disk` alone is degraded, and can be probed now.
+    pub fn is_disk_probed(&self, disk: DiskKey) -> bool {
+        self.is_probing()
+            && self.degradation.is_some_and(|degradation| degradation.single_disk == Some(disk))
+            && self.get_disk_health(disk) == Some(DiskHealth::Working)
+            && !self.record.disks.is_disk_lost(disk)
     }
 
     /// An offline node's last report is outdated.
@@ -94,14 +149,19 @@ impl Node {
     /// Returns a sentence with the name and the evidence of a node that is degraded or has a faulty disk.
     pub fn get_fault_description(&self) -> Option<String> {
         let name = &self.record.name;
-        let effect =
-            if self.is_rebuild_due() { "its replicas are rebuilt elsewhere" } else { "it gets no new work" };
+        let is_rebuilt =
+            self.is_rebuild_due() || self.degradation.is_some_and(|verdict| verdict.is_rebuild_due);
+        let effect = if is_rebuilt { "its replicas are rebuilt elsewhere" } else { "it gets no new work" };
         Some(match self.get_disk_fault() {
             Some(DiskFault::Failed) => format!(
                 "the disk of node {name} has failed, so {effect}: repair the disk and restart the node"
             ),
             Some(DiskFault::Hung) => format!("the disk of node {name} hangs, so {effect}"),
-            None => format!("node {name} is degraded, so {effect}: {}", self.degradation?.evidence),
+            None => {
+                let Degradation { single_disk, evidence, .. } = self.degradation?;
+                let subject = single_disk.map_or(format!("node {name}"), |disk| describe_disk(self, disk));
+                format!("{subject} is degraded, so {effect}: {evidence}")
+            }
         })
     }
 }

@@ -1,6 +1,6 @@
 //! The one verdict on a node that is online and slow, lossy, hung or cut off from its peers.
 //!
-//! A degraded node loses its targets (`failover.rs`), gets no new work, and is not waited for wherever
+//! A degraded node or disk loses its targets (`moves/`, or `failover.rs` if that is too slow), gets no new work, and is not waited for wherever
 //! `min_copies` allows (`membership/decision.rs`). Those are ordinary changes of records, so a wrong verdict costs
 //! a catch-up and never data. Verdicts are not stored: a new leader finds the fault again.
 
@@ -14,12 +14,13 @@ use std::time::Duration;
 
 use voldrain_api::DiskFault;
 use voldrain_types::control::NodeStatistics;
-use voldrain_types::{NodeId, Timestamp};
+use voldrain_types::{DiskKey, Member, NodeId, Timestamp};
 
 use self::evidence::Stage;
 pub(crate) use self::evidence::{Degradation, Evidence};
 use self::links::{LinkEvidence, degrade_link, expire_link_verdicts};
 use self::symptoms::{Finding, SymptomDetector};
+use crate::disks::views::describe_disk;
 use crate::state::{ClusterState, Liveness, Node, Volume};
 
 /// Longer than the heartbeat interval, so that each round has samples of every node.
@@ -37,6 +38,8 @@ const MAX_EXCLUSION: Duration = Duration::from_secs(320);
 const RELAPSE_PERIOD: Duration = Duration::from_secs(600);
 /// How long a node must be without a symptom to pass its probe.
 const PROBE_DURATION: Duration = Duration::from_secs(5);
+/// How long the targets of a node that still works have for their switchovers.
+const SWITCHOVER_PERIOD: Duration = Duration::from_secs(3);
 
 struct Exclusion {
     duration: Duration,
@@ -53,7 +56,12 @@ pub(crate) struct DegradationMonitor {
 
 impl DegradationMonitor {
     pub fn record_statistics(&mut self, cluster: &ClusterState, id: NodeId, statistics: &NodeStatistics) {
-        self.symptoms.record_statistics(cluster.now, id, cluster.nodes[&id].is_degraded(), statistics);
+        self.symptoms.record_statistics(
+            cluster.now,
+            id,
+            cluster.nodes[&id].degradation.is_some(),
+            statistics,
+        );
     }
 
     pub fn run_periodic_checks(&mut self, cluster: &mut ClusterState) {
@@ -69,11 +77,8 @@ impl DegradationMonitor {
         let lossy_links = self.symptoms.find_lossy_links(is_reachable);
         let findings = self.symptoms.finish_round(now, is_reachable);
         for (&id, &finding) in &findings {
-            let node = &cluster.nodes[&id];
-            if let Finding::Confirmed(evidence) = finding
-                && (node.is_probing() || (!node.is_degraded() && is_below_cap(cluster)))
-            {
-                self.exclude_node(cluster, id, evidence);
+            if let Finding::Confirmed(evidence) = finding {
+                self.apply_evidence(cluster, id, evidence);
             }
         }
         for (ends, percent) in lossy_links {
@@ -83,6 +88,23 @@ impl DegradationMonitor {
         }
         for id in cluster.index.node_ids.clone() {
             advance_stage(cluster, id, findings.contains_key(&id));
+        }
+    }
+
+    fn apply_evidence(&mut self, cluster: &mut ClusterState, id: NodeId, evidence: Evidence) {
+        let node = &cluster.nodes[&id];
+        match node.degradation {
+            None if is_below_cap(cluster) => self.exclude_node(cluster, id, evidence),
+            Some(verdict)
+                if node.is_probing()
+                    || verdict.single_disk.is_some_and(|disk| evidence.get_slow_disk() != Some(disk)) =>
+            {
+                self.exclude_node(cluster, id, evidence)
+            }
+            Some(verdict) if needs_failover(evidence) => {
+                cluster.set_degradation(id, Some(Degradation { switchover_deadline: None, ..verdict }))
+            }
+            _ => {}
         }
     }
 
@@ -111,14 +133,35 @@ impl DegradationMonitor {
             .map_or(MIN_EXCLUSION, |last| (last.duration * 2).min(MAX_EXCLUSION));
         let until = cluster.now + duration;
         self.last_exclusions.insert(id, Exclusion { duration, until });
-        let stage = Stage::Excluded { until };
-        let degradation = match cluster.nodes[&id].degradation {
-            Some(previous) => Degradation { evidence, stage, ..previous },
-            None => Degradation { evidence, stage, since: cluster.now, is_rebuild_due: false },
+        let previous = cluster.nodes[&id].degradation;
+        let single_disk = evidence.get_slow_disk().filter(|disk| {
+            *disk != DiskKey::DataDirectory
+                && previous.is_none_or(|previous| previous.single_disk == Some(*disk))
+        });
+        let degradation = Degradation {
+            evidence,
+            stage: Stage::Excluded { until },
+            since: previous.map_or(cluster.now, |previous| previous.since),
+            is_rebuild_due: previous.is_some_and(|previous| previous.is_rebuild_due),
+            single_disk,
+            switchover_deadline: (!needs_failover(evidence)).then_some(cluster.now + SWITCHOVER_PERIOD),
+            probe_iops: self.symptoms.get_needed_iops(id),
+        };
+        // The time for which one disk was degraded must not start the rebuild of its whole node.
+        let degradation = match previous.is_some_and(|previous| previous.single_disk != single_disk) {
+            true => Degradation { since: cluster.now, is_rebuild_due: false, ..degradation },
+            false => degradation,
         };
         cluster.set_degradation(id, Some(degradation));
-        cluster.log_node_event("node-degraded", id, format!("{evidence}; the next probe is in {duration:?}"));
+        let scope = single_disk.map(|disk| format!("only {}: ", describe_disk(&cluster.nodes[&id], disk)));
+        let message = format!("{}{evidence}; the next probe is in {duration:?}", scope.unwrap_or_default());
+        cluster.log_node_event("node-degraded", id, message);
     }
+}
+
+/// A switchover waits for the writes in flight, which takes long behind a backlog.
+fn needs_failover(evidence: Evidence) -> bool {
+    evidence.is_severe() && !evidence.is_loss()
 }
 
 fn is_below_cap(cluster: &ClusterState) -> bool {
@@ -136,11 +179,11 @@ fn get_verdict_cap(cluster: &ClusterState) -> usize {
 
 /// A volume that also waits for another degraded node's rebuild does not count, or that one would never start.
 fn is_rebuilding(cluster: &ClusterState, node: &Node) -> bool {
-    let is_waiting = |node: &Node| node.is_degraded() && !node.is_rebuild_due();
-    node.is_degraded()
-        && node.is_rebuild_due()
-        && cluster.iter_node_volumes(node).any(|volume| {
-            !volume.get_record().members.iter().any(|member| is_waiting(&cluster.nodes[&member.node]))
+    let get_verdict = |member: &Member| cluster.nodes[&member.node].get_disk_degradation(member.disk);
+    node.degradation.is_some_and(|verdict| verdict.is_rebuild_due)
+        && cluster.iter_node_volumes(node).map(Volume::get_record).any(|record| {
+            record.find_member(node.record.id).and_then(get_verdict).is_some()
+                && record.members.iter().filter_map(get_verdict).all(|verdict| verdict.is_rebuild_due)
         })
 }
 
@@ -166,6 +209,7 @@ fn advance_stage(cluster: &mut ClusterState, id: NodeId, has_symptom: bool) {
         }
         _ => degradation.stage = Stage::Probing { passes_at: now + PROBE_DURATION },
     }
+    degradation.switchover_deadline.take_if(|deadline| now >= *deadline);
     let rebuild_after = cluster.config.rebuild_after;
     if !degradation.is_rebuild_due
         && now >= degradation.since + rebuild_after
@@ -185,11 +229,13 @@ fn advance_stage(cluster: &mut ClusterState, id: NodeId, has_symptom: bool) {
 /// Describes the volumes of `nodes` that still wait for a degraded node, which a rollout's next wave must not burden
 /// further. It ends once those volumes have left that node behind, or the node has recovered.
 pub fn describe_unsafe_wave(cluster: &ClusterState, nodes: &[NodeId]) -> Option<String> {
-    let degraded_nodes = cluster.nodes.values().filter(|node| node.is_degraded());
+    let degraded_nodes = cluster.nodes.values().filter(|node| node.degradation.is_some());
     degraded_nodes.filter(|node| !nodes.contains(&node.record.id)).find_map(|node| {
         let id = node.record.id;
         let record = cluster.iter_node_volumes(node).map(Volume::get_record).find(|record| {
-            record.iter_required_members().any(|member| member.node == id)
+            record
+                .iter_required_members()
+                .any(|member| member.node == id && node.get_disk_degradation(member.disk).is_some())
                 && record.iter_required_members().any(|member| nodes.contains(&member.node))
         })?;
         Some(format!("volume {} still waits for the degraded node {}", record.name, node.record.name))

@@ -1,6 +1,6 @@
 //! Finds the nodes whose measurements neither load nor the state of the whole fleet explains.
 //!
-//! Samples are summed in rounds. A symptom counts if it occurs in `CONFIRMATION_ROUND_COUNT` close rounds. One
+//! Samples are summed in rounds. A symptom counts if it occurs in enough close rounds, fewer if it is severe. One
 //! pause of a process is never enough. Load slows many nodes or makes one do more, whereas a
 //! faulty node is slow at a rate of work that it, or the median node, has sustained without a symptom.
 
@@ -10,12 +10,15 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use voldrain_types::control::NodeStatistics;
-use voldrain_types::{NodeId, Timestamp};
+use voldrain_types::{DiskKey, NodeId, Timestamp};
 
 use super::Evidence;
 use super::starvation::{DiskRound, StarvationDetector, get_median};
 
-const CONFIRMATION_ROUND_COUNT: u32 = 3;
+/// All but the first, which the fault may cover only in part, must be severe.
+const SEVERE_ROUND_COUNT: u32 = 3;
+/// A mild symptom builds no backlog, so its verdict can wait until a passing disturbance would have ended.
+const MILD_ROUND_COUNT: u32 = 12;
 /// A slow disk finishes nothing in some rounds, and a lossy node loses nothing.
 const MAX_GAP_ROUND_COUNT: u32 = 2;
 /// The rounds in which a link must lose segments. A verdict on one of its ends must come first.
@@ -106,6 +109,10 @@ struct NodeRound {
     /// Of its busiest shard.
     cpu_share: f64,
     late_disk_time: Ratio,
+    /// The most late time in one sample, and its disk.
+    latest_disk: (u64, DiskKey),
+    /// The requests of one shard to one disk, per microsecond.
+    disk_requests: Ratio,
     answered_round_trips: Traffic,
     sent_segments: Traffic,
     received_segments: Traffic,
@@ -179,7 +186,7 @@ impl Round {
         } else {
             let percent =
                 node.late_disk_time.find_outlier(self.get_disk_reference(id), MIN_LATE_DISK_SHARE)?;
-            Some(Evidence::SlowDisk { percent })
+            Some(Evidence::SlowDisk { percent, disk: node.latest_disk.1 })
         }
     }
 }
@@ -188,19 +195,26 @@ impl Round {
 #[derive(Default)]
 struct SymptomPeriod {
     round_count: u32,
+    /// How many of the latest ones were severe.
+    severe_round_count: u32,
     work: Ratio,
     late_disk_time_us: u64,
 }
 
 impl SymptomPeriod {
-    /// Returns whether the period is now long enough to judge.
+    /// Returns whether the period is now long enough to compare its work.
     fn add_round(&mut self, node: &NodeRound, evidence: Evidence) -> bool {
         self.round_count += 1;
         self.work.add(node.work.part, node.work.total);
         self.late_disk_time_us = self.late_disk_time_us.saturating_add(node.late_disk_time.part);
-        self.round_count >= CONFIRMATION_ROUND_COUNT
+        self.severe_round_count = if evidence.is_severe() { self.severe_round_count + 1 } else { 0 };
+        self.round_count >= SEVERE_ROUND_COUNT
             && (!matches!(evidence, Evidence::SlowDisk { .. })
                 || self.late_disk_time_us >= MIN_LATE_DISK_TIME_US)
+    }
+
+    fn is_conclusive(&self) -> bool {
+        self.severe_round_count + 1 >= SEVERE_ROUND_COUNT || self.round_count >= MILD_ROUND_COUNT
     }
 }
 
@@ -211,6 +225,9 @@ struct NodeHistory {
     symptoms: SymptomPeriod,
     /// A moving average over the rounds without a symptom.
     usual_work_rate: f64,
+    /// Likewise, without the time under a verdict.
+    usual_disk_iops: f64,
+    is_degraded: bool,
     exempt_until: Timestamp,
     catch_up_bytes: u64,
 }
@@ -249,6 +266,7 @@ impl SymptomDetector {
         statistics: &NodeStatistics,
     ) {
         let (round, history) = (&mut self.round, self.histories.entry(id).or_default());
+        history.is_degraded = is_degraded;
         if std::mem::replace(&mut history.catch_up_bytes, statistics.catch_up_bytes)
             < statistics.catch_up_bytes
         {
@@ -257,6 +275,8 @@ impl SymptomDetector {
         for sample in &statistics.health_samples {
             let node = round.nodes.entry(id).or_default();
             node.work.add(sample.work_bytes, sample.duration_us);
+            node.disk_requests.add(sample.disk_request_count, sample.duration_us);
+            node.latest_disk = node.latest_disk.max((sample.late_disk_time_us, sample.latest_disk));
             node.cpu_share = node.cpu_share.max(sample.cpu_time_us as f64 / sample.duration_us.max(1) as f64);
             if sample.work_bytes > 0 || sample.late_disk_time_us > 0 {
                 node.late_disk_time.add(sample.late_disk_time_us, sample.duration_us);
@@ -283,6 +303,12 @@ impl SymptomDetector {
                 }
             }
         }
+    }
+
+    /// Returns the rate that one shard of `id` needs from a disk. A node that has just started has no usual rate.
+    pub fn get_needed_iops(&self, id: NodeId) -> u32 {
+        let median_iops = get_median(self.histories.values().map(|history| history.usual_disk_iops));
+        self.histories.get(&id).map_or(0.0, |history| history.usual_disk_iops).max(median_iops / 2.0) as u32
     }
 
     /// Returns the links that have lost segments for long, with the share in percent. Call it before `finish_round`.
@@ -324,6 +350,12 @@ impl SymptomDetector {
                 } else if node.work.total > 0 && !node.has_late_work() {
                     history.usual_work_rate +=
                         (node.work.get_value() - history.usual_work_rate) * USUAL_RATE_WEIGHT;
+                    // A catch-up takes all that a disk has to spare, which its probe must not require.
+                    if !history.is_degraded && now >= history.exempt_until {
+                        history.usual_disk_iops += (node.disk_requests.get_value() * 1e6
+                            - history.usual_disk_iops)
+                            * USUAL_RATE_WEIGHT;
+                    }
                 }
                 match history.remaining_gap_count.checked_sub(1) {
                     Some(count) => history.remaining_gap_count = count,
@@ -337,17 +369,19 @@ impl SymptomDetector {
             findings.insert(id, Finding::Inconclusive);
             if history.symptoms.add_round(node, evidence) {
                 let (rate, usual_rate) = (history.symptoms.work.get_value(), history.usual_work_rate);
-                let is_exempt = now < history.exempt_until;
+                // A probe includes a catch-up, and would otherwise never fail.
+                let is_exempt = now < history.exempt_until && !(history.is_degraded && evidence.is_severe());
                 tracing::debug!(%id, %evidence, rate, usual_rate, median_rate, node.cpu_share, is_exempt, "a symptom");
                 let is_overloaded =
                     rate > median_rate * OVERLOAD_FACTOR && rate > usual_rate * SUSTAINED_WORK_SHARE;
-                let is_loss =
-                    matches!(evidence, Evidence::OutboundLoss { .. } | Evidence::InboundLoss { .. });
                 // Only a surge explains loss, because a node that is always busy loses nothing.
                 let is_surge = rate > usual_rate * OVERLOAD_FACTOR;
-                if (is_overloaded && (is_surge || !is_loss)) || node.is_cpu_bound(evidence) {
+                if (is_overloaded && (is_surge || !evidence.is_loss())) || node.is_cpu_bound(evidence) {
                     history.exempt_until = now + EXEMPTION_DURATION;
-                } else if now >= history.exempt_until && usual_rates.len() > MIN_REFERENCE_COUNT {
+                } else if !is_exempt && usual_rates.len() > MIN_REFERENCE_COUNT {
+                    if !history.symptoms.is_conclusive() {
+                        continue;
+                    }
                     findings.insert(id, Finding::Confirmed(evidence));
                 }
                 history.symptoms = SymptomPeriod::default();
@@ -355,7 +389,8 @@ impl SymptomDetector {
         }
         for disk in self.starvation.finish_round(&round.list_disks()) {
             let percent = (disk.late_share * 100.0).min(100.0) as u8;
-            findings.insert(disk.node, Finding::Confirmed(Evidence::SlowDisk { percent }));
+            let evidence = Evidence::SlowDisk { percent, disk: round.nodes[&disk.node].latest_disk.1 };
+            findings.insert(disk.node, Finding::Confirmed(evidence));
         }
         findings
     }
@@ -383,8 +418,8 @@ mod tests {
                     duration_us: 200_000,
                     work_bytes: (1e6 * if id == 1 { rates[usize::from(is_late)] } else { 1.0 }) as u64,
                     cpu_time_us: (cpu_share * 200_000.0) as u64,
-                    late_disk_time_us: 0,
                     links: links.collect(),
+                    ..HealthSample::default()
                 };
                 let statistics = NodeStatistics { health_samples: vec![sample], ..NodeStatistics::default() };
                 detector.record_statistics(now, NodeId(id), false, &statistics);

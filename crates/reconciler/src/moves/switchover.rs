@@ -69,6 +69,7 @@ fn start_switchover(cluster: &mut ClusterState, id: VolumeId) {
         MoveReason::Operator { actor } => (Some(&**actor), "move command".to_owned()),
         MoveReason::Rebalance => (None, "rebalance".to_owned()),
         MoveReason::DegradedLink => (None, "its link to a replica is degraded".to_owned()),
+        MoveReason::DegradedNode => (None, "its node or disk is degraded".to_owned()),
         MoveReason::HostPath => (None, "its hosts cannot reach it".to_owned()),
     };
     let (from, to) = (cluster.get_node_name(source), cluster.get_node_name(destination));

@@ -82,7 +82,9 @@ impl Node {
     }
 
     pub fn is_disk_working(&self, disk: DiskKey) -> bool {
-        self.get_disk_health(disk) == Some(DiskHealth::Working) && !self.record.disks.is_disk_lost(disk)
+        self.get_disk_health(disk) == Some(DiskHealth::Working)
+            && !self.record.disks.is_disk_lost(disk)
+            && self.degradation.is_none_or(|degradation| degradation.single_disk != Some(disk))
     }
 
     /// Whether the disk may receive a new replica, if the node may.
@@ -108,6 +110,9 @@ impl Node {
             return disk != DiskKey::DataDirectory && self.has_reported();
         };
         record.is_lost
+            || self
+                .degradation
+                .is_some_and(|verdict| verdict.single_disk == Some(disk) && verdict.is_rebuild_due)
             || self.get_disk_health(disk) == Some(DiskHealth::Failed)
             || self.has_disk_stage(disk, None, FaultStage::Abandoned)
             || self.has_disk_stage(disk, Some(DiskHealth::Hung), FaultStage::Abandoned)

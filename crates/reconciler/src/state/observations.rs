@@ -244,12 +244,20 @@ impl ClusterState {
     }
 
     pub fn set_degradation(&mut self, id: NodeId, degradation: Option<Degradation>) {
-        let get_effects = |node: &super::Node| (node.is_degraded(), node.is_probing(), node.is_rebuild_due());
+        let get_effects = |node: &super::Node| {
+            let verdict = node.degradation?;
+            Some((
+                verdict.build_peer_view(),
+                node.is_probing(),
+                verdict.is_rebuild_due,
+                verdict.switchover_deadline,
+            ))
+        };
         let node = self.get_node_mut(id);
-        let (previous_effects, is_new) = (get_effects(node), !node.is_degraded());
+        let (previous_effects, is_new) = (get_effects(node), node.degradation.is_none());
         node.degradation = degradation;
         if get_effects(node) != previous_effects {
-            self.publisher.0.set_degraded(id, degradation.is_some());
+            self.publisher.0.set_degradation(id, degradation.map(Degradation::build_peer_view));
             self.mark_node_dirty(id);
             self.work.has_new_failure |= is_new;
         }

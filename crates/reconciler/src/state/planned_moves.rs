@@ -17,6 +17,7 @@ pub(crate) enum MoveReason {
     HostPath,
     /// The link from the target to one of its members is cut or lossy.
     DegradedLink,
+    DegradedNode,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use uuid::Uuid;
 use voldrain_types::control::{Assignment, ControllerMessage, DeletionOrder, HostEntry, Peer, Update};
+use voldrain_types::health::PeerDegradation;
 use voldrain_types::{HostAdmission, HostId, NodeId, ReplicaId, StoreRevision, VolumeId, VolumeRecord};
 
 use super::saved_records::{Recipients, SavedRecords};
@@ -226,7 +227,7 @@ impl Publisher {
             name: node.name.clone(),
             run: node.run,
             is_online,
-            is_degraded: self.peers.get(&node.id).is_some_and(|peer| peer.is_degraded),
+            degradation: self.peers.get(&node.id).and_then(|peer| peer.degradation),
             disks: node.disks.clone(),
             shard_count: node.shard_count,
             replication_endpoint: node.replication_endpoint.clone(),
@@ -256,9 +257,9 @@ impl Publisher {
         self.hosts.get(&id)?.probe
     }
 
-    pub fn set_degraded(&mut self, node: NodeId, is_degraded: bool) {
-        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.is_degraded != is_degraded) {
-            peer.is_degraded = is_degraded;
+    pub fn set_degradation(&mut self, node: NodeId, degradation: Option<PeerDegradation>) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.degradation != degradation) {
+            peer.degradation = degradation;
             self.changed_peers.insert(node);
         }
     }

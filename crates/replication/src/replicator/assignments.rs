@@ -36,6 +36,12 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
     pub fn handle_update(&mut self, now: Timestamp, update: &Update) {
         self.context.now = now;
         for peer in &update.peers {
+            if peer.id == self.context.node {
+                for disk in self.context.store.list_disks() {
+                    let probe = peer.degradation.filter(|degradation| degradation.disk == disk);
+                    self.context.store.set_probe_rate(disk, probe.map_or(0, |probe| probe.probe_iops));
+                }
+            }
             for key in self.context.links.update_peer(peer) {
                 self.close_link(key);
                 self.are_links_outdated = true;

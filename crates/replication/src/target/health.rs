@@ -253,7 +253,7 @@ impl Target {
             let is_measured =
                 member.durable >= self.log.committed.sequence || member.latency.measured_at > lagging_since;
             // A degraded node gets every write as a probe, and no host waits for it.
-            let keeps_up = !context.links.is_peer_degraded(member.record.node)
+            let keeps_up = !context.links.is_peer_degraded(member.record.node, member.record.disk)
                 && is_measured
                 && member.latency.peak.max(wait_time.unwrap_or_default()) <= max_latency;
             if is_candidate && (is_needed || keeps_up) {

@@ -222,8 +222,11 @@ impl NodeProcess {
         {
             return hung_requests.push(work);
         }
+        let limit =
+            if let DiskWork::Request(key, _) = &work { self.iops_limits.get_mut(&key.disk) } else { None };
         let transferred_at = match work.get_transfer_bytes() {
-            Some(size_bytes) => self.disk_bandwidth.reserve(environment.now, size_bytes),
+            Some(size_bytes) => (self.disk_bandwidth.reserve(environment.now, size_bytes))
+                .max(limit.map_or(environment.now, |limit| limit.reserve(environment.now))),
             None => environment.now,
         };
         self.disk_work_count += 1;

@@ -24,7 +24,7 @@ use voldrain_types::{DiskKey, NodeId, ReplicaId, ReplicaStatus, RunId, Timestamp
 pub use self::additional_disks::{AdditionalDevice, get_disk_path};
 pub use self::disk::NodeDisk;
 use self::disk::{DiskWork, open_stores};
-use crate::bandwidth::DiskBandwidth;
+use crate::bandwidth::{DiskBandwidth, IopsLimit};
 use crate::network::{Machine, Message, Packet, Port, Socket};
 use crate::process::{Environment, Process};
 
@@ -57,6 +57,7 @@ pub struct NodeProcess {
     /// Exists from the first snapshot, which gives the node its identifier.
     nvme: Option<nvme::NvmeServer>,
     pub disk_delay: Range<Duration>,
+    pub iops_limits: BTreeMap<DiskKey, IopsLimit>,
     /// Added to `disk_delay` for the saves of `core`.
     pub save_delay: Duration,
     pub(crate) disk_bandwidth: DiskBandwidth,
@@ -108,6 +109,7 @@ impl NodeProcess {
             shards,
             admitted_disks: Vec::new(),
             nvme: None,
+            iops_limits: BTreeMap::new(),
             disk_delay: Duration::ZERO..environment.settings.max_disk_delay,
             save_delay: Duration::ZERO,
             disk_bandwidth: DiskBandwidth::default(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use voldrain_api::Role;
 use voldrain_history::Operation;
 use voldrain_sim::{Machine, Settings, VolumeShape, World};
+use voldrain_types::DiskKey;
 
 use crate::script::*;
 
@@ -24,10 +25,22 @@ enum Fault {
 
 /// Starts one volume for each node, with its replicas on that node and the next two.
 pub fn check_fleet(node_count: usize, script: impl Fn(&mut World) -> Outcome) {
+    check_fleet_with_disks(node_count, 0, script);
+}
+
+fn check_fleet_with_disks(
+    node_count: usize,
+    additional_disk_count: usize,
+    script: impl Fn(&mut World) -> Outcome,
+) {
     voldrain_sim::init_logging();
     let run_seed = |seed| {
-        let mut world =
-            World::new(Settings { node_count, failure_domain_count: node_count, ..create_settings(seed) });
+        let mut world = World::new(Settings {
+            node_count,
+            failure_domain_count: node_count,
+            additional_disk_count,
+            ..create_settings(seed)
+        });
         let shapes = (0..node_count).map(|index| VolumeShape {
             hosts: vec![0],
             ..create_shape(&[0, 1, 2].map(|offset| (index + offset) % node_count))
@@ -126,6 +139,71 @@ fn node_that_loses_sent_packets_is_excluded_until_it_passes_a_probe() {
 #[test]
 fn node_that_loses_received_packets_is_excluded_until_it_passes_a_probe() {
     check_fault(Fault::InboundLoss, "packets to it");
+}
+
+#[test]
+fn disk_that_keeps_up_with_batched_writes_but_not_with_its_usual_rate_fails_its_probes() {
+    check_fleet(NODE_COUNT, |world| {
+        run_load(world, None, 10)?;
+        run_load(world, Some(Fault::SlowDisk), 4)?;
+        world.set_disk_iops(FAULTY_NODE, DiskKey::DataDirectory, Some(120));
+        run_load(world, None, 25)?;
+        assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+        world.set_disk_iops(FAULTY_NODE, DiskKey::DataDirectory, None);
+        run_load(world, None, 30)?;
+        assert_eq!(world.list_warnings(), [""; 0]);
+        Ok(())
+    });
+}
+
+#[test]
+fn targets_of_a_node_that_still_works_switch_over() {
+    check_fleet(NODE_COUNT, |world| {
+        run_load(world, Some(Fault::OutboundLoss), 8)?;
+        assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+        let coverage = world.get_coverage();
+        assert_eq!((coverage.switchover_count, coverage.failover_count), (1, 0));
+        run_load(world, None, 1)
+    });
+}
+
+#[test]
+fn mild_slowness_of_over_a_second_excludes_nothing() {
+    check_fleet(NODE_COUNT, |world| {
+        send_requests(world, 12, |world, step| {
+            // A durable write takes three steps, so it is late for half of its time.
+            let delay_ms = if step % 400 < 150 { 6..8 } else { 0..2 };
+            world.set_disk_delay(FAULTY_NODE, MILLISECOND * delay_ms.start..MILLISECOND * delay_ms.end);
+        })?;
+        world.check_no_failure_handling()
+    });
+}
+
+#[test]
+fn slow_additional_disk_costs_only_its_own_replicas() {
+    check_fleet_with_disks(NODE_COUNT, 2, |world| {
+        let (slow_disk, _) =
+            *world.list_member_roles(FAULTY_NODE).iter().max_by_key(|(disk, _)| disk).unwrap();
+        world.set_disk_iops(FAULTY_NODE, slow_disk, Some(10));
+        run_load(world, None, 4)?;
+        world.take_max_latency();
+        run_load(world, None, 20)?;
+        assert!(world.take_max_latency() < NORMAL_LATENCY);
+        let warnings = world.list_warnings();
+        assert!(
+            warnings
+                .iter()
+                .any(|warning| warning.starts_with("the disk ") && warning.contains("node-0 is degraded")),
+            "{warnings:?}"
+        );
+        let roles = world.list_member_roles(FAULTY_NODE);
+        assert!(roles.iter().any(|(_, role)| *role == Role::InSync), "{roles:?}");
+        assert!(roles.iter().all(|&(disk, role)| (role == Role::InSync) == (disk != slow_disk)), "{roles:?}");
+        world.set_disk_iops(FAULTY_NODE, slow_disk, None);
+        run_load(world, None, 30)?;
+        assert_eq!(world.list_warnings(), [""; 0]);
+        Ok(())
+    });
 }
 
 #[test]

@@ -150,7 +150,7 @@ impl NodeStream {
             name,
             run,
             is_online: true,
-            is_degraded: false,
+            degradation: None,
             disks: Default::default(),
             shard_count,
             replication_endpoint,

@@ -143,7 +143,7 @@ fn convert_peer(peer: Peer) -> control::Peer {
         name: peer.name,
         run: peer.run,
         is_online: peer.is_online,
-        is_degraded: false,
+        degradation: None,
         disks: NodeDisks::default(),
         shard_count: peer.shard_count,
         replication_endpoint: convert_endpoint(peer.replication_endpoint),
