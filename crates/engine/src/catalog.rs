@@ -100,7 +100,13 @@ fn read_copies(
     })
 }
 
-fn read_sweep(store_id: u64, files: &[FileHandle; 2]) -> Result<SweepFrames, StoreError> {
+/// Reads the sweep that starts with the frame `first_number`. After a crash, one copy may still hold an older
+/// sweep, which must not replace a copy that has become unreadable.
+fn read_sweep(
+    store_id: u64,
+    files: &[FileHandle; 2],
+    first_number: Option<u64>,
+) -> Result<SweepFrames, StoreError> {
     let mut readers = create_readers(files)?;
     let mut sweep =
         SweepFrames { frames: Vec::new(), missing: Default::default(), unfinished_frames: Vec::new() };
@@ -108,7 +114,7 @@ fn read_sweep(store_id: u64, files: &[FileHandle; 2]) -> Result<SweepFrames, Sto
         let previous = sweep.frames.last();
         let is_expected = |header: &FrameHeader| {
             header.store_id == store_id
-                && previous.is_none_or(|frame| {
+                && previous.map_or(Some(header.number) == first_number, |frame| {
                     (header.generation, header.number) == (frame.header.generation, frame.header.number + 1)
                 })
         };
@@ -180,9 +186,12 @@ impl Catalog {
             *newest_number = copies.iter().flatten().map(|frame| frame.header.number).max();
         }
         let newer_index = usize::from(newest_numbers[1] > newest_numbers[0]);
-        let mut sweeps = vec![(newer_index, read_sweep(self.store_id, &self.files[newer_index])?)];
+        let read_sweep_at = |index: usize| {
+            read_sweep(self.store_id, &self.files[index], newest_numbers[index]).map(|sweep| (index, sweep))
+        };
+        let mut sweeps = vec![read_sweep_at(newer_index)?];
         if sweeps[0].1.frames.last().is_none_or(|frame| !frame.header.is_last) {
-            sweeps.insert(0, (1 - newer_index, read_sweep(self.store_id, &self.files[1 - newer_index])?));
+            sweeps.insert(0, read_sweep_at(1 - newer_index)?);
         }
         let frames: Vec<&Frame> = sweeps.iter().flat_map(|(_, sweep)| &sweep.frames).collect();
         let Some(last_frame) = frames.last() else { return Ok(None) };

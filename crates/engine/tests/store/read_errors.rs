@@ -191,3 +191,35 @@ fn writeback_replaces_an_unreadable_leaf_only_after_all_its_blocks_are_copied() 
         assert_eq!(read_blocks(&mut store, REPLICA, 255..256), Ok(build_checksummed_block(1)));
     }
 }
+
+#[test]
+fn older_sweep_never_replaces_a_catalog_copy_that_becomes_unreadable() {
+    let (disk, mut store) =
+        create_store_with(1, StoreConfig { min_sweep_bytes: 0, ..StoreConfig::new_small() });
+    for pattern in 1..=6 {
+        commit_write(&mut store, REPLICA, 0, pattern);
+        run_until_idle(&mut store);
+        if pattern == 6 {
+            // The last sweep reaches only copy a.
+            disk.set_fault_rule(|access| access.path.starts_with("catalog-b").then_some(Fault::Fail));
+        }
+        write_checkpoint(&mut store);
+    }
+    let mut unreadable_count = 0;
+    for successful_read_count in 0..10 {
+        let (disk, read_count) = (disk.clone_disk(), AtomicU64::new(0));
+        disk.set_fault_rule(move |access| {
+            (access.kind == AccessKind::Read
+                && access.path.starts_with("catalog-a")
+                && read_count.fetch_add(1, Ordering::Relaxed) >= successful_read_count)
+                .then_some(Fault::Fail)
+        });
+        match try_open_store(&disk) {
+            Err(StoreError::Unreadable(_)) => unreadable_count += 1,
+            result => assert_eq!(read_blocks(&mut result.unwrap(), REPLICA, 0..1), Ok(build_data(6, 1))),
+        }
+        disk.clear_fault_rule();
+        assert_eq!(read_blocks(&mut open_store(&disk), REPLICA, 0..1), Ok(build_data(6, 1)));
+    }
+    assert!(unreadable_count > 0, "copy b always had the last sweep");
+}

@@ -406,16 +406,23 @@ fn run_simulation(seed: u64, omitted_flush: Option<OmittedFlush>) -> [u64; 2] {
     [bypassed_bytes, checkpoint_count]
 }
 
-#[test]
-fn store_matches_the_model_across_crashes() {
+/// Calls `run_seed` for each seed, and fails with the list of the seeds that panicked.
+fn run_seeds<T>(default_count: u64, run_seed: fn(u64) -> T) -> Vec<T> {
     let get_setting = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
     let first_seed: u64 = get_setting("VOLDRAIN_STORAGE_FIRST_SEED", 0);
-    let results: Vec<_> = (first_seed..first_seed + get_setting("VOLDRAIN_STORAGE_SEEDS", 200))
-        .map(|seed| {
-            std::panic::catch_unwind(|| run_simulation(seed, None))
-                .unwrap_or_else(|_| panic!("seed {seed} failed"))
+    let mut failed_seeds = Vec::new();
+    let results = (first_seed..first_seed + get_setting("VOLDRAIN_STORAGE_SEEDS", default_count))
+        .filter_map(|seed| {
+            std::panic::catch_unwind(|| run_seed(seed)).map_err(|_| failed_seeds.push(seed)).ok()
         })
         .collect();
+    assert!(failed_seeds.is_empty(), "the seeds {failed_seeds:?} failed");
+    results
+}
+
+#[test]
+fn store_matches_the_model_across_crashes() {
+    let results = run_seeds(200, |seed| run_simulation(seed, None));
     assert!(
         results.iter().any(|counts| counts.iter().all(|count| *count > 0)),
         "no history had a bypass and a checkpoint"
@@ -425,8 +432,7 @@ fn store_matches_the_model_across_crashes() {
 #[test]
 fn transient_and_lasting_errors_of_any_access_lose_nothing() {
     use AccessKind::{Allocate, Flush, FlushWrite, Read, Write};
-    for seed in 0..100 {
-        println!("seed {seed}");
+    run_seeds(100, |seed| {
         let mut simulation = Simulation::new(seed, None);
         for kind in [Write, Read, FlushWrite, Read, Flush, Read, Allocate, Read] {
             (0..1000).for_each(|_| simulation.run_step());
@@ -457,7 +463,7 @@ fn transient_and_lasting_errors_of_any_access_lose_nothing() {
             simulation.crash_store();
             simulation.recover_store();
         }
-    }
+    });
 }
 
 #[test]
