@@ -33,7 +33,8 @@ const NODES_PER_VERDICT: usize = 50;
 const NODES_PER_REBUILD: usize = 100;
 /// The exclusion doubles with each failed probe and each relapse.
 const MIN_EXCLUSION: Duration = Duration::from_secs(5);
-const MAX_EXCLUSION: Duration = Duration::from_secs(320);
+/// Also how long a node that has recovered may leave its volumes with one copy fewer.
+const MAX_EXCLUSION: Duration = Duration::from_secs(160);
 /// A verdict within this time of the previous exclusion is a relapse.
 const RELAPSE_PERIOD: Duration = Duration::from_secs(600);
 /// How long a node must be without a symptom to pass its probe.

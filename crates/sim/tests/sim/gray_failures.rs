@@ -303,3 +303,23 @@ fn ten_power_losses_during_a_wave_all_fail_over() {
         world.check_no_error_within(seconds(3))
     });
 }
+
+#[test]
+fn volumes_heal_in_time_after_the_longest_exclusion() {
+    check_fleet(NODE_COUNT, |world| {
+        // Each hang doubles the next exclusion.
+        for is_hung in [true, false].repeat(6) {
+            world.set_disk_hung(FAULTY_NODE, is_hung);
+            write_block(world, 0)?;
+            world.run_for(seconds(8))?;
+        }
+        run_load(world, None, 4)?;
+        run_load(world, Some(Fault::SlowDisk), 4)?;
+        run_load(world, None, 1)?;
+        assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+        let start = world.get_time();
+        world.wait_for_healthy_volumes()?;
+        assert!(world.get_time() > start + seconds(100), "the exclusion was not the longest");
+        Ok(())
+    });
+}
