@@ -37,6 +37,8 @@ pub enum Safeguard {
     CatchUp,
     /// A member whose committed entries are not in the chosen log never catches up.
     Lineage,
+    /// A member whose log continues beyond the chosen one is no source.
+    SourceLineage,
 }
 
 #[derive(Clone, Debug)]

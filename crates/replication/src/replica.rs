@@ -158,6 +158,21 @@ impl Replica {
             .is_none_or(|state| record.is_in_history(state.get_last_position().epoch))
     }
 
+    /// Whether this log includes `source`, the committed position of a copy's source, or is going to. A source omits
+    /// the blocks that its later entries have overwritten, so those entries must arrive here too.
+    pub fn may_copy_from(&self, context: &Context, source: Position, is_source_required: bool) -> bool {
+        let Some(state) = self.get_state(context) else { return true };
+        let is_ahead_in_older_epoch =
+            source > state.committed && !state.contains(source) && source.epoch < state.fenced_epoch;
+        // The next target chooses the most advanced log of the required members.
+        let may_be_chosen = is_source_required
+            && self.session.as_ref().is_none_or(|session| session.phase == SessionPhase::Opened);
+        let may_be_abandoned = is_ahead_in_older_epoch
+            && !may_be_chosen
+            && context.config.has_safeguard(Safeguard::SourceLineage);
+        !may_be_abandoned && !state.lineage.excludes_position(state.committed, source)
+    }
+
     pub fn is_diverged(&self) -> bool {
         matches!(self.condition, Condition::Diverged { .. })
     }

@@ -125,8 +125,7 @@ impl World {
                 }
                 None
             }
-            // With old disks in place of the others, the blocks that a lost log leaves corrupt have no source.
-            (Step::FailLogReads, _) if !allows_loss => {
+            (Step::FailLogReads, _) => {
                 group.into_iter().for_each(|index| self.restart_with_unreadable_log(index));
                 None
             }
@@ -149,12 +148,7 @@ impl World {
                     force,
                 })
             }
-            (Step::DeleteNode, _) => {
-                // A deleted node registers again without its labels.
-                self.label_commands.remove(&index);
-                self.retirements.retired_nodes.remove(&index);
-                Some(Command::RemoveNode { node, force })
-            }
+            (Step::DeleteNode, _) => Some(self.prepare_node_deletion(index, force)),
             (Step::Evacuate, _) => {
                 Some(Command::Evacuate(api::EvacuateRequest { nodes: vec![node], cancel: is_variant }))
             }
@@ -164,10 +158,17 @@ impl World {
                 assume_current: !is_variant,
             })),
             (Step::Verify, Some(volume)) => Some(Command::Verify { volume }),
-            (Step::RollBackDisks | Step::FailLogReads | Step::RecoverVolume | Step::Verify, _) => None,
+            (Step::RollBackDisks | Step::RecoverVolume | Step::Verify, _) => None,
         };
         command.into_iter().for_each(|command| _ = self.submit_command(command));
         Ok(())
+    }
+
+    /// Stops checking the node's labels, because a deleted node registers again without them.
+    pub(crate) fn prepare_node_deletion(&mut self, index: usize, force: bool) -> Command {
+        self.label_commands.remove(&index);
+        self.retirements.retired_nodes.remove(&index);
+        Command::RemoveNode { node: get_node_name(index), force }
     }
 
     pub fn list_orphans(&self) -> Vec<api::Orphan> {

@@ -226,9 +226,9 @@ impl CatchUp {
         }
         let copy = self.copies.remove(self.copies.iter().position(|copy| copy.tag == tag)?);
         self.sources.has_session = replica.has_session();
+        let is_required = record.iter_required_members().any(|member| member.replica == copy.source);
         let is_in_history = |reply: &ScanReply| {
-            let mut positions = replica.get_state(context).zip(reply.committed).into_iter();
-            !positions.any(|(state, source)| state.lineage.excludes_position(state.committed, source))
+            reply.committed.is_none_or(|committed| replica.may_copy_from(context, committed, is_required))
         };
         let Some((result, progress)) =
             reply.filter(is_in_history).and_then(|reply| copy.accept_reply(&mut self.sources, record, reply))

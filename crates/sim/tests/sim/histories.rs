@@ -131,3 +131,24 @@ fn later_restore_neither_adopts_nor_deletes_the_orphan_of_a_rollback_in_place() 
         Ok(())
     });
 }
+
+/// A source omits the blocks that it has overwritten later, and here those writes never reach the destination.
+#[test]
+fn stale_member_that_is_ahead_of_the_chosen_log_is_no_source() {
+    check_counterexample(Safeguard::SourceLineage, |world| {
+        world.allow_data_loss();
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        world.run_for(seconds(2))?;
+        let data = world.locate_block(0, CORRUPT_BLOCK).data;
+        world.copy_disk(0);
+        write_blocks(world, 0..8)?;
+        world.run_for(seconds(2))?;
+        retire_node(world, 2)?;
+        (0..2).for_each(|node| world.cut_power(node));
+        world.roll_back_disk(0);
+        world.erase_disk(1);
+        (0..2).for_each(|node| world.start_node(node));
+        world.damage_disk(0, |disk| disk.set_bad_sector(&data.file_name, data.offset));
+        world.run_for(seconds(10))
+    });
+}
