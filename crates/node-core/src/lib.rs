@@ -3,6 +3,7 @@
 //!
 //! `NodeCore` owns no socket, file, clock or random source, so the daemon and the simulator both run it.
 //! A driver passes events to the `handle_*` methods, then calls `process`, and carries out each `Output`.
+//! `ShardCore` and `ShardDriver` are the same for each shard.
 
 mod found_disks;
 mod identity;
@@ -10,6 +11,7 @@ mod inventory;
 mod messages;
 mod outbox;
 mod reporter;
+mod shard;
 mod shutdown;
 mod streams;
 
@@ -30,6 +32,7 @@ use self::identity::Identity;
 use self::inventory::InventoryTracker;
 use self::outbox::Outbox;
 pub use self::reporter::{Reporter, ShardReport};
+pub use self::shard::{RoutedMessage, ShardCore, ShardDriver};
 use self::shutdown::Shutdown;
 pub use self::streams::StreamId;
 use self::streams::Streams;

@@ -123,8 +123,11 @@ impl World {
 
     pub fn get_coverage(&self) -> Coverage {
         let mut coverage = self.environment.monitor.coverage;
-        for statistics in
-            self.nodes.values().flat_map(|node| &node.shards).map(|shard| shard.replicator.get_statistics())
+        for statistics in self
+            .nodes
+            .values()
+            .flat_map(|node| &node.shards)
+            .map(|shard| shard.core.replicator.get_statistics())
         {
             coverage.catch_up_bytes += statistics.catch_up_bytes;
             coverage.repaired_block_count += statistics.repaired_block_count;

@@ -8,9 +8,10 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use voldrain_replication::FinishedRequest;
 use voldrain_types::{
-    ACTIVITY_INTERVAL, ACTIVITY_WINDOW, HostOperation, HostRequest, LatencySummary, NodeId, RateLimits,
-    TargetActivity, Timestamp, VolumeId,
+    ACTIVITY_INTERVAL, ACTIVITY_WINDOW, LatencySummary, NodeId, RateLimits, TargetActivity, Timestamp,
+    VolumeId,
 };
 
 use crate::latency_histogram::LatencyBuckets;
@@ -20,26 +21,6 @@ const SAMPLES_PER_WINDOW: usize = (ACTIVITY_WINDOW.as_secs() / ACTIVITY_INTERVAL
 const MIN_WINDOW: Duration = Duration::from_secs(1);
 /// A volume that uses this fraction of a rate limit counts as limited by it.
 const RATE_LIMIT_FRACTION: f64 = 0.9;
-
-/// What the meter needs to know of a request when it ends.
-#[derive(Clone, Copy)]
-pub(super) struct MeteredRequest {
-    volume: VolumeId,
-    received_at: Timestamp,
-    is_read: bool,
-    transferred_bytes: u32,
-}
-
-impl MeteredRequest {
-    pub fn new(request: &HostRequest) -> Self {
-        let (is_read, transferred_bytes) = match &request.operation {
-            HostOperation::Read { length_bytes, .. } => (true, *length_bytes),
-            HostOperation::Write { data, .. } => (false, data.len() as u32),
-            HostOperation::Zero { .. } => (false, 0),
-        };
-        Self { volume: request.volume, received_at: request.received_at, is_read, transferred_bytes }
-    }
-}
 
 /// A target at the end of a sample.
 pub(super) struct SampledTarget<'a> {
@@ -59,7 +40,7 @@ struct Sample {
 }
 
 impl Sample {
-    fn get_latencies(&mut self, request: &MeteredRequest) -> &mut LatencySummary {
+    fn get_latencies(&mut self, request: &FinishedRequest) -> &mut LatencySummary {
         if request.is_read { &mut self.reads } else { &mut self.writes }
     }
 }
@@ -121,7 +102,7 @@ impl ActivityMeter {
         self.targets.entry(volume).or_insert_with(|| TargetMeter { started_at: now, ..Default::default() });
     }
 
-    pub fn record_completion(&mut self, now: Timestamp, request: &MeteredRequest) {
+    pub fn record_completion(&mut self, now: Timestamp, request: &FinishedRequest) {
         let latency = now.saturating_sub(request.received_at);
         if request.is_read { &mut self.read_buckets } else { &mut self.write_buckets }.record(latency);
         let sample = &mut self.targets.entry(request.volume).or_default().current;
@@ -130,7 +111,7 @@ impl ActivityMeter {
     }
 
     /// Records a request that is still in flight, or that its host must retry.
-    pub fn record_wait(&mut self, now: Timestamp, request: &MeteredRequest) {
+    pub fn record_wait(&mut self, now: Timestamp, request: &FinishedRequest) {
         let sample = &mut self.targets.entry(request.volume).or_default().current;
         sample.get_latencies(request).record_wait(now.saturating_sub(request.received_at));
     }
@@ -174,8 +155,15 @@ mod tests {
     const VOLUME: VolumeId = VolumeId(1);
     const MILLISECOND: Duration = Duration::from_millis(1);
 
-    fn build_write(received_at: Timestamp) -> MeteredRequest {
-        MeteredRequest { volume: VOLUME, received_at, is_read: false, transferred_bytes: 4096 }
+    fn build_write(received_at: Timestamp) -> FinishedRequest {
+        FinishedRequest {
+            volume: VOLUME,
+            received_at,
+            is_read: false,
+            transferred_bytes: 4096,
+            submitted_at: received_at,
+            delay_cause: voldrain_types::WaitCause::Process,
+        }
     }
 
     fn finish_sample(meter: &mut ActivityMeter, limits: RateLimits) -> TargetActivity {

@@ -72,7 +72,7 @@ impl Shard {
         let (disk, mut store) = ShardDisk::new(DiskKey::Additional(id), store, &self.registry)?;
         store.set_time(self.now);
         self.disks.push(disk);
-        self.replicator.add_disk(self.now, id, store);
+        self.core.replicator.add_disk(self.now, id, store);
         Ok(())
     }
 
@@ -80,7 +80,7 @@ impl Shard {
         let Some(index) = self.disks.iter().position(|disk| disk.key == DiskKey::Additional(id)) else {
             return Ok(());
         };
-        let (mut disk, store) = (self.disks.remove(index), self.replicator.remove_disk(self.now, id));
+        let (mut disk, store) = (self.disks.remove(index), self.core.replicator.remove_disk(self.now, id));
         disk.publish_health(self.shards.get_metrics(), false, false);
         // The queue waits for its requests, and the store's lock must outlast them.
         std::thread::Builder::new().name("disk-close".into()).spawn(move || drop((disk, store))).map(drop)
@@ -88,20 +88,20 @@ impl Shard {
 
     pub fn collect_completions(&mut self) {
         for disk in &mut self.disks {
-            let store = disk.get_store(self.replicator.get_store_mut());
+            let store = disk.get_store(self.core.replicator.get_store_mut());
             disk.driver.collect_completions(store, self.now);
         }
     }
 
     pub fn submit_disk_requests(&mut self) {
         for disk in &mut self.disks {
-            let store = disk.get_store(self.replicator.get_store_mut());
+            let store = disk.get_store(self.core.replicator.get_store_mut());
             disk.driver.submit_requests(store);
         }
     }
 
     pub fn get_disk_deadline(&mut self) -> Option<Timestamp> {
-        let (stores, now) = (self.replicator.get_store_mut(), self.now);
+        let (stores, now) = (self.core.replicator.get_store_mut(), self.now);
         self.disks.iter().filter_map(|disk| disk.driver.get_next_deadline(disk.get_store(stores), now)).min()
     }
 
@@ -113,10 +113,10 @@ impl Shard {
                 let current = disk.driver.get_counts();
                 metrics.add_io_counts(std::mem::replace(&mut disk.published_io_counts, current), current);
             }
-            let is_hung = self.replicator.is_disk_hung(disk.key);
-            let failure = disk.get_store(self.replicator.get_store_mut()).get_failure();
+            let is_hung = self.core.replicator.is_disk_hung(disk.key);
+            let failure = disk.get_store(self.core.replicator.get_store_mut()).get_failure();
             let [has_failed, has_hang_changed] = disk.publish_health(metrics, failure.is_some(), is_hung);
-            let (shard, path) = (self.index, disk.disk.path.display());
+            let (shard, path) = (self.core.index, disk.disk.path.display());
             if has_failed {
                 tracing::error!(shard, %path, reason = failure, "the store failed: repair the disk and restart the node");
             }
@@ -135,10 +135,10 @@ impl Shard {
             let (key, path) = (disk.key, disk.disk.path.clone());
             if let (DiskKey::Additional(_), true) = (key, disk.is_published_as_hung) {
                 // Its queue would wait for the disk, and the kernel may still use the buffers.
-                std::mem::forget((self.replicator.get_store_mut().remove_store(key), disk));
+                std::mem::forget((self.core.replicator.get_store_mut().remove_store(key), disk));
                 continue;
             }
-            let store = disk.get_store(self.replicator.get_store_mut());
+            let store = disk.get_store(self.core.replicator.get_store_mut());
             match disk.driver.shut_down(store, || self.shards.get_time()) {
                 Err(error) if key == DiskKey::DataDirectory => result = Err(error),
                 Err(error) => tracing::warn!(path = %path.display(), %error, "cannot close a store"),

@@ -4,11 +4,11 @@ mod activity_meter;
 mod connections;
 mod counters;
 mod disks;
+mod driver;
 mod event_loop;
-mod host_side;
 mod load_meter;
 mod mailbox;
-mod replica_side;
+mod measurements;
 mod store_driver;
 mod threads;
 mod time_slice;
@@ -21,12 +21,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use tokio::sync::mpsc::UnboundedSender;
-use voldrain_node_core::{ShardCommand, ShardReport};
+use voldrain_node_core::{RoutedMessage, ShardCommand, ShardReport};
 use voldrain_nvme::server::{ConnectionOptions, Handshake};
 use voldrain_replication::{LinkKey, ReplicationConfig};
-use voldrain_types::{
-    DiskId, HostId, HostRequest, HostResponse, NodeId, PathState, RunId, Timestamp, VolumeId,
-};
+use voldrain_types::{DiskId, NodeId, RunId, Timestamp, VolumeId};
 
 use self::event_loop::Shard;
 use self::mailbox::Mailbox;
@@ -65,25 +63,7 @@ pub(crate) enum ShardMessage {
     AddDisk(DiskId, Box<OpenStore>),
     RemoveDisk(DiskId),
     Stop,
-    // The remaining messages pass between shards.
-    HostRequest {
-        origin_index: u16,
-        request: HostRequest,
-    },
-    CancelRequests {
-        host: HostId,
-        volume: VolumeId,
-    },
-    HostResponse(HostResponse),
-    PathState {
-        volume: VolumeId,
-        state: PathState,
-    },
-    /// The hosts connected to shard `origin_index` have read the volume's non-optimized state.
-    VolumePrepared {
-        origin_index: u16,
-        volume: VolumeId,
-    },
+    FromShard(RoutedMessage),
 }
 
 pub(crate) struct ConnectRequest {

@@ -16,7 +16,7 @@ const MAX_EVENT_COUNT: usize = 256;
 pub(super) fn run_shard(mut shard: Shard, mut poll: mio::Poll, busy_poll: Duration) -> Result<()> {
     let mut events = mio::Events::with_capacity(MAX_EVENT_COUNT);
     while !shard.is_stopping {
-        wait_for_events(shard.shards.get_shard(shard.index), &mut poll, &mut events, busy_poll)?;
+        wait_for_events(shard.shards.get_shard(shard.core.index), &mut poll, &mut events, busy_poll)?;
         shard.run_iteration(&events)?;
     }
     shard.close()

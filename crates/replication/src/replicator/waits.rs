@@ -9,22 +9,27 @@ use voldrain_types::{
 use super::Replicator;
 use crate::flow::Direction;
 
-/// What `Replicator::explain_wait` needs to know of a request once it has been answered.
+/// What `Replicator::explain_wait` and the metrics need to know of a request once it has been answered.
 #[derive(Clone, Copy)]
 pub struct FinishedRequest {
     pub volume: VolumeId,
     pub received_at: Timestamp,
     pub is_read: bool,
-    submitted_at: Timestamp,
-    delay_cause: WaitCause,
+    pub transferred_bytes: u32,
+    pub submitted_at: Timestamp,
+    pub delay_cause: WaitCause,
 }
 
 impl FinishedRequest {
     /// `submitted_at` is when `request` is passed to the replicator.
     pub fn new(submitted_at: Timestamp, request: &HostRequest) -> Self {
         let HostRequest { volume, received_at, delay_cause, .. } = *request;
-        let is_read = matches!(request.operation, HostOperation::Read { .. });
-        Self { volume, received_at, is_read, submitted_at, delay_cause }
+        let (is_read, transferred_bytes) = match &request.operation {
+            HostOperation::Read { length_bytes, .. } => (true, *length_bytes),
+            HostOperation::Write { data, .. } => (false, data.len() as u32),
+            HostOperation::Zero { .. } => (false, 0),
+        };
+        Self { volume, received_at, is_read, transferred_bytes, submitted_at, delay_cause }
     }
 }
 

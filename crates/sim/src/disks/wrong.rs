@@ -131,7 +131,7 @@ impl World {
                     return Some(format!("{name} is not online"));
                 };
                 let replicas = Vec::from_iter(
-                    node.shards.iter().flat_map(|shard| shard.replicator.get_store().list_replicas()),
+                    node.shards.iter().flat_map(|shard| shard.core.replicator.get_store().list_replicas()),
                 );
                 let others = replicas.iter().filter(|replica| orphans.get(&replica.0) != Some(&name));
                 if others.count() as u64 != view.replica_count {

@@ -80,6 +80,7 @@ impl NodeProcess {
     }
 
     pub(super) fn apply_admitted_disks(&mut self, environment: &mut Environment) {
+        self.receive_all_messages(environment);
         for slot in 0..self.disk.additional.len() {
             let disk = &mut self.disk.additional[slot];
             let mut claims = self.admitted_disks.iter().filter(|_| disk.is_mounted);
@@ -96,7 +97,7 @@ impl NodeProcess {
                     disk.is_open = true;
                     for (shard, mut store) in self.shards.iter_mut().zip(stores) {
                         store.set_time(environment.now);
-                        shard.replicator.add_disk(environment.now, claim.id, store);
+                        shard.core.replicator.add_disk(environment.now, claim.id, store);
                     }
                 }
                 Err(error) => disk.open_error = Some(error.to_string()),
@@ -114,7 +115,9 @@ impl NodeProcess {
                 .retain(|_, work| !matches!(work, DiskWork::Request(store, _) if store.disk == key));
             self.hung_requests.remove(&key);
             self.observe_replicas(environment);
-            self.shards.iter_mut().for_each(|shard| drop(shard.replicator.remove_disk(environment.now, id)));
+            self.shards
+                .iter_mut()
+                .for_each(|shard| drop(shard.core.replicator.remove_disk(environment.now, id)));
             self.drain_replicator(environment);
         }
     }
@@ -135,8 +138,9 @@ impl NodeProcess {
     }
 
     fn get_disk_health(&self, disk: DiskKey) -> DiskHealth {
-        let mut stores = self.shards.iter().filter_map(|shard| shard.replicator.get_store().find_store(disk));
-        let is_hung = self.shards.iter().any(|shard| shard.replicator.is_disk_hung(disk));
+        let mut stores =
+            self.shards.iter().filter_map(|shard| shard.core.replicator.get_store().find_store(disk));
+        let is_hung = self.shards.iter().any(|shard| shard.core.replicator.is_disk_hung(disk));
         DiskHealth::new(stores.any(|store: &Store| store.get_failure().is_some()), is_hung)
     }
 

@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use rand::Rng;
 use voldrain_node_core::{Config, Exit, NodeCore, Output, ShardCommand};
-use voldrain_nvme::server as nvme;
-use voldrain_replication::Safeguard;
 use voldrain_types::RunId;
-use voldrain_types::control::{Endpoint, Update};
-use voldrain_types::health::{HealthSample, LinkSample};
+use voldrain_types::control::Endpoint;
 
+use super::shard::ShardMessage;
 use super::{NodeDisk, NodeProcess, SocketRole};
 use crate::network::{Machine, Message, Port};
 use crate::process::{Environment, get_node_endpoint, get_node_name, resolve_endpoint};
@@ -46,20 +44,7 @@ impl NodeProcess {
         self.core.request_shutdown(environment.now);
     }
 
-    pub(super) fn report_health(
-        &mut self,
-        environment: &mut Environment,
-        shard: usize,
-        mut sample: HealthSample,
-    ) {
-        for (&peer, &machine) in &self.peers {
-            let counts = environment.network.loss.counts.remove(&(Machine::Node(self.index), machine));
-            sample.add_links(counts.map(|counts| LinkSample { peer, ..counts }));
-        }
-        self.shards[shard].reporter.get_pending().health_samples.push(sample);
-    }
-
-    /// Returns whether the core had a command for the shard.
+    /// Returns whether the core had a command for the shards.
     pub(super) fn drain_core(&mut self, environment: &mut Environment) -> bool {
         let (now, mut has_command) = (environment.now, false);
         loop {
@@ -87,7 +72,7 @@ impl NodeProcess {
                     }
                 }
                 Output::Shards(command) => {
-                    self.apply_command(environment, command);
+                    self.send_to_shards(environment, command);
                     has_command = true;
                 }
                 Output::Save(save) => self.start_save(environment, save),
@@ -110,40 +95,22 @@ impl NodeProcess {
         }
     }
 
-    fn apply_command(&mut self, environment: &mut Environment, command: ShardCommand) {
-        let now = environment.now;
-        match command {
-            ShardCommand::Snapshot { node, snapshot_number, update, .. } => {
-                self.disk.is_approved = false;
-                self.drain_replicator(environment);
-                self.shards.iter_mut().for_each(|shard| shard.reporter.start_snapshot(snapshot_number));
-                let config = nvme::ServerConfig {
-                    node,
-                    random_seed: [0; 32],
-                    buffer_bytes: if super::has_tight_limits(environment) { 128 << 10 } else { 512 << 20 },
-                };
-                let nvme = self.nvme.get_or_insert_with(|| nvme::NvmeServer::new(config));
-                nvme.skips_round_trip =
-                    environment.settings.removed_safeguard == Some(Safeguard::WriteRoundTrip);
-                nvme.handle_snapshot(now, &update);
-                self.shards.iter_mut().for_each(|shard| shard.replicator.handle_snapshot(now, node, &update));
-                self.finish_update(environment, &update);
+    fn send_to_shards(&mut self, environment: &mut Environment, command: ShardCommand) {
+        self.disk.is_approved &= !matches!(command, ShardCommand::Snapshot { .. });
+        let indexes = match &command {
+            ShardCommand::Snapshot { update, .. } | ShardCommand::Update(update) => {
+                let peers = update.peers.iter();
+                self.peers.extend(peers.map(|peer| (peer.id, resolve_endpoint(&peer.replication_endpoint))));
+                0..self.shards.len()
             }
-            ShardCommand::Update(update) => {
-                self.nvme.iter_mut().for_each(|nvme| nvme.handle_update(now, &update));
-                self.shards.iter_mut().for_each(|shard| shard.replicator.handle_update(now, &update));
-                self.finish_update(environment, &update);
+            ShardCommand::Verify { volume, .. } => {
+                let index = usize::from(volume.get_shard_index(environment.settings.shard_count));
+                index..index + 1
             }
-            ShardCommand::Verify { request_id, volume } => {
-                self.get_volume_shard(volume).replicator.start_verify(now, request_id, volume)
-            }
-        }
-    }
-
-    fn finish_update(&mut self, environment: &mut Environment, update: &Update) {
-        self.peers
-            .extend(update.peers.iter().map(|peer| (peer.id, resolve_endpoint(&peer.replication_endpoint))));
-        self.drain_replicator(environment);
-        self.shards.iter_mut().for_each(|shard| shard.reporter.handle_update(update));
+        };
+        indexes.for_each(|index| {
+            self.shards[index].enqueue(environment, ShardMessage::Command(command.clone()))
+        });
+        self.receive_due_messages(environment);
     }
 }

@@ -138,6 +138,7 @@ impl NodeProcess {
     pub fn iter_stores(&mut self) -> impl Iterator<Item = (StoreKey, &mut Store)> {
         self.shards.iter_mut().enumerate().flat_map(|(shard, state)| {
             state
+                .core
                 .replicator
                 .get_store_mut()
                 .iter_stores_mut()
@@ -146,7 +147,7 @@ impl NodeProcess {
     }
 
     fn get_store(&mut self, key: StoreKey) -> &mut Store {
-        let stores = self.shards[key.shard].replicator.get_store_mut();
+        let stores = self.shards[key.shard].core.replicator.get_store_mut();
         stores.find_store_mut(key.disk).expect("the requests of a closed disk are dropped")
     }
 
@@ -202,6 +203,7 @@ impl NodeProcess {
     /// Finishes the requests of a node's only store, and a checkpoint, at once.
     pub fn write_checkpoint(&mut self) -> &mut Store {
         let store = self.shards[0]
+            .core
             .replicator
             .get_store_mut()
             .find_store_mut(DiskKey::DataDirectory)

@@ -1,11 +1,10 @@
-//! A simulated node: the production replicators, stores and NVMe server on simulated disks and a simulated network.
-//!
-//! Each shard has its replicator, its links and a store on each disk. One NVMe server serves the hosts of all shards.
+//! A simulated node: the production replicators, stores and NVMe servers on simulated disks and a simulated network.
 
 mod additional_disks;
 mod control;
-mod data_path;
 mod disk;
+mod observations;
+mod shard;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,38 +12,32 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use rand::Rng;
-use voldrain_engine::{Store, StoreError};
-use voldrain_node_core::{NodeCore, Reporter, StreamId};
+use voldrain_engine::StoreError;
+use voldrain_node_core::{NodeCore, StreamId};
 use voldrain_nvme::server as nvme;
 use voldrain_replication::message::{Address, SessionId};
-use voldrain_replication::{ConnectionId, LinkKey, ReplicationConfig, Replicator};
-use voldrain_storage::StoreSet;
-use voldrain_types::{DiskKey, NodeId, ReplicaId, ReplicaStatus, RunId, Timestamp, VolumeId};
+use voldrain_replication::{ConnectionId, LinkKey, ReplicationConfig};
+use voldrain_types::{DiskKey, NodeId, ReplicaId, ReplicaStatus, RunId, Timestamp};
 
 pub use self::additional_disks::{AdditionalDevice, get_disk_path};
 pub use self::disk::NodeDisk;
 use self::disk::{DiskWork, open_stores};
+use self::shard::Shard;
 use crate::bandwidth::{DiskBandwidth, IopsLimit};
 use crate::network::{Machine, Message, Packet, Port, Socket};
 use crate::process::{Environment, Process};
 
 enum SocketRole {
     Control(StreamId),
-    /// This and the next have the index of their shard.
+    /// This and the following have the index of their shard.
     Link(usize, LinkKey),
     Inbound(usize),
-    Nvme(nvme::ConnectionKey, BytesMut),
+    Nvme(usize, nvme::ConnectionKey, BytesMut),
 }
 
 /// Runs with a short log window also get so little memory and credit that the hosts' few small requests wait.
 fn has_tight_limits(environment: &Environment) -> bool {
     environment.settings.window_entry_count < 512
-}
-
-pub struct Shard {
-    pub replicator: Replicator<StoreSet<Store>>,
-    reporter: Reporter,
-    link_sockets: BTreeMap<LinkKey, Socket>,
 }
 
 pub struct NodeProcess {
@@ -54,8 +47,6 @@ pub struct NodeProcess {
     pub shards: Vec<Shard>,
     /// The latest answer of the controller about the additional disks.
     admitted_disks: Vec<voldrain_types::DiskClaim>,
-    /// Exists from the first snapshot, which gives the node its identifier.
-    nvme: Option<nvme::NvmeServer>,
     pub disk_delay: Range<Duration>,
     pub iops_limits: BTreeMap<DiskKey, IopsLimit>,
     /// Added to `disk_delay` for the saves of `core`.
@@ -66,7 +57,6 @@ pub struct NodeProcess {
     disk_work: BTreeMap<(Timestamp, u64), DiskWork>,
     disk_work_count: u64,
     sockets: BTreeMap<Socket, SocketRole>,
-    nvme_sockets: BTreeMap<nvme::ConnectionKey, Socket>,
     peers: BTreeMap<NodeId, Machine>,
     core: NodeCore,
     control_sockets: BTreeMap<StreamId, Socket>,
@@ -75,8 +65,7 @@ pub struct NodeProcess {
     pub should_restart: bool,
     /// The latest status of each replica in this run.
     pub replica_statuses: BTreeMap<ReplicaId, ReplicaStatus>,
-    /// For the monitor: the volume of each write in progress, and the address of each session.
-    write_volumes: BTreeMap<u64, VolumeId>,
+    /// For the monitor: the address of each session.
     session_addresses: BTreeMap<(Socket, SessionId), Address>,
 }
 
@@ -95,11 +84,8 @@ impl NodeProcess {
             removed_safeguard: environment.settings.removed_safeguard,
             ..ReplicationConfig::new(run, shard_index, shard_count)
         };
-        let shards = Vec::from_iter((0..).zip(stores).map(|(shard_index, store)| Shard {
-            replicator: Replicator::new(build_config(shard_index), StoreSet::new(store)),
-            reporter: Reporter::new(shard_index, shard_count),
-            link_sockets: BTreeMap::new(),
-        }));
+        let shards =
+            Vec::from_iter((0..).zip(stores).map(|(index, store)| Shard::new(build_config(index), store)));
         environment.network.listening_machines.insert(Machine::Node(index));
         let mut node = Self {
             index,
@@ -108,7 +94,6 @@ impl NodeProcess {
             disk,
             shards,
             admitted_disks: Vec::new(),
-            nvme: None,
             iops_limits: BTreeMap::new(),
             disk_delay: Duration::ZERO..environment.settings.max_disk_delay,
             save_delay: Duration::ZERO,
@@ -117,14 +102,12 @@ impl NodeProcess {
             disk_work: BTreeMap::new(),
             disk_work_count: 0,
             sockets: BTreeMap::new(),
-            nvme_sockets: BTreeMap::new(),
             peers: BTreeMap::new(),
             control_sockets: BTreeMap::new(),
             is_shutdown_requested: false,
             is_shutdown_permitted: false,
             should_restart: false,
             replica_statuses: BTreeMap::new(),
-            write_volumes: BTreeMap::new(),
             session_addresses: BTreeMap::new(),
         };
         (0..node.disk.additional.len()).for_each(|slot| node.disk.additional[slot].add_token(environment));
@@ -134,7 +117,7 @@ impl NodeProcess {
 
     /// Ends the process in the middle of its queued disk work.
     pub fn crash(mut self, environment: &mut Environment, has_power: bool) -> NodeDisk {
-        for statistics in self.shards.iter().map(|shard| shard.replicator.get_statistics()) {
+        for statistics in self.shards.iter().map(|shard| shard.core.replicator.get_statistics()) {
             environment.monitor.coverage.catch_up_bytes += statistics.catch_up_bytes;
             environment.monitor.coverage.repaired_block_count += statistics.repaired_block_count;
         }
@@ -157,19 +140,21 @@ impl NodeProcess {
 impl Process for NodeProcess {
     fn handle_packet(&mut self, environment: &mut Environment, socket: Socket, packet: Packet) {
         let now = environment.now;
-        match (packet, self.sockets.get_mut(&socket), &mut self.nvme) {
-            (Packet::Accept(Port::Nvme), _, Some(nvme)) => {
-                let options = nvme::ConnectionOptions::TRUSTED_LOOPBACK;
-                let key = nvme.accept_connection(now, nvme::Handshake::new(), options);
-                self.sockets.insert(socket, SocketRole::Nvme(key, BytesMut::new()));
-                self.nvme_sockets.insert(key, socket);
-            }
-            (Packet::Accept(Port::Replication), _, Some(_)) => {
+        // The daemon passes a new connection through the mailbox of its shard.
+        if matches!(packet, Packet::Accept(_)) {
+            self.receive_all_messages(environment);
+        }
+        let has_snapshot = self.shards[0].core.nvme.is_some();
+        match (packet, self.sockets.get_mut(&socket)) {
+            (Packet::Accept(_), _) if !has_snapshot => environment.network.close(socket),
+            (Packet::Accept(Port::Nvme), _) => self.accept_host(environment, socket),
+            (Packet::Accept(Port::Replication), _) => {
                 let machine = environment.network.find_peer_machine(socket);
                 match self.peers.iter().rfind(|(_, peer)| Some(**peer) == machine) {
                     Some((source, _)) => {
                         let shard = environment.network.get_requested_shard(socket);
                         self.shards[shard]
+                            .core
                             .replicator
                             .handle_connection_opened(ConnectionId(socket.0), *source);
                         self.sockets.insert(socket, SocketRole::Inbound(shard));
@@ -178,41 +163,39 @@ impl Process for NodeProcess {
                 }
             }
             (Packet::Accept(_), ..) => environment.network.close(socket),
-            (Packet::Connected, Some(SocketRole::Control(stream)), _) => {
+            (Packet::Connected, Some(SocketRole::Control(stream))) => {
                 let hello = self.core.handle_connected(*stream);
                 environment.network.send(socket, Message::FromNode(Box::new(hello)));
             }
-            (Packet::Connected, Some(SocketRole::Link(shard, key)), _) => {
-                self.shards[*shard].replicator.handle_link_up(now, *key)
+            (Packet::Connected, Some(SocketRole::Link(shard, key))) => {
+                self.shards[*shard].core.replicator.handle_link_up(now, *key)
             }
-            (Packet::Data(Message::FromController(message)), Some(SocketRole::Control(stream)), _) => {
+            (Packet::Data(Message::FromController(message)), Some(SocketRole::Control(stream))) => {
                 self.core.handle_message(now, *stream, message);
                 self.drain_core(environment);
             }
-            (Packet::Data(Message::Request(request)), Some(&mut SocketRole::Inbound(shard)), _) => {
+            (Packet::Data(Message::Request(request)), Some(&mut SocketRole::Inbound(shard))) => {
                 self.handle_request(environment, shard, socket, request)
             }
-            (Packet::Data(Message::Reply(reply)), Some(SocketRole::Link(shard, key)), _) => {
-                self.shards[*shard].replicator.handle_reply(now, *key, reply)
+            (Packet::Data(Message::Reply(reply)), Some(SocketRole::Link(shard, key))) => {
+                self.shards[*shard].core.replicator.handle_reply(now, *key, reply)
             }
-            (Packet::Data(Message::Nvme(bytes)), Some(SocketRole::Nvme(key, buffer)), Some(nvme)) => {
+            (Packet::Data(Message::Nvme(bytes)), Some(SocketRole::Nvme(shard, key, buffer))) => {
                 buffer.extend_from_slice(&bytes);
-                nvme.handle_received(now, *key, buffer);
+                self.shards[*shard].core.get_nvme().handle_received(now, *key, buffer);
             }
-            (Packet::Closed, Some(_), nvme) => match (self.sockets.remove(&socket), nvme) {
-                (Some(SocketRole::Link(shard, key)), _) => {
+            (Packet::Closed, Some(_)) => match self.sockets.remove(&socket) {
+                Some(SocketRole::Link(shard, key)) => {
                     self.shards[shard].link_sockets.remove(&key);
-                    self.shards[shard].replicator.handle_link_down(now, key);
+                    self.shards[shard].core.replicator.handle_link_down(now, key);
                 }
-                (Some(SocketRole::Nvme(key, _)), Some(nvme)) => {
-                    self.nvme_sockets.remove(&key);
-                    nvme.handle_connection_closed(now, key);
+                Some(SocketRole::Nvme(shard, key, _)) => {
+                    self.shards[shard].host_sockets.remove(&key);
+                    self.shards[shard].core.get_nvme().handle_connection_closed(now, key);
                 }
-                (Some(SocketRole::Control(stream)), _) => {
-                    self.core.handle_closed(now, stream, "it is closed")
-                }
-                (Some(SocketRole::Inbound(shard)), _) => {
-                    self.shards[shard].replicator.handle_connection_closed(ConnectionId(socket.0))
+                Some(SocketRole::Control(stream)) => self.core.handle_closed(now, stream, "it is closed"),
+                Some(SocketRole::Inbound(shard)) => {
+                    self.shards[shard].core.replicator.handle_connection_closed(ConnectionId(socket.0))
                 }
                 _ => {}
             },
@@ -226,15 +209,10 @@ impl Process for NodeProcess {
         self.iter_stores().for_each(|(_, store)| store.set_time(now));
         self.run_disk_work(environment);
         loop {
-            let mut has_deferred_reads = false;
-            for shard in &mut self.shards {
-                has_deferred_reads |= shard.replicator.process_without_reads(now);
-            }
-            self.drain_replicator(environment);
-            if self.drain_nvme(environment) || has_deferred_reads {
+            if self.run_shards(environment) {
                 continue;
             }
-            let reports = self.shards.iter_mut().filter_map(|shard| shard.reporter.take_report());
+            let reports = self.shards.iter_mut().filter_map(|shard| shard.core.reporter.take_report());
             reports.for_each(|report| self.core.handle_shard_report(report));
             if !self.drain_core(environment) {
                 break;
@@ -247,8 +225,7 @@ impl Process for NodeProcess {
                 .filter_map(|(_, store)| store.get_timeout())
                 .min()
                 .map(|timeout| now + timeout),
-            self.shards.iter().filter_map(|shard| shard.replicator.get_next_deadline()).min(),
-            self.nvme.as_ref().and_then(nvme::NvmeServer::get_next_deadline),
+            self.shards.iter().filter_map(Shard::get_next_deadline).min(),
             self.disk_work.keys().next().map(|(due_at, _)| *due_at),
             self.core.get_next_deadline(),
         ];
