@@ -78,3 +78,8 @@ impl VolumeId {
         (self.0 % u64::from(shard_count.max(1))) as u16
     }
 }
+
+impl RunId {
+    /// The `target_run` of a record that release 0.1.0 quarantined.
+    pub(crate) const VERSION_1_QUARANTINE: Self = Self(0);
+}

@@ -159,7 +159,8 @@ impl VolumeRecord {
     /// With an older entry it was removed earlier, or belongs to an abandoned history.
     pub fn may_adopt(&self, last_epoch: Option<Epoch>) -> bool {
         // Release 0.1.0 raised the epoch of a quarantined record above those of all later records.
-        let is_quarantined = self.requires_full_comparison() && self.target_run == RunId(0);
+        let is_quarantined =
+            self.requires_full_comparison() && self.target_run == RunId::VERSION_1_QUARANTINE;
         last_epoch.is_none_or(|last_epoch| last_epoch >= self.epoch || is_quarantined)
     }
 

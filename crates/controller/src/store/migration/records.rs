@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use voldrain_api::{self as api, RolloutState};
 use voldrain_reconciler::*;
-use voldrain_schema::Flatten;
+use voldrain_types::StoreRevision;
 use voldrain_types::control::{Endpoint, HostSecret};
-use voldrain_types::{Attachment, Member, MemberKind, Position, Role, RunId, StoreRevision, VolumeRecord};
+use voldrain_types::version_1::VolumeRecord;
 
 use super::version_1 as v1;
 use crate::store::events::encode_events;
@@ -81,11 +81,12 @@ fn convert_history(cluster: &v1::ClusterRecord) -> StoreHistory {
 
 /// Returns a revision at which `record` was current, and whether it is quarantined. A quarantined record
 /// predates the recovery, so it becomes an unconfirmed one that waits for all nodes.
-fn date_volume(record: &v1::VolumeRecord, cluster: &v1::ClusterRecord) -> (StoreRevision, bool) {
-    let is_quarantined = record.requires_full_comparison && record.target_run == RunId(0);
+fn find_volume_revision(record: &VolumeRecord, cluster: &v1::ClusterRecord) -> (StoreRevision, bool) {
     match &cluster.recovery {
         Some(recovery) if !recovery.is_complete => (recovery.backup_revision, true),
-        Some(recovery) if is_quarantined => (StoreRevision(get_recovery_revision(recovery).0 - 1), true),
+        Some(recovery) if record.is_quarantined() => {
+            (StoreRevision(get_recovery_revision(recovery).0 - 1), true)
+        }
         _ => (cluster.revision, false),
     }
 }
@@ -155,68 +156,20 @@ fn convert_host(host: v1::HostRecord) -> HostRecord {
 
 fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> StoredVolume {
     let record = volume.record;
-    let (revision, needs_all_nodes) = date_volume(&record, cluster);
-    let record = VolumeRecord {
-        id: record.id,
-        name: record.name,
-        uuid: record.uuid,
-        size_bytes: record.size_bytes,
-        logical_block_size: record.logical_block_size,
-        replica_count: record.replica_count,
-        min_copies: record.min_copies,
-        epoch: record.epoch,
-        target_node: record.target_node,
-        target_run: record.target_run,
-        handoff_node: record.handoff_node,
-        membership_version: record.membership_version,
-        members: record.members.into_iter().map(convert_member).collect(),
-        is_shared: record.attachments.len() > 1,
-        rate_limits: Default::default(),
-        attachments: record.attachments.into_iter().map(|(host, nsid)| Attachment { host, nsid }).collect(),
-        lifecycle: Flatten::join_parts((
-            record.is_initialized,
-            record.requires_full_comparison,
-            false,
-            Vec::new(),
-        )),
-        history_epoch: Default::default(),
-        revision,
-    };
+    let (revision, needs_all_nodes) = find_volume_revision(&record, cluster);
     StoredVolume {
         replica_move: None,
         pending_redundancy: None,
         pending_size_bytes: None,
         verified_at_ms: 0,
         mismatched_block_count: 0,
-        record: Arc::new(record),
+        record: Arc::new(record.convert(revision)),
         previous_targets: volume.previous_targets,
         stale_since: volume.stale_since,
         required_since: Vec::new(),
         required_until: Vec::new(),
         unfinished_replicas: volume.unfinished_replicas,
         needs_all_nodes,
-    }
-}
-
-fn convert_member(member: v1::Member) -> Member {
-    let convert_position = |(epoch, sequence)| Position { epoch, sequence };
-    Member {
-        disk: Default::default(),
-        replica: member.replica,
-        node: member.node,
-        role: match member.role {
-            v1::Role::InSync => Role::InSync,
-            v1::Role::Syncing => Role::Syncing,
-            v1::Role::Stale => Role::Stale,
-            v1::Role::Delta => Role::Delta,
-        },
-        kind: match member.kind {
-            v1::MemberKind::Full => MemberKind::Full,
-            v1::MemberKind::Delta { start } => MemberKind::Delta { start: start.map(convert_position) },
-            v1::MemberKind::BackfillingDelta { start } => {
-                MemberKind::BackfillingDelta { start: convert_position(start) }
-            }
-        },
     }
 }
 

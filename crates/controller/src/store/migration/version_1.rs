@@ -10,9 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Deserialize;
 use uuid::Uuid;
-use voldrain_types::{
-    Epoch, HostId, MembershipVersion, NodeId, ReplicaId, RunId, SequenceNumber, StoreRevision, VolumeId,
-};
+use voldrain_types::version_1::VolumeRecord;
+use voldrain_types::{HostId, MembershipVersion, NodeId, ReplicaId, RunId, StoreRevision, VolumeId};
 
 use crate::store::{Records, StoreError};
 
@@ -142,52 +141,6 @@ pub struct StoredVolume {
     pub previous_targets: Vec<NodeId>,
     pub stale_since: Vec<(ReplicaId, MembershipVersion)>,
     pub unfinished_replicas: Vec<ReplicaId>,
-}
-
-#[derive(Deserialize)]
-pub struct VolumeRecord {
-    pub id: VolumeId,
-    pub name: String,
-    pub uuid: Uuid,
-    pub size_bytes: u64,
-    pub logical_block_size: u32,
-    pub replica_count: u8,
-    pub min_copies: u8,
-    pub epoch: Epoch,
-    pub target_node: NodeId,
-    pub target_run: RunId,
-    pub handoff_node: Option<NodeId>,
-    pub membership_version: MembershipVersion,
-    pub members: Vec<Member>,
-    /// Each is a host and a namespace identifier.
-    pub attachments: Vec<(HostId, u32)>,
-    pub is_initialized: bool,
-    pub requires_full_comparison: bool,
-}
-
-#[derive(Deserialize)]
-pub struct Member {
-    pub replica: ReplicaId,
-    pub node: NodeId,
-    pub role: Role,
-    pub kind: MemberKind,
-}
-
-#[derive(Deserialize)]
-pub enum Role {
-    InSync,
-    Syncing,
-    Stale,
-    Delta,
-}
-
-pub type Position = (Epoch, SequenceNumber);
-
-#[derive(Deserialize)]
-pub enum MemberKind {
-    Full,
-    Delta { start: Option<Position> },
-    BackfillingDelta { start: Position },
 }
 
 #[derive(Deserialize)]

@@ -10,10 +10,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
-use uuid::Uuid;
-use voldrain_schema::Flatten;
 use voldrain_types::control::{self, Endpoint};
-use voldrain_types::{self as types, *};
+use voldrain_types::version_1::VolumeRecord;
+use voldrain_types::{NodeDisks, NodeId, RunId, StoreRevision, VolumeId};
 
 const REVISION_FILE_NAME: &str = "seen-revision";
 const REVISION_DIGIT_COUNT: usize = 20;
@@ -40,41 +39,6 @@ struct Peer {
     shard_count: u16,
     replication_endpoint: (String, u16),
     nvme_endpoint: (String, u16),
-}
-
-#[derive(Deserialize)]
-struct VolumeRecord {
-    id: VolumeId,
-    name: String,
-    uuid: Uuid,
-    size_bytes: u64,
-    logical_block_size: u32,
-    replica_count: u8,
-    min_copies: u8,
-    epoch: Epoch,
-    target_node: NodeId,
-    target_run: RunId,
-    handoff_node: Option<NodeId>,
-    membership_version: MembershipVersion,
-    members: Vec<(ReplicaId, NodeId, Role, MemberKind)>,
-    attachments: Vec<(HostId, u32)>,
-    is_initialized: bool,
-    requires_full_comparison: bool,
-}
-
-#[derive(Deserialize)]
-enum Role {
-    InSync,
-    Syncing,
-    Stale,
-    Delta,
-}
-
-#[derive(Deserialize)]
-enum MemberKind {
-    Full,
-    Delta(Option<(Epoch, SequenceNumber)>),
-    BackfillingDelta((Epoch, SequenceNumber)),
 }
 
 /// Returns an empty inventory if the files are missing or corrupt.
@@ -129,10 +93,7 @@ fn convert_inventory(inventory: Inventory) -> control::Inventory {
         hosts: BTreeMap::new(),
         secret_revisions: BTreeMap::new(),
         deleted_volumes: Vec::new(),
-        volumes: volumes
-            .into_iter()
-            .map(|(id, record)| (id, Arc::new(convert_volume(record, revision))))
-            .collect(),
+        volumes: volumes.into_iter().map(|(id, record)| (id, Arc::new(record.convert(revision)))).collect(),
     }
 }
 
@@ -149,53 +110,4 @@ fn convert_peer(peer: Peer) -> control::Peer {
         replication_endpoint: convert_endpoint(peer.replication_endpoint),
         nvme_endpoint: convert_endpoint(peer.nvme_endpoint),
     }
-}
-
-/// `record` was current at `revision`.
-fn convert_volume(record: VolumeRecord, revision: StoreRevision) -> types::VolumeRecord {
-    let is_shared = record.attachments.len() > 1;
-    types::VolumeRecord {
-        id: record.id,
-        name: record.name,
-        uuid: record.uuid,
-        size_bytes: record.size_bytes,
-        logical_block_size: record.logical_block_size,
-        replica_count: record.replica_count,
-        min_copies: record.min_copies,
-        epoch: record.epoch,
-        target_node: record.target_node,
-        target_run: record.target_run,
-        handoff_node: record.handoff_node,
-        membership_version: record.membership_version,
-        members: record.members.into_iter().map(convert_member).collect(),
-        attachments: record.attachments.into_iter().map(|(host, nsid)| Attachment { host, nsid }).collect(),
-        lifecycle: Flatten::join_parts((
-            record.is_initialized,
-            record.requires_full_comparison,
-            false,
-            Vec::new(),
-        )),
-        is_shared,
-        rate_limits: Default::default(),
-        history_epoch: Default::default(),
-        revision,
-    }
-}
-
-fn convert_member((replica, node, role, kind): (ReplicaId, NodeId, Role, MemberKind)) -> Member {
-    let convert_position = |(epoch, sequence)| Position { epoch, sequence };
-    let role = match role {
-        Role::InSync => types::Role::InSync,
-        Role::Syncing => types::Role::Syncing,
-        Role::Stale => types::Role::Stale,
-        Role::Delta => types::Role::Delta,
-    };
-    let kind = match kind {
-        MemberKind::Full => types::MemberKind::Full,
-        MemberKind::Delta(start) => types::MemberKind::Delta { start: start.map(convert_position) },
-        MemberKind::BackfillingDelta(start) => {
-            types::MemberKind::BackfillingDelta { start: convert_position(start) }
-        }
-    };
-    Member { replica, node, disk: Default::default(), role, kind }
 }
