@@ -48,7 +48,7 @@ pub(crate) async fn wait_for_leader(client: &Client, daemons: &[&Daemon]) -> Res
 }
 
 /// Waits until the leader reports each node online in another run than the one in `previous_runs`, or
-/// keeps it out because of its disk.
+/// refuses it because of its disk.
 pub(crate) async fn wait_until_online(
     client: &Client,
     nodes: &[&Daemon],

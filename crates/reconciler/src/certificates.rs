@@ -1,4 +1,4 @@
-//! The certificates of the nodes: which expire soon, and which would keep a node out after a restart.
+//! The certificates of the nodes: which expire soon, and which would be refused after a restart.
 //!
 //! An established connection outlives its certificates. So a node that works now may be unable to rejoin.
 
@@ -83,7 +83,7 @@ pub fn describe_expired_node(cluster: &ClusterState, id: NodeId) -> Option<Strin
         .describe_expiry(cluster.wall_clock_ms, RESTART_MARGIN)
 }
 
-/// Returns the remedy if the leader keeps any node out for its expired certificate. Advice that assumes
+/// Returns the remedy if the leader refuses any node for its expired certificate. Advice that assumes
 /// those nodes to be down or lost would be wrong.
 pub fn describe_expired_nodes(cluster: &ClusterState) -> Option<String> {
     let is_refused = |(name, _): &(&String, &NodeId)| find_refused_certificate(cluster, name).is_some();

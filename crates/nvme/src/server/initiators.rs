@@ -138,7 +138,7 @@ impl NvmeServer {
         let host =
             connection.host.and_then(|id| self.hosts.get_mut(&id)).ok_or(Status::CONNECT_INVALID_HOST)?;
         let initiator = connection.get_initiator();
-        // Candidates have a limit of their own, so that they cannot keep the incumbent out.
+        // Candidates have a limit of their own, so that they cannot exclude the incumbent.
         let admission = &host.entry.admission;
         let is_same_kind =
             |held: &&HeldConnect| admission.admits(&held.initiator) == admission.admits(&initiator);

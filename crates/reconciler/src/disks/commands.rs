@@ -164,7 +164,7 @@ impl DiskAdmission {
             );
         }
         for (id, disk) in replaced {
-            // A disk that is refused stays listed as refused, and is tried again.
+            // After a failure the disk stays refused, and is tried again.
             let _ = self.replace_disk(cluster, None, id, &disk, false);
         }
     }

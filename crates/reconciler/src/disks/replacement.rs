@@ -152,9 +152,9 @@ impl DiskAdmission {
         let volumes = cluster.iter_node_volumes(node).filter(|volume| {
             disk.is_none() || disk == volume.get_record().find_member(id).map(|member| member.disk)
         });
-        let endangered =
+        let volumes_at_risk =
             volumes.filter(|volume| !self.has_current_copy_elsewhere(cluster, volume, id, has_old_successor));
-        let names = Vec::from_iter(endangered.map(|volume| volume.get_record().name.as_str()));
+        let names = Vec::from_iter(volumes_at_risk.map(|volume| volume.get_record().name.as_str()));
         if names.is_empty() {
             return Ok(());
         }

@@ -1,6 +1,6 @@
 //! The health gate: a wave starts only while the fleet is no worse than the rollout's baseline.
 //!
-//! A node is excused if it is in the baseline, is cordoned or drained, or was left behind, because an operator
+//! A node is exempt if it is in the baseline, is cordoned or drained, or was left behind, because an operator
 //! knows about it. Unlike a stop condition, a hold ends by itself.
 
 use std::collections::BTreeSet;
@@ -130,8 +130,8 @@ impl Gate<'_> {
         .collect()
     }
 
-    /// Returns the volumes that are unavailable, or lack more replicas than excused nodes explain.
-    fn list_degraded_volumes(&self, is_excused: impl Fn(NodeId) -> bool) -> BTreeSet<VolumeId> {
+    /// Returns the volumes that are unavailable, or lack more replicas than exempt nodes explain.
+    fn list_degraded_volumes(&self, is_exempt: impl Fn(NodeId) -> bool) -> BTreeSet<VolumeId> {
         let counts = &self.cluster.index.volume_counts;
         if counts.degraded + counts.unavailable == 0 {
             return BTreeSet::new();
@@ -141,7 +141,7 @@ impl Gate<'_> {
             let explained = record.members.iter().filter(|member| {
                 member.role == Role::InSync
                     || (member.is_full()
-                        && (is_excused(member.node) || self.cluster.nodes[&member.node].is_cordoned()))
+                        && (is_exempt(member.node) || self.cluster.nodes[&member.node].is_cordoned()))
             });
             volume.health == VolumeHealth::Unavailable
                 || (volume.health == VolumeHealth::Degraded
@@ -152,10 +152,10 @@ impl Gate<'_> {
 
     fn check_redundancy(&self, rollout: &RolloutRecord) -> Option<Hold> {
         let skipped = rollout.entries.iter().filter(|entry| entry.step == RolloutStep::Skipped);
-        let mut excused_nodes = rollout.baseline.unhealthy_nodes.clone();
-        excused_nodes.extend(skipped.map(|entry| entry.node));
-        let degraded = &self.list_degraded_volumes(|id| excused_nodes.contains(&id))
-            - &rollout.baseline.degraded_volumes;
+        let mut exempt_nodes = rollout.baseline.unhealthy_nodes.clone();
+        exempt_nodes.extend(skipped.map(|entry| entry.node));
+        let degraded =
+            &self.list_degraded_volumes(|id| exempt_nodes.contains(&id)) - &rollout.baseline.degraded_volumes;
         let mut volumes = Vec::from_iter(degraded.iter().map(|id| &*self.cluster.volumes[id]));
         volumes.sort_by_key(|volume| volume.health != VolumeHealth::Unavailable);
         let unavailable_count =
@@ -168,7 +168,7 @@ impl Gate<'_> {
         let absent = members
             .filter(|member| member.role != Role::InSync || self.cluster.nodes[&member.node].is_offline());
         let nodes = &BTreeSet::from_iter(absent.filter(|member| member.is_full()).map(|member| member.node))
-            - &excused_nodes;
+            - &exempt_nodes;
         let message = format!(
             "{unavailable_count} volumes are unavailable and {} have lost redundancy (limit: {limit})",
             volumes.len() - unavailable_count

@@ -125,8 +125,9 @@ fn check_wave_size(cluster: &ClusterState, wave: &[NodeId]) -> Result<(), ApiErr
         return Ok(());
     }
     let records = collect_volumes(cluster, wave).into_iter().map(|id| cluster.volumes[&id].get_record());
-    let neediest = records.max_by_key(|record| record.min_copies);
-    let Some(record) = neediest.filter(|record| node_count - wave_size < record.min_copies.into()) else {
+    let strictest_record = records.max_by_key(|record| record.min_copies);
+    let Some(record) = strictest_record.filter(|record| node_count - wave_size < record.min_copies.into())
+    else {
         return Ok(());
     };
     let remedy = match node_count.saturating_sub(record.min_copies.into()) {

@@ -220,7 +220,7 @@ fn describe_retire_labels(cluster: &ClusterState, volume: &Volume) -> Option<Str
     })
 }
 
-/// Whether `member` is a full replica that only its node's retirement refuses of use.
+/// Whether `member` is a full replica that only its node's retirement makes unusable.
 fn is_retired_copy_source(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
     member.is_full()
         && cluster.nodes[&member.node].is_reachable()

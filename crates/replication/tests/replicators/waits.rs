@@ -22,7 +22,7 @@ fn explain_wait(operation: HostOperation, inject_fault: impl Fn(&mut Cluster)) -
 }
 
 #[test]
-fn stalled_disk_is_told_from_a_silent_link() {
+fn stalled_disk_is_distinguished_from_a_silent_link() {
     for index in 0..3 {
         let source = explain_wait(build_write(4096), |cluster| cluster.stalled_index = Some(index));
         assert_eq!(source, (WaitCause::Disk, index as u32));

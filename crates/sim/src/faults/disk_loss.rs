@@ -42,12 +42,12 @@ impl World {
     pub(crate) fn check_waiting_volumes(&mut self, index: usize) -> Result<(), Failure> {
         let remedy = format!("`voldrain replace node {}`", get_node_name(index));
         self.run_until(crate::operator::SETTLE_TIMEOUT, |world| {
-            let is_misadvised = |volume: &api::Volume| {
+            let has_wrong_remedy = |volume: &api::Volume| {
                 let message = volume.message.as_deref().unwrap_or_default();
                 let lossless_part = message.split("recover volume").next().unwrap_or_default();
                 volume.health == api::VolumeHealth::Unavailable && !lossless_part.contains(&remedy)
             };
-            let volume = world.list_volumes().into_iter().find(is_misadvised)?;
+            let volume = world.list_volumes().into_iter().find(has_wrong_remedy)?;
             Some(format!(
                 "{} neither serves nor names {remedy}: {:?} {:?}",
                 volume.name, volume.replicas, volume.message

@@ -10,7 +10,7 @@ crate::test_on_both_kernels!(
     discard_frees_space_on_every_replica_and_reads_as_zeros,
     mounted_filesystem_grows_online,
     agent_follows_attach_and_detach,
-    persistent_discovery_controller_is_told_of_a_new_node,
+    persistent_discovery_controller_is_notified_of_a_new_node,
 );
 
 fn digests_and_512_byte_blocks_carry_verified_data(kernel: Kernel) {
@@ -97,7 +97,7 @@ fn agent_follows_attach_and_detach(kernel: Kernel) {
 }
 
 /// The guest has no udev, so the test does what nvme-cli's rule does on the kernel's event.
-fn persistent_discovery_controller_is_told_of_a_new_node(kernel: Kernel) {
+fn persistent_discovery_controller_is_notified_of_a_new_node(kernel: Kernel) {
     let mut fixture = Fixture::start(kernel, 2, &[describe_single_replica("first", "node-0")]);
     fixture.connect_all("--persistent");
     let port = fixture.get_discovery_port();

@@ -109,7 +109,7 @@ async fn node_that_is_not_retired_exits_at_the_shutdown_timeout() {
 }
 
 #[tokio::test]
-async fn service_manager_is_told_that_the_node_is_ready() {
+async fn service_manager_is_notified_that_the_node_is_ready() {
     let (controller, directory) = (ScriptedController::bind().await, tempdir().unwrap());
     let socket_path = directory.path().join("notify");
     let socket = UnixDatagram::bind(&socket_path).unwrap();
