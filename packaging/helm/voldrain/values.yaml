@@ -15,7 +15,7 @@ listenAddress: 0.0.0.0
 # Routes that lower TCP's retransmission timeout towards voldrain's peers, so that a lost packet costs milliseconds.
 peerRoutes:
   hosts: true
-  # Needed before Linux 6.15. It adds a container with NET_ADMIN to each storage pod.
+  # Needed only before Linux 6.15. It adds a container with NET_ADMIN to each storage pod.
   storage: true
 
 # Set endpoints to use a voldrain cluster that runs elsewhere. The chart then installs only the CSI driver

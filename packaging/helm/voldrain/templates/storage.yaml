@@ -57,18 +57,6 @@ spec:
       # Longer than the node's shutdown_timeout.
       terminationGracePeriodSeconds: 90
       initContainers: {{- include "voldrain.credentialsContainer" (list . "voldrain.confinedRoot") | nindent 8 }}
-        {{- if .Values.peerRoutes.storage }}
-        - name: peer-routes
-          {{- include "voldrain.image" . | nindent 10 }}
-          restartPolicy: Always
-          command: [voldrain, peer-routes]
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL], add: [NET_ADMIN]}
-          resources:
-            requests: {cpu: 1m, memory: 16Mi}
-        {{- end }}
       containers:
         - name: node
           {{- include "voldrain.image" . | nindent 10 }}
@@ -98,6 +86,19 @@ spec:
             - {name: data, mountPath: /data}
             - {name: tls, mountPath: /tls, readOnly: true}
             - {name: configuration, mountPath: /configuration}
+        {{- if .Values.peerRoutes.storage }}
+        # Not a sidecar, whose failure would keep the node from starting.
+        - name: peer-routes
+          {{- include "voldrain.image" . | nindent 10 }}
+          # Without --always it exits from Linux 6.15, and the kubelet would restart it for ever.
+          command: [voldrain, peer-routes, --always]
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL], add: [NET_ADMIN]}
+          resources:
+            requests: {cpu: 1m, memory: 16Mi}
+        {{- end }}
       volumes:
         - name: data
           hostPath: {path: {{ .Values.storage.dataDirectory | quote }}, type: Directory}
