@@ -11,6 +11,7 @@ use voldrain_api::{Rollout, RolloutState};
 
 use super::{ClusterSettings, Operator, compute_short_hash, format_selector, repeat_pass};
 
+const NODE_CONTAINER_NAME: &str = "node";
 const PASS_INTERVAL: Duration = Duration::from_secs(10);
 const LABEL_PREFIX: &str = "helm-upgrade-";
 const HASH_LABEL: &str = "controller-revision-hash";
@@ -72,8 +73,10 @@ async fn upgrade_storage_pods(operator: &Operator, cluster: &ClusterSettings) ->
     for pod in &outdated_pods {
         let name = pod.spec.as_ref().and_then(|spec| spec.node_name.as_ref());
         let mut statuses = pod.status.iter().flat_map(|status| status.container_statuses.iter().flatten());
-        let is_running =
-            statuses.any(|status| status.state.as_ref().is_some_and(|state| state.running.is_some()));
+        let is_running = statuses.any(|status| {
+            status.name == NODE_CONTAINER_NAME
+                && status.state.as_ref().is_some_and(|state| state.running.is_some())
+        });
         match nodes.iter().find(|node| Some(&node.name) == name && node.online) {
             Some(node) => {
                 node_names.push(node.name.clone());
