@@ -15,9 +15,10 @@ use tokio::time::{sleep, timeout};
 use voldrain_transport::{Credentials, Identity, TlsFiles};
 
 use crate::certificates::OwnCertificates;
-use crate::leader::{Leader, LeaderHandle, wait_for_own_fault};
+use crate::leader::{Leader, wait_for_own_fault};
 use crate::listener::accept_connections;
 use crate::restore::RestoreDetector;
+use crate::role::Role;
 use crate::store::leader_url::find_leader_url;
 use crate::store::{Backend, Election, Leadership, Maintenance, Records, Standby, StoreError};
 use crate::{Config, RunArgs, http, node_stream};
@@ -29,19 +30,6 @@ const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
 /// A controller resigns at most this often, because its successor may have the same fault or not exist.
 const RESIGNATION_INTERVAL: Duration = Duration::from_secs(600);
 const LEADER_TIMEOUTS_PER_MEASUREMENT: u32 = 5;
-
-#[derive(Clone)]
-pub(crate) enum Role {
-    Leader(LeaderHandle),
-    Standby {
-        leader_name: String,
-        leader_url: Option<String>,
-    },
-    /// Starting, or cut off from the store.
-    Unready {
-        reason: String,
-    },
-}
 
 /// Runs a controller until SIGTERM or SIGINT.
 pub fn run(arguments: RunArgs) -> Result<()> {

@@ -13,6 +13,7 @@ mod listener;
 mod node_stream;
 mod report;
 mod restore;
+mod role;
 pub mod store;
 
 pub use config::{Config, RunArgs, Settings, StoreConfig, StoreKind};

@@ -9,31 +9,12 @@ use std::fmt;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::register::{Register, Tick, ZEROS};
+use crate::register::{Register, Tick, ViolationKind, ZEROS};
 use crate::{Event, Observation, Operation, Request, WriteOutcome};
 
 /// Violations after this many are counted but not kept.
 const MAX_KEPT_VIOLATIONS: usize = 100;
 const CHUNK_BLOCKS: u64 = 32;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum ViolationKind {
-    /// A block with an acknowledged write read as zeros, or the read-back returned an older write.
-    LostWrite,
-    /// A read returned a value that an acknowledged write had replaced before the read began.
-    StaleRead,
-    /// A read returned a write that had not begun when the read completed.
-    FutureRead,
-    /// A read returned an older value than a read that had completed before it began.
-    ReadRegression,
-    /// A rejected write took effect, or a failed write took effect after a later write.
-    GhostWrite,
-    CorruptBlock,
-    MisplacedBlock,
-    /// The events contradict each other, for example a completion without a request.
-    MalformedHistory,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violation {

@@ -28,6 +28,7 @@ mod file;
 mod register;
 
 pub use block::{fill_blocks, observe_blocks};
-pub use checker::{Checker, Summary, Violation, ViolationKind};
+pub use checker::{Checker, Summary, Violation};
 pub use event::*;
 pub use file::{HistoryError, HistoryReader, HistoryWriter};
+pub use register::ViolationKind;

@@ -7,9 +7,29 @@
 //! Zeros are not unique. A read of zeros joins a group only when one zeroing can explain it, and is
 //! otherwise accepted without constraining later reads, so a reported violation is always real.
 
+use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::{ViolationKind, WriteOutcome};
+use crate::WriteOutcome;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ViolationKind {
+    /// A block with an acknowledged write read as zeros, or the read-back returned an older write.
+    LostWrite,
+    /// A read returned a value that an acknowledged write had replaced before the read began.
+    StaleRead,
+    /// A read returned a write that had not begun when the read completed.
+    FutureRead,
+    /// A read returned an older value than a read that had completed before it began.
+    ReadRegression,
+    /// A rejected write took effect, or a failed write took effect after a later write.
+    GhostWrite,
+    CorruptBlock,
+    MisplacedBlock,
+    /// The events contradict each other, for example a completion without a request.
+    MalformedHistory,
+}
 
 /// The index of an event in real-time order, from 1.
 pub(crate) type Tick = u64;

@@ -31,7 +31,7 @@ use self::found_disks::FoundDisks;
 use self::identity::Identity;
 use self::inventory::InventoryTracker;
 use self::outbox::Outbox;
-pub use self::reporter::{Reporter, ShardReport};
+pub use self::reporter::{MAX_SHARD_COUNT, Reporter, ShardReport};
 pub use self::shard::{RoutedMessage, ShardCore, ShardDriver};
 use self::shutdown::Shutdown;
 pub use self::streams::StreamId;

@@ -5,6 +5,9 @@ use voldrain_types::control::{NodeMessage, Report, Update};
 use voldrain_types::health::HealthSample;
 use voldrain_types::{HostId, LongWait, PathState, StoreRevision, TargetActivity, VolumeId};
 
+/// `Reporter` has one bit of a `u64` for each shard.
+pub const MAX_SHARD_COUNT: u16 = 64;
+
 #[derive(Default)]
 pub struct ShardReport {
     pub shard_index: u16,

@@ -9,12 +9,13 @@ use bytesize::ByteSize;
 use ipnet::IpNet;
 use serde::Deserialize;
 use voldrain_disk_io::Backend;
+use voldrain_node_core::MAX_SHARD_COUNT;
 use voldrain_transport::{Credentials, Identity, TlsFiles};
 use voldrain_types::control::Endpoint;
 use voldrain_types::{MAX_NAME_BYTES, check_name_characters};
 
 use crate::data_directory::read_node_name;
-use crate::disk::DiskConfig;
+use crate::disk::{DiskConfig, MIN_LOG_SIZE};
 use crate::disk_paths::DiskPaths;
 use crate::resource_limits::ResourceLimits;
 
@@ -26,9 +27,7 @@ const TIME_SLICE_RANGE: std::ops::RangeInclusive<Duration> =
 const DEFAULT_BUFFER_MEMORY: ByteSize = ByteSize::gib(1);
 const MIN_BUFFER_MEMORY: ByteSize = ByteSize::mib(32);
 const DEFAULT_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(60);
-pub(crate) const MIN_LOG_SIZE: ByteSize = ByteSize::mib(32);
 const DEFAULT_CACHE_SIZE: ByteSize = ByteSize::gib(1);
-pub(crate) const MAX_SHARD_COUNT: u16 = 64;
 
 /// Runs a storage node.
 #[derive(Clone, Debug, Default, clap::Args, Deserialize)]

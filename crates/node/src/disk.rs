@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use voldrain_disk_io::{Backend, DiskQueue, RealDirectory};
 use voldrain_engine::migration::{Migration, check_free_space};
 use voldrain_engine::{Disk, Store, StoreConfig};
 use voldrain_types::control::DiskHealth;
 
-use crate::config::MIN_LOG_SIZE;
 use crate::control::service_manager::extend_start_during;
 use crate::resource_limits::ResourceLimits;
-use crate::shard::convert_panic;
+
+pub(crate) const MIN_LOG_SIZE: ByteSize = ByteSize::mib(32);
 
 #[derive(Clone, Debug)]
 pub(crate) struct DiskConfig {
@@ -165,6 +166,9 @@ fn map_in_parallel<Input: Send, Output: Send>(
             })
             .collect::<Result<_, _>>()
             .with_context(|| format!("cannot start a thread to {verb} a store"))?;
-        threads.into_iter().map(|thread| convert_panic(thread.join())).collect()
+        threads
+            .into_iter()
+            .map(|thread| thread.join().ok().context("a thread that opens a store panicked")?)
+            .collect()
     })
 }

@@ -30,6 +30,7 @@ mod rollout_commands;
 mod rollout_report;
 mod rollout_run;
 mod rollout_runner;
+mod rollout_status;
 mod rollout_window;
 mod shell_template;
 mod tables;

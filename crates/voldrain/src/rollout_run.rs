@@ -16,8 +16,8 @@ use crate::node_selection::NodeSelection;
 use crate::output::{
     format_fields, format_list, format_section, format_short_list, format_size, print_message,
 };
-use crate::rollout::{check_completion, print_rollout};
 use crate::rollout_runner::RolloutRunner;
+use crate::rollout_status::{check_completion, print_rollout};
 use crate::rollout_window::parse_window_end;
 use crate::tables::define_table;
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::Serialize;
 use voldrain_api::{Event, Replica, Volume};
 
-use super::run::Phase;
-use super::wave::is_storage_node;
+use super::layout::is_storage_node;
+use super::phase::Phase;
 use crate::load::{LatencyHistogram, PhaseResult};
 use crate::testbed::{Fault, Injection};
 

@@ -146,6 +146,11 @@ pub fn choose_probes(groups: &[Group], overlaps: &[usize], count: usize, random:
     probes
 }
 
+/// Whether the daemon `name` holds a replica, unlike a controller or an etcd member.
+pub fn is_storage_node(volumes: &[Volume], name: &str) -> bool {
+    volumes.iter().flat_map(|volume| &volume.replicas).any(|replica| replica.node == name)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

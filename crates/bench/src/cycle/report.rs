@@ -2,18 +2,17 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Context, Result};
 use serde::Serialize;
 use voldrain_api::{Distribution, Volume};
 use voldrain_history::Summary;
 use voldrain_types::BLOCK_SIZE;
 
-use super::args::{Layout, ReportOptions, Scenario};
+use super::args::{Layout, Scenario};
 use super::counters::Counts;
 use super::fault_report::FaultReport;
 use super::layout::{Group, count_overlap};
+use super::phase::Phase;
 use super::placement::PlacementReport;
-use super::run::Phase;
 use super::slow_volumes::SlowVolume;
 use crate::load::{Mix, PhaseResult, Quantiles};
 use crate::machine::Machine;
@@ -223,18 +222,5 @@ impl Report {
             self.failures
                 .push(format!("a volume paused for {pause_ms:.0} ms, more than {PAUSE_LIMIT_MS} ms"));
         }
-    }
-
-    pub fn write_files(&self, options: &ReportOptions) -> Result<()> {
-        let Some(directory) = &options.report_dir else { return Ok(()) };
-        let files = [
-            ("report.json", serde_json::to_string(self)?),
-            ("report.html", super::html::render_page(self).into_string()),
-            ("timeline.svg", super::charts::render_timeline(&self.measurements).into_string()),
-        ];
-        files.into_iter().try_for_each(|(name, content)| {
-            let path = directory.join(name);
-            std::fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))
-        })
     }
 }

@@ -13,7 +13,8 @@ use voldrain_types::control::HEARTBEAT_INTERVAL;
 use super::args::CycleArgs;
 use super::counters::{CounterSampler, Counts};
 use super::fault_report::FaultReport;
-use super::layout::{self, Group};
+use super::layout::{self};
+use super::phase::{Phase, WaveImpact};
 use super::placement::PlacementReport;
 use super::report::{Measurements, Report, Settings, Setup, WaveReport};
 use super::slow_volumes::add_waits;
@@ -22,34 +23,6 @@ use crate::load::{Load, PhasePlan, VolumePhasePlan, Workload};
 use crate::testbed::{DaemonUsage, FaultLog, Testbed, log_progress};
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// What a wave does to each volume.
-#[derive(Debug, Default)]
-pub struct WaveImpact {
-    /// As they were before the wave.
-    pub volumes: Vec<Volume>,
-    /// The nodes that go away.
-    pub absent_nodes: Vec<String>,
-    pub groups: Vec<Group>,
-    /// The number of its full replicas that go away.
-    pub overlaps: Vec<usize>,
-    pub probes: Vec<bool>,
-}
-
-#[derive(Clone, Debug)]
-pub struct Phase {
-    /// `None` for a phase that is not reported.
-    pub name: Option<&'static str>,
-    pub is_control: bool,
-    pub wave_index: usize,
-    pub impact: Rc<WaveImpact>,
-    pub start_time: Instant,
-    /// For comparison with the times of events.
-    pub start_unix_time: Duration,
-    pub duration: Duration,
-    /// The associations that hosts had established when the phase began.
-    pub connection_count: u64,
-}
 
 pub struct Run<'a> {
     pub args: &'a CycleArgs,

@@ -9,8 +9,7 @@ use serde::Serialize;
 use voldrain_api::{Client, Event, LongWait, LongWaitQuery};
 
 use super::layout::Group;
-use super::run::Phase;
-use super::statistics::PhaseData;
+use super::phase::{Phase, PhaseData};
 use crate::load::SlowRequest;
 use crate::testbed::log_progress;
 

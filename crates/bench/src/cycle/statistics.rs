@@ -3,15 +3,13 @@
 use voldrain_api::Event;
 
 use super::layout::Group;
+use super::phase::{Phase, PhaseData};
 use super::report::{Cell, LongPause, Measurement, Measurements, TimelinePoint};
-use super::run::Phase;
 use super::slow_volumes::list_slowest_volumes;
 use crate::load::{LatencyHistogram, PhaseResult, Quantiles, TIMELINE_INTERVAL, TimelineBucket};
 use crate::machine_usage::MachineCounters;
 
 const LONG_PAUSE_COUNT: usize = 20;
-
-pub type PhaseData<'a> = (&'a Phase, &'a PhaseResult);
 
 fn summarize_latencies<'a>(histograms: impl Iterator<Item = &'a LatencyHistogram>) -> Quantiles {
     (&histograms.collect::<LatencyHistogram>()).into()

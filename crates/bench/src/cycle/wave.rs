@@ -10,6 +10,7 @@ use voldrain_api::{Condition, DrainRequest, LabelRequest, NodeState, Volume};
 
 use super::args::Scenario;
 use super::layout::count_overlap;
+use super::layout::is_storage_node;
 use super::report::{DrainReport, WaveReport};
 use super::run::Run;
 use crate::testbed::{Outage, log_progress};
@@ -33,11 +34,6 @@ pub fn rank_victims(volumes: &[Volume], wave: &[String]) -> Vec<String> {
     let mut counts = Vec::from_iter(counts);
     counts.sort_by_key(|&(_, (dependent_count, target_count))| (dependent_count, Reverse(target_count)));
     counts.into_iter().map(|(node, _)| node.to_owned()).collect()
-}
-
-/// Whether the daemon `name` holds a replica, unlike a controller or an etcd member.
-pub fn is_storage_node(volumes: &[Volume], name: &str) -> bool {
-    volumes.iter().flat_map(|volume| &volume.replicas).any(|replica| replica.node == name)
 }
 
 impl Run<'_> {

@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-use super::GROUP_COUNT;
 use crate::machine_usage::MachineCounters;
+
+/// Latency is recorded separately for this many groups of volumes.
+pub const GROUP_COUNT: usize = 3;
 
 pub const TIMELINE_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -18,7 +18,7 @@ pub(crate) use coordinator::{Load, WorkerOptions, list_endpoints};
 pub(crate) use meter::{
     LatencyHistogram, PhaseResult, Quantiles, SlowRequest, TIMELINE_INTERVAL, TimelineBucket,
 };
-pub(crate) use protocol::{GROUP_COUNT, PROBE_INTERVAL, PhasePlan, Progress, VolumePhasePlan};
+pub(crate) use protocol::{PROBE_INTERVAL, PhasePlan, Progress, VolumePhasePlan};
 pub(crate) use worker::{WorkerArgs, run_worker};
 pub(crate) use working_set::{WorkingSet, WorkingSetOptions};
 pub(crate) use workload::{Mix, Pacing, Pattern, Workload, create_skewed_workloads};

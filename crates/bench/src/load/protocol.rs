@@ -15,9 +15,6 @@ use super::{PhaseResult, WorkingSet, Workload};
 
 pub const PROTOCOL_VERSION: u32 = 4;
 
-/// Latency is recorded separately for this many groups of volumes.
-pub const GROUP_COUNT: usize = 3;
-
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(5);
 /// I/O errors after this many are counted but not kept.
 pub const MAX_KEPT_ERRORS: usize = 20;

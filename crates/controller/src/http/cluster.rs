@@ -17,8 +17,8 @@ use voldrain_reconciler::Command;
 use super::ServerState;
 use super::extract::{Body, HttpError, HttpResult, LeaderAccess, Parameters};
 use super::paging::{build_page, validate_page_size};
-use crate::daemon::Role;
 use crate::leader::{EXPIRED_LEASE_MESSAGE, LeaderHandle, SOFTWARE_VERSION};
+use crate::role::Role;
 
 const MIN_WAIT_INTERVAL: Duration = Duration::from_millis(1);
 /// A waiter pauses for this multiple of its evaluation time, which bounds its share of the event loop.

@@ -15,8 +15,8 @@ use voldrain_reconciler::{Command, Reply};
 
 use super::ServerState;
 use super::access::Caller;
-use crate::daemon::Role;
 use crate::leader::{LeaderHandle, LeaderState};
+use crate::role::Role;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(120);

@@ -38,8 +38,8 @@ use voldrain_transport::{ClientAuthentication, Credentials, HANDSHAKE_TIMEOUT, g
 use self::access::Caller;
 use self::extract::HttpError;
 use crate::certificates::OwnCertificates;
-use crate::daemon::Role;
 use crate::listener::accept_connections;
+use crate::role::Role;
 use crate::store::StoreHealth;
 
 const MAX_CONNECTION_COUNT: usize = 1024;

@@ -1,7 +1,12 @@
 //! The interface that both databases implement.
 
+use std::collections::BTreeMap;
+
 use async_trait::async_trait;
 use bytes::Bytes;
+
+/// The records by key, as of one transaction.
+pub type Records = BTreeMap<String, Bytes>;
 
 /// The most keys in one read and the most writes in one transaction: etcd's default limit.
 pub const MAX_OPERATION_COUNT: usize = 128;

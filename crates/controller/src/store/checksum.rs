@@ -9,8 +9,7 @@ use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
 use rustc_hash::FxHashMap;
 
-use super::backend::{Backend, Condition, StoreError, Write};
-use super::standby::Records;
+use super::backend::{Backend, Condition, Records, StoreError, Write};
 
 /// A space and eight hexadecimal digits, so that a value in text stays text.
 const SUFFIX_BYTES: usize = 9;

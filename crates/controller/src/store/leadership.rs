@@ -7,11 +7,11 @@ use bytes::Bytes;
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::backend::{Condition, MAX_OPERATION_COUNT, StoreError, Write};
+use super::backend::{Condition, MAX_OPERATION_COUNT, Records, StoreError, Write};
 use super::backlog::Backlog;
 use super::checksum::{ChecksummedStore, DigestTracker};
 use super::layout::*;
-use super::standby::{Records, read_records};
+use super::snapshot::read_records;
 
 /// Flushes start this long after the last commit, so that they delay no commit of the same burst.
 const FLUSH_DELAY: Duration = Duration::from_millis(200);

@@ -23,15 +23,16 @@ pub(crate) mod leader_url;
 mod leadership;
 mod maintenance;
 mod migration;
+mod snapshot;
 mod standby;
 
 pub use backend::{
-    Backend, Compaction, Condition, Heartbeat, LogPosition, MAX_OPERATION_COUNT, StoreError, Usage, Write,
-    count_value_bytes,
+    Backend, Compaction, Condition, Heartbeat, LogPosition, MAX_OPERATION_COUNT, Records, StoreError, Usage,
+    Write, count_value_bytes,
 };
 pub use checksum::{append_checksum, strip_checksum};
 pub use embedded::EmbeddedBackend;
 pub use etcd::{EtcdBackend, EtcdConfig};
 pub use leadership::Leadership;
 pub use maintenance::{Maintenance, StoreHealth};
-pub use standby::{Election, Records, Standby};
+pub use standby::{Election, Standby};

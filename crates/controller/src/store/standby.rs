@@ -1,6 +1,5 @@
 //! A controller that is not the leader: it mirrors the records and watches the leader's heartbeat.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,15 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use super::backend::{Backend, Condition, Heartbeat, StoreError, Write};
+use super::backend::{Backend, Condition, Heartbeat, Records, StoreError, Write};
 use super::backlog::Backlog;
-use super::checksum::{ChecksummedStore, Digest, DigestTracker, strip_checksum};
+use super::checksum::{ChecksummedStore, DigestTracker, strip_checksum};
 use super::layout::*;
 use super::leadership::Leadership;
 use super::migration::{is_migration_pending, migrate_store};
-
-/// The records by key, as of one transaction.
-pub type Records = BTreeMap<String, Bytes>;
+use super::snapshot::{apply_writes, read_records};
 
 const LOG_ENTRIES_PER_READ: u64 = 32;
 
@@ -264,34 +261,5 @@ impl Standby {
             }
         }
         Ok(Some(entries))
-    }
-}
-
-/// Reads all records as of one transaction.
-pub(super) async fn read_records(store: &ChecksummedStore) -> Result<(Head, Records), StoreError> {
-    let values = store.scan_keys().await?;
-    let get_value = |key: &str| values.get(key).map(Bytes::as_ref);
-    let head = Head::decode(get_value(HEAD_KEY))?;
-    // Copying releases the large response buffers, which one surviving value would pin.
-    let records = values.iter().filter_map(|(key, value)| {
-        Some((key.strip_prefix(RECORD_PREFIX)?.to_owned(), Bytes::copy_from_slice(value)))
-    });
-    let mut records = records.collect();
-    for sequence in list_unflushed_sequences(get_value(CHECKPOINT_KEY), head)? {
-        let key = get_log_key(sequence);
-        let entry =
-            LogEntry::decode(get_value(&key), sequence).ok_or_else(|| StoreError::new_corrupt_key(&key))?;
-        apply_writes(&mut records, entry.writes);
-    }
-    head.digest.check(Digest::from_records(&records))?;
-    Ok((head, records))
-}
-
-fn apply_writes(records: &mut Records, writes: Vec<Write>) {
-    for write in writes {
-        match write.value {
-            Some(value) => records.insert(write.key, value),
-            None => records.remove(&write.key),
-        };
     }
 }

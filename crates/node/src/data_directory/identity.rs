@@ -13,10 +13,10 @@ use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use uuid::Uuid;
+use voldrain_node_core::MAX_SHARD_COUNT;
 use voldrain_types::{DiskClaim, DiskGeneration, DiskId, DiskOrigin, GenerationToken};
 
 use super::{count_shard_directories, sync_directory};
-use crate::config::MAX_SHARD_COUNT;
 
 const FORMAT_VERSION: u32 = 2;
 /// In the order of writing. Release 0.1.0 has only the last, which so stays intact until the other exists.

@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
+use voldrain_node_core::MAX_SHARD_COUNT;
 use voldrain_node_core::Save;
 use voldrain_types::control::Inventory;
 use voldrain_types::{DiskClaim, DiskOrigin};
@@ -23,7 +24,6 @@ pub(crate) use self::additional::{DiskDirectory, NodeLayout};
 use self::identity::IdentityFiles;
 pub(crate) use self::identity::read_node_name;
 use self::inventory::InventoryFiles;
-use crate::config::MAX_SHARD_COUNT;
 
 const SET_ASIDE_PREFIX: &str = "set-aside-";
 

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use tokio::sync::mpsc::UnboundedSender;
 use voldrain_node_core::{RoutedMessage, ShardCommand, ShardReport};
 use voldrain_nvme::server::{ConnectionOptions, Handshake};
@@ -194,10 +194,7 @@ pub(crate) fn start_shards(
 /// Closes all connections and stores.
 pub(crate) fn stop_shards(shards: &ShardSet, threads: Vec<JoinHandle<Result<()>>>) -> Result<()> {
     shards.broadcast(|| ShardMessage::Stop);
-    let results: Vec<_> = threads.into_iter().map(|thread| convert_panic(thread.join())).collect();
+    let results: Vec<_> =
+        threads.into_iter().map(|thread| thread.join().ok().context("a shard thread panicked")?).collect();
     results.into_iter().collect()
-}
-
-pub(crate) fn convert_panic<T>(result: std::thread::Result<Result<T>>) -> Result<T> {
-    result.unwrap_or_else(|_| Err(anyhow!("a shard thread panicked")))
 }

@@ -4,7 +4,6 @@
 //! change of the entry ends an association for which that no longer holds.
 
 use std::collections::BTreeSet;
-use std::iter::once;
 
 use voldrain_types::control::HostEntry;
 use voldrain_types::{HostId, HostStatus, Timestamp};
@@ -13,19 +12,6 @@ use super::connection::Connection;
 use super::inventory::Host;
 use super::{NvmeServer, Output};
 use crate::auth::{AuthenticationError, Secret, Transaction};
-
-/// Returns the secrets that `entry` accepts. A malformed one is left out, so it admits nobody.
-pub(super) fn parse_secrets(entry: &HostEntry) -> Vec<Secret> {
-    let parse_secret = |text: &str| {
-        Secret::parse(text)
-            .inspect_err(
-                |error| tracing::error!(host_nqn = entry.host_nqn, %error, "the host cannot authenticate"),
-            )
-            .ok()
-    };
-    let texts = entry.secret.iter().flat_map(|secrets| once(&secrets.current).chain(&secrets.previous));
-    texts.filter_map(|secret| parse_secret(&secret.0)).collect()
-}
 
 impl Host {
     pub fn admits_queue(&self, queue: &Connection) -> bool {

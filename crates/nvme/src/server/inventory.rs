@@ -7,7 +7,6 @@ use rustc_hash::FxHashSet;
 use voldrain_types::control::{HostEntry, Update};
 use voldrain_types::{Attachment, HostId, HostStatus, PathState, Timestamp, VolumeId, VolumeRecord};
 
-use super::access::parse_secrets;
 use super::association::Association;
 use super::initiators::Initiators;
 use super::{ChangeCount, ConnectionKey, MAX_NAMESPACE_COUNT, MAX_NSID, NvmeServer, Output};
@@ -345,4 +344,18 @@ impl NvmeServer {
         }
         self.raise_notice(key, Notice::NamespacesChanged);
     }
+}
+
+/// Returns the secrets that `entry` accepts. A malformed one is left out, so it admits nobody.
+pub(super) fn parse_secrets(entry: &HostEntry) -> Vec<Secret> {
+    let parse_secret = |text: &str| {
+        Secret::parse(text)
+            .inspect_err(
+                |error| tracing::error!(host_nqn = entry.host_nqn, %error, "the host cannot authenticate"),
+            )
+            .ok()
+    };
+    let texts =
+        entry.secret.iter().flat_map(|secrets| std::iter::once(&secrets.current).chain(&secrets.previous));
+    texts.filter_map(|secret| parse_secret(&secret.0)).collect()
 }

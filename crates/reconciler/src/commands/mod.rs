@@ -11,7 +11,7 @@ mod volumes;
 mod writers;
 
 use voldrain_api::{self as api, ApiError, ErrorKind};
-use voldrain_types::{NodeId, ReplicaId, Timestamp};
+use voldrain_types::{NodeId, ReplicaId, Timestamp, VolumeId};
 
 use self::apply::apply_volumes;
 use self::hosts::{delete_host, set_host_secret};
@@ -364,4 +364,8 @@ impl Reconciler {
             PendingReply::Rollout(label) => Reply::Rollout(Box::new(self.get_rollout(&label)?)),
         })
     }
+}
+
+fn accept_volume(id: VolumeId, name: String) -> Result<Accepted, ApiError> {
+    Ok(Accepted { reply: PendingReply::Volume(name), keys: vec![RecordKey::Volume(id)] })
 }

@@ -4,8 +4,7 @@
 use voldrain_api::{self as api, ApiError, ErrorKind, RecoverStoreRequest, RolloutAction, VolumeHealth};
 use voldrain_types::{Member, NodeId, Role};
 
-use super::volumes::accept_volume;
-use super::{Accepted, Command};
+use super::{Accepted, Command, accept_volume};
 use crate::ClusterRecord;
 use crate::disks::DiskAdmission;
 use crate::redundancy::is_retirement_final;

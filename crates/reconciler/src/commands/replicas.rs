@@ -5,8 +5,7 @@ use voldrain_api::limits::{MAX_REPLICA_COUNT, check_limit};
 use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::VolumeRecord;
 
-use super::volumes::accept_volume;
-use super::{Accepted, Reply};
+use super::{Accepted, Reply, accept_volume};
 use crate::Redundancy;
 use crate::placement::{Reservations, choose_node, find_best_node};
 use crate::replica_moves::background::BackgroundMoves;

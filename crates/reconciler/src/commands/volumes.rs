@@ -5,17 +5,12 @@ use voldrain_types::{Role, VolumeId};
 
 use super::apply::apply_volumes;
 use super::writers::{fence_detached_hosts, list_attached_nqns};
-use super::{Accepted, PendingReply, accept_deletion};
-use crate::RecordKey;
+use super::{Accepted, accept_deletion, accept_volume};
 use crate::moves::destinations::{can_host_target, is_movable};
 use crate::moves::start_move;
 use crate::state::{ClusterState, Move, MoveReason, Priority};
 use crate::validation::{check_schedulable, find_node, find_volume, validate_host_nqn};
 use crate::views::blockers::describe_volume;
-
-pub fn accept_volume(id: VolumeId, name: String) -> Result<Accepted, ApiError> {
-    Ok(Accepted { reply: PendingReply::Volume(name), keys: vec![RecordKey::Volume(id)] })
-}
 
 pub fn delete_volume(
     cluster: &mut ClusterState,

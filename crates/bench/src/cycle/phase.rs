@@ -1,0 +1,39 @@
+//! The phases into which a run is divided.
+
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use voldrain_api::Volume;
+
+use super::layout::Group;
+use crate::load::PhaseResult;
+
+/// What a wave does to each volume.
+#[derive(Debug, Default)]
+pub struct WaveImpact {
+    /// As they were before the wave.
+    pub volumes: Vec<Volume>,
+    /// The nodes that go away.
+    pub absent_nodes: Vec<String>,
+    pub groups: Vec<Group>,
+    /// The number of its full replicas that go away.
+    pub overlaps: Vec<usize>,
+    pub probes: Vec<bool>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Phase {
+    /// `None` for a phase that is not reported.
+    pub name: Option<&'static str>,
+    pub is_control: bool,
+    pub wave_index: usize,
+    pub impact: Rc<WaveImpact>,
+    pub start_time: Instant,
+    /// For comparison with the times of events.
+    pub start_unix_time: Duration,
+    pub duration: Duration,
+    /// The associations that hosts had established when the phase began.
+    pub connection_count: u64,
+}
+
+pub type PhaseData<'a> = (&'a Phase, &'a PhaseResult);
