@@ -34,11 +34,21 @@ fn has_saved(cluster: &ClusterState, id: NodeId, revision: StoreRevision) -> boo
     due.is_some_and(|(due, node)| node.observed.applied_revision >= revision.max(*due))
 }
 
+fn count_saves(cluster: &ClusterState, revision: StoreRevision) -> usize {
+    cluster.publisher.saved.holders.keys().filter(|id| has_saved(cluster, **id, revision)).count()
+}
+
 /// Whether the shared records up to `revision` are saved, or too few nodes can save them.
 pub fn are_records_saved(cluster: &ClusterState, revision: StoreRevision) -> bool {
-    let holders = cluster.publisher.saved.holders.keys();
-    let saved_count = holders.filter(|id| has_saved(cluster, **id, revision)).count();
-    saved_count >= cluster.nodes.values().filter(|node| is_candidate(cluster, node)).take(QUORUM_SIZE).count()
+    let candidates = cluster.nodes.values().filter(|node| is_candidate(cluster, node));
+    count_saves(cluster, revision) >= candidates.take(QUORUM_SIZE).count()
+}
+
+/// Whether only the store has the shared records of `revision`, although the cluster's nodes all save records.
+pub fn is_only_in_store(cluster: &ClusterState, revision: StoreRevision) -> bool {
+    count_saves(cluster, revision) == 0
+        && !cluster.nodes.is_empty()
+        && cluster.nodes.values().all(|node| node.has_feature(Feature::SavedRecords))
 }
 
 fn choose_holders(cluster: &ClusterState) -> Vec<NodeId> {

@@ -214,6 +214,8 @@ pub struct StoredVolume {
     pub unfinished_replicas: Vec<ReplicaId>,
     /// The record is unconfirmed after a rollback, and its members do not suffice to confirm it.
     pub needs_all_nodes: bool,
+    /// The revision of the record from which a recovery continued it, until a command relies on its existence.
+    pub presumed_revision: Option<StoreRevision>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -243,6 +245,7 @@ impl StoredVolume {
             required_until: Vec::new(),
             unfinished_replicas: Vec::new(),
             needs_all_nodes: false,
+            presumed_revision: None,
         }
     }
 

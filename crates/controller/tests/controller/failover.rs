@@ -53,7 +53,8 @@ impl ReplicatedCluster {
 async fn drain_finishes_after_a_restart_without_another_command() {
     let cluster = TestCluster::start(5).await;
     create_volumes(&cluster.client, 20).await;
-    cluster.nodes.iter().for_each(|node| node.set_stalled(true));
+    // No destination reads anything. Node 0 saves the label, which the reply needs.
+    cluster.nodes[1..].iter().for_each(|node| node.set_stalled(true));
     let drains = cluster.client.drain(&build_drain_request("node-0")).await.unwrap();
     assert_eq!(drains[0].state, NodeState::Draining);
     let events = cluster.client.list_events(&EventQuery::default()).await.unwrap();
@@ -69,7 +70,8 @@ async fn drain_finishes_after_a_restart_without_another_command() {
 async fn standby_finishes_the_drain_of_a_killed_leader() {
     let mut cluster = ReplicatedCluster::start(Duration::from_secs(2)).await;
     create_volumes(&cluster.client, 20).await;
-    cluster.nodes.iter().for_each(|node| node.set_stalled(true));
+    // No destination reads anything. Node 0 saves the label, which the reply needs.
+    cluster.nodes[1..].iter().for_each(|node| node.set_stalled(true));
     cluster.client.drain(&build_drain_request("node-0")).await.unwrap();
     drop(cluster.remove_leader().await);
     cluster.nodes.iter().for_each(|node| node.set_stalled(false));

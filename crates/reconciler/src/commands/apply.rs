@@ -83,6 +83,7 @@ pub fn apply_volumes(
         };
         *counter += 1;
         if let Some(id) = id.filter(|_| !request.dry_run) {
+            cluster.reaffirm_volume(id);
             extend_volume(cluster, actor, id, spec);
             keys.push(RecordKey::Volume(id));
         }

@@ -10,6 +10,8 @@ mod verify;
 mod volumes;
 mod writers;
 
+use std::collections::BTreeSet;
+
 use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::{NodeId, ReplicaId, Timestamp, VolumeId};
 
@@ -20,7 +22,7 @@ use self::recover::{check_records_confirmed, recover_store, recover_volume};
 use self::volumes::{attach_volume, delete_volume, detach_volume, grow_volume, move_volume, set_volume};
 use crate::disks::replacement::{Replacement, supersede_disks};
 use crate::moves::rebalance::Requester;
-use crate::record_holders::{MAX_COMMAND_DELAY, are_records_saved};
+use crate::record_holders::{MAX_COMMAND_DELAY, are_records_saved, is_only_in_store};
 use crate::state::ClusterState;
 use crate::validation::{check_nodes_decided, find_host, find_node};
 use crate::views::build_drain_view;
@@ -107,6 +109,26 @@ pub enum Command {
     },
 }
 
+impl Command {
+    /// Whether it fails unless a record holder saves it, because a restore would undo it unnoticed. The others take
+    /// effect only on the nodes that save them, or repair a cluster whose nodes cannot connect.
+    fn needs_record_holder(&self) -> bool {
+        matches!(
+            self,
+            Self::DeleteVolume { .. }
+                | Self::SetBackground(_)
+                | Self::SetHostSecret(_)
+                | Self::DeleteHost { .. }
+                | Self::Cordon(_)
+                | Self::Uncordon(_)
+                | Self::Drain(_)
+                | Self::Evacuate(_)
+                | Self::StartRollout(_)
+                | Self::UpdateRollout { .. }
+        )
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Reply {
     Applied(api::ApplyResult),
@@ -162,6 +184,8 @@ pub(crate) struct PendingCommands {
     uncommitted: Vec<(CommandId, u64, Accepted)>,
     /// Committed, with the revision that the record holders must save, and the deadline for that.
     unsaved: Vec<(CommandId, voldrain_types::StoreRevision, Timestamp, Result<Reply, ApiError>)>,
+    /// The pending commands for which `Command::needs_record_holder` is true.
+    holder_commands: BTreeSet<CommandId>,
     pub verifications: verify::Verifications,
 }
 
@@ -178,8 +202,12 @@ impl Reconciler {
     /// Runs `command` for the identity `actor`. Exactly one `CommandFinished` with `id` follows.
     pub fn submit_command(&mut self, now: Timestamp, id: CommandId, actor: &str, command: Command) {
         self.advance_time(now);
+        let needs_record_holder = command.needs_record_holder();
         match self.run_command(id, actor, command) {
-            Ok(Some(accepted)) => self.accept_command(id, accepted),
+            Ok(Some(accepted)) => {
+                self.commands.holder_commands.extend(needs_record_holder.then_some(id));
+                self.accept_command(id, accepted)
+            }
             Ok(None) => {}
             Err(error) => self.finish_command(id, Err(error)),
         }
@@ -340,10 +368,19 @@ impl Reconciler {
     }
 
     pub(crate) fn finish_saved_commands(&mut self) {
-        let saved = self.commands.unsaved.extract_if(.., |(_, revision, deadline, _)| {
-            self.cluster.now >= *deadline || are_records_saved(&self.cluster, *revision)
+        let (cluster, PendingCommands { unsaved, holder_commands, .. }) = (&self.cluster, &mut self.commands);
+        unsaved.retain(|(id, revision, deadline, result)| {
+            let is_unprotected = holder_commands.contains(id) && is_only_in_store(cluster, *revision);
+            if cluster.now < *deadline && (is_unprotected || !are_records_saved(cluster, *revision)) {
+                return true;
+            }
+            let message = "the change is committed, but no node has saved it, so a restore of the control store \
+                           would undo it; start a node, and repeat the command";
+            let result = if is_unprotected { Err(ApiError::new(ErrorKind::Unavailable, message)) } else { result.clone() };
+            holder_commands.remove(id);
+            self.outputs.push_back(Output::CommandFinished { id: *id, result });
+            false
         });
-        self.outputs.extend(saved.map(|(id, .., result)| Output::CommandFinished { id, result }));
     }
 
     fn build_reply(&self, reply: PendingReply) -> Result<Reply, ApiError> {

@@ -74,7 +74,11 @@ pub fn request_replica_move(
         return refuse(ErrorKind::Conflict, "the destination has one already");
     } else if !can_move_replica(volume) {
         let cause = describe_volume(cluster, volume);
-        return refuse(ErrorKind::Unavailable, cause.as_deref().unwrap_or("another change is in progress"));
+        // Only an operator removes a label, so a client must not repeat the request.
+        let is_retired = |node| cluster.nodes[node].record.iter_retire_labels().next().is_some();
+        let has_retired_member = volume.get_record().members.iter().any(|member| is_retired(&member.node));
+        let kind = if has_retired_member { ErrorKind::Conflict } else { ErrorKind::Unavailable };
+        return refuse(kind, cause.as_deref().unwrap_or("another change is in progress"));
     }
     requested.map_or(Ok(()), |node| check_schedulable(cluster, node))?;
     let (placement, reservations) = (build_move_placement(cluster, volume, source), Reservations::default());

@@ -193,7 +193,7 @@ fn adopt_volume(cluster: &mut ClusterState, node: NodeId, saved: StoredVolume) {
         Some(_) if !cluster.is_unconfirmed(id) => {}
         // This history has had the record, so it has deleted the volume.
         None if !is_from_lost_history(cluster, reported.revision) => {}
-        None if cluster.is_deleted(DeletedId::Volume(id), reported.revision) => {}
+        None if cluster.is_deleted(DeletedId::Volume(id), cluster.get_existence_revision(&saved)) => {}
         None if cluster.reported_deletions.get(&id).is_some_and(|deletion| *deletion > reported.revision) => {
         }
         None if reported.members.iter().any(|member| cluster.has_deletion_order(id, member.replica)) => {}

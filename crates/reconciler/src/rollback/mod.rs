@@ -59,9 +59,9 @@ impl std::fmt::Display for Rollback {
 }
 
 enum Phase {
-    /// After an election: a volume with a silent member is left alone, because that member may be about
-    /// to prove a rollback. A node that has restarted stays silent meanwhile: if its disk was rolled back
-    /// with the store, any other node may hold the proof.
+    /// After an election: no node is retired, and a volume with a silent member is left alone, because that member
+    /// may be about to prove a rollback. A node that has restarted stays silent meanwhile: if its disk was rolled
+    /// back with the store, any other node may hold the proof.
     Listening {
         wait: ConnectionWait,
         earliest_end: Timestamp,
@@ -102,6 +102,7 @@ impl RollbackRecovery {
                 Rollback { evidence: "it is a backup or a copy".to_owned(), highest_seen: None },
             );
         } else if !cluster.volumes.is_empty() {
+            set_retirements_deferred(cluster, true);
             recovery.phase = Phase::Listening {
                 wait: ConnectionWait::default(),
                 earliest_end: cluster.now + cluster.config.remaining_reconnection_delay,
@@ -230,6 +231,7 @@ impl RollbackRecovery {
                 let silent_nodes =
                     cluster.index.node_ids.iter().copied().filter(|id| !cluster.nodes[id].has_reported());
                 Vec::from_iter(silent_nodes).into_iter().for_each(|id| cluster.mark_node_dirty(id));
+                set_retirements_deferred(cluster, cluster.record.history.has_unheard_nodes());
             }
             Phase::Collecting(wait) if wait.has_expired(cluster.now) => return true,
             Phase::Running => {
@@ -324,9 +326,13 @@ pub fn describe_unheard_nodes(cluster: &ClusterState) -> Option<String> {
 fn resume_retirements(cluster: &mut ClusterState) {
     cluster.record.history.recovery.iter_mut().for_each(|recovery| recovery.has_unheard_nodes = false);
     cluster.writes.request_confirmation();
+    set_retirements_deferred(cluster, false);
+}
+
+fn set_retirements_deferred(cluster: &mut ClusterState, is_deferred: bool) {
     for id in cluster.index.node_ids.clone() {
-        cluster.observe_node(id).is_retirement_deferred = false;
-        cluster.mark_node_dirty(id);
+        cluster.observe_node(id).is_retirement_deferred = is_deferred;
+        cluster.work.changed_nodes.insert(id);
     }
 }
 
@@ -340,10 +346,10 @@ fn pause_rollout(cluster: &mut ClusterState, mut rollout: RolloutRecord) {
 }
 
 fn await_all_reports(cluster: &mut ClusterState) {
+    set_retirements_deferred(cluster, true);
     for id in cluster.index.node_ids.clone() {
         let observed = cluster.observe_node(id);
         observed.first_report = FirstReport::Missing;
-        observed.is_retirement_deferred = true;
         observed.recorded_replicas.clear();
     }
 }

@@ -4,7 +4,7 @@ use voldrain_types::control::{HostEntry, HostSecret, Inventory, Peer};
 use voldrain_types::{StoreRevision, VolumeRecord};
 
 use crate::state::ClusterState;
-use crate::{HostRecord, NodeRecord, Record, StoredVolume};
+use crate::{HostRecord, NodeRecord, Record, RecordKey, StoredVolume};
 
 /// Returns the records in the order of their keys, which puts each after those that it refers to.
 pub(super) fn list_reported_records(cluster: &ClusterState, inventory: &Inventory) -> Vec<Record> {
@@ -15,14 +15,21 @@ pub(super) fn list_reported_records(cluster: &ClusterState, inventory: &Inventor
     records.extend(inventory.peers.values().map(|peer| Record::Node(convert_peer(peer).into())));
     records
         .extend(inventory.hosts.values().map(|entry| Record::Host(convert_host(cluster, inventory, entry))));
+    let is_saved = |key: RecordKey| inventory.records.contains_key(&key.get_saved_key());
+    // A host that a holder lacks was deleted. Its tombstone may have expired, and its secret must admit nobody.
+    let hosts = inventory.is_record_holder().then(|| cluster.hosts.values().map(|host| &host.record));
+    let revoked_secrets = (hosts.into_iter().flatten())
+        .filter(|host| host.secret.is_some() && !host.is_secret_lost && !is_saved(RecordKey::Host(host.id)))
+        .filter(|host| host.get_latest_revision() < inventory.revision)
+        .map(|host| (host.id, host.secret_revision.next()));
     // A node that has restarted knows only that the secret has changed.
-    records.extend(inventory.secret_revisions.iter().filter_map(|(id, revision)| {
-        let mut host = cluster.hosts.get(id)?.record.clone();
-        host.set_secret(Some(HostSecret::create_lost().into()), *revision);
+    let lost_secrets = inventory.secret_revisions.clone().into_iter().chain(revoked_secrets);
+    records.extend(lost_secrets.filter_map(|(id, revision)| {
+        let mut host = cluster.hosts.get(&id)?.record.clone();
+        host.set_secret(Some(HostSecret::create_lost().into()), revision);
         Some(Record::Host(host))
     }));
-    let is_saved = |id| inventory.records.contains_key(&crate::RecordKey::Volume(id).get_saved_key());
-    let unsaved = inventory.volumes.values().filter(|record| !is_saved(record.id));
+    let unsaved = inventory.volumes.values().filter(|record| !is_saved(RecordKey::Volume(record.id)));
     records.extend(unsaved.map(|record| Record::Volume(convert_volume(cluster, record))));
     records.sort_by_key(Record::get_key);
     records

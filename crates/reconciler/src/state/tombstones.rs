@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use voldrain_types::StoreRevision;
+use voldrain_types::{StoreRevision, VolumeId};
 
 use super::ClusterState;
 use super::writes::Priority;
-use crate::{DeletedId, RecordKey, Tombstone};
+use crate::{DeletedId, RecordKey, StoredVolume, Tombstone};
 
 const MAX_TOMBSTONE_COUNT: usize = 16_384;
 /// A removal makes a holder rewrite its whole inventory, so tombstones expire in batches.
@@ -31,8 +31,22 @@ impl ClusterState {
         Some(match id {
             DeletedId::Node(id) => self.nodes.get(&id)?.record.get_latest_revision(),
             DeletedId::Host(id) => self.hosts.get(&id)?.record.get_latest_revision(),
-            DeletedId::Volume(id) => self.volumes.get(&id)?.get_record().revision,
+            DeletedId::Volume(id) => self.get_existence_revision(&self.volumes.get(&id)?.stored),
         })
+    }
+
+    /// Returns the version that a deletion must exceed. Members that have all missed a deletion confirm the record, so
+    /// the epoch which follows does not override a tombstone that an unheard node may hold.
+    pub fn get_existence_revision(&self, volume: &StoredVolume) -> StoreRevision {
+        let presumed = volume.presumed_revision.filter(|_| self.record.history.has_unheard_nodes());
+        presumed.unwrap_or(volume.record.revision)
+    }
+
+    /// Lets a command that relies on the volume override a deletion that is not known yet.
+    pub fn reaffirm_volume(&mut self, id: VolumeId) {
+        if self.volumes[&id].stored.presumed_revision.is_some() {
+            self.update_volume_intent(id, Priority::Command, |stored| stored.presumed_revision = None);
+        }
     }
 
     /// Whether a deletion overrides the record of `id` with version `revision`.

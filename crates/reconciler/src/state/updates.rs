@@ -279,7 +279,9 @@ impl ClusterState {
             let epoch = Epoch(self.record.history.get_counter_floor());
             self.update_volume(id, Priority::Urgent, |record| record.epoch = epoch);
             self.set_needs_all_nodes(id, false, Priority::Urgent);
-            self.get_volume_mut(id).is_epoch_unwritten = true;
+            let volume = self.get_volume_mut(id);
+            volume.is_epoch_unwritten = true;
+            volume.stored.presumed_revision.get_or_insert(volume.stored.record.revision);
             self.index.0.unconfirmed_volumes.remove(&id);
             self.writes.hold_snapshots_for(RecordKey::Volume(id));
         }

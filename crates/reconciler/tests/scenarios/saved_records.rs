@@ -176,6 +176,23 @@ fn retired_node_stays_retired_although_the_holders_are_down() {
 }
 
 #[test]
+fn store_that_was_rolled_back_in_place_reports_no_retirement_before_the_nodes_connect() {
+    let mut model = Model::new(7, 7);
+    model.create_volume(&[3, 4, 5]);
+    model.drain(&[6], "patch", true);
+    model.wait_for_state(&[6], NodeState::Retired);
+    let backup = model.store.clone();
+    model.uncordon(&[6], "patch");
+    model.create_volumes(vec![build_spec("newer", &[6, 4, 5])]);
+    model.store = backup;
+    model.restart_controller();
+    model.wait_until("the label is removed", |model| {
+        assert_ne!(model.get_node(6).state, NodeState::Retired);
+        model.get_node(6).drain_labels.is_empty()
+    });
+}
+
+#[test]
 fn labels_that_change_before_the_holders_report_merge_with_theirs() {
     let mut model = Model::new(7, 7);
     model.cordon(&[6], "removed");
@@ -211,6 +228,45 @@ fn deleted_volume_host_and_node_stay_deleted() {
             assert_eq!((summary.volumes.total, summary.host_count, summary.node_count), (0, 0, 6));
         }
     });
+}
+
+#[test]
+fn deletion_that_all_members_missed_applies_when_its_holders_return_unless_a_command_used_the_volume() {
+    for is_used in [false, true] {
+        run_with_and_without_backup(|model, backup| {
+            (3..6).for_each(|index| model.change_node(index, |node| node.is_cut_off = true));
+            model.restart_controller();
+            model.run_for(SETTLE_TIME);
+            model.execute(Command::DeleteVolume { volume: "volume".into(), force: true }).unwrap();
+            kill_nodes(model, 0..3);
+            for _ in 0..2 {
+                lose_store(model, backup);
+                (3..6).for_each(|index| model.change_node(index, |node| node.is_cut_off = false));
+                model.run_for(SETTLE_TIME);
+                assert!(model.get_volume().ready);
+            }
+            if is_used {
+                model.apply(vec![build_spec("volume", &[])]).unwrap();
+            }
+            model.restart_controller();
+            restart_nodes(model, 0..3);
+            assert_eq!(model.list_volumes().len(), usize::from(is_used));
+        });
+    }
+}
+
+#[test]
+fn command_that_no_node_has_saved_is_not_confirmed() {
+    let mut model = Model::new(3, 3);
+    let request = api::LabelRequest { nodes: get_names(&[0]), label: "patch".into(), reason: None };
+    kill_nodes(&mut model, 0..3);
+    model.run_for(SETTLE_TIME);
+    let error = model.execute(Command::Cordon(request.clone())).unwrap_err();
+    assert!(error.kind == ErrorKind::Unavailable && error.message.contains("no node has saved"), "{error}");
+    restart_nodes(&mut model, [1]);
+    model.execute(Command::Cordon(request)).unwrap();
+    lose_store(&mut model, None);
+    assert_eq!(model.get_node(0).cordon_labels, ["patch"]);
 }
 
 #[test]
@@ -341,8 +397,11 @@ fn holders_are_in_different_failure_domains_and_no_command_waits_for_a_silent_on
 }
 
 #[test]
-fn oldest_tombstones_expire_in_the_store_and_on_the_holders() {
+fn oldest_tombstones_expire_and_a_backup_from_before_them_revives_no_secret() {
     let mut model = Model::new(3, 3);
+    set_secret(&mut model, 0);
+    set_secret(&mut model, 99_999);
+    let backup = model.store.clone();
     for batch in 0..18 {
         let nqns = Vec::from_iter((0..1000).map(|index| get_host_nqn(batch * 1000 + index)));
         for host_nqn in nqns.clone() {
@@ -360,8 +419,10 @@ fn oldest_tombstones_expire_in_the_store_and_on_the_holders() {
     model.run_for(SETTLE_TIME);
     let tombstones = Vec::from_iter(model.store.keys().filter(|key| matches!(key, RecordKey::Tombstone(_))));
     assert_eq!(tombstones.len(), 16_384);
-    assert_eq!(tombstones.last().unwrap().to_string(), "tombstone/host/0000018000");
+    assert_eq!(tombstones.last().unwrap().to_string(), "tombstone/host/0000018001");
     assert_eq!(model.nodes[0].inventory.records.len(), model.store.len());
+    lose_store(&mut model, Some(&backup));
+    assert_eq!([0, 99_999].map(|index| find_host(&model, index).unwrap().is_secret_lost), [true, false]);
 }
 
 #[test]

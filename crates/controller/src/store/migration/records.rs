@@ -170,6 +170,7 @@ fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> Stor
         required_until: Vec::new(),
         unfinished_replicas: volume.unfinished_replicas,
         needs_all_nodes,
+        presumed_revision: None,
     }
 }
 

@@ -17,6 +17,7 @@ define_schema! {
         35 => required_since: Vec<MemberVersion>,
         36 => required_until: Vec<MemberVersion>,
         5 => needs_all_nodes: bool,
+        37 => presumed_revision: Option<u64>,
     }
 
     message ReplicaMove for crate::ReplicaMove {
