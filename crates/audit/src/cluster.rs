@@ -20,6 +20,7 @@ pub struct Layout {
     pub uses_etcd: bool,
     /// ext4 on loop devices instead of tmpfs.
     pub uses_ext4: bool,
+    pub has_second_disks: bool,
     pub shard_count: u64,
     pub rebuild_after: &'static str,
     /// strace can neither delay nor fail what a node does through io_uring.
@@ -41,8 +42,9 @@ fn join_endpoints(numbers: std::ops::Range<u8>, format_endpoint: impl Fn(u8) -> 
 impl Cluster {
     /// Must run in private mount and network namespaces.
     pub async fn start(binary: &Path, log_directory: &Path, layout: &Layout) -> Result<Self> {
-        let &Layout { uses_etcd, uses_ext4, uses_io_uring, shard_count, rebuild_after, storage_flags } =
-            layout;
+        let &Layout {
+            uses_etcd, uses_ext4, uses_io_uring, shard_count, rebuild_after, storage_flags, ..
+        } = layout;
         let create_daemon = |name: String, number, program: &Path, arguments| {
             let disk = Disk::new(format!("/dev/shm/{name}"), uses_ext4);
             Daemon::new(name, number, disk, program, arguments, log_directory)
@@ -80,7 +82,10 @@ impl Cluster {
                  --replication-listen {address}:{REPLICATION_PORT} --nvme-listen {address}:{NVME_PORT} \
                  --metrics-listen {address}:{METRICS_PORT} --io-backend {io_backend} {storage_flags}"
             );
-            create_daemon(format!("node-{}", number - 1), number, binary, arguments)
+            let mut node = create_daemon(format!("node-{}", number - 1), number, binary, arguments);
+            let second_disk = Disk::new(format!("{}-second", node.disk.mount_point), uses_ext4);
+            node.second_disk = layout.has_second_disks.then_some(second_disk);
+            node
         });
         let cluster = Self {
             nodes: nodes.collect(),
@@ -90,7 +95,9 @@ impl Cluster {
 
         run_command(&["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"]).await?;
         for daemon in cluster.list_daemons() {
-            daemon.disk.create().await?;
+            for disk in daemon.list_disks() {
+                disk.create().await?;
+            }
             daemon.start()?;
         }
         Ok(cluster)

@@ -24,7 +24,10 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(75);
 pub struct Daemon {
     pub name: String,
     pub number: u8,
+    /// Holds `data_dir`.
     pub disk: Disk,
+    /// Takes replicas beside `disk`.
+    pub second_disk: Option<Disk>,
     /// Held by whoever stops, freezes or starts the process.
     pub lock: Mutex<()>,
     /// The executable of the next start.
@@ -51,6 +54,7 @@ impl Daemon {
             name,
             number,
             disk,
+            second_disk: None,
             lock: Mutex::new(()),
             program: RefCell::new(program.to_owned()),
             process: RefCell::new(None),
@@ -69,9 +73,21 @@ impl Daemon {
     }
 
     fn list_arguments(&self, disk: &Disk) -> Vec<String> {
-        let arguments =
-            format!("{} --name {} --data-dir {}", self.arguments, self.name, disk.get_data_directory());
+        let data_directory = disk.get_data_directory();
+        let mut arguments = format!("{} --name {} --data-dir {data_directory}", self.arguments, self.name);
+        if let Some(second_disk) = &self.second_disk {
+            arguments += &format!(" --disks {data_directory} --disks {}", second_disk.get_data_directory());
+        }
         arguments.split_whitespace().map(str::to_owned).collect()
+    }
+
+    pub fn list_disks(&self) -> impl Iterator<Item = &Disk> {
+        std::iter::once(&self.disk).chain(&self.second_disk)
+    }
+
+    /// Like `Disk::list_shard_files`, for all disks.
+    pub fn list_shard_files(&self, prefix: &str) -> Vec<PathBuf> {
+        self.list_disks().flat_map(|disk| disk.list_shard_files(prefix)).collect()
     }
 
     pub fn read_log_from(&self, offset: usize) -> Result<String> {

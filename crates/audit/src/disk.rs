@@ -14,7 +14,7 @@ const SIZE: u64 = 4 << 30;
 pub struct Disk {
     pub mount_point: String,
     is_ext4: bool,
-    /// Its data was erased or restored, and its daemon has not joined the cluster since.
+    /// Its data was erased or restored, and the cluster has not accepted it since.
     pub is_swapped: Cell<bool>,
 }
 
@@ -29,7 +29,26 @@ impl Disk {
             File::create(self.get_image_file())?.set_len(SIZE)?;
             run_command(&["mkfs.ext4", "-q", "-m", "0", &self.get_image_file()]).await?;
         }
-        self.mount().await
+        self.mount().await?;
+        self.create_data_directory().await
+    }
+
+    async fn create_data_directory(&self) -> Result<()> {
+        fs::create_dir(self.get_data_directory())?;
+        self.sync_file_system().await
+    }
+
+    async fn sync_file_system(&self) -> Result<()> {
+        run_command(&["sync", "--file-system", &self.mount_point]).await
+    }
+
+    /// Covers the mount point with an empty file system, as if the disk had not been mounted.
+    pub async fn hide_data(&self) -> Result<()> {
+        run_command(&["mount", "-t", "tmpfs", "tmpfs", &self.mount_point]).await
+    }
+
+    pub async fn unmount(&self) -> Result<()> {
+        run_command(&["umount", &self.mount_point]).await
     }
 
     /// Makes all I/O fail, and discards what has not reached the device. Needs ext4.
@@ -39,7 +58,7 @@ impl Disk {
 
     /// Recovers from `shut_down`, as a reboot does. No process may use the file system.
     pub async fn remount(&self) -> Result<()> {
-        run_command(&["umount", &self.mount_point]).await?;
+        self.unmount().await?;
         self.mount().await
     }
 
@@ -78,19 +97,19 @@ impl Disk {
 
     pub async fn erase_data(&self) -> Result<()> {
         self.is_swapped.set(true);
-        run_command(&["rm", "-rf", &self.get_data_directory()]).await
+        run_command(&["rm", "-rf", &self.get_data_directory()]).await?;
+        self.create_data_directory().await
     }
 
     /// Copies the data directory. Its daemon must be frozen or stopped.
     pub async fn back_up_data(&self) -> Result<()> {
-        fs::create_dir_all(self.get_data_directory())?;
         run_command(&["cp", "--archive", &self.get_data_directory(), &self.get_backup_directory()]).await
     }
 
     pub async fn restore_data(&self) -> Result<()> {
         self.erase_data().await?;
         fs::rename(self.get_backup_directory(), self.get_data_directory())?;
-        run_command(&["sync", "--file-system", &self.mount_point]).await
+        self.sync_file_system().await
     }
 
     async fn mount(&self) -> Result<()> {

@@ -25,6 +25,8 @@ pub const INITIAL_BLOCK_COUNT: usize = 2048;
 const VOLUME_COUNT: usize = 18;
 const HOT_VOLUME_COUNT: usize = 4;
 const HOT_BLOCK_COUNT: usize = 8;
+const OVERLOADED_VOLUME_COUNT: usize = 6;
+const OVERLOAD_QUEUE_DEPTH: usize = 16;
 /// The blocks of a group in a replica file, as the engine's README lays it out.
 const GROUP_BLOCK_COUNT: usize = 32_768;
 
@@ -242,6 +244,26 @@ impl Load {
         for result in join_all(tasks).await {
             result.expect("a writer does not panic");
         }
+    }
+
+    /// Keeps `OVERLOAD_QUEUE_DEPTH` of the largest writes and reads in flight on each of the busiest volumes.
+    pub async fn overload_volumes(&self, duration: Duration) -> Result<()> {
+        let (deadline, devices) = (Instant::now() + duration, self.list_devices());
+        let streams = (0..OVERLOADED_VOLUME_COUNT * OVERLOAD_QUEUE_DEPTH).map(async |index| {
+            let device = &devices[index / OVERLOAD_QUEUE_DEPTH];
+            while Instant::now() < deadline {
+                let start = rand::random_range(0..=INITIAL_BLOCK_COUNT - MAX_REQUEST_BLOCK_COUNT);
+                let range = start..start + MAX_REQUEST_BLOCK_COUNT;
+                match index % 4 {
+                    0 => device.read_blocks(range).await,
+                    _ => device.write_blocks(range, WriteKind::Data).await,
+                }
+            }
+        });
+        timeout(duration + RECOVERY_TIMEOUT, join_all(streams))
+            .await
+            .context("a large request stalled")
+            .map(drop)
     }
 
     /// The workers submit no requests until `operation` completes.

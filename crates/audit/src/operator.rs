@@ -115,7 +115,7 @@ impl Operator {
     ) -> Result<()> {
         let mut own_labels: Vec<String> = Vec::new();
         while !is_finished.get() {
-            match rng.random_range(0..11) {
+            match rng.random_range(0..14) {
                 0..5 if own_labels.len() > rng.random_range(0..3) => {
                     let name = own_labels.swap_remove(rng.random_range(0..own_labels.len()));
                     self.remove_label(api, &name).await?;
@@ -130,6 +130,7 @@ impl Operator {
                 }
                 5 => drop(api.post("/v1/rebalance", json!({})).await?),
                 6 => grow_volume(api, load, &mut rng).await?,
+                7..10 => change_replicas(api, load, &mut rng).await?,
                 _ => move_volume(api, load, &mut rng).await?,
             }
             sleep(Duration::from_millis(rng.random_range(0..800))).await;
@@ -152,6 +153,28 @@ async fn move_volume(api: &Api, load: &Load, rng: &mut StdRng) -> Result<()> {
     let response = api.send(&format!("{path}/move"), Some(&json!({"to": destination}))).await?;
     report::log(format!("move {path} to {destination}: status {}", response.status));
     report::add_count("requested_moves", u64::from(response.status == 200));
+    Ok(())
+}
+
+/// Moves a replica, gives a three-replica volume three or four, or balances the replicas. The controller may
+/// refuse each, for example while a node is cordoned.
+async fn change_replicas(api: &Api, load: &Load, rng: &mut StdRng) -> Result<()> {
+    let volume_path = load.volumes[rng.random_range(0..load.volumes.len())].get_api_path();
+    let volume = api.get(&volume_path).await?;
+    let (path, request) = match rng.random_range(0..8) {
+        0 => ("/v1/rebalance-replicas".to_owned(), json!({})),
+        1..3 if matches!(volume["replica_count"].as_u64(), Some(3 | 4)) => (
+            format!("{volume_path}/set"),
+            json!({"replicas": if volume["replica_count"] == 3 { 4 } else { 3 }}),
+        ),
+        _ => {
+            let source = get_items(&volume["replicas"]).choose(rng).map(|replica| &replica["node"]);
+            (format!("{volume_path}/move-replica"), json!({"from": source}))
+        }
+    };
+    let response = api.send(&path, Some(&request)).await?;
+    report::log(format!("{path} {request}: status {}", response.status));
+    report::add_count("requested_replica_changes", u64::from(response.status == 200));
     Ok(())
 }
 

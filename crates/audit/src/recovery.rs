@@ -47,6 +47,11 @@ async fn find_incomplete_recovery(api: &Api, load: &Load, operator: &Operator) -
         if node["state"] != "schedulable" || node["replica_count"] != 0 && !has_connection {
             return Ok(Some(format!("a node is not schedulable, or has no host connection: {node}")));
         }
+        // Releases before 0.3.0 list no disks.
+        let mut disks = node["disk_statuses"].as_array().into_iter().flatten();
+        if disks.any(|disk| disk["state"] != "working" && disk["state"] != "lost") {
+            return Ok(Some(format!("a disk does not work: {node}")));
+        }
     }
     compare_replicas(api, load).await
 }

@@ -34,7 +34,8 @@ pub struct RunOptions {
     #[arg(long)]
     pub output_dir: PathBuf,
     /// An even seed uses etcd and three controllers, an odd one the embedded store. Seeds 4 to 7 of
-    /// every 8 use ext4 and lose power, and 5 and 6 use io_uring
+    /// every 8 use ext4 and lose power, and 5 and 6 use io_uring. Seeds 8 to 15 of every 16 give each
+    /// node two disks
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
@@ -72,7 +73,10 @@ impl Fixture {
     pub async fn check_recovery(&self) -> Result<()> {
         self.cluster.list_daemons().for_each(|daemon| daemon.check_running());
         ensure!(!report::has_violations(), "the run ended at its first violation");
-        check_recovery(&self.api, &self.load, &self.operator).await
+        check_recovery(&self.api, &self.load, &self.operator).await?;
+        let second_disks = self.cluster.nodes.iter().flat_map(|node| &node.second_disk);
+        second_disks.for_each(|disk| disk.is_swapped.set(false));
+        Ok(())
     }
 }
 
@@ -88,6 +92,7 @@ pub async fn check_local_cluster(options: &RunOptions, seed: u64) -> Result<()> 
         uses_etcd: seed.is_multiple_of(2),
         shard_count: 1 + seed / 2 % 2,
         uses_ext4: seed / 4 % 2 == 1,
+        has_second_disks: seed / 8 % 2 == 1 && options.upgrade_from.is_none(),
         rebuild_after: if seed % 3 == 2 { "3s" } else { "30m" },
         uses_io_uring: matches!(seed % 8, 5 | 6),
         storage_flags: match seed % 5 {

@@ -11,6 +11,7 @@ use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
 use crate::daemon::Daemon;
+use crate::disk::Disk;
 use crate::payload::is_volume_data;
 use crate::report;
 
@@ -44,13 +45,14 @@ fn flip_bit(path: &Path, offset: u64) -> Result<()> {
 /// Flips bits in data blocks, or in their metadata, under a running node.
 pub async fn corrupt_replicas(
     node: &Daemon,
+    disk: &Disk,
     is_metadata: bool,
     duration: Duration,
     rng: &mut StdRng,
 ) -> Result<()> {
     let _guard = node.lock.lock().await;
     node.freeze().await?;
-    for path in node.disk.list_shard_files("container-") {
+    for path in disk.list_shard_files("container-") {
         let pages = read_pages(&path, is_metadata)?;
         for _ in 0..if is_metadata { 20 } else { 200 } {
             let Some((offset, _)) = pages.choose(rng) else { break };
@@ -66,12 +68,12 @@ pub async fn corrupt_replicas(
 
 /// Returns the first data blocks of each container to their contents of `age` ago, under a running
 /// node. The metadata stays current, so only an outdated cached checksum would accept them.
-pub async fn revert_blocks(node: &Daemon, age: Duration) -> Result<()> {
+pub async fn revert_blocks(node: &Daemon, disk: &Disk, age: Duration) -> Result<()> {
     const REVERTED_BLOCK_COUNT: usize = 1024;
     let _guard = node.lock.lock().await;
     node.freeze().await?;
     let mut copies = Vec::new();
-    for path in node.disk.list_shard_files("container-") {
+    for path in disk.list_shard_files("container-") {
         let mut pages = read_pages(&path, false)?;
         pages.truncate(REVERTED_BLOCK_COUNT);
         copies.push((path, pages));
@@ -90,19 +92,17 @@ pub async fn revert_blocks(node: &Daemon, age: Duration) -> Result<()> {
 }
 
 /// Damages one or two files of a stopped node. It must start, and the cluster must heal without a repair.
-pub async fn damage_files(node: &Daemon, rng: &mut StdRng) -> Result<()> {
+pub async fn damage_files(node: &Daemon, disk: &Disk, rng: &mut StdRng) -> Result<()> {
     use Damage::*;
     let _guard = node.lock.lock().await;
     node.stop(Signal::KILL).await?;
-    let data_directory = node.disk.get_data_directory();
     let mut files =
         match ["catalog-", "journal-", "journal-", "container-", "container-"].get(rng.random_range(0..6)) {
-            Some(prefix) => node.disk.list_shard_files(prefix),
-            None => ["inventory.0", "inventory.1", "identity.json", "identity.copy.json", "secret-keys"]
-                .map(|name| Path::new(&data_directory).join(name))
-                .to_vec(),
+            Some(prefix) => disk.list_shard_files(prefix),
+            None => fs::read_dir(disk.get_data_directory())?.flatten().map(|entry| entry.path()).collect(),
         };
-    files.retain(|path| fs::metadata(path).is_ok_and(|metadata| metadata.len() > 0));
+    files.retain(|path| fs::metadata(path).is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0));
+    files.sort();
     files.shuffle(rng);
     let damage = [FlipBit, ZeroPage, Truncate, Remove, Swap][rng.random_range(0..5)];
     if let (Some(path), Some(other_path)) = (files.first(), files.last()) {

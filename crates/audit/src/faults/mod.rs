@@ -2,7 +2,7 @@
 
 mod catch_up;
 mod corruption;
-mod partition;
+pub mod partition;
 pub mod process;
 pub mod storage;
 
@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::prelude::*;
 use rustix::process::Signal;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use self::catch_up::interrupt_catch_up;
 use self::corruption::{corrupt_replicas, damage_files, revert_blocks};
@@ -22,9 +22,12 @@ use self::storage::*;
 use crate::api::get_text;
 use crate::cluster::Layout;
 use crate::load::{HOST_COUNT, READER_HOST_INDEX, READER_VOLUME_INDEX};
-use crate::network::get_host_number;
+use crate::network::{get_host_number, link_both_ways};
 use crate::report;
 use crate::scenario::Fixture;
+
+/// Exceeds the 5 s after which a disk counts as hung.
+const HANG_DURATION: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Fault {
@@ -65,6 +68,15 @@ pub enum Fault {
     InterruptRebuild,
     InterruptResync,
     SkewClock,
+    UnmountedDisk,
+    HungDisk,
+    PacketLoss,
+    CutNodeLink,
+    CutHostsFromNode,
+    FlappingNetwork,
+    FlappingProcess,
+    SlowCpu,
+    Overload,
 }
 
 impl Fault {
@@ -75,6 +87,7 @@ impl Fault {
             Self::OldDisk
                 | Self::OldDiskReturnsFirst
                 | Self::EmptyDisk
+                | Self::UnmountedDisk
                 | Self::CorruptBlocks
                 | Self::CorruptMetadata
                 | Self::RevertBlocks
@@ -87,7 +100,7 @@ impl Fault {
         match self {
             Self::KillEtcd | Self::FreezeEtcd | Self::IsolateEtcd => layout.uses_etcd,
             Self::FailDisk | Self::CutPower | Self::CutPowerToAll => layout.uses_ext4,
-            Self::SlowDisk | Self::FailSyncs | Self::FailWrites => !layout.uses_io_uring,
+            Self::SlowDisk | Self::HungDisk | Self::FailSyncs | Self::FailWrites => !layout.uses_io_uring,
             _ => true,
         }
     }
@@ -95,6 +108,20 @@ impl Fault {
 
 pub fn draw_duration(rng: &mut StdRng, range_ms: std::ops::Range<u64>) -> Duration {
     Duration::from_millis(rng.random_range(range_ms))
+}
+
+/// Alternates outages and intervals of 50 to 1,500 ms each, for twice `duration`.
+async fn repeat_fault(
+    duration: Duration,
+    rng: &mut StdRng,
+    inject_outage: impl AsyncFn(Duration) -> Result<()>,
+) -> Result<()> {
+    let deadline = Instant::now() + 2 * duration;
+    while Instant::now() < deadline {
+        inject_outage(draw_duration(rng, 50..1500)).await?;
+        sleep(draw_duration(rng, 50..1500)).await;
+    }
+    Ok(())
 }
 
 pub async fn inject_fault(fixture: &Fixture, fault: Fault, mut rng: StdRng) -> Result<()> {
@@ -105,6 +132,7 @@ pub async fn inject_fault(fixture: &Fixture, fault: Fault, mut rng: StdRng) -> R
     let duration = draw_duration(&mut rng, range_ms.expect("the array is not empty"));
     let node_index = rng.random_range(0..cluster.nodes.len());
     let node = &cluster.nodes[node_index];
+    let disk = node.second_disk.as_ref().filter(|_| rng.random_bool(0.6)).unwrap_or(&node.disk);
     let controller = &cluster.controllers[fixture.api.get_leader_index()];
     let etcd_member = cluster.etcd_members.choose(&mut rng).unwrap_or(controller);
     let host_index = rng.random_range(0..HOST_COUNT);
@@ -164,28 +192,58 @@ pub async fn inject_fault(fixture: &Fixture, fault: Fault, mut rng: StdRng) -> R
             Ok(())
         }
         HoldBytesAcrossEpochs => hold_bytes_across_epochs(fixture, &mut rng).await,
-        OldDisk => restore_old_disk(node, duration, draw_duration(&mut rng, 0..1500), &[]).await,
-        OldDiskReturnsFirst => restore_old_disk(node, duration, Duration::ZERO, &cluster.nodes).await,
-        EmptyDisk => erase_disk(node, duration).await,
-        FullDisk => fill_disk(node, duration, rng.random_bool(0.5)).await,
+        OldDisk => restore_old_disk(node, disk, duration, draw_duration(&mut rng, 0..1500), &[]).await,
+        OldDiskReturnsFirst => restore_old_disk(node, disk, duration, Duration::ZERO, &cluster.nodes).await,
+        EmptyDisk => erase_disk(node, disk, duration).await,
+        FullDisk => fill_disk(node, disk, duration, rng.random_bool(0.5)).await,
         SlowDisk => slow_disk(node, Duration::from_millis(1 << rng.random_range(2..12)), duration).await,
         FailSyncs => fail_calls(node, SYNC_CALLS, "1+", duration).await,
         // One call of each thread fails and the later ones succeed, as after a failed writeback.
         FailWrites => {
             fail_calls(node, WRITE_AND_SYNC_CALLS, &rng.random_range(1..20).to_string(), duration).await
         }
-        FailDisk => fail_disk(node, duration).await,
+        FailDisk => fail_disk(node, disk, duration).await,
         CutPower => {
             let nodes = cluster.nodes.iter().cycle().skip(node_index).take(rng.random_range(1..=3));
             cut_power(nodes, || duration).await
         }
         CutPowerToAll => cut_power(cluster.list_daemons(), || draw_duration(&mut rng, 100..4000)).await,
-        CorruptBlocks => corrupt_replicas(node, false, duration, &mut rng).await,
-        CorruptMetadata => corrupt_replicas(node, true, duration, &mut rng).await,
-        DamageFiles => damage_files(node, &mut rng).await,
-        RevertBlocks => revert_blocks(node, duration).await,
+        CorruptBlocks => corrupt_replicas(node, disk, false, duration, &mut rng).await,
+        CorruptMetadata => corrupt_replicas(node, disk, true, duration, &mut rng).await,
+        DamageFiles => damage_files(node, disk, &mut rng).await,
+        RevertBlocks => revert_blocks(node, disk, duration).await,
         InterruptRebuild => interrupt_catch_up(fixture, node, true, &mut rng).await,
         InterruptResync => interrupt_catch_up(fixture, node, false, &mut rng).await,
+        UnmountedDisk => omit_disk(node, disk, duration).await,
+        HungDisk => slow_disk(node, HANG_DURATION + duration, HANG_DURATION + duration).await,
+        PacketLoss => {
+            let number = [node.number, node.number, host_number, controller.number][rng.random_range(0..4)];
+            drop_packets(fixture, number, [1, 5, 20, 50][rng.random_range(0..4)], duration).await
+        }
+        CutNodeLink => {
+            let nodes = cluster.shuffle_nodes(&mut rng);
+            block_links(fixture, &link_both_ways(&[nodes[0].number], &[nodes[1].number]), "", duration).await
+        }
+        CutHostsFromNode => {
+            let host_numbers = Vec::from_iter((0..HOST_COUNT).map(get_host_number));
+            block_links(fixture, &link_both_ways(&host_numbers, &[node.number]), "", duration).await
+        }
+        FlappingNetwork => {
+            repeat_fault(duration, &mut rng, async |outage| {
+                isolate_side(fixture, &[node.number], outage).await
+            })
+            .await
+        }
+        FlappingProcess => {
+            let is_killed = rng.random_bool(0.5);
+            let interrupt_node = async |outage| match is_killed {
+                true => restart_daemon(node, Signal::KILL, outage).await,
+                false => freeze_daemon(node, outage).await,
+            };
+            repeat_fault(duration, &mut rng, interrupt_node).await
+        }
+        SlowCpu => throttle_daemon(if rng.random_bool(0.7) { node } else { controller }, duration).await,
+        Overload => fixture.load.overload_volumes(duration).await,
         SkewClock => {
             skew_clock(if rng.random_bool(0.6) { node } else { controller }, duration, &mut rng).await
         }

@@ -38,6 +38,17 @@ pub async fn isolate_side(fixture: &Fixture, side: &[u8], duration: Duration) ->
     block_links(fixture, &link_both_ways(side, &list_other_numbers(fixture, side)), "", duration).await
 }
 
+/// Returns the nftables expression that matches `percent` of the packets.
+pub fn format_loss_filter(percent: u32) -> String {
+    format!("numgen random mod 100 < {percent}")
+}
+
+/// Drops `percent` of what participant `number` sends and receives.
+pub async fn drop_packets(fixture: &Fixture, number: u8, percent: u32, duration: Duration) -> Result<()> {
+    let links = link_both_ways(&[number], &list_other_numbers(fixture, &[number]));
+    block_links(fixture, &links, &format_loss_filter(percent), duration).await
+}
+
 /// Drops what participant `number` sends or what it receives, for all its peers or for some.
 pub async fn block_one_direction(
     fixture: &Fixture,

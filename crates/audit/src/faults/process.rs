@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use rand::prelude::*;
 use rustix::process::Signal;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::daemon::Daemon;
 
@@ -26,6 +26,16 @@ pub async fn freeze_daemon(daemon: &Daemon, duration: Duration) -> Result<()> {
     daemon.freeze().await?;
     sleep(duration).await;
     daemon.thaw()
+}
+
+/// Lets the daemon run for a tenth of every 100 ms, as a CPU quota does.
+pub async fn throttle_daemon(daemon: &Daemon, duration: Duration) -> Result<()> {
+    let deadline = Instant::now() + duration;
+    while Instant::now() < deadline {
+        freeze_daemon(daemon, Duration::from_millis(90)).await?;
+        sleep(Duration::from_millis(10)).await;
+    }
+    Ok(())
 }
 
 /// Leaves out the daemons that another fault holds, so that the rest are killed at the same time.

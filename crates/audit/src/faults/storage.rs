@@ -7,14 +7,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use tokio::time::sleep;
 
 use super::process::restart_unlocked_daemons;
-use crate::api::get_items;
+use crate::api::{Api, get_items};
 use crate::daemon::{Daemon, kill_daemons};
+use crate::disk::Disk;
 use crate::report;
 use crate::scenario::Fixture;
 
@@ -25,18 +26,19 @@ pub const WRITE_AND_SYNC_CALLS: &str = "pwrite64,pwritev,pwritev2,fsync,fdatasyn
 /// killed with it, and return later.
 pub async fn restore_old_disk(
     node: &Daemon,
+    disk: &Disk,
     age: Duration,
     downtime: Duration,
     other_nodes: &[Daemon],
 ) -> Result<()> {
     let _guard = node.lock.lock().await;
     node.freeze().await?;
-    node.disk.back_up_data().await?;
+    disk.back_up_data().await?;
     node.thaw()?;
     sleep(age).await;
     let restore = async {
         node.stop(Signal::KILL).await?;
-        node.disk.restore_data().await?;
+        disk.restore_data().await?;
         sleep(downtime).await;
         node.start()
     };
@@ -44,19 +46,52 @@ pub async fn restore_old_disk(
         .map(drop)
 }
 
-pub async fn erase_disk(node: &Daemon, downtime: Duration) -> Result<()> {
+pub async fn erase_disk(node: &Daemon, disk: &Disk, downtime: Duration) -> Result<()> {
     let _guard = node.lock.lock().await;
     node.stop(Signal::KILL).await?;
-    node.disk.erase_data().await?;
+    disk.erase_data().await?;
     sleep(downtime).await;
     node.start()
 }
 
-/// Runs `replace node` whenever a disk that the check has swapped is refused, and never accepts a loss
-/// of data. No other refusal gets a remedy, so it ends as a cluster that does not recover.
+/// Restarts the node without one of its disks, and then with it.
+pub async fn omit_disk(node: &Daemon, disk: &Disk, duration: Duration) -> Result<()> {
+    let _guard = node.lock.lock().await;
+    node.stop(Signal::KILL).await?;
+    disk.hide_data().await?;
+    node.start()?;
+    sleep(duration).await;
+    node.stop(Signal::KILL).await?;
+    disk.unmount().await?;
+    node.start()
+}
+
+/// Returns the entry of `disk` in the API's description of its node, if it has `state`.
+pub fn find_disk_status<'a>(node: &'a Value, disk: &Disk, state: &str) -> Option<&'a Value> {
+    let mut statuses = get_items(&node["disk_statuses"]).iter();
+    statuses.find(|status| status["path"] == disk.get_data_directory() && status["state"] == state)
+}
+
+pub async fn send_disk_action(api: &Api, node: &Daemon, disk: &Disk, action: &str) -> Result<()> {
+    let request = json!({"disk": disk.get_data_directory(), "action": action});
+    report::log(format!("{}: {request}", node.name));
+    api.post(&format!("/v1/nodes/{}/disks", node.name), request).await.map(drop)
+}
+
+/// Runs `replace node` or `replace disk` whenever a disk that the check has swapped is refused, and never
+/// accepts a loss of data. No other refusal gets a remedy, so it ends as a cluster that does not recover.
 pub async fn accept_swapped_disks(fixture: &Fixture) -> Infallible {
     loop {
         sleep(Duration::from_millis(100)).await;
+        for node in &fixture.cluster.nodes {
+            if let Some(disk) = node.second_disk.as_ref().filter(|disk| disk.is_swapped.get())
+                && let Ok(view) = fixture.api.get(&format!("/v1/nodes/{}", node.name)).await
+                && find_disk_status(&view, disk, "refused").is_some()
+            {
+                let result = send_disk_action(&fixture.api, node, disk, "replace").await;
+                report::add_count("replaced_second_disks", u64::from(result.is_ok()));
+            }
+        }
         for node in
             fixture.cluster.nodes.iter().filter(|node| node.disk.is_swapped.get() && node.is_running())
         {
@@ -79,17 +114,22 @@ pub async fn accept_swapped_disks(fixture: &Fixture) -> Infallible {
 }
 
 /// Ends with the documented remedy: free some space. The node must resume without a restart.
-pub async fn fill_disk(node: &Daemon, duration: Duration, restarts_while_full: bool) -> Result<()> {
+pub async fn fill_disk(
+    node: &Daemon,
+    disk: &Disk,
+    duration: Duration,
+    restarts_while_full: bool,
+) -> Result<()> {
     let _guard = node.lock.lock().await;
     node.freeze().await?;
-    node.disk.fill().await?;
+    disk.fill().await?;
     if restarts_while_full {
         node.stop(Signal::KILL).await?;
         node.start()?;
     }
     node.thaw()?;
     sleep(duration).await;
-    node.disk.undo_fill().await
+    disk.undo_fill().await
 }
 
 /// Kills the daemons that no other fault holds, all at once, and discards their unsynced writes.
@@ -104,8 +144,10 @@ pub async fn cut_power(
         let downtime = get_downtime();
         async move {
             let _guard = guard;
-            daemon.disk.shut_down().await?;
-            daemon.disk.remount().await?;
+            for disk in daemon.list_disks() {
+                disk.shut_down().await?;
+                disk.remount().await?;
+            }
             sleep(downtime).await;
             daemon.start()
         }
@@ -114,12 +156,12 @@ pub async fn cut_power(
 }
 
 /// Fails all I/O under the running node, then reboots it with what had been synced.
-pub async fn fail_disk(node: &Daemon, duration: Duration) -> Result<()> {
+pub async fn fail_disk(node: &Daemon, disk: &Disk, duration: Duration) -> Result<()> {
     let _guard = node.lock.lock().await;
-    node.disk.shut_down().await?;
+    disk.shut_down().await?;
     sleep(duration).await;
     node.kill_if_running().await?;
-    node.disk.remount().await?;
+    disk.remount().await?;
     node.start()
 }
 

@@ -46,12 +46,16 @@ fn build_config(host_nqn: &str, subsystem_nqn: &str, source_address: IpAddr) -> 
 }
 
 /// Returns the configuration of a host that connects as `host_nqn` to the subsystem of `HOST_NQN`.
-async fn fetch_config(cluster: &LocalCluster, host_nqn: &str, source_address: IpAddr) -> Result<HostConfig> {
+pub async fn fetch_config(
+    cluster: &LocalCluster,
+    host_nqn: &str,
+    source_address: IpAddr,
+) -> Result<HostConfig> {
     let hosts = cluster.query(&format!("get hosts {HOST_NQN}")).await?;
     Ok(build_config(host_nqn, get_text(&hosts[0]["subsystem_nqn"]), source_address))
 }
 
-fn read_endpoint(cluster: &LocalCluster, node: &str) -> Result<SocketAddr> {
+pub fn read_endpoint(cluster: &LocalCluster, node: &str) -> Result<SocketAddr> {
     Ok(cluster.read_setting(node, "nvme_listen")?.parse()?)
 }
 

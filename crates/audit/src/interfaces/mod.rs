@@ -5,6 +5,7 @@
 mod blockers;
 mod cli;
 mod examples;
+mod histories;
 mod hosts;
 mod http;
 mod local_cluster;
@@ -63,6 +64,8 @@ pub async fn check_interfaces(binary: &Path, log_directory: &Path) -> Result<()>
     let scenarios = list_scenarios![
         examples::check_installation_guide,
         blockers::check_silent_destination,
+        histories::check_return_of_abandoned_disk,
+        histories::check_recovery_beside_old_disks,
         security::check_roles,
         security::check_ca_rotation,
         security::check_certificate_renewal,

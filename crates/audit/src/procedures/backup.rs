@@ -26,6 +26,8 @@ pub enum BackupMethod {
     StoreFilesOnNewMachines,
     /// `etcdctl snapshot`, restored beside controllers whose files are lost.
     EtcdSnapshot,
+    /// The store is deleted, and rebuilt with `recover store --from-nodes`.
+    NoBackup,
 }
 
 fn get_store_file(controller: &Daemon) -> String {
@@ -57,7 +59,8 @@ async fn download_backup(cluster: &Cluster) -> Result<()> {
 impl BackupMethod {
     pub fn choose(cluster: &Cluster, rng: &mut StdRng) -> Self {
         use BackupMethod::*;
-        let methods = [Command, StoreFiles, AllDirectories, StoreFilesOnNewMachines, EtcdSnapshot];
+        let methods =
+            [Command, StoreFiles, AllDirectories, StoreFilesOnNewMachines, NoBackup, NoBackup, EtcdSnapshot];
         methods[rng.random_range(0..methods.len() - usize::from(cluster.etcd_members.is_empty()))]
     }
 
@@ -69,7 +72,9 @@ impl BackupMethod {
                 let address = get_address(cluster.etcd_members[0].number);
                 run_etcdctl(&format!("--endpoints http://{address}:2379 snapshot save {BACKUP_PATH}")).await
             }
-            Self::StoreFiles | Self::AllDirectories | Self::StoreFilesOnNewMachines => Ok(()),
+            Self::StoreFiles | Self::AllDirectories | Self::StoreFilesOnNewMachines | Self::NoBackup => {
+                Ok(())
+            }
         }
     }
 
@@ -90,8 +95,10 @@ impl BackupMethod {
         if matches!(self, Self::StoreFilesOnNewMachines | Self::EtcdSnapshot) {
             for controller in controllers {
                 controller.disk.erase_data().await?;
-                fs::create_dir(controller.disk.get_data_directory())?;
             }
+        }
+        for daemon in cluster.list_control_plane().filter(|_| self == Self::NoBackup) {
+            daemon.disk.erase_data().await?;
         }
         if self.copies_store_file(cluster) {
             fs::copy(BACKUP_PATH, get_store_file(&controllers[0]))?;
@@ -103,6 +110,7 @@ impl BackupMethod {
         let peers = Vec::from_iter(peers).join(",");
         for member in etcd_members.iter().filter(|_| self == Self::EtcdSnapshot) {
             member.disk.erase_data().await?;
+            fs::remove_dir(member.disk.get_data_directory())?;
             run_etcdctl(&format!(
                 "snapshot restore {BACKUP_PATH} --name {} --initial-cluster {peers} \
                  --initial-advertise-peer-urls {} --data-dir {}",
@@ -128,7 +136,7 @@ impl BackupMethod {
     /// Lists the daemons whose whole directories are copied.
     fn list_copied_daemons(self, cluster: &Cluster) -> Vec<&Daemon> {
         match self {
-            Self::Command | Self::EtcdSnapshot => Vec::new(),
+            Self::Command | Self::EtcdSnapshot | Self::NoBackup => Vec::new(),
             Self::StoreFiles | Self::StoreFilesOnNewMachines => cluster.etcd_members.iter().collect(),
             Self::AllDirectories => cluster.list_control_plane().collect(),
         }

@@ -120,7 +120,7 @@ pub async fn check_degraded_copies(fixture: &Fixture, rng: &mut StdRng) -> Resul
 async fn check_copy_counts(nodes: &[&Daemon], tag: u32, block_count: usize) -> Result<()> {
     let mut holders = vec![BTreeSet::new(); block_count];
     for node in nodes {
-        for path in node.disk.list_shard_files("") {
+        for path in node.list_shard_files("") {
             for block_index in find_blocks(&fs::read(path).await?, tag).filter(|&index| index < block_count) {
                 holders[block_index].insert(&node.name);
             }

@@ -16,7 +16,7 @@ use crate::volume::WriteKind;
 const VOLUME_BYTES: u64 = 256 << 20;
 
 fn get_allocated_bytes(node: &Daemon) -> Result<u64> {
-    node.disk.list_shard_files("container-").iter().map(|path| Ok(fs::metadata(path)?.blocks() * 512)).sum()
+    node.list_shard_files("container-").iter().map(|path| Ok(fs::metadata(path)?.blocks() * 512)).sum()
 }
 
 /// A fully written volume is deallocated, and must read as zeros. The files must shrink by nine tenths of
@@ -35,12 +35,8 @@ pub async fn check_freed_space(fixture: &Fixture) -> Result<()> {
     for node in nodes {
         retry_until_ok(async || {
             let count_blocks = |path| Ok(find_blocks(&fs::read(path)?, volume.tag).count());
-            let block_count = node
-                .disk
-                .list_shard_files("container-")
-                .into_iter()
-                .map(count_blocks)
-                .sum::<Result<usize>>()?;
+            let block_count =
+                node.list_shard_files("container-").into_iter().map(count_blocks).sum::<Result<usize>>()?;
             ensure!(
                 block_count >= volume.get_block_count(),
                 "{} has {block_count} blocks of {}",

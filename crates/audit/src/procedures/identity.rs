@@ -41,13 +41,13 @@ async fn wait_for_refusal(fixture: &Fixture, process: &Daemon, reason: &str) -> 
 
 /// Starts a stopped node on an empty file system, as if its disk had not been mounted.
 async fn start_without_disk(node: &Daemon) -> Result<()> {
-    run_command(&["mount", "-t", "tmpfs", "tmpfs", &node.disk.mount_point]).await?;
+    node.disk.hide_data().await?;
     node.start()
 }
 
 async fn restart_with_disk(node: &Daemon) -> Result<()> {
     node.stop(Signal::TERM).await?;
-    run_command(&["umount", &node.disk.mount_point]).await?;
+    node.disk.unmount().await?;
     node.start()
 }
 
@@ -165,7 +165,7 @@ pub async fn check_cloned_disk(fixture: &Fixture, rng: &mut StdRng) -> Result<()
     let endpoint = get_text(&api.get(&path).await?["replication_endpoint"]).to_owned();
     ensure!(endpoint.starts_with(&format!("{}:", get_address(node.number))), "the clone joined: {endpoint}");
     clone.stop(Signal::TERM).await?;
-    run_command(&["umount", &clone.disk.mount_point]).await?;
+    clone.disk.unmount().await?;
     api.poll(&path, "no refused disk", |node| get_items(&node["refused_disks"]).is_empty()).await?;
     load.delete_volume(api, &devices).await
 }

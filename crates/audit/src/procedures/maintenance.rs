@@ -122,7 +122,9 @@ pub async fn check_evacuation(fixture: &Fixture, rng: &mut StdRng) -> Result<()>
     api.post("/v1/evacuate", json!({"nodes": [node.name]})).await?;
     api.require(json!({"condition": "nodes-evacuated", "nodes": [node.name]})).await?;
     kill_daemons([node]).await?;
-    node.disk.erase_data().await?;
+    for disk in node.list_disks() {
+        disk.erase_data().await?;
+    }
     for volume in api.list("/v1/volumes").await? {
         let mut holders = list_replica_nodes(&volume, &["in-sync"]);
         holders.retain(|&holder| holder != node.name);

@@ -3,11 +3,14 @@
 mod backup;
 mod copies;
 mod deallocation;
+mod degradation;
+mod disks;
 mod exclusion;
 mod fencing;
 mod identity;
 mod maintenance;
 mod overrides;
+mod placement;
 mod restore;
 mod rollout;
 
@@ -50,10 +53,17 @@ pub enum Procedure {
     ClonedDisk,
     SecondHost,
     SecondRunner,
+    ReplicaMoves,
+    DiskReplacement,
+    DegradedNode,
+    DrainUnderOverload,
 }
 
 pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut StdRng) -> Result<()> {
     use Procedure::*;
+    let has_second_disks = fixture.cluster.nodes[0].second_disk.is_some();
+    let procedure =
+        if matches!(procedure, DiskReplacement) && !has_second_disks { StoreRestore } else { procedure };
     report::log(format!("procedure {procedure:?}"));
     report::add_count(&format!("procedures.{procedure:?}"), 1);
     match procedure {
@@ -74,6 +84,19 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
         ForcedDetach => fencing::check_forced_detach(fixture).await,
         Deallocation => deallocation::check_freed_space(fixture).await,
         UnmountedDiskInRollout => identity::check_unmounted_disk_in_rollout(fixture, rng).await,
+        UnmountedDisks | SwappedDisks if has_second_disks => {
+            disks::check_unmounted_second_disks(fixture, rng).await
+        }
+        DiskReplacement => {
+            check_pause(fixture, "disk-replacement", disks::check_disk_replacement(fixture, rng)).await
+        }
+        ReplicaMoves => {
+            check_pause(fixture, "replica-moves", placement::check_replica_moves(fixture, rng)).await
+        }
+        DegradedNode => degradation::check_lossy_node(fixture, rng).await,
+        DrainUnderOverload => {
+            check_pause(fixture, "overload", degradation::check_drain_under_overload(fixture, rng)).await
+        }
         UnmountedDisks => identity::check_wrong_disks(fixture, false, rng).await,
         SwappedDisks => identity::check_wrong_disks(fixture, true, rng).await,
         ClonedDisk => identity::check_cloned_disk(fixture, rng).await,

@@ -3,12 +3,13 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::backup::BackupMethod;
+use super::retry_until_ok;
 use crate::api::{get_items, list_replica_nodes};
 use crate::daemon::{Daemon, kill_daemons, list_names, start_daemons};
 use crate::load::{TWO_REPLICA_VOLUME_INDEX, get_host_nqn};
@@ -77,18 +78,31 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     let expected_records = [api.get(&changed_paths[0]).await?, api.get(&changed_paths[1]).await?];
     change_placement(fixture, current_nodes[0], rng).await?;
     operator.remove_all_labels(api).await?;
+    // The restore must keep this label, and must not bring back the removed ones.
+    operator.add_label(api, &list_names(&current_nodes[1..2]), LabelKind::Cordon).await?;
 
     kill_daemons(cluster.list_control_plane()).await?;
     kill_daemons(restarted_nodes.iter().copied()).await?;
     method.restore_store(cluster).await?;
     start_daemons(&cluster.controllers)?;
+    let rebuild_store = async || {
+        if method == BackupMethod::NoBackup {
+            // It is refused until a node has connected.
+            retry_until_ok(async || api.post("/v1/recover-store", json!({"from_nodes": true})).await).await?;
+        }
+        anyhow::Ok(())
+    };
     if variant == OldNodesReturnFirst {
         start_daemons(old_nodes.iter().copied())?;
+        rebuild_store().await?;
         sleep(Duration::from_secs(12)).await;
     }
     let (late_nodes, early_nodes) =
         restarted_nodes.split_at(if variant == SomeNodesStayDown { restarted_nodes.len() } else { 0 });
     start_daemons(early_nodes.iter().copied())?;
+    if variant != OldNodesReturnFirst {
+        rebuild_store().await?;
+    }
     if variant == NodesKeepRunning {
         load.wait_for_progress(RECOVERY_TIMEOUT).await.context("I/O stopped beside a restored store")?;
     }
@@ -96,7 +110,7 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     report::log(api.get("/v1/cluster").await?["store_rollback"].to_string());
     start_daemons(late_nodes.iter().copied())?;
     api.poll("/v1/cluster", "the end of the recovery", |summary| {
-        summary["store_rollback"].is_null() && summary["online_node_count"] == summary["node_count"]
+        summary["store_rollback"].is_null() && summary["online_node_count"] == cluster.nodes.len()
     })
     .await?;
 
@@ -107,8 +121,10 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
             report::add_violation("restore", format!("expected {expected} after {variant:?}, got {actual}"));
         }
     }
-    // The deleted volume reappears if no node remembers it, and a new one must reuse no identifier.
-    load.delete_volume(api, &deleted_devices).await?;
+    let response = api.send(&deleted_devices[0].volume.get_api_path(), None).await?;
+    ensure!(response.status == 404, "a deleted volume has reappeared after {variant:?}: {}", response.body);
+    operator.remove_all_labels(api).await?;
+    // A new volume must reuse no identifier.
     let later_devices = load.create_volume(api, json!({})).await?;
     load.start_workers(&later_devices);
     fixture.check_recovery().await?;
