@@ -9,6 +9,30 @@ A reviewer who did not write the changes compared each test with its version at 
 | `two_hosts_with_one_nqn_*`, now `second_host_with_one_nqn_*` | The second host must be refused, also across restarts | Stricter, but it had lost its assertion on the log. That is back, on the controller's log, which now has the line |
 | `restored_store_waits_for_the_newer_members_*` | The first host stops before its successor connects | As strict. That follows the stall and the resumption which it asserts, and the successor still reads every byte |
 
+## Second review
+
+Another reviewer, who wrote none of the product, read these changes at 8f04622.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `restored_store_recovers_by_itself_*` | The node is retired before each restore, and uncordoned after it | Stricter: the label must now survive. The epoch assertion is unchanged |
+| `restored_store_adopts_a_newer_volume_*` | The host is no longer attached again | Stricter: the original host must write without a command |
+| `store_recovery_adopts_a_host_*` | The deleted namesake must be gone | Stricter |
+| `second_recovery_*` | One `host-secret` command precedes the attachment | As strict. That command is documented, and the assertion on identifiers is unchanged |
+| `random_commands` | Two more rollout actions, and rebuilds. `moves-finished` may fail | As strict. The error is accepted only with no volume and the text "store may be lost", which is the fix for a wrong answer |
+| Its seed 20822 | A script | Stricter: it asserts that it reaches the uncommitted deletion |
+| The model's heartbeats | Every 100 ms instead of 250 ms | As strict for this release, whose nodes use the same constant. The model no longer has the heartbeats of 0.2.0, which only the rolling upgrades cover |
+| `failures.rs` | `node-impaired` became `node-degraded` | A rename. The controller emits the new name, so the assertion can still fail |
+| Simulator workloads | Volumes are deleted beside a backup, replica contents are compared, and labels must survive a restore | Stricter. A label is excused unless two disks have saved it, where all were excused before. `allows_disk_faults` is off only in the new scenario |
+| The monitor after a rollback in place | It compares with the newest surviving record, and remembers every epoch's target | Stricter: two excuses are gone. `allows_data_loss` excuses four kinds of violation for all volumes, but only in scenarios that bfadbf9 did not have |
+| Nine pinned simulator seeds | Two scripts | Stricter: each asserts that it reaches its scenario. The nine seeds also still pass |
+| The migration's comparison of states | It ignores the lineage | As strict on every field that 0.1.0 has. The lineage that a conversion derives is asserted only through its effect, by `voldrain-audit upgrade` |
+| `command_that_waits_for_memory_*` | The return is expected after 8.5 to 9.5 s instead of 4 to 6 s | As strict, with a narrower window, but the product changed: its margin to the documented 10 s is now 1 s instead of 5 s |
+| The rollout with an expired certificate | After the renewal, one warning may remain until the rollout is run again | As strict. That warning must be the new one about the failed rollout, and none may remain at the end |
+| `reloading_a_wrapped_log_*` | The log keeps 20,000 events and up to two chunks more, instead of exactly 20,000 | Looser by design, and as strict on the promise: at least 20,000, consecutive, the newest, and bounded |
+| The independent check's roles | `read-only` may call `/v1/rollout-plan` | As strict: it is a query, and the cluster must stay unchanged. The check lacked the roles `maintenance` and `volumes`, and now has them |
+| The independent check's `accept` | It accepts a hold for the reason `pause` | As strict on P4, which it measures at its own hosts. It would not notice a hold for a pause that never happened |
+
 ## Checks that were restored
 
 - **Freed space.** The independent check requires nine tenths again, and passed 4 of 4 runs. In the engine, discarding 256 MiB that

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::prelude::*;
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::api::{Api, get_items, get_text};
 use crate::load::{INITIAL_BLOCK_COUNT, Load};
@@ -172,9 +172,11 @@ async fn change_replicas(api: &Api, load: &Load, rng: &mut StdRng) -> Result<()>
             (format!("{volume_path}/move-replica"), json!({"from": source}))
         }
     };
-    let response = api.send(&path, Some(&request)).await?;
-    report::log(format!("{path} {request}: status {}", response.status));
-    report::add_count("requested_replica_changes", u64::from(response.status == 200));
+    // Status 503, which `Api` repeats, is also the answer while a replica is retired.
+    let response = timeout(Duration::from_secs(1), api.send(&path, Some(&request))).await.ok().transpose()?;
+    let status = response.map(|response| response.status);
+    report::log(format!("{path} {request}: status {status:?}"));
+    report::add_count("requested_replica_changes", u64::from(status == Some(200)));
     Ok(())
 }
 

@@ -1,13 +1,10 @@
 //! Writes that a recovery has given up never return, and reachable ones are never given up.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 
-use super::hosts::{LOOPBACK, fetch_config, read_endpoint};
+use super::hosts::{LOOPBACK, start_multipath_host};
 use super::local_cluster::{HOST_NQN, LocalCluster, list_field, wait_until};
 use crate::api::{get_items, list_replica_nodes};
-use crate::nvme::{Host, HostConfig};
 use crate::volume::{Device, Volume, WriteKind};
 
 const VOLUME_PATH: &str = "/v1/volumes/db";
@@ -28,10 +25,7 @@ async fn run_script(cluster: &LocalCluster, script: &str) -> Result<()> {
 async fn start_with_volume(cluster: &mut LocalCluster) -> Result<Device> {
     cluster.start_with_policy("--nodes 3", "").await?;
     cluster.run(&format!("voldrain create volume db --size 1MiB --host {HOST_NQN}")).await?;
-    let config = fetch_config(cluster, HOST_NQN, LOOPBACK).await?;
-    let config = HostConfig { reconnect_delay: Duration::from_millis(100), ..config };
-    let endpoints = (0..3).map(|index| read_endpoint(cluster, &format!("node-{index}")));
-    let host = Host::start(config, &endpoints.collect::<Result<Vec<_>>>()?);
+    let host = start_multipath_host(cluster, LOOPBACK).await?;
     let record = cluster.api.get(VOLUME_PATH).await?;
     let device = Device::new(&Volume::new(&record, 0)?, &record, &host)?;
     device.write_all_blocks().await;

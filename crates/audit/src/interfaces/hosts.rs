@@ -11,13 +11,13 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::local_cluster::{HOST_NQN, LocalCluster, expect_equal, wait_until};
+use super::local_cluster::{HOST_NQN, LocalCluster, expect_equal, expect_text, wait_until};
 use crate::api::get_text;
 use crate::nvme::{
-    Association, Command, FABRICS, GET_LOG_PAGE, HostConfig, OwnedQueue, PROPERTY_SET, Queue, build_command,
-    build_connect_command,
+    Association, Command, FABRICS, GET_LOG_PAGE, Host, HostConfig, OwnedQueue, PROPERTY_SET, Queue,
+    build_command, build_connect_command,
 };
-use crate::volume::READ;
+use crate::volume::{Device, READ, Volume};
 
 pub const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 const OTHER_HOST_NQN: &str = "nqn.2014-08.org.example:host-2";
@@ -46,16 +46,12 @@ fn build_config(host_nqn: &str, subsystem_nqn: &str, source_address: IpAddr) -> 
 }
 
 /// Returns the configuration of a host that connects as `host_nqn` to the subsystem of `HOST_NQN`.
-pub async fn fetch_config(
-    cluster: &LocalCluster,
-    host_nqn: &str,
-    source_address: IpAddr,
-) -> Result<HostConfig> {
+async fn fetch_config(cluster: &LocalCluster, host_nqn: &str, source_address: IpAddr) -> Result<HostConfig> {
     let hosts = cluster.query(&format!("get hosts {HOST_NQN}")).await?;
     Ok(build_config(host_nqn, get_text(&hosts[0]["subsystem_nqn"]), source_address))
 }
 
-pub fn read_endpoint(cluster: &LocalCluster, node: &str) -> Result<SocketAddr> {
+fn read_endpoint(cluster: &LocalCluster, node: &str) -> Result<SocketAddr> {
     Ok(cluster.read_setting(node, "nvme_listen")?.parse()?)
 }
 
@@ -163,6 +159,62 @@ pub async fn check_authentication(cluster: &mut LocalCluster) -> Result<()> {
             expect_equal(&subject, enable_controller(&queue).await, key == Some(KEY))?;
         }
     }
+    Ok(())
+}
+
+/// A secret that was set after a backup is still required after the restore, with and without a restart of the
+/// nodes, and whether or not the host had a volume meanwhile.
+pub async fn check_secret_after_restore(cluster: &mut LocalCluster) -> Result<()> {
+    cluster.start("--nodes 1").await?;
+    cluster.create_volumes(1, json!({"replicas": 1, "hosts": [HOST_NQN]})).await?;
+    let detach = format!("voldrain detach volume-0 --host {HOST_NQN}");
+    for (change, daemons) in [(&*detach, ""), (&detach, "node-0"), ("", "node-0")] {
+        let restore = format!(
+            "voldrain host-secret delete --host {HOST_NQN}
+            rm -f backup; voldrain backup store backup
+            echo {SECRET} | voldrain host-secret set --host {HOST_NQN} --file -
+            {change}
+            voldrain cluster kill --dir cluster controller-0 {daemons}
+            voldrain controller restore backup --force --config-file cluster/controller-0/config.toml
+            voldrain cluster start --dir cluster controller-0 {daemons}
+            voldrain wait
+            voldrain attach volume-0 --host {HOST_NQN}"
+        );
+        cluster.run(&restore).await?;
+        let config = fetch_config(cluster, HOST_NQN, LOOPBACK).await?;
+        let (queue, ..) = send_connect(&config, read_endpoint(cluster, "node-0")?).await?;
+        ensure!(!enable_controller(&queue).await, "the host needs no secret after `{restore}`");
+    }
+    Ok(())
+}
+
+/// Starts a host with `HOST_NQN` that keeps a path to each of three nodes.
+pub async fn start_multipath_host(cluster: &LocalCluster, source: IpAddr) -> Result<Rc<Host>> {
+    let config = fetch_config(cluster, HOST_NQN, source).await?;
+    let config = HostConfig { reconnect_delay: Duration::from_millis(100), ..config };
+    let endpoints = (0..3).map(|index| read_endpoint(cluster, &format!("node-{index}")));
+    Ok(Host::start(config, &endpoints.collect::<Result<Vec<_>>>()?))
+}
+
+/// A second machine with the same NQN is refused by every node and reported, while the first one answers.
+pub async fn check_second_machine(cluster: &mut LocalCluster) -> Result<()> {
+    cluster.start("--nodes 3").await?;
+    cluster.create_volumes(1, json!({"hosts": [HOST_NQN]})).await?;
+    let record = cluster.api.get("/v1/volumes/volume-0").await?;
+    let owner = start_multipath_host(cluster, LOOPBACK).await?;
+    let device = Device::new(&Volume::new(&record, 0)?, &record, &owner)?;
+    device.write_all_blocks().await;
+    let config = fetch_config(cluster, HOST_NQN, "127.0.0.2".parse()?).await?;
+    for node in ["node-0", "node-1", "node-2"] {
+        let result = Association::connect(&config, read_endpoint(cluster, node)?).await;
+        ensure!(result.is_err(), "{node} admitted a second machine with the NQN {HOST_NQN}");
+    }
+    wait_until(async || {
+        let events = cluster.run("voldrain get events --kind host-conflict").await?;
+        expect_text("the list of conflicts", &events, "127.0.0.2")
+    })
+    .await?;
+    device.read_all_blocks().await;
     Ok(())
 }
 

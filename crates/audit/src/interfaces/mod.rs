@@ -83,6 +83,8 @@ pub async fn check_interfaces(binary: &Path, log_directory: &Path) -> Result<()>
         examples::check_local_cluster_example,
         hosts::check_admission,
         hosts::check_authentication,
+        hosts::check_secret_after_restore,
+        hosts::check_second_machine,
         hosts::check_discovery,
         hosts::check_digests,
         http::check_refusals,

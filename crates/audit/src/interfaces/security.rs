@@ -18,6 +18,19 @@ async fn wait_for_status(cluster: &LocalCluster, status: u16, identity_directory
     wait_until(async || cluster.expect_status(status, "/v1/status", &options).await).await.map(drop)
 }
 
+/// Lists the calls of docs/security.md that `identity` may make beyond reading. `volume` stands for one volume's path.
+fn list_allowed_changes(identity: &str) -> Vec<&'static str> {
+    let paths = match identity {
+        "maintenance/local" => {
+            "cordon uncordon drains evacuate rebalance rebalance-replicas background rollouts \
+             rollouts/{label}/actions volume/move volume/move-replica volume/verify"
+        }
+        "volumes/local" => "apply volumes volume volume/grow volume/attach volume/detach volume/verify",
+        _ => "",
+    };
+    paths.split_whitespace().collect()
+}
+
 /// Tries every call of the OpenAPI document with every identity that is not an admin.
 pub async fn check_roles(cluster: &mut LocalCluster) -> Result<()> {
     cluster.start("--nodes 1 --tls").await?;
@@ -29,7 +42,10 @@ pub async fn check_roles(cluster: &mut LocalCluster) -> Result<()> {
         })
         .collect();
     ensure!(calls.len() >= 37, "the OpenAPI document has only the calls {calls:?}");
-    for identity in ["read-only/local", "node/node-0", "controller", "none"] {
+    cluster.run("voldrain certificate issue --dir cluster/tls maintenance/local volumes/local").await?;
+    for identity in
+        ["read-only/local", "maintenance/local", "volumes/local", "node/node-0", "controller", "none"]
+    {
         let options = match identity {
             "none" => TRUST_CA.to_owned(),
             _ => build_curl_options(&format!("cluster/tls/{identity}")),
@@ -39,11 +55,16 @@ pub async fn check_roles(cluster: &mut LocalCluster) -> Result<()> {
             let is_query =
                 ["/v1/drain-status", "/v1/drain-plan", "/v1/rollout-plan", "/v1/ok-to-stop", "/v1/wait"]
                     .contains(&path.as_str());
-            let is_allowed = is_public || identity == "read-only/local" && (method == "GET" || is_query);
+            let is_allowed = is_public
+                || identity.ends_with("/local") && (method == "GET" || is_query)
+                || list_allowed_changes(identity)
+                    .contains(&&path.replace("/v1/", "").replace("volumes/{name}", "volume")[..]);
             // The invalid `after` ends a watch that is allowed.
             let url = format!("{}?after=x", path.replace(['{', '}'], ""));
+            // Likewise, the invalid body ends a change that is allowed.
+            let body = if is_allowed { "x" } else { "{}" };
             let (status, body) =
-                cluster.send_request(&url, &format!("{options} -X {method} -d {{}}")).await?;
+                cluster.send_request(&url, &format!("{options} -X {method} -d {body}")).await?;
             ensure!(
                 status != NO_ANSWER && (status != 403) == is_allowed,
                 "{method} {path} as {identity} answered {status}: {body}"
