@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -246,9 +247,11 @@ impl Load {
         }
     }
 
-    /// Keeps `OVERLOAD_QUEUE_DEPTH` of the largest writes and reads in flight on each of the busiest volumes.
-    pub async fn overload_volumes(&self, duration: Duration) -> Result<()> {
-        let (deadline, devices) = (Instant::now() + duration, self.list_devices());
+    /// Keeps `OVERLOAD_QUEUE_DEPTH` of the largest writes and reads in flight on each of the first volumes that
+    /// one of `host_indexes` writes.
+    pub async fn overload_volumes(&self, host_indexes: Range<usize>, duration: Duration) -> Result<()> {
+        let (deadline, mut devices) = (Instant::now() + duration, self.list_devices());
+        devices.retain(|device| host_indexes.contains(&device.host.config.index));
         let streams = (0..OVERLOADED_VOLUME_COUNT * OVERLOAD_QUEUE_DEPTH).map(async |index| {
             let device = &devices[index / OVERLOAD_QUEUE_DEPTH];
             while Instant::now() < deadline {

@@ -243,7 +243,7 @@ pub async fn inject_fault(fixture: &Fixture, fault: Fault, mut rng: StdRng) -> R
             repeat_fault(duration, &mut rng, interrupt_node).await
         }
         SlowCpu => throttle_daemon(if rng.random_bool(0.7) { node } else { controller }, duration).await,
-        Overload => fixture.load.overload_volumes(duration).await,
+        Overload => fixture.load.overload_volumes(0..HOST_COUNT, duration).await,
         SkewClock => {
             skew_clock(if rng.random_bool(0.6) { node } else { controller }, duration, &mut rng).await
         }

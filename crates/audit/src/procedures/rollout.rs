@@ -33,11 +33,8 @@ pub async fn run_rollout(fixture: &Fixture, nodes: &[String], signal: Signal, id
     report::log(format!("start {label}"));
     // The claim outlasts the rollout, so it needs no renewal.
     let runner = json!({"id": label, "description": "audit", "timeout_ms": 2000 * ROLLOUT_TIMEOUT.as_secs()});
-    api.post(
-        "/v1/rollouts",
-        json!({"label": label, "wave_size": WAVE_SIZE, "nodes": nodes, "runner": runner}),
-    )
-    .await?;
+    let request = json!({"label": label, "wave_size": WAVE_SIZE, "nodes": nodes, "runner": runner});
+    api.post("/v1/rollouts", request.clone()).await?;
     let (path, deadline) = (format!("/v1/rollouts/{label}"), Instant::now() + ROLLOUT_TIMEOUT);
     let send_action = async |action: &str, node: &str| {
         api.send(&format!("{path}/actions"), Some(&json!({"action": action, "node": node, "runner": label})))
@@ -54,6 +51,14 @@ pub async fn run_rollout(fixture: &Fixture, nodes: &[String], signal: Signal, id
         if rollout["hold"]["reason"] == "pause" {
             report::add_count("accepted_pause_holds", 1);
             api.send(&format!("{path}/actions"), Some(&json!({"action": "accept"}))).await?;
+        }
+        // A disk that a fault has erased or unmounted stops the rollout until it is run again.
+        if rollout["state"] == "failed" && get_text(&rollout["message"]).contains("disk") {
+            let response = api.send("/v1/rollouts", Some(&request)).await?;
+            report::log(format!(
+                "run {label} again after {}: status {}",
+                rollout["message"], response.status
+            ));
         }
         let ready_nodes = ["ready", "executing"].map(|phase| list_nodes_in_phase(&rollout, phase)).concat();
         try_join_all(ready_nodes.into_iter().map(async |name| {
