@@ -44,8 +44,8 @@ pub async fn check_disk_replacement(fixture: &Fixture, rng: &mut StdRng) -> Resu
         Ok(())
     })
     .await?;
-    // `accept_swapped_disks` runs `replace disk`.
     disk.erase_data().await?;
+    send_disk_action(api, node, disk, "replace").await?;
     wait_for_disk_state(fixture, node, "working").await
 }
 
