@@ -7,6 +7,7 @@ pub(crate) mod controller_probe;
 mod disks;
 mod endpoint;
 mod hosts;
+mod lingering_close;
 mod links;
 mod listeners;
 pub(crate) mod service_manager;
@@ -254,6 +255,9 @@ async fn handle_shard_events(
         match event {
             ShardEvent::Connect(request) => {
                 spawn_local(links::connect_link(node.clone(), request));
+            }
+            ShardEvent::CloseHostConnection(stream) => {
+                spawn_local(lingering_close::close_connection(stream));
             }
             ShardEvent::Report(report) => node.update_core(|core, _| core.handle_shard_report(*report)),
             ShardEvent::Exited => break,

@@ -88,6 +88,9 @@ impl ShardDriver for Shard {
         {
             // The last PDU may explain the closure.
             let _ = connection.socket.send(queue);
+            if let Ok(stream) = connection.socket.into_std(&self.registry) {
+                self.send_event(ShardEvent::CloseHostConnection(stream));
+            }
         }
     }
 

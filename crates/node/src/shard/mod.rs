@@ -75,6 +75,7 @@ pub(crate) struct ConnectRequest {
 /// From a shard to the control thread. Their number follows controller updates and link failures, not I/O.
 pub(crate) enum ShardEvent {
     Connect(ConnectRequest),
+    CloseHostConnection(std::net::TcpStream),
     Report(Box<ShardReport>),
     Exited,
 }
