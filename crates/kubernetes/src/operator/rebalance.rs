@@ -1,5 +1,6 @@
 //! Spreads the targets again after drains, which would otherwise leave them on the nodes drained first.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_api::Node;
@@ -18,17 +19,31 @@ fn is_catching_up(node: &Node) -> bool {
     node.online && node.drain_labels.is_empty() && node.out_of_sync_replica_count > 0
 }
 
-/// Rebalances once each time that the last drain has ended and its node has caught up.
+fn can_take_targets(node: &Node) -> bool {
+    node.online && node.degradation.is_none()
+}
+
+/// `pending_names` are the nodes that no rebalance could use since their drain. Kubernetes may uncordon a
+/// machine long before its storage node has started.
+fn is_rebalance_due(nodes: &[Node], pending_names: &BTreeSet<String>) -> bool {
+    !nodes.iter().any(|node| is_drained(node) || is_catching_up(node))
+        && nodes.iter().any(|node| pending_names.contains(&node.name) && can_take_targets(node))
+}
+
+/// Rebalances when the last drain has ended, and again for each drained node that returns later.
 pub async fn rebalance_after_drains(operator: &Operator) {
-    // A drain may have ended while the operator was down.
-    let mut is_due = true;
+    let mut pending_names = None;
     repeat_pass("rebalance the targets", PASS_INTERVAL, async || {
         let nodes = operator.voldrain.list_nodes(&Default::default()).await?;
-        if nodes.iter().any(is_drained) {
-            is_due = true;
-        } else if is_due && !nodes.iter().any(is_catching_up) {
+        let get_name = |node: &Node| node.name.clone();
+        // Any node's drain may have ended while the operator was down.
+        let pending_names: &mut BTreeSet<String> =
+            pending_names.get_or_insert_with(|| nodes.iter().map(get_name).collect());
+        pending_names.extend(nodes.iter().filter(|node| is_drained(node)).map(get_name));
+        if is_rebalance_due(&nodes, pending_names) {
             operator.voldrain.rebalance(&Default::default()).await?;
-            is_due = false;
+            pending_names
+                .retain(|name| nodes.iter().any(|node| node.name == *name && !can_take_targets(node)));
         }
         Ok(())
     })
