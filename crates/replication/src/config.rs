@@ -57,7 +57,8 @@ pub struct ReplicationConfig {
     pub hold_limit: Duration,
     /// The age at which any host request is returned to its host. Linux resets a controller after 30 s.
     pub request_timeout: Duration,
-    /// The age at which a host request no longer waits for its volume's rate limits.
+    /// The age at which a host request no longer waits for its volume's rate limits. The time until
+    /// `request_timeout` is for the backlog that is then released.
     pub max_rate_limit_delay: Duration,
     /// How long the commit position waits for a write to carry it to the members.
     pub commit_delay: Duration,
@@ -99,7 +100,7 @@ impl ReplicationConfig {
             handoff_timeout: Duration::from_millis(100),
             hold_limit: Duration::from_secs(2),
             request_timeout: Duration::from_millis(9500),
-            max_rate_limit_delay: Duration::from_secs(8),
+            max_rate_limit_delay: Duration::from_secs(5),
             commit_delay: Duration::from_secs(1),
             slow_latency: Duration::from_millis(50),
             slow_duration: Duration::from_secs(10),

@@ -199,8 +199,8 @@ fn rate_limit_yields_before_a_request_has_waited_10_s() {
     let mut cluster = Cluster::start();
     cluster.set_rate_limits(1, 0);
     cluster.submit_writes(0, 128, 4096);
-    cluster.run_for(7 * SECOND + SECOND / 2);
-    assert_eq!(cluster.count_responses(0, Ok(())), 8);
+    cluster.run_for(4 * SECOND + SECOND / 2);
+    assert_eq!(cluster.count_responses(0, Ok(())), 5);
     cluster.run_for(SECOND);
     assert_eq!(cluster.count_responses(0, Ok(())), 128);
 }
