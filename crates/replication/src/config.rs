@@ -64,8 +64,8 @@ pub struct ReplicationConfig {
     pub commit_delay: Duration,
     /// A write latency above this, and ten times that of another member, is slow.
     pub slow_latency: Duration,
-    /// A member whose writes are slow for this long is reported failed.
-    pub slow_duration: Duration,
+    /// After lagging for this long, a syncing member is awaited unless it is slow.
+    pub max_lag_duration: Duration,
     /// A disk that reads and writes this much is busy, so its members are not slow whatever their latency.
     pub busy_bytes_per_second: u64,
     /// A disk that has not finished a request after this long hangs.
@@ -103,7 +103,7 @@ impl ReplicationConfig {
             max_rate_limit_delay: Duration::from_secs(5),
             commit_delay: Duration::from_secs(1),
             slow_latency: Duration::from_millis(50),
-            slow_duration: Duration::from_secs(10),
+            max_lag_duration: Duration::from_secs(60),
             busy_bytes_per_second: 48 << 20,
             hung_disk_timeout: Duration::from_secs(5),
             window_entry_count: 512,

@@ -4,6 +4,7 @@
 //! always ahead of the next barrier reply on its connection (I5).
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use voldrain_storage::{ALL_BLOCKS, Gap, LogIndex, Record, ReplicaState, ScanMode, ScanResult};
 use voldrain_types::{
@@ -19,6 +20,9 @@ use crate::message::{
 };
 use crate::target::SEQUENCE_JUMP;
 use crate::{ConnectionId, Reply, Safeguard};
+
+/// A target of release 0.2.0 drops a member whose writes are slow for 10 s without such a notice.
+const BUSY_NOTICE_INTERVAL: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum SessionPhase {
@@ -471,7 +475,7 @@ impl Replica {
         while let Some(reply) = session.pending_replies.pop_front_if(|reply| reply.index <= durable) {
             let was_delayed = context.now > reply.queued_at + context.config.slow_latency / 2;
             if context.now >= session.next_busy_notice && context.disk_monitors.is_busy(disk, was_delayed) {
-                session.next_busy_notice = context.now + context.config.slow_duration / 4;
+                session.next_busy_notice = context.now + BUSY_NOTICE_INTERVAL;
                 send_reply(context, SessionReply::Busy);
             }
             let is_durable_notice = |reply: &PendingReply| matches!(reply.body, SessionReply::Durable(_));

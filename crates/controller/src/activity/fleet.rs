@@ -278,13 +278,9 @@ impl FleetActivity {
             others.sort_by_key(|volume| Reverse(volume.mean_latency));
         }
         slow_volumes.truncate(MAX_MEASURED_VOLUME_COUNT);
-        // An idle disk keeps reporting its last mean, so the node's peers must confirm it.
-        let disk_latencies = (self.nodes.iter())
-            .filter_map(|(id, node)| Some((*id, node.disk.mean_write?.min(node.observed_latency?.mean?))));
         FleetMeasurements {
             has_load: self.iter_targets().any(|(_, target)| !target.is_idle()),
             slow_volumes,
-            disk_latencies: disk_latencies.collect(),
             ..measurements
         }
     }

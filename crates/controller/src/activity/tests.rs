@@ -157,18 +157,13 @@ fn reports_of_a_silent_node_expire() {
 }
 
 #[test]
-fn gate_measures_neither_rate_limits_nor_single_waits_nor_the_last_mean_of_an_idle_disk() {
+fn gate_measures_neither_rate_limits_nor_single_waits() {
     let mut fixture = build_slow_replica_fixture(200);
     fixture.targets[0].is_rate_limited = true;
     fixture.targets[1].writes = build_latencies(1, 200);
-    for index in [2, 4] {
-        fixture.disks[index].mean_write = Some(Duration::from_millis(150));
-    }
     let measurements = fixture.summarize_fleet(Duration::ZERO).add_measurements(Default::default());
     let volumes = measurements.slow_volumes.iter();
     let volumes =
         volumes.map(|volume| (volume.name.as_str(), volume.mean_latency.as_millis(), volume.node.as_str()));
     assert_eq!(Vec::from_iter(volumes), [("volume-1", 0, "node-2"), ("volume-2", 200, "node-2")]);
-    let slow_disks = measurements.disk_latencies.iter().filter(|(_, latency)| latency.as_millis() > 1);
-    assert_eq!(Vec::from_iter(slow_disks), [&(NodeId(2), Duration::from_millis(150))]);
 }

@@ -18,6 +18,7 @@ const SEVERE_LOSS_PERCENT: u8 = 6;
 pub(crate) enum Evidence {
     HungDisk,
     SlowDisk { percent: u8, disk: DiskKey },
+    DiskLatency { mean_ms: u32, disk: DiskKey },
     LateReplies { percent: u8 },
     OutboundLoss { percent: u8 },
     InboundLoss { percent: u8 },
@@ -30,6 +31,7 @@ impl Evidence {
         match self {
             Self::HungDisk | Self::FailedLinks { .. } => true,
             Self::SlowDisk { percent, .. } => percent >= SEVERE_DISK_PERCENT,
+            Self::DiskLatency { .. } => false,
             Self::LateReplies { percent } => percent >= SEVERE_ROUND_TRIP_PERCENT,
             Self::OutboundLoss { percent } | Self::InboundLoss { percent } => percent >= SEVERE_LOSS_PERCENT,
         }
@@ -40,7 +42,11 @@ impl Evidence {
     }
 
     pub fn get_slow_disk(self) -> Option<DiskKey> {
-        if let Self::SlowDisk { disk, .. } = self { Some(disk) } else { None }
+        if let Self::SlowDisk { disk, .. } | Self::DiskLatency { disk, .. } = self {
+            Some(disk)
+        } else {
+            None
+        }
     }
 
     /// Whether it comes from a comparison with the fleet, and so counts against the cap.
@@ -57,6 +63,9 @@ impl fmt::Display for Evidence {
                 formatter,
                 "requests were over {LATE_DISK_LATENCY:?} late on its disk for {percent}% of the time"
             ),
+            Self::DiskLatency { mean_ms, .. } => {
+                write!(formatter, "its disk takes {mean_ms} ms under a light load")
+            }
             Self::LateReplies { percent } => write!(
                 formatter,
                 "{percent}% of the round trips to it took over {LATE_ROUND_TRIP_TIME:?} (CPU or network)"
@@ -70,6 +79,14 @@ impl fmt::Display for Evidence {
             }
         }
     }
+}
+
+/// Evidence that has led to no verdict. It holds a rollout that has restarted the node.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Symptom {
+    pub evidence: Evidence,
+    pub is_confirmed: bool,
+    pub until: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -157,6 +174,12 @@ impl Node {
                 "the disk of node {name} has failed, so {effect}: repair the disk and restart the node"
             ),
             Some(DiskFault::Hung) => format!("the disk of node {name} hangs, so {effect}"),
+            None if self.degradation.is_none() => {
+                let evidence = self.observed.symptom.filter(|symptom| symptom.is_confirmed)?.evidence;
+                format!(
+                    "node {name} stays in service, although {evidence}: the cap on degraded nodes is reached, or no volume waits for it"
+                )
+            }
             None => {
                 let Degradation { single_disk, evidence, .. } = self.degradation?;
                 let subject = single_disk.map_or(format!("node {name}"), |disk| describe_disk(self, disk));

@@ -5,6 +5,7 @@
 //! a catch-up and never data. Verdicts are not stored: a new leader finds the fault again.
 
 mod evidence;
+mod light_load;
 pub(crate) mod links;
 mod starvation;
 mod symptoms;
@@ -17,7 +18,7 @@ use voldrain_types::control::NodeStatistics;
 use voldrain_types::{DiskKey, Member, NodeId, Timestamp};
 
 use self::evidence::Stage;
-pub(crate) use self::evidence::{Degradation, Evidence};
+pub(crate) use self::evidence::{Degradation, Evidence, Symptom};
 use self::links::{LinkEvidence, degrade_link, expire_link_verdicts};
 use self::symptoms::{Finding, SymptomDetector};
 use crate::disks::views::describe_disk;
@@ -41,6 +42,9 @@ const RELAPSE_PERIOD: Duration = Duration::from_secs(600);
 const PROBE_DURATION: Duration = Duration::from_secs(5);
 /// How long the targets of a node that still works have for their switchovers.
 const SWITCHOVER_PERIOD: Duration = Duration::from_secs(3);
+/// How long a node is named after its last evidence, if the cap allows no verdict.
+const SYMPTOM_LIFETIME: Duration = Duration::from_secs(10);
+const SUSPICION_LIFETIME: Duration = Duration::from_secs(2);
 
 struct Exclusion {
     duration: Duration,
@@ -78,8 +82,17 @@ impl DegradationMonitor {
         let lossy_links = self.symptoms.find_lossy_links(is_reachable);
         let findings = self.symptoms.finish_round(now, is_reachable);
         for (&id, &finding) in &findings {
-            if let Finding::Confirmed(evidence) = finding {
-                self.apply_evidence(cluster, id, evidence);
+            match finding {
+                Finding::Confirmed(evidence) => self.apply_evidence(cluster, id, evidence),
+                Finding::Suspected(evidence)
+                    if cluster.nodes[&id].observed.symptom.is_none_or(|symptom| !symptom.is_confirmed) =>
+                {
+                    cluster.set_symptom(
+                        id,
+                        Some(Symptom { evidence, is_confirmed: false, until: now + SUSPICION_LIFETIME }),
+                    )
+                }
+                _ => {}
             }
         }
         for (ends, percent) in lossy_links {
@@ -88,14 +101,26 @@ impl DegradationMonitor {
             }
         }
         for id in cluster.index.node_ids.clone() {
+            if cluster.nodes[&id].observed.symptom.is_some_and(|symptom| now >= symptom.until) {
+                cluster.set_symptom(id, None);
+            }
             advance_stage(cluster, id, findings.contains_key(&id));
         }
     }
 
     fn apply_evidence(&mut self, cluster: &mut ClusterState, id: NodeId, evidence: Evidence) {
         let node = &cluster.nodes[&id];
+        // Targets do not start waiting for a replica with a high latency, so a verdict would only delay its return.
+        let is_harmless = matches!(evidence, Evidence::DiskLatency { .. })
+            && node.index.out_of_sync_count == node.index.volumes.len() as u64;
         match node.degradation {
-            None if is_below_cap(cluster) => self.exclude_node(cluster, id, evidence),
+            None if !is_harmless && is_below_cap(cluster, evidence) => {
+                self.exclude_node(cluster, id, evidence)
+            }
+            None => cluster.set_symptom(
+                id,
+                Some(Symptom { evidence, is_confirmed: true, until: cluster.now + SYMPTOM_LIFETIME }),
+            ),
             Some(verdict)
                 if node.is_probing()
                     || verdict.single_disk.is_some_and(|disk| evidence.get_slow_disk() != Some(disk)) =>
@@ -165,13 +190,14 @@ fn needs_failover(evidence: Evidence) -> bool {
     evidence.is_severe() && !evidence.is_loss()
 }
 
-fn is_below_cap(cluster: &ClusterState) -> bool {
-    let is_counted = |node: &&Node| {
-        node.degradation.is_some_and(|degradation| degradation.evidence.is_statistical())
-            && !node.is_offline()
-            && !node.is_retiring()
-    };
-    cluster.nodes.values().filter(is_counted).count() < get_verdict_cap(cluster)
+/// Verdicts on mild evidence must not keep a far worse node in service, so those two kinds have a cap each.
+fn is_below_cap(cluster: &ClusterState, evidence: Evidence) -> bool {
+    let nodes = cluster.nodes.values().filter(|node| !node.is_offline() && !node.is_retiring());
+    let mut counted = Vec::from_iter(nodes.filter_map(|node| Some(node.degradation?.evidence)));
+    counted.retain(|evidence| evidence.is_statistical());
+    let (cap, failover_count) =
+        (get_verdict_cap(cluster), counted.iter().filter(|evidence| needs_failover(**evidence)).count());
+    counted.len() < cap || (needs_failover(evidence) && failover_count < cap && counted.len() < 2 * cap)
 }
 
 fn get_verdict_cap(cluster: &ClusterState) -> usize {

@@ -4,19 +4,27 @@
 
 use std::collections::BTreeMap;
 
-use voldrain_types::NodeId;
+use voldrain_types::{DiskKey, NodeId};
 
 const MIN_LATE_SHARE: f64 = 0.9;
 /// Of the median node's work in the same rounds.
 const MAX_WORK_SHARE: f64 = 0.5;
 const ROUND_COUNT: u32 = 5;
+/// A throttled disk may still move many bytes in few requests. After this many rounds, `LONG_MAX_WORK_SHARE` counts
+/// too, if the median disk was late for at most `MAX_MEDIAN_LATE_SHARE` of them.
+const LONG_ROUND_COUNT: u32 = 12;
+const LONG_MAX_WORK_SHARE: f64 = 1.5;
+const MAX_MEDIAN_LATE_SHARE: f64 = 0.6;
 const MIN_NODE_COUNT: usize = 4;
 
 /// A node that had work in a round.
 pub(super) struct DiskRound {
     pub node: NodeId,
+    pub disk: DiskKey,
     pub late_share: f64,
     pub work_rate: f64,
+    pub late_time_us: u64,
+    pub request_count: u64,
 }
 
 /// The sums over a node's consecutive late rounds.
@@ -25,6 +33,19 @@ struct LatePeriod {
     round_count: u32,
     work_rate: f64,
     median_work_rate: f64,
+    median_late_share: f64,
+}
+
+impl LatePeriod {
+    fn is_starved(&self) -> bool {
+        let is_fleet_fast = self.median_late_share <= MAX_MEDIAN_LATE_SHARE * f64::from(self.round_count);
+        let max_share = if self.round_count >= LONG_ROUND_COUNT && is_fleet_fast {
+            LONG_MAX_WORK_SHARE
+        } else {
+            MAX_WORK_SHARE
+        };
+        self.round_count >= ROUND_COUNT && self.work_rate < self.median_work_rate * max_share
+    }
 }
 
 #[derive(Default)]
@@ -40,9 +61,8 @@ impl StarvationDetector {
     /// Returns the disks that are found in this round.
     pub fn finish_round<'a>(&mut self, disks: &'a [DiskRound]) -> Vec<&'a DiskRound> {
         let mut periods = std::mem::take(&mut self.0);
-        if disks.len() < MIN_NODE_COUNT
-            || get_median(disks.iter().map(|disk| disk.late_share)) >= MIN_LATE_SHARE
-        {
+        let median_late_share = get_median(disks.iter().map(|disk| disk.late_share));
+        if disks.len() < MIN_NODE_COUNT || median_late_share >= MIN_LATE_SHARE {
             return Vec::new();
         }
         let median_work_rate = get_median(disks.iter().map(|disk| disk.work_rate));
@@ -52,10 +72,11 @@ impl StarvationDetector {
             period.round_count += 1;
             period.work_rate += disk.work_rate;
             period.median_work_rate += median_work_rate;
-            if period.round_count < ROUND_COUNT {
-                self.0.insert(disk.node, period);
-            } else if period.work_rate < period.median_work_rate * MAX_WORK_SHARE {
+            period.median_late_share += median_late_share;
+            if period.is_starved() {
                 starved_disks.push(disk);
+            } else if period.round_count < LONG_ROUND_COUNT {
+                self.0.insert(disk.node, period);
             }
         }
         starved_disks

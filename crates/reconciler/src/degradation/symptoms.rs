@@ -13,6 +13,7 @@ use voldrain_types::control::NodeStatistics;
 use voldrain_types::{DiskKey, NodeId, Timestamp};
 
 use super::Evidence;
+use super::light_load::LightLoadDetector;
 use super::starvation::{DiskRound, StarvationDetector, get_median};
 
 /// All but the first, which the fault may cover only in part, must be severe.
@@ -149,8 +150,11 @@ impl Round {
         let working_nodes = self.nodes.iter().filter(|(_, node)| node.late_disk_time.total > 0);
         Vec::from_iter(working_nodes.map(|(&id, node)| DiskRound {
             node: id,
+            disk: node.latest_disk.1,
             late_share: node.late_disk_time.get_value(),
             work_rate: node.work.get_value(),
+            late_time_us: node.late_disk_time.part,
+            request_count: node.disk_requests.part,
         }))
     }
 
@@ -244,6 +248,8 @@ struct WatchedLink {
 pub(super) enum Finding {
     /// A symptom that is too recent, or that has another explanation.
     Inconclusive,
+    /// A symptom whose confirmation takes seconds, during which no wave should start.
+    Suspected(Evidence),
     Confirmed(Evidence),
 }
 
@@ -251,6 +257,7 @@ pub(super) enum Finding {
 pub(super) struct SymptomDetector {
     round: Round,
     starvation: StarvationDetector,
+    light_load: LightLoadDetector,
     histories: BTreeMap<NodeId, NodeHistory>,
     /// By source and destination.
     watched_links: FxHashMap<[NodeId; 2], WatchedLink>,
@@ -387,9 +394,17 @@ impl SymptomDetector {
                 history.symptoms = SymptomPeriod::default();
             }
         }
-        for disk in self.starvation.finish_round(&round.list_disks()) {
+        let disks = round.list_disks();
+        self.light_load.retain_nodes(is_reachable);
+        let is_exempt = |id| now < self.histories[&id].exempt_until;
+        for (id, finding) in self.light_load.finish_round(now, &disks, is_exempt) {
+            if !matches!(findings.get(&id), Some(Finding::Confirmed(_))) {
+                findings.insert(id, finding);
+            }
+        }
+        for disk in self.starvation.finish_round(&disks) {
             let percent = (disk.late_share * 100.0).min(100.0) as u8;
-            let evidence = Evidence::SlowDisk { percent, disk: round.nodes[&disk.node].latest_disk.1 };
+            let evidence = Evidence::SlowDisk { percent, disk: disk.disk };
             findings.insert(disk.node, Finding::Confirmed(evidence));
         }
         findings

@@ -37,7 +37,6 @@ pub struct RolloutRecord {
 pub struct HealthBaseline {
     /// A node leaves it when the rollout has restarted it.
     pub unhealthy_nodes: BTreeSet<NodeId>,
-    pub slow_disk_nodes: BTreeSet<NodeId>,
     /// Those that `unhealthy_nodes` does not explain.
     pub degraded_volumes: BTreeSet<VolumeId>,
     pub pausing_volumes: BTreeSet<VolumeId>,

@@ -21,9 +21,6 @@ const MAX_BASELINE_VOLUME_COUNT: usize = 1000;
 const MAX_STORED_PAUSE_COUNT: usize = 20;
 /// Longer than a reboot, so that a pause of a wave's drain holds the next wave.
 pub const PAUSE_HOLD_DURATION: Duration = Duration::from_secs(5 * 60);
-/// A disk is slow if it takes at least this long, and this many times as long as the median disk.
-const MIN_SLOW_DISK_LATENCY: Duration = Duration::from_millis(10);
-const SLOW_DISK_FACTOR: u32 = 4;
 
 /// The latest measurement in which volumes exceeded the pause limit.
 pub(super) struct ExcessivePauses {
@@ -51,12 +48,15 @@ pub(super) struct Gate<'a> {
 
 impl Gate<'_> {
     pub fn measure_baseline(&self, settings: &RolloutSettings) -> HealthBaseline {
-        let unhealthy = self.cluster.nodes.values().filter(|node| !node.is_healthy() && !node.is_undecided());
+        let unhealthy = self
+            .cluster
+            .nodes
+            .values()
+            .filter(|node| describe_node_fault(node).is_some() && !node.is_undecided());
         let unhealthy_nodes = BTreeSet::from_iter(unhealthy.map(|node| node.record.id));
         let degraded = self.list_degraded_volumes(|id| unhealthy_nodes.contains(&id));
         let pausing = self.iter_pausing_volumes(settings).map(|(id, _)| id);
         HealthBaseline {
-            slow_disk_nodes: self.list_slow_disks().into_iter().map(|(id, _)| id).collect(),
             degraded_volumes: degraded.into_iter().take(MAX_BASELINE_VOLUME_COUNT).collect(),
             pausing_volumes: pausing.take(MAX_BASELINE_VOLUME_COUNT).collect(),
             latency: self
@@ -93,41 +93,16 @@ impl Gate<'_> {
     }
 
     fn check_restarted_nodes(&self, rollout: &RolloutRecord) -> Option<Hold> {
-        let (baseline, slow_disks) = (&rollout.baseline, self.list_slow_disks());
         let restarted = rollout.entries.iter().filter(|entry| entry.step == RolloutStep::Done);
         let nodes = restarted.filter_map(|entry| self.cluster.nodes.get(&entry.node));
         let faults = Vec::from_iter(nodes.filter(|node| !node.is_cordoned()).filter_map(|node| {
             let id = node.record.id;
-            let slow_disk =
-                slow_disks.iter().find(|(other, _)| *other == id && !baseline.slow_disk_nodes.contains(&id));
-            let fault = describe_node_fault(node).filter(|_| !baseline.unhealthy_nodes.contains(&id));
-            Some((id, fault.or(slow_disk.map(|(_, description)| description.clone()))?))
+            Some((id, describe_node_fault(node).filter(|_| !rollout.baseline.unhealthy_nodes.contains(&id))?))
         }));
         let (_, fault) = faults.first()?;
         let names = self.cluster.abbreviate_node_names(faults.iter().map(|(id, _)| *id));
         let message = format!("{fault}; these restarted nodes must be healthy or cordoned: {names}");
         Some(Hold::new(HoldReason::UnhealthyNode, message).with_nodes(faults.iter().map(|(id, _)| *id)))
-    }
-
-    fn list_slow_disks(&self) -> Vec<(NodeId, String)> {
-        let mut latencies = self.measurements.disk_latencies.clone();
-        latencies.sort_unstable_by_key(|(_, latency)| *latency);
-        let Some(&(_, median)) = latencies.get(latencies.len().saturating_sub(1) / 2) else {
-            return Vec::new();
-        };
-        let slow = latencies
-            .into_iter()
-            .filter(|(_, latency)| *latency >= MIN_SLOW_DISK_LATENCY.max(median * SLOW_DISK_FACTOR));
-        slow.map(|(id, latency)| {
-            (
-                id,
-                format!(
-                    "the disk of node {} takes {latency:.1?}, and the median disk {median:.1?}",
-                    self.cluster.get_node_name(id)
-                ),
-            )
-        })
-        .collect()
     }
 
     /// Returns the volumes that are unavailable, or lack more replicas than exempt nodes explain.
@@ -230,7 +205,8 @@ impl Gate<'_> {
 pub(super) fn describe_node_fault(node: &Node) -> Option<String> {
     let name = &node.record.name;
     if node.is_healthy() {
-        None
+        let describe_symptom = || Some(format!("node {name} is slow: {}", node.observed.symptom?.evidence));
+        node.get_fault_description().or_else(describe_symptom)
     } else if node.is_reachable() {
         Some(node.get_fault_description().unwrap_or_else(|| format!("node {name} responds late")))
     } else {

@@ -13,8 +13,6 @@ pub struct FleetMeasurements {
     pub has_load: bool,
     /// The slowest by mean latency and by longest wait. A volume at its rate limit is not among them.
     pub slow_volumes: Vec<SlowVolume>,
-    /// The mean latency of each disk that has had requests.
-    pub disk_latencies: Vec<(NodeId, Duration)>,
     /// The names and addresses of the leader and of the etcd members.
     pub control_plane_hosts: Vec<String>,
     /// The store is embedded, so no standby can take over.

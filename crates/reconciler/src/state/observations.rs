@@ -10,7 +10,7 @@ use voldrain_types::{DiskKey, HostId, NodeId, ReplicaStatus, TargetPhase, Target
 use super::ClusterState;
 use super::node::{Connection, FirstReport, Liveness, NodeObservation};
 use super::volume::{PlacementFailure, VolumeObservation};
-use crate::degradation::Degradation;
+use crate::degradation::{Degradation, Symptom};
 use crate::{Output, StreamId};
 
 /// The time for which a new target held I/O before it served.
@@ -241,6 +241,11 @@ impl ClusterState {
         if was_offline && !is_offline {
             self.log_node_event("node-online", id, "heartbeats resumed".into());
         }
+    }
+
+    pub fn set_symptom(&mut self, id: NodeId, symptom: Option<Symptom>) {
+        self.change_count += 1;
+        self.observe_node(id).symptom = symptom;
     }
 
     pub fn set_degradation(&mut self, id: NodeId, degradation: Option<Degradation>) {

@@ -13,6 +13,7 @@ use voldrain_reconciler::{
     StreamId, Transaction,
 };
 use voldrain_types::control::*;
+use voldrain_types::health::{HealthSample, LATE_DISK_LATENCY};
 use voldrain_types::*;
 
 /// Checking the indexes visits every volume, so larger fleets skip it.
@@ -39,6 +40,8 @@ pub struct ModelNode {
     pub blocks_hosts: bool,
     pub has_failed_storage: bool,
     /// Sent with its heartbeats.
+    /// If set, each heartbeat reports one disk request that took this long.
+    pub disk_latency: Option<Duration>,
     pub disk_health: DiskHealth,
     pub disk_space: Option<DiskSpace>,
     /// Targets elsewhere report its replicas as timed out.
@@ -475,7 +478,15 @@ impl Model {
         let Some(id) = node.id else { return };
         if self.now >= node.next_message_at {
             self.nodes[index].next_message_at = self.now + NODE_HEARTBEAT_INTERVAL;
+            let sample = self.nodes[index].disk_latency.map(|latency| HealthSample {
+                duration_us: NODE_HEARTBEAT_INTERVAL.as_micros() as u64,
+                work_bytes: 4096,
+                disk_request_count: 1,
+                late_disk_time_us: latency.saturating_sub(LATE_DISK_LATENCY).as_micros() as u64,
+                ..Default::default()
+            });
             let statistics = NodeStatistics {
+                health_samples: Vec::from_iter(sample),
                 disk_health: self.nodes[index].disk_health,
                 disk_space: self.nodes[index].disk_space,
                 ..Default::default()

@@ -7,7 +7,6 @@ use voldrain_api::{
     RolloutState,
 };
 use voldrain_reconciler::{Command, FleetMeasurements, SlowVolume};
-use voldrain_types::NodeId;
 
 use crate::model::Model;
 use crate::operator::*;
@@ -173,20 +172,16 @@ fn disabled_gate_holds_nothing_and_is_enabled_again_by_the_next_run() {
 #[test]
 fn canary_whose_disk_turns_slow_within_the_settle_time_holds_the_rollout() {
     let mut model = create_model();
-    let measure_disks = |slow_index: Option<usize>| {
-        let get_latency = |index| Duration::from_millis(if Some(index) == slow_index { 12 } else { 1 });
-        let disk_latencies = (0..6).map(|index| (NodeId(index as u32 + 1), get_latency(index))).collect();
-        FleetMeasurements { has_load: true, disk_latencies, ..Default::default() }
-    };
-    model.core.set_measurements(measure_disks(None));
+    model.nodes.iter_mut().for_each(|node| node.disk_latency = Some(Duration::from_millis(1)));
+    model.core.set_measurements(FleetMeasurements { has_load: true, ..Default::default() });
     let settings = RolloutSettings { canary: true, ..Default::default() };
     model.execute(Command::StartRollout(build_request(3, settings))).unwrap();
     let [canary] = model.restart_wave()[..] else { panic!("the first wave has several nodes") };
     model.expect_hold(HoldReason::Settling);
-    model.core.set_measurements(measure_disks(Some(canary)));
+    model.nodes[canary].disk_latency = Some(Duration::from_millis(12));
     let hold = model.expect_hold(HoldReason::UnhealthyNode);
     assert!(hold.nodes == [get_name(canary)] && hold.message.contains("takes 12"), "{hold:?}");
-    model.core.set_measurements(measure_disks(None));
+    model.nodes[canary].disk_latency = Some(Duration::from_millis(1));
     assert_eq!(model.finish_rollout().concat().len(), 5);
 }
 

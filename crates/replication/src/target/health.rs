@@ -1,7 +1,8 @@
 //! Tells a member that is slow from one that is dead, and decides when a member keeps up.
 //!
 //! No verdict follows from the length of a wait alone. A member fails when its link delivers nothing, or when its
-//! disk finishes nothing or is persistently slow without load, while another member shows that a drop would help.
+//! disk finishes nothing or holds a write for the member timeout without load, while another member shows that a drop would help.
+//! A member that is only slow is left to the controller, which compares its node with the fleet.
 //! A wrong verdict costs time and never data: the target still waits for the member until the record changes (I4).
 
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use voldrain_storage::Operation;
 use voldrain_types::{FailureReason, Role, Timestamp};
 
-use super::member::{MemberState, SessionState, SlowPeriod};
+use super::member::{MemberState, SessionState};
 use super::{Admission, Stage, Target, TargetEnv};
 use crate::Safeguard;
 use crate::context::Context;
@@ -20,11 +21,6 @@ const SHARED_STALL_FACTOR: u32 = 5;
 /// A wait of this fraction of the member timeout starts barriers on the member's link.
 const BARRIER_DIVISOR: u32 = 25;
 const SLOW_LATENCY_FACTOR: u32 = 10;
-/// On a quiet volume, two unrelated latency spikes can be consecutive samples `slow_duration` apart.
-const MIN_SLOW_SAMPLE_COUNT: u8 = 8;
-/// How many times `slow_duration` a member that was dropped as slow waits to be awaited again. After lagging for
-/// as long, any member that is not slow is awaited.
-const SLOW_EXCLUSION_FACTOR: u32 = 6;
 /// A member keeps up if its peak latency is within this multiple of the awaited members'.
 const LAG_FACTOR: u32 = 4;
 /// How often the latency of a lagging member is measured while hosts write nothing.
@@ -195,28 +191,6 @@ impl Target {
             && self.are_others_faster(index, config.slow_latency)
     }
 
-    /// Updates the health of `self.members[index]` from the latency just measured.
-    pub(super) fn check_latency(&mut self, env: &mut TargetEnv, index: usize) {
-        let (config, now) = (&env.context.config, env.context.now);
-        let (replica, latency) = (self.members[index].record.replica, self.members[index].latency.latest);
-        let is_slow =
-            latency > config.slow_latency && self.are_others_faster(index, latency / SLOW_LATENCY_FACTOR);
-        let member = &mut self.members[index];
-        let previous = member.slow_period.unwrap_or(SlowPeriod { start: now, sample_count: 0 });
-        member.slow_period =
-            is_slow.then(|| SlowPeriod { sample_count: previous.sample_count.saturating_add(1), ..previous });
-        // The duration counts from the end of the first sample.
-        let is_persistently_slow = member.slow_period.is_some_and(|period| {
-            period.sample_count >= MIN_SLOW_SAMPLE_COUNT && now > period.start + config.slow_duration
-        });
-        let failure = (is_persistently_slow && member.is_awaited()).then_some(FailureReason::Slow);
-        if failure.is_some() {
-            self.excluded_member = Some((replica, now + config.slow_duration * SLOW_EXCLUSION_FACTOR));
-        }
-        self.has_status_change |= member.failure != failure;
-        member.failure = failure;
-    }
-
     /// Starts waiting for each syncing member that has caught up, so that it can be reported ready. Hosts then
     /// feel its latency, so it must keep up with the others, unless the volume cannot serve without it.
     pub(super) fn await_synced_members(&mut self, env: &mut TargetEnv) {
@@ -231,20 +205,15 @@ impl Target {
             awaited_members.filter(|member| member.failure.is_none() && member.is_complete());
         let is_needed = usable_members.clone().count() < usize::from(self.record.min_copies)
             || !usable_members.clone().any(|member| member.record.is_full());
-        self.excluded_member.take_if(|(_, until)| context.now >= *until);
         for member in &mut self.members {
-            let is_excluded =
-                self.excluded_member.is_some_and(|(replica, _)| replica == member.record.replica);
             let is_candidate = member.record.role == Role::Syncing
                 && !member.is_awaited()
                 && member.is_complete()
-                && member.failure.is_none()
-                && (is_needed || !is_excluded);
+                && member.failure.is_none();
             let lagging_since = member.lagging_since.take().unwrap_or(context.now);
             let awaited_latency =
                 awaited_latency.max(context.credits.get_standing_latency(context.now, member.get_resource()));
-            let max_latency = match context.now > lagging_since + config.slow_duration * SLOW_EXCLUSION_FACTOR
-            {
+            let max_latency = match context.now > lagging_since + config.max_lag_duration {
                 true => config.slow_latency.max(awaited_latency * SLOW_LATENCY_FACTOR),
                 false => (config.slow_latency / 2).max(awaited_latency * LAG_FACTOR),
             };

@@ -44,13 +44,6 @@ pub(super) enum Progress {
     Complete { delta_start: Option<Position> },
 }
 
-/// Consecutive latency samples that were slow.
-#[derive(Clone, Copy)]
-pub(super) struct SlowPeriod {
-    pub start: Timestamp,
-    pub sample_count: u8,
-}
-
 pub(super) struct MemberState {
     pub record: Member,
     epoch: Epoch,
@@ -84,7 +77,6 @@ pub(super) struct MemberState {
     pub lagging_since: Option<Timestamp>,
     /// The samples and waits while it was awaited, until the node takes them for its report.
     pub reported_latencies: LatencySummary,
-    pub slow_period: Option<SlowPeriod>,
     /// When the session opened, or when it closed.
     changed_at: Timestamp,
     backoff: Backoff<2, 500>,
@@ -113,7 +105,6 @@ impl MemberState {
             is_late_without_load: false,
             lagging_since: None,
             reported_latencies: LatencySummary::default(),
-            slow_period: None,
             changed_at: now,
             backoff: Backoff::default(),
         }

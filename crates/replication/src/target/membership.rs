@@ -77,15 +77,14 @@ impl Target {
             SessionReply::Working { is_busy } => {
                 self.has_status_change |= member.failure.take_if(|reason| reason.is_stall()).is_some();
                 env.context.credits.get_window(member.get_resource()).record_progress(now);
-                member.slow_period.take_if(|_| is_busy);
                 member.is_late_without_load = !is_busy;
                 return;
             }
-            SessionReply::Busy => return (member.slow_period, member.is_late_without_load) = (None, false),
+            SessionReply::Busy => return member.is_late_without_load = false,
             SessionReply::Durable(sequence) => {
                 self.has_status_change |= !member.record.role.is_required();
                 if member.handle_durable(env.context, sequence) {
-                    self.check_latency(env, index);
+                    self.has_status_change |= member.failure.take().is_some();
                 }
                 return;
             }

@@ -71,8 +71,6 @@ pub(crate) struct Target {
     salvaged_replicas: Vec<ReplicaId>,
     members: Vec<MemberState>,
     queues: HostQueues,
-    /// A member that was reported slow, and until when it is not awaited again.
-    excluded_member: Option<(ReplicaId, Timestamp)>,
     /// When all members last stalled together, if that is recent.
     shared_stall_at: Option<Timestamp>,
     committed_at: Timestamp,
@@ -102,7 +100,6 @@ impl Target {
             members: Vec::new(),
             queues: HostQueues::default(),
 
-            excluded_member: None,
             shared_stall_at: None,
             committed_at: context.now,
             rate_limiter: RateLimiter::default(),
@@ -401,7 +398,6 @@ impl Target {
             }
             is_waiting |= member.sent_committed < committed;
         }
-        self.has_status_change |= self.excluded_member.is_some();
-        is_waiting || self.excluded_member.is_some()
+        is_waiting
     }
 }

@@ -207,6 +207,19 @@ fn slow_additional_disk_costs_only_its_own_replicas() {
 }
 
 #[test]
+fn slow_disk_is_excluded_under_a_light_load() {
+    check_fleet(NODE_COUNT, |world| {
+        world.set_disk_delay(FAULTY_NODE, MILLISECOND * 8..MILLISECOND * 10);
+        for step in 0..8 * NODE_COUNT {
+            world.submit_request(0, step % NODE_COUNT, Operation::Write, 0);
+            world.run_for(seconds(1) / NODE_COUNT as u32)?;
+        }
+        assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+        run_load(world, None, 1)
+    });
+}
+
+#[test]
 fn disk_that_finishes_few_requests_is_excluded() {
     for delay_ms in [100, 1000] {
         check_fleet(NODE_COUNT, |world| {
@@ -283,6 +296,9 @@ fn second_slow_disk_exceeds_the_cap_but_a_hung_disk_does_not() {
         world.set_disk_delay(4, MILLISECOND * 15..MILLISECOND * 25);
         run_load(world, Some(Fault::SlowDisk), 2)?;
         assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+        assert!(
+            world.list_warnings().iter().any(|warning| warning.starts_with("node node-4 stays in service"))
+        );
         world.set_disk_hung(4, true);
         run_load(world, Some(Fault::SlowDisk), 8)?;
         assert_eq!(world.list_degraded_nodes(), ["node-0", "node-4"]);

@@ -48,7 +48,6 @@ define_schema! {
 
     message HealthBaseline for crate::HealthBaseline {
         1 => unhealthy_nodes: Vec<u32>,
-        2 => slow_disk_nodes: Vec<u32>,
         3 => degraded_volumes: Vec<u64>,
         4 => pausing_volumes: Vec<u64>,
         5 => latency: u64,
