@@ -36,7 +36,7 @@ name stops one machine from setting another's secret, and the identifier separat
 | Decision | Reason |
 |---|---|
 | A binary of its own | `kube` and `tonic` stay out of the daemons, which need no Kubernetes |
-| The plugin registers itself with the kubelet | One sidecar less on every node. It must rewrite `:authority`, which the HTTP/2 library refuses |
+| The plugin registers itself with the kubelet | One sidecar less on every node |
 | `NAME=UUID` wherever the API takes a volume's name | A separate check and call would race with a reused name |
 | Stale paths are cured by asking the operator | A publish context is as old as its attachment, and every replica may have moved since |
 | The single controller's pod has `nodeName` and tolerates everything | Evicted from a cordoned node, it would stay pending, and that node's drain would wait for it for ever |
@@ -60,3 +60,23 @@ and refuses upgrades until a rollback.
 A fenced node that got its volume back had no usable device in one of two runs. The new attachment has a new NSID and the old
 UUID, and Linux ignores it on each controller that scans while another still has the old NSID. Reusing the NSID was rejected,
 because the fenced host's queued writes would then land. The agent now rescans when an NSID has left the last controller.
+
+## The registration socket
+
+The kubelet sends the socket's percent-encoded path as `:authority`, which the `http` crate refuses.
+
+| Option | Outcome |
+|---|---|
+| The upstream registrar | Works, but adds a container to every node, and CI has no image of it |
+| Rewrite the HEADERS frames before tonic reads them | Release 0.2.0: 50 lines of HTTP/2 and an HPACK library |
+| An `@` in the socket's name | **Chosen.** grpc-go does not escape it, and what precedes it is userinfo, in which percent-encoding is valid |
+
+The kubelet deregisters a driver by name when any of its sockets disappears. So the plugin removes the socket of 0.2.0
+and waits 5 s before it registers, and removes its own at exit for the sake of a rollback.
+
+## A sidecar that had nothing to do
+
+`peer-routes` exits with success on Linux 6.15 and later, which suits systemd. As a sidecar it was restarted for ever. No
+storage pod became ready, and one of three new ones did not start in 5 minutes, because the kubelet did not see the sidecar running. The rig
+had asked only voldrain whether its nodes were online, and passed until a rollout met that race. The container now runs
+with `--always`, beside the node instead of before it, and the rig checks readiness and restart counts.

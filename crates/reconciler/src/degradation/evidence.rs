@@ -7,7 +7,7 @@ use voldrain_types::control::DiskHealth;
 use voldrain_types::health::{LATE_DISK_LATENCY, LATE_ROUND_TRIP_TIME, PeerDegradation};
 use voldrain_types::{DiskKey, Timestamp};
 
-use crate::disks::views::describe_disk;
+use crate::disks::names::describe_disk;
 use crate::state::Node;
 
 const SEVERE_DISK_PERCENT: u8 = 70;

@@ -21,7 +21,7 @@ use self::evidence::Stage;
 pub(crate) use self::evidence::{Degradation, Evidence, Symptom};
 use self::links::{LinkEvidence, degrade_link, expire_link_verdicts};
 use self::symptoms::{Finding, SymptomDetector};
-use crate::disks::views::describe_disk;
+use crate::disks::names::describe_disk;
 use crate::state::{ClusterState, Liveness, Node, Volume};
 
 /// Longer than the heartbeat interval, so that each round has samples of every node.

@@ -7,25 +7,10 @@ use voldrain_types::{AdditionalDisk, DiskKey, FoundDisk, MAX_ADDITIONAL_DISK_COU
 use super::additional::{check_found_disk, find_admitted_path, find_outdated_node, is_displaced};
 use super::claims::Mismatch;
 use super::evacuation::{find_other_disk, has_spare_copy};
+use super::names::get_disk_name;
 use crate::placement::{Reservations, find_best_node, get_placeable_disk_bytes};
 use crate::replica_moves::build_move_placement;
 use crate::state::{ClusterState, Node};
-
-pub fn get_disk_name(node: &Node, disk: DiskKey) -> String {
-    match (disk, node.record.disks.find_additional(disk)) {
-        (DiskKey::DataDirectory, _) => api::DATA_DIRECTORY_NAME.to_owned(),
-        (_, Some(disk)) => disk.path.clone(),
-        (DiskKey::Additional(id), None) => id.to_string(),
-    }
-}
-
-/// Names the disk as the subject of a sentence.
-pub fn describe_disk(node: &Node, disk: DiskKey) -> String {
-    match node.record.disks.additional.is_empty() {
-        true => format!("the disk of node {}", node.record.name),
-        false => format!("the disk {} of node {}", get_disk_name(node, disk), node.record.name),
-    }
-}
 
 /// Returns the data directory, and then by path the recorded disks and the listed paths that have none.
 pub fn list_disk_statuses(cluster: &ClusterState, node: &Node) -> Vec<api::DiskStatus> {

@@ -7,7 +7,8 @@ use voldrain_api as api;
 use voldrain_types::{DiskKey, NodeId, VolumeId};
 
 use crate::Reconciler;
-use crate::disks::views::{describe_disk, get_disk_name, list_disk_statuses};
+use crate::disks::names::{describe_disk, get_disk_name};
+use crate::disks::views::list_disk_statuses;
 use crate::placement::{get_placeable_bytes, get_placeable_disk_bytes};
 use crate::replica_moves::background::is_background_work_suspended;
 use crate::state::{ClusterState, Node, Volume};

@@ -5,7 +5,7 @@ use voldrain_types::{Member, MemberHealth, NodeId, Role, TargetPhase};
 
 use crate::certificates::describe_expired_nodes;
 use crate::disks::DiskAdmission;
-use crate::disks::views::get_disk_name;
+use crate::disks::names::get_disk_name;
 use crate::rollback::RollbackRecovery;
 use crate::rollback::confirmation::{is_disk_known, iter_missing_members};
 use crate::state::{ClusterState, Volume};
