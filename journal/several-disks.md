@@ -21,10 +21,25 @@ a replica, each disk is admitted by itself, and admitting an unknown old disk of
 - New disks wait until no node runs 0.2.0, whose inventory would drop the member's disk. Checking that at each placement was the
   first plan, and scans all nodes each time.
 - A deletion order is not confirmed while a recorded disk is closed. Otherwise each return of a disk would leave orphans.
-- The data directory still holds the only inventory, so its failure stops the whole node from following records. Copying the
-  inventory to every disk would need a rule for a start that finds only an older copy, on which the recovery from a store rollback
-  depends. Not built: the manual says to keep `data_dir` on the system disk.
 - The fleet's comparison of latencies sees a node's worst disk, so a slow disk degrades its node. A verdict for each disk is not built.
+
+## A data directory that fails
+
+It held the only inventory, which a node saves before it acts on a record, and the controller took its health for the node's. So
+its fault cost the targets and then the replicas of every disk.
+
+| Option | Result |
+|---|---|
+| Say in the manual that it belongs on the system disk | The first answer. System disks fail too |
+| Act on records without saving them | A restored store would trust an inventory that lacks them. Not built |
+| Save on every disk, and wait for the first | Two flushes for each disk and save, and any crash may leave the only copy on a disk that does not return. Not built |
+| **Save on the other disks only when the data directory fails or takes 100 ms** | Chosen. Nothing changes on a healthy node. A start takes the newest copy, and the data directory gets it within a second of working again |
+
+A start finds an older inventory only if the node crashed during the fault and every disk with the newer one is absent. That is the
+old disk which the recovery from a restore already assumes: a restarted process confirms nothing. The identity is not copied, so a
+node cannot start without its data directory. `replace node` on an empty one keeps the other disks' replicas.
+
+*Wrong guess:* that only admitted disks should take a save. Their admission is in the first snapshot, which waits for its save.
 
 ## What the tests found
 

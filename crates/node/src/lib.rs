@@ -84,6 +84,7 @@ fn run_once(config: &NodeConfig) -> Result<Exit> {
         node_name: config.name.clone(),
         shard_count: directory.get_shard_count(),
         replication_endpoint: endpoint,
+        data_directory_claim: directory.get_claim(),
     };
     let (mut disks, mut disk_events) =
         AdditionalDisks::start(&config.disk_paths.additional, layout, config.disk.clone())?;

@@ -15,7 +15,7 @@ use voldrain_types::{DiskClaim, DiskId, FoundDisk};
 
 pub(crate) use self::worker::DiskEvent;
 use self::worker::{OpenedDisk, Worker, WorkerCommand};
-use crate::data_directory::NodeLayout;
+use crate::data_directory::{InventoryWriter, NodeLayout, SavedInventory};
 use crate::disk::{DiskConfig, SharedDisk};
 use crate::disk_space::FileSystemUsage;
 use crate::shard::{ShardMessage, ShardSet};
@@ -31,6 +31,7 @@ pub(crate) struct AttachedDisk {
     claim: DiskClaim,
     pub disk: Arc<SharedDisk>,
     pub usage: FileSystemUsage,
+    pub inventory_writer: InventoryWriter,
 }
 
 impl AttachedDisk {
@@ -75,6 +76,23 @@ impl AdditionalDisks {
                 Err(_) => std::thread::sleep(POLL_INTERVAL),
             }
         }
+    }
+
+    /// Returns what the disks that opened at the start have saved for the data directory's cluster.
+    pub fn take_inventories(&mut self) -> Vec<SavedInventory> {
+        let cluster = self.layout.data_directory_claim.get_cluster();
+        let opened_disks = self.paths.values_mut().filter_map(|path| path.opened.as_mut());
+        let own_disks = opened_disks.filter(|opened| opened.claim.get_cluster() == cluster);
+        own_disks.filter_map(|opened| opened.inventory.take()).collect()
+    }
+
+    /// Includes the disks that wait for their admission, which follows the first save of a run.
+    pub fn iter_inventory_writers(&self) -> impl Iterator<Item = &InventoryWriter> {
+        let cluster = self.layout.data_directory_claim.get_cluster();
+        let opened_disks = self.paths.values().filter_map(|path| path.opened.as_ref());
+        let own_disks = opened_disks.filter(move |opened| opened.claim.get_cluster() == cluster);
+        (own_disks.map(|opened| &opened.inventory_writer))
+            .chain(self.iter_attached_disks().map(|attached| &attached.inventory_writer))
     }
 
     /// Follows the `disks` setting. A disk that has left it stays in use until the cluster gives it up.
@@ -158,7 +176,7 @@ impl AdditionalDisks {
             );
         }
         for (path, opened) in opened_disks {
-            let OpenedDisk { claim, disk, stores, usage } = *opened;
+            let OpenedDisk { claim, disk, stores, usage, inventory_writer, .. } = *opened;
             // A disk that has moved to this path may not have been closed at its former one yet.
             let states = self.paths.values_mut();
             let former = states
@@ -169,7 +187,7 @@ impl AdditionalDisks {
                 shards.get_shard(index).send(ShardMessage::AddDisk(claim.id, Box::new(store)));
             }
             self.paths.get_mut(&path).expect("it was just listed").attached =
-                Some(AttachedDisk { claim, disk, usage });
+                Some(AttachedDisk { claim, disk, usage, inventory_writer });
         }
     }
 

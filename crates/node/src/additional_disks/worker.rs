@@ -11,7 +11,7 @@ use anyhow::Result;
 use tokio::sync::mpsc::UnboundedSender;
 use voldrain_types::{DiskClaim, DiskOrigin, FoundDisk};
 
-use crate::data_directory::{DiskDirectory, NodeLayout};
+use crate::data_directory::{DiskDirectory, InventoryWriter, NodeLayout, SavedInventory, open_inventory};
 use crate::disk::{DiskConfig, OpenStore, SharedDisk, open_stores};
 use crate::disk_space::{FileSystemUsage, MEASUREMENT_INTERVAL, measure_usage};
 
@@ -29,6 +29,9 @@ pub(crate) struct OpenedDisk {
     pub disk: Arc<SharedDisk>,
     pub stores: Vec<OpenStore>,
     pub usage: FileSystemUsage,
+    pub inventory_writer: InventoryWriter,
+    /// `None` once it has been taken.
+    pub inventory: Option<SavedInventory>,
 }
 
 pub(crate) enum DiskEvent {
@@ -136,8 +139,10 @@ impl Worker {
             let disk = SharedDisk::new(self.path.clone());
             let stores = open_stores(&disk, &directory.list_shard_paths(), &self.config)?;
             let usage = measure_usage(&self.path)?;
+            let (inventory_writer, saved) = open_inventory(&self.path, self.layout.data_directory_claim.id)?;
             state.directory = Some(directory);
-            self.send_event(DiskEvent::Opened(Box::new(OpenedDisk { claim, disk, stores, usage })));
+            let opened = OpenedDisk { claim, disk, stores, usage, inventory_writer, inventory: Some(saved) };
+            self.send_event(DiskEvent::Opened(Box::new(opened)));
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use tokio::task::spawn_blocking;
 use voldrain_engine::DiskStatus;
 use voldrain_types::DiskStatistics;
-use voldrain_types::control::{DiskSpace, NodeStatistics};
+use voldrain_types::control::{DiskHealth, DiskSpace, NodeStatistics};
 
 use super::Node;
 use crate::additional_disks::DiskEvents;
@@ -21,6 +21,25 @@ impl Node {
         self.space_policy.compute_space(usage, usages.filter(|other| other.device == usage.device).count())
     }
 
+    fn get_data_directory_health(&self) -> DiskHealth {
+        match self.shards.get_data_directory_disk().get_health() {
+            // Stores without replicas send no request that could show a fault.
+            DiskHealth::Working if !self.disk_paths.borrow().has_data_directory => {
+                self.inventory_writer.get_health()
+            }
+            health => health,
+        }
+    }
+
+    /// Returns `Working` while any disk works, and else the data directory's fault.
+    pub(super) fn get_storage_health(&self) -> DiskHealth {
+        let disks = self.additional_disks.borrow();
+        let mut healths = disks.iter_attached_disks().map(|attached| attached.disk.get_health());
+        healths
+            .find(|health| *health == DiskHealth::Working)
+            .unwrap_or_else(|| self.get_data_directory_health())
+    }
+
     pub(super) fn build_statistics(&self) -> NodeStatistics {
         let mut space = self.compute_space(self.data_directory_usage.get());
         if !self.disk_paths.borrow().has_data_directory {
@@ -34,7 +53,7 @@ impl Node {
         });
         NodeStatistics {
             disk_space: Some(space),
-            disk_health: self.shards.get_data_directory_disk().get_health(),
+            disk_health: self.get_data_directory_health(),
             additional_disks: additional_disks.collect(),
             ..self.shards.get_metrics().get_statistics(&self.get_disk_status())
         }

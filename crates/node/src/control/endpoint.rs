@@ -28,8 +28,8 @@ pub(super) async fn serve_connection(node: &Node, socket: TcpStream) -> Result<(
 }
 
 fn build_response(node: &Node, path: &str) -> Response<String> {
-    // A restart for one additional disk would interrupt the replicas of all others.
-    let disk_health = node.shards.get_data_directory_disk().get_health();
+    // A restart for one disk would interrupt the replicas of all others.
+    let disk_health = node.get_storage_health();
     let (status, body) = match path {
         "/metrics" => {
             let metrics = node.shards.get_metrics();

@@ -7,6 +7,7 @@ pub(crate) mod controller_probe;
 mod disks;
 mod endpoint;
 mod hosts;
+mod inventory;
 mod lingering_close;
 mod links;
 mod listeners;
@@ -35,7 +36,7 @@ use self::listeners::accept_connections;
 use self::stream::StreamTask;
 use crate::additional_disks::{AdditionalDisks, DiskEvents};
 use crate::config::NodeConfig;
-use crate::data_directory::DataDirectory;
+use crate::data_directory::{DataDirectory, InventoryWriter, SavedInventory, open_inventory};
 use crate::disk_paths::DiskPaths;
 use crate::disk_space::{FileSystemUsage, SpacePolicy, measure_usage};
 use crate::secret_keys::SecretKeyFile;
@@ -69,6 +70,11 @@ struct Node {
     config: NodeConfig,
     credentials: Option<Credentials>,
     directory: Arc<DataDirectory>,
+    /// That of the data directory.
+    inventory_writer: InventoryWriter,
+    inventory_save_count: Cell<u64>,
+    /// The latest save, if the data directory may lack it.
+    missed_inventory: RefCell<Option<Arc<SavedInventory>>>,
     secret_keys: Arc<SecretKeyFile>,
     shards: ShardSet,
     view: watch::Sender<ClusterView>,
@@ -133,8 +139,14 @@ pub(crate) async fn serve(
         random_seed: rand::random(),
     };
     tracing::info!(name = config.name, %run, shard_count = core_config.shard_count, "node started");
-    let core = NodeCore::new(core_config, vec![directory.get_claim()], directory.load_inventory()?);
+    let (inventory_writer, saved) = open_inventory(&config.data_directory, directory.get_claim().id)?;
+    let other_inventories = additional_disks.borrow_mut().take_inventories();
+    let saved = other_inventories.into_iter().fold(saved, SavedInventory::choose_newer);
+    let core = NodeCore::new(core_config, vec![directory.get_claim()], saved.inventory.clone());
     let node = Rc::new(Node {
+        inventory_writer,
+        inventory_save_count: Cell::new(saved.save_count),
+        missed_inventory: RefCell::new(Some(Arc::new(saved))),
         view: watch::Sender::default(),
         core: RefCell::new(core),
         core_changed: Notify::new(),
@@ -159,6 +171,7 @@ pub(crate) async fn serve(
     spawn_local(disks::handle_disk_events(node.clone(), disk_events));
     spawn_local(disks::measure_data_directory(node.clone()));
     spawn_local(disks::follow_disk_paths(node.clone()));
+    spawn_local(inventory::repair_data_directory(node.clone()));
     service_manager::notify("READY=1\nSTATUS=Waiting for a controller");
     // A signal that has been delivered is handled before an exit, and a later one reaches the next run.
     let is_stop_requested = Cell::new(false);
@@ -223,13 +236,17 @@ async fn report_credentials(node: Rc<Node>) {
     }
 }
 
-async fn run_save(node: Rc<Node>, save: Save) {
-    let directory = node.directory.clone();
-    // The task fails only while the runtime stops.
-    if let Ok((result, save)) = spawn_blocking(move || (directory.save(&save), save)).await {
-        let result = result.map_err(|error| format!("{error:#}"));
-        node.update_core(|core, now| core.handle_save_result(now, save, result));
-    }
+async fn run_save(node: Rc<Node>, mut save: Save) {
+    let result = match &mut save {
+        Save::Inventory(inventory) => inventory::save_inventory(&node, std::mem::take(inventory)).await,
+        Save::Identity(claims) => {
+            let (directory, claims) = (node.directory.clone(), claims.clone());
+            // The task fails only while the runtime stops.
+            let Ok(result) = spawn_blocking(move || directory.save_claims(&claims)).await else { return };
+            result.map_err(|error| format!("{error:#}"))
+        }
+    };
+    node.update_core(|core, now| core.handle_save_result(now, save, result));
 }
 
 /// Requests a shutdown at the first signal, and returns at a SIGINT after it.

@@ -19,6 +19,7 @@ pub(crate) struct NodeLayout {
     pub node_name: String,
     pub shard_count: u16,
     pub replication_endpoint: String,
+    pub data_directory_claim: DiskClaim,
 }
 
 /// While it exists the directory is locked, and cannot be unmounted.
@@ -33,7 +34,7 @@ impl DiskDirectory {
     pub fn open(path: &Path, layout: &NodeLayout) -> Result<Self> {
         ensure!(fs::metadata(path)?.is_dir(), "it is not a directory");
         let locked_directory = lock_directory(path)?;
-        let NodeLayout { node_name, shard_count, replication_endpoint } = layout.clone();
+        let NodeLayout { node_name, shard_count, replication_endpoint, .. } = layout.clone();
         let identity = IdentityFiles::open(path, &node_name, Some(shard_count), replication_endpoint)?;
         Ok(Self { path: path.to_owned(), identity, locked_directory })
     }

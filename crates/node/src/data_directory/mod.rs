@@ -16,14 +16,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use voldrain_node_core::MAX_SHARD_COUNT;
-use voldrain_node_core::Save;
-use voldrain_types::control::Inventory;
 use voldrain_types::{DiskClaim, DiskOrigin};
 
 pub(crate) use self::additional::{DiskDirectory, NodeLayout};
 use self::identity::IdentityFiles;
 pub(crate) use self::identity::read_node_name;
-use self::inventory::InventoryFiles;
+pub(crate) use self::inventory::{InventoryWriter, SavedInventory, open_inventory};
 
 const SET_ASIDE_PREFIX: &str = "set-aside-";
 
@@ -31,8 +29,6 @@ const SET_ASIDE_PREFIX: &str = "set-aside-";
 pub(crate) struct DataDirectory {
     path: PathBuf,
     identity: Mutex<IdentityFiles>,
-    /// One save runs at a time, so the lock is never contended.
-    inventory: Mutex<InventoryFiles>,
     #[expect(dead_code, reason = "it holds the lock")]
     locked_directory: File,
 }
@@ -48,8 +44,7 @@ impl DataDirectory {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let locked_directory = lock_directory(path)?;
         let identity = Mutex::new(IdentityFiles::open(path, node_name, shard_count, replication_endpoint)?);
-        let inventory = Mutex::new(InventoryFiles::new(path, identity.lock().get_claim().id));
-        Ok(Self { path: path.to_owned(), identity, inventory, locked_directory })
+        Ok(Self { path: path.to_owned(), identity, locked_directory })
     }
 
     pub fn get_shard_count(&self) -> u16 {
@@ -64,17 +59,8 @@ impl DataDirectory {
         self.identity.lock().get_claim()
     }
 
-    pub fn load_inventory(&self) -> Result<Inventory> {
-        self.inventory.lock().load()
-    }
-
-    pub fn save(&self, save: &Save) -> Result<()> {
-        match save {
-            Save::Identity(disks) => {
-                disks.iter().try_for_each(|claim| self.identity.lock().save_claim(claim))
-            }
-            Save::Inventory(inventory) => self.inventory.lock().save(inventory),
-        }
+    pub fn save_claims(&self, claims: &[DiskClaim]) -> Result<()> {
+        claims.iter().try_for_each(|claim| self.identity.lock().save_claim(claim))
     }
 
     /// Records that the shards have closed their stores.

@@ -20,7 +20,7 @@ fn create_directory() -> (tempfile::TempDir, DiskClaim) {
         tokens: vec![GenerationToken(u64::MAX), GenerationToken(7)],
         ..directory.get_claim()
     };
-    directory.save(&Save::Identity(vec![claim.clone()])).unwrap();
+    directory.save_claims(std::slice::from_ref(&claim)).unwrap();
     (root, claim)
 }
 
@@ -40,10 +40,10 @@ fn any_damage_to_one_copy_is_repaired() {
     let ((root, claim), (other_root, _)) = (create_directory(), create_directory());
     let other_directory = open_directory(other_root.path(), "b");
     let other_claim = DiskClaim { node_name: "b".into(), ..other_directory.get_claim() };
-    (0..9).for_each(|_| other_directory.save(&Save::Identity(vec![other_claim.clone()])).unwrap());
+    (0..9).for_each(|_| other_directory.save_claims(std::slice::from_ref(&other_claim)).unwrap());
     let outdated = fs::read(root.path().join(FILE_NAMES[0])).unwrap();
     let claim = DiskClaim { tokens: vec![GenerationToken(8)], ..claim };
-    open_directory(root.path(), "a").save(&Save::Identity(vec![claim.clone()])).unwrap();
+    open_directory(root.path(), "a").save_claims(std::slice::from_ref(&claim)).unwrap();
     for name in FILE_NAMES {
         let path = root.path().join(name);
         let intact = fs::read(&path).unwrap();

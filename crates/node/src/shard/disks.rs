@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use prometheus_client::metrics::gauge::Gauge;
 use voldrain_disk_io::IoCounts;
 use voldrain_engine::Store;
@@ -131,15 +131,18 @@ impl Shard {
     /// Makes every change durable. Only a fault of the data directory is an error of the node.
     pub fn close_disks(&mut self) -> Result<()> {
         let mut result = Ok(());
-        for disk in std::mem::take(&mut self.disks) {
+        // The data directory is last: without replicas, it may hang unnoticed.
+        for disk in std::mem::take(&mut self.disks).into_iter().rev() {
             let (key, path) = (disk.key, disk.disk.path.clone());
-            if let (DiskKey::Additional(_), true) = (key, disk.is_published_as_hung) {
+            let close_result = if disk.is_published_as_hung {
                 // Its queue would wait for the disk, and the kernel may still use the buffers.
                 std::mem::forget((self.core.replicator.get_store_mut().remove_store(key), disk));
-                continue;
-            }
-            let store = disk.get_store(self.core.replicator.get_store_mut());
-            match disk.driver.shut_down(store, || self.shards.get_time()) {
+                Err(anyhow!("cannot close the store in {}: the disk hangs", path.display()))
+            } else {
+                let store = disk.get_store(self.core.replicator.get_store_mut());
+                disk.driver.shut_down(store, || self.shards.get_time())
+            };
+            match close_result {
                 Err(error) if key == DiskKey::DataDirectory => result = Err(error),
                 Err(error) => tracing::warn!(path = %path.display(), %error, "cannot close a store"),
                 Ok(()) => {}

@@ -153,10 +153,10 @@ impl Node {
             && !self.record.disks.is_disk_lost(disk)
     }
 
-    /// An offline node's last report is outdated.
+    /// Returns the data directory's fault if no other disk works. An offline node's last report is outdated.
     pub fn get_disk_fault(&self) -> Option<DiskFault> {
         match self.observed.statistics.disk_health {
-            _ if self.is_offline() => None,
+            _ if self.is_offline() || self.has_working_disk() => None,
             DiskHealth::Working => None,
             DiskHealth::Hung => Some(DiskFault::Hung),
             DiskHealth::Failed => Some(DiskFault::Failed),

@@ -170,7 +170,11 @@ pub(super) fn check_additional_disks(cluster: &mut ClusterState) {
     for id in ids {
         admit_found_disks(cluster, id);
         remove_unused_disks(cluster, id);
-        for disk in Vec::from_iter(cluster.nodes[&id].iter_disks().skip(1)) {
+        // A fault of a node's only disk is a fault of the node.
+        if cluster.nodes[&id].record.disks.additional.is_empty() {
+            continue;
+        }
+        for disk in Vec::from_iter(cluster.nodes[&id].iter_disks()) {
             update_condition(cluster, id, disk, &mut free_slot_count);
         }
     }
@@ -192,8 +196,9 @@ fn remove_unused_disks(cluster: &mut ClusterState, id: NodeId) {
         record.disks.last_generation = record.disks.last_generation.next();
         record.evacuating_disks.remove(&key);
     });
+    let has_several_disks = !cluster.nodes[&id].record.disks.additional.is_empty();
     let observed = cluster.observe_node(id);
-    observed.disk_conditions.remove(&key);
+    observed.disk_conditions.retain(|disk, _| *disk != key && has_several_disks);
     observed.unassigned_replicas.retain(|_, replica| replica.disk != key);
     cluster.log_node_event("disk-removed", id, format!("forgot the disk that was at {path}"));
 }
@@ -208,8 +213,8 @@ fn update_condition(cluster: &mut ClusterState, id: NodeId, disk: DiskKey, free_
         stage: FaultStage::Reported,
     });
     let has_changed = previous.is_none_or(|previous| previous.health != health);
-    let record = node.record.disks.find_additional(disk).expect("the caller found the disk");
-    let is_opening = find_admitted_path(node, record).is_some_and(|found| found.error.is_none());
+    let found = node.record.disks.find_additional(disk).and_then(|record| find_admitted_path(node, record));
+    let is_opening = found.is_some_and(|found| found.error.is_none());
     let (duration, rebuild_after) = (now - condition.since, cluster.config.rebuild_after);
     let is_evacuating = node.record.evacuating_disks.contains(&disk);
     let was_faulty =
@@ -235,7 +240,7 @@ fn update_condition(cluster: &mut ClusterState, id: NodeId, disk: DiskKey, free_
         }
         _ => None,
     };
-    let path = record.path.clone();
+    let path = super::names::get_disk_name(node, disk);
     if has_changed || event.is_some() {
         cluster.observe_node(id).disk_conditions.insert(disk, condition);
         cluster.mark_node_dirty(id);

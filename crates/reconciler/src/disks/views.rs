@@ -12,6 +12,8 @@ use crate::placement::{Reservations, find_best_node, get_placeable_disk_bytes};
 use crate::replica_moves::build_move_placement;
 use crate::state::{ClusterState, Node};
 
+const HUNG_MESSAGE: &str = "hangs, so it gets no new work";
+
 /// Returns the data directory, and then by path the recorded disks and the listed paths that have none.
 pub fn list_disk_statuses(cluster: &ClusterState, node: &Node) -> Vec<api::DiskStatus> {
     let disks = &node.record.disks;
@@ -40,7 +42,17 @@ pub fn list_disk_statuses(cluster: &ClusterState, node: &Node) -> Vec<api::DiskS
         DiskHealth::Failed => DiskState::Failed,
     };
     let id = disks.current.first().map(|disk| disk.id.0);
-    let mut statuses = vec![build_status(DiskKey::DataDirectory, id, (state, None))];
+    // The fault of a node's only working disk is in the node's own message.
+    let message = match state {
+        _ if !node.has_working_disk() => None,
+        DiskState::Hung => Some(HUNG_MESSAGE.to_owned()),
+        DiskState::Failed => Some(format!(
+            "has failed, and the node cannot start without it; repair it, or restart the node on an empty one and run `voldrain replace node {}`",
+            node.record.name
+        )),
+        _ => None,
+    };
+    let mut statuses = vec![build_status(DiskKey::DataDirectory, id, (state, message))];
     statuses.extend(disks.additional.iter().map(|disk| {
         build_status(disk.get_key(), Some(disk.identity.id.0), describe_recorded_disk(cluster, node, disk))
     }));
@@ -84,7 +96,7 @@ fn describe_recorded_disk(
         ),
         _ if !node.is_reachable() => return (DiskState::Offline, None),
         (Some(DiskHealth::Working), _) => return (DiskState::Working, None),
-        (Some(DiskHealth::Hung), _) => (DiskState::Hung, "hangs, so it gets no new work".to_owned()),
+        (Some(DiskHealth::Hung), _) => (DiskState::Hung, HUNG_MESSAGE.to_owned()),
         (Some(DiskHealth::Failed), _) => (
             DiskState::Failed,
             format!(

@@ -22,7 +22,7 @@ pub(crate) enum FaultStage {
     Abandoned,
 }
 
-/// What the heartbeats say about an additional disk.
+/// What the heartbeats say about one of several disks.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct DiskCondition {
     /// `None` while it is not open.
@@ -99,17 +99,19 @@ impl Node {
         condition.is_some_and(|condition| condition.health == health && condition.stage >= stage)
     }
 
-    /// Whether an additional disk has hung for so long that its targets leave.
-    pub fn is_additional_disk_hung(&self, disk: DiskKey) -> bool {
+    /// Whether one of several disks has hung for so long that its targets leave.
+    pub fn is_disk_hung(&self, disk: DiskKey) -> bool {
         self.has_disk_stage(disk, Some(DiskHealth::Hung), FaultStage::Confirmed)
     }
 
-    /// Whether the replicas of an additional disk are to be rebuilt.
+    /// Whether the replicas of one of several disks are to be rebuilt.
     pub fn is_disk_abandoned(&self, disk: DiskKey) -> bool {
-        let Some(record) = self.record.disks.find_additional(disk) else {
-            return disk != DiskKey::DataDirectory && self.has_reported();
+        let is_lost = match (disk, self.record.disks.find_additional(disk)) {
+            (DiskKey::DataDirectory, _) if self.record.disks.additional.is_empty() => return false,
+            (DiskKey::Additional(_), None) => return self.has_reported(),
+            (_, record) => record.is_some_and(|record| record.is_lost),
         };
-        record.is_lost
+        is_lost
             || self
                 .degradation
                 .is_some_and(|verdict| verdict.single_disk == Some(disk) && verdict.is_rebuild_due)

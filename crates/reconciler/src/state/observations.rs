@@ -123,8 +123,10 @@ impl ClusterState {
                 DiskHealth::Hung => ("node-degraded", "its disk hangs"),
                 DiskHealth::Failed => ("node-degraded", "its disk has failed"),
             };
-            self.log_node_event(kind, id, message.into());
-            self.mark_node_dirty(id);
+            // Each of several disks has its own events.
+            if self.nodes[&id].record.disks.additional.is_empty() {
+                self.log_node_event(kind, id, message.into());
+            }
         }
         if previous.is_inventory_stalled != is_stalled {
             self.mark_node_dirty(id);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_storage::{LogIndex, ReplicaStore, StoreEvent};
-use voldrain_types::{DiskKey, ReplicaId, Timestamp, VolumeId};
+use voldrain_types::{ReplicaId, Timestamp, VolumeId};
 
 use super::Replicator;
 use crate::context::Context;
@@ -72,10 +72,10 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         self.context.links.send_barriers(now, &mut self.context.outputs);
         if self.context.health_meter.is_sample_due(now) && !self.volumes.is_empty() {
             let Context { store, health_meter, disk_monitors, .. } = &mut self.context;
-            // The controller leaves a hung additional disk behind, and not its node.
-            let is_sampled =
-                |disk: &DiskKey| *disk == DiskKey::DataDirectory || !disk_monitors.is_hung(*disk);
-            let disks = store.list_disks().into_iter().filter(is_sampled);
+            // The controller leaves one hung disk of several behind, and not its node.
+            let disks = store.list_disks();
+            let is_only_disk = disks.len() == 1;
+            let disks = disks.into_iter().filter(|disk| is_only_disk || !disk_monitors.is_hung(*disk));
             let sample =
                 health_meter.finish_sample(now, disks.map(|disk| (disk, store.get_disk_activity(disk))));
             self.context.outputs.push_back(Output::HealthSample(sample));

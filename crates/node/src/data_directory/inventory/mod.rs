@@ -7,6 +7,7 @@
 //! journal commit.
 
 mod version_1;
+mod writer;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -19,6 +20,8 @@ use voldrain_types::DiskId;
 use voldrain_types::control::Inventory;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+pub(crate) use self::writer::InventoryWriter;
 
 const FILE_NAMES: [&str; 2] = ["inventory.0", "inventory.1"];
 const BLOCK_BYTES: usize = 4096;
@@ -35,7 +38,7 @@ struct FrameHeader {
     payload_bytes: U32,
     /// Chosen at random for each restart of the log, which leaves the frames of the previous one behind.
     log_id: U64,
-    /// Counts saves. It orders two copies with the same revision.
+    /// Counts the saves of the node, on any disk. It orders two copies with the same revision.
     save_count: U64,
 }
 
@@ -49,9 +52,28 @@ struct Log {
 }
 
 #[derive(Debug)]
-pub(super) struct InventoryFiles {
+pub(crate) struct SavedInventory {
+    pub inventory: Inventory,
+    pub save_count: u64,
+}
+
+impl SavedInventory {
+    pub fn choose_newer(self, other: Self) -> Self {
+        std::cmp::max_by_key(other, self, |saved| (saved.inventory.revision, saved.save_count))
+    }
+}
+
+/// Reads the inventory in `directory`. `owner` is the node's data directory.
+pub(crate) fn open_inventory(directory: &Path, owner: DiskId) -> Result<(InventoryWriter, SavedInventory)> {
+    let mut files = InventoryFiles::new(directory, owner);
+    let saved = SavedInventory { inventory: files.load()?, save_count: files.save_count };
+    Ok((InventoryWriter::new(files), saved))
+}
+
+#[derive(Debug)]
+struct InventoryFiles {
     directory: PathBuf,
-    /// Part of each checksum, so that another disk's file is ignored.
+    /// Part of each checksum, so that another node's file is ignored.
     owner: DiskId,
     /// The file that is safer to overwrite comes first.
     names: [&'static str; 2],
@@ -77,9 +99,10 @@ impl InventoryFiles {
         Ok(inventory)
     }
 
-    pub fn save(&mut self, inventory: &Inventory) -> Result<()> {
-        self.save_count += 1;
-        let result = match self.log.take() {
+    pub fn save(&mut self, inventory: &Inventory, save_count: u64) -> Result<()> {
+        // The frames of one log have consecutive counts.
+        let is_consecutive = std::mem::replace(&mut self.save_count, save_count) + 1 == save_count;
+        let result = match self.log.take().filter(|_| is_consecutive) {
             Some((log, files)) => self.append_changes(log, files, inventory),
             None => self.restart_log(inventory).and_then(|()| {
                 // The files may be new.
@@ -243,7 +266,10 @@ mod tests {
             inventory.deleted_volumes.push((voldrain_types::VolumeId(id.0.into()), inventory.revision));
             inventory.records.insert(SavedKey { kind: 1, id: id.0.into() }, vec![random.random(); 9].into());
         }
-        files.save(inventory).unwrap();
+        // Another disk may have taken some saves.
+        files
+            .save(inventory, files.save_count + 1 + u64::from(inventory.revision.0.is_multiple_of(97)))
+            .unwrap();
     }
 
     fn open_files(directory: &Path) -> (InventoryFiles, Inventory) {
@@ -275,7 +301,7 @@ mod tests {
         let [root, other_root] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let random = &mut SmallRng::seed_from_u64(2);
         let foreign_inventory = Inventory { revision: StoreRevision(u64::MAX), ..Inventory::default() };
-        InventoryFiles::new(other_root.path(), DiskId(Uuid::max())).save(&foreign_inventory).unwrap();
+        InventoryFiles::new(other_root.path(), DiskId(Uuid::max())).save(&foreign_inventory, 1).unwrap();
         let foreign_bytes = fs::read(other_root.path().join(FILE_NAMES[0])).unwrap();
         for round in 0..100 {
             let path = root.path().join(FILE_NAMES[random.random_range(0..2)]);

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use serde_json::json;
 
-use super::several_disks::{add_disks, get_disk_path, wait_for_disk};
+use super::several_disks::{add_disks, get_disk_path, set_disks, wait_for_disk};
 use super::*;
 
 const MIB: u64 = 1 << 20;
@@ -230,4 +230,75 @@ async fn privileged_disk_that_freezes_and_fails_is_replaced_online_and_costs_no_
     let _successor = LoopDisk::new(&fixture.workspace, "ext4");
     fixture.run_disk_command("replace disk", "node-0", DISK).await.expect_exit_code(0);
     fixture.workspace.run_ok("wait").await;
+}
+
+/// Waits until `other` serves from `node`, whose save of the new epoch precedes that.
+async fn move_other_volume(fixture: &Fixture, host: &mut TestHost, node: &str) {
+    fixture.workspace.run_ok(&format!("move other --to {node}")).await;
+    host.write(0..300).await;
+    host.check_contents().await;
+    let volume = fixture.workspace.get_json("get volumes other").await[0].take();
+    assert_eq!([&volume["health"], &volume["target_node"]], ["healthy", node]);
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn privileged_data_directory_that_freezes_and_fails_costs_no_other_replica() {
+    let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 3")).await;
+    let (disk, data_directory) =
+        (LoopDisk::new(&workspace, "xfs"), get_disk_path(&workspace, "node-0", DISK));
+    let original_directory = workspace.open_cluster().get_daemon("node-0").unwrap().get_data_directory();
+    let set_data_directory = |workspace: &Workspace, path: &Path| {
+        let settings = [("data_dir".to_owned(), toml::Value::try_from(path).unwrap())];
+        workspace.open_cluster().update_settings("node-0", settings.into_iter().collect()).unwrap();
+    };
+    workspace.run_ok("cluster stop --dir cluster node-0").await;
+    copy_directory(&original_directory, &data_directory);
+    set_data_directory(&workspace, &data_directory);
+    workspace.run_ok("cluster start --dir cluster node-0").await;
+    workspace.run_ok("wait").await;
+    let mut fixture = Fixture::with_workspace(workspace).await;
+    set_disks(&fixture.workspace, "node-0", &[DISK, "b"]);
+    wait_for_disk(&fixture.workspace, "node-0", "b", "working").await;
+    fixture.workspace.run_ok("create volume other --size 16MiB --target-node node-0").await;
+    fixture.workspace.run_ok(&format!("attach other --host {OTHER_HOST_NQN}")).await;
+    let volume = fixture.workspace.get_json("get volumes other").await[0].take();
+    let mut other_host = TestHost::open(&volume, OTHER_HOST_NQN).await;
+    fixture.wait_for_replica_counts("node-0", json!([1, 1])).await;
+    let wait_for_state = async |workspace: &Workspace, state: &str| {
+        wait_until(&format!("data_dir is {state}"), async || {
+            workspace.get_json("get disks node-0").await[0]["state"] == state
+        })
+        .await
+    };
+
+    run_script(&format!("fsfreeze -f {}", disk.mount_point));
+    fixture.host.write(0..300).await;
+    wait_for_state(&fixture.workspace, "hung").await;
+    for node in ["node-1", "node-0"] {
+        move_other_volume(&fixture, &mut other_host, node).await;
+    }
+    assert_eq!(fixture.workspace.get_json("status").await["counters"]["failover_count"], 1);
+    run_script(&format!("fsfreeze -u {}", disk.mount_point));
+    fixture.check_recovery().await;
+
+    run_script(&format!("xfs_io -x -c shutdown {}", disk.mount_point));
+    fixture.host.write(100..400).await;
+    wait_for_state(&fixture.workspace, "failed").await;
+    for node in ["node-1", "node-0"] {
+        move_other_volume(&fixture, &mut other_host, node).await;
+    }
+    fixture.wait_for_replica_counts("node-0", json!([0, 2])).await;
+    fixture.check_recovery().await;
+    let warnings = fixture.workspace.get_json("status").await["warnings"].to_string();
+    assert!(warnings.contains("data_dir of node node-0 has failed"), "{warnings}");
+
+    fixture.control("kill", "node-0").await;
+    std::fs::remove_dir_all(&original_directory).unwrap();
+    set_data_directory(&fixture.workspace, &original_directory);
+    set_disks(&fixture.workspace, "node-0", &["b"]);
+    fixture.start_replaced_node("node-0").await;
+    fixture.check_recovery().await;
+    fixture.wait_for_replica_counts("node-0", json!([0, 2])).await;
+    other_host.check_contents().await;
 }

@@ -19,7 +19,7 @@ fn get_disk_name(workspace: &Workspace, node: &str, disk: &str) -> String {
 }
 
 /// Changes the node's configuration file while it runs.
-fn set_disks(workspace: &Workspace, node: &str, disks: &[&str]) {
+pub(super) fn set_disks(workspace: &Workspace, node: &str, disks: &[&str]) {
     let paths = Vec::from_iter(disks.iter().map(|disk| get_disk_path(workspace, node, disk)));
     paths.iter().for_each(|path| fs::create_dir_all(path).unwrap());
     let settings = [("disks".to_owned(), toml::Value::try_from(paths).unwrap())];
@@ -290,4 +290,28 @@ async fn volume_that_waits_for_a_missing_disk_names_the_command_that_gives_it_up
     .await;
     fixture.workspace.run_ok(&command).await;
     fixture.check_recovery().await;
+}
+
+#[tokio::test]
+async fn inventory_that_only_another_disk_has_saved_survives_a_crash_and_returns_to_the_data_directory() {
+    let fixture = Fixture::with_two_disks("--nodes 3").await;
+    let paths = ["inventory.0", "inventory.1"].map(|name| fixture.get_data_directory("node-0").join(name));
+    fixture.control("kill", "node-0").await;
+    paths.iter().try_for_each(|path| fs::remove_file(path).and_then(|()| fs::create_dir(path))).unwrap();
+    fixture.control("start", "node-0").await;
+    fixture.check_recovery().await;
+    fixture.workspace.run_ok("create volume created-later --size 4MiB --target-node node-0").await;
+    fixture.workspace.run_ok("wait").await;
+    wait_until("data_dir has failed", async || {
+        fixture.workspace.get_json("get disks node-0").await[0]["state"] == "failed"
+    })
+    .await;
+
+    // Without a controller, the record can come only from the other disks.
+    fixture.control("kill", "controller-0 node-0").await;
+    paths.iter().try_for_each(fs::remove_dir).unwrap();
+    fixture.control("start", "node-0").await;
+    let has_record =
+        |path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).contains("created-later");
+    wait_until("data_dir has the record", async || paths.iter().all(has_record)).await;
 }
