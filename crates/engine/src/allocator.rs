@@ -1,84 +1,19 @@
 //! Which blocks of the containers are free.
 //!
-//! Only partly used extents have a bitmap, so memory follows fragmentation, not size.
+//! Only partly used extents have an entry, so memory follows fragmentation, not size.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rangemap::RangeSet;
 
-use crate::format::messages::{CatalogChange, PartialExtent, Span};
+use crate::format::messages::{CatalogChange, PartialExtent, Span, UsedExtents};
 use crate::format::{Address, EXTENT_BLOCKS, get_length};
+use crate::free_blocks::FreeBlocks;
+use crate::partial_extents::{PartialExtents, SIZE_CLASS_COUNT};
 
 /// Shorter runs of free blocks are used only once much space is in them, so that writes stay sequential.
 const MIN_PREFERRED_RUN: u64 = 16;
-const SIZE_CLASS_COUNT: usize = EXTENT_BLOCKS.ilog2() as usize;
-
-/// The free blocks of one extent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct FreeBlocks([u64; 4]);
-
-impl FreeBlocks {
-    const NONE: Self = Self([0; 4]);
-    const ALL: Self = Self([u64::MAX; 4]);
-
-    fn from_indexes(indexes: Range<u64>) -> Self {
-        let get_low_bits = |count: u64| if count >= 64 { u64::MAX } else { (1 << count) - 1 };
-        Self([0, 64, 128, 192].map(|first_index| {
-            get_low_bits(indexes.end.saturating_sub(first_index))
-                & !get_low_bits(indexes.start.saturating_sub(first_index))
-        }))
-    }
-
-    fn combine(self, other: Self, operator: impl Fn(u64, u64) -> u64) -> Self {
-        Self(std::array::from_fn(|index| operator(self.0[index], other.0[index])))
-    }
-
-    fn count_blocks(self) -> u64 {
-        self.0.iter().map(|word| u64::from(word.count_ones())).sum()
-    }
-
-    /// Returns the first index from `index` on whose block is free, or is used, or else the end.
-    fn find_index(self, mut index: u64, is_free: bool) -> u64 {
-        while index < EXTENT_BLOCKS {
-            let word = self.0[(index / 64) as usize];
-            let remaining_bits = if is_free { word } else { !word } >> (index % 64);
-            if remaining_bits != 0 {
-                return index + u64::from(remaining_bits.trailing_zeros());
-            }
-            index = (index / 64 + 1) * 64;
-        }
-        EXTENT_BLOCKS
-    }
-
-    fn list_runs(self) -> impl Iterator<Item = Range<u64>> {
-        let mut end = 0;
-        std::iter::from_fn(move || {
-            let start = self.find_index(end, true);
-            end = self.find_index(start, false);
-            (start < end).then_some(start..end)
-        })
-    }
-
-    fn get_longest_run(self) -> u64 {
-        self.list_runs().map(|run| get_length(&run)).max().unwrap_or(0)
-    }
-
-    fn encode(self) -> Vec<u8> {
-        let runs: Vec<u8> =
-            self.list_runs().take(16).flat_map(|run| [run.start as u8, (run.end - 1) as u8]).collect();
-        if runs.len() < size_of::<Self>() { runs } else { self.0.map(u64::to_le_bytes).concat() }
-    }
-
-    fn decode(bytes: &[u8]) -> Self {
-        if bytes.len() == size_of::<Self>() {
-            return Self(std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index])));
-        }
-        bytes.as_chunks().0.iter().fold(Self::NONE, |blocks, &[first, last]| {
-            blocks.combine(Self::from_indexes(first.into()..u64::from(last) + 1), |a, b| a | b)
-        })
-    }
-}
 
 #[derive(Default)]
 pub struct Allocator {
@@ -87,16 +22,13 @@ pub struct Allocator {
     /// The backed extents without a used block.
     free: RangeSet<u32>,
     /// The backed extents with both used and free blocks.
-    partial: BTreeMap<u32, FreeBlocks>,
-    /// The partial extents, by the base-2 logarithm of their longest free run.
-    size_classes: [BTreeSet<u32>; SIZE_CLASS_COUNT],
+    partial: PartialExtents,
     /// The free blocks of backed extents whose space has returned to the file system. They are never allocated,
     /// and the catalog lists them as free.
     holes: BTreeMap<u32, FreeBlocks>,
     hole_block_count: u64,
     backed_extent_count: u64,
     free_extent_count: u64,
-    fragmented_block_count: u64,
     /// The extents whose state the catalog lacks.
     changed: RangeSet<u32>,
 }
@@ -138,11 +70,11 @@ impl Allocator {
 
     /// Returns the number of free blocks in partly used extents.
     pub fn get_fragmented_block_count(&self) -> u64 {
-        self.fragmented_block_count
+        self.partial.get_free_block_count()
     }
 
     pub fn get_free_block_count(&self) -> u64 {
-        self.free_extent_count * EXTENT_BLOCKS + self.fragmented_block_count
+        self.free_extent_count * EXTENT_BLOCKS + self.partial.get_free_block_count()
     }
 
     pub fn get_used_block_count(&self) -> u64 {
@@ -155,7 +87,8 @@ impl Allocator {
 
     /// Turns the free blocks of `extent` into holes, and returns their runs. The caller punches them.
     pub fn take_holes(&mut self, extent: u32) -> Vec<Range<Address>> {
-        let Some(blocks) = self.remove_partial_extent(extent) else { return Vec::new() };
+        let Some(blocks) = self.partial.find_free_blocks(extent) else { return Vec::new() };
+        self.partial.remove_extents(extent..extent + 1);
         let holes = self.holes.entry(extent).or_insert(FreeBlocks::NONE);
         *holes = holes.combine(blocks, |a, b| a | b);
         self.hole_block_count += blocks.count_blocks();
@@ -168,11 +101,11 @@ impl Allocator {
 
     /// Returns the partial extent with the longest free run, roughly, and its number of free blocks.
     pub fn find_emptiest_extent(&self) -> Option<(u32, u64)> {
-        self.find_longest_fit(1).map(|extent| (extent, self.partial[&extent].count_blocks()))
+        self.find_longest_fit(1).map(|(extent, blocks)| (extent, blocks.count_blocks()))
     }
 
     pub fn list_partial_extents(&self, extents: &Range<u32>) -> Vec<Range<u32>> {
-        let partial = self.partial.range(extents.clone()).map(|(extent, _)| *extent..extent + 1);
+        let partial = self.partial.list_extents(extents.clone()).map(|extent| extent..extent + 1);
         RangeSet::from_iter(partial).into_iter().collect()
     }
 
@@ -181,17 +114,8 @@ impl Allocator {
         self.hole_block_count -= removed.map(|(_, holes)| holes.count_blocks()).sum::<u64>();
     }
 
-    fn remove_partial_extent(&mut self, extent: u32) -> Option<FreeBlocks> {
-        let blocks = self.partial.remove(&extent)?;
-        self.size_classes[blocks.get_longest_run().ilog2() as usize].remove(&extent);
-        self.fragmented_block_count -= blocks.count_blocks();
-        Some(blocks)
-    }
-
     pub fn set_extents(&mut self, extents: Range<u32>, state: ExtentState) {
-        while let Some((&extent, _)) = self.partial.range(extents.clone()).next() {
-            self.remove_partial_extent(extent);
-        }
+        self.partial.remove_extents(extents.clone());
         if state == ExtentState::Absent {
             self.remove_holes(extents.clone());
         }
@@ -211,46 +135,42 @@ impl Allocator {
         self.changed.insert(extents);
     }
 
+    fn is_unused(&self, extent: u32) -> bool {
+        self.free.contains(&extent) || !self.backed.contains(&extent)
+    }
+
     fn get_free_blocks(&self, extent: u32) -> FreeBlocks {
-        match self.partial.get(&extent) {
-            Some(blocks) => *blocks,
-            None if self.free.contains(&extent) || !self.backed.contains(&extent) => FreeBlocks::ALL,
+        match self.partial.find_free_blocks(extent) {
+            Some(blocks) => blocks,
+            None if self.is_unused(extent) => FreeBlocks::ALL,
             None => FreeBlocks::NONE,
         }
     }
 
     fn set_free_blocks(&mut self, extent: u32, blocks: FreeBlocks) {
-        if blocks == FreeBlocks::ALL {
-            return self.set_extents(extent..extent + 1, ExtentState::Free);
+        let extents = extent..extent + 1;
+        match blocks {
+            FreeBlocks::ALL => return self.set_extents(extents, ExtentState::Free),
+            FreeBlocks::NONE => return self.set_extents(extents, ExtentState::Full),
+            _ if self.is_unused(extent) => self.set_extents(extents, ExtentState::Full),
+            _ => self.changed.insert(extents),
         }
-        if self.remove_partial_extent(extent).is_some() {
-            self.changed.insert(extent..extent + 1);
-        } else {
-            self.set_extents(extent..extent + 1, ExtentState::Full);
-        }
-        if blocks != FreeBlocks::NONE {
-            self.partial.insert(extent, blocks);
-            self.size_classes[blocks.get_longest_run().ilog2() as usize].insert(extent);
-            self.fragmented_block_count += blocks.count_blocks();
-        }
+        self.partial.set_free_blocks(extent, blocks);
+    }
+
+    /// Returns a partial extent of each size class from that of `min_block_count` on.
+    fn list_candidates(&self, min_block_count: u64) -> impl DoubleEndedIterator<Item = (u32, FreeBlocks)> {
+        let size_classes = min_block_count.ilog2() as usize..SIZE_CLASS_COUNT;
+        size_classes.filter_map(|size_class| self.partial.find_first_extent(size_class))
     }
 
     /// Returns the partial extent with the shortest run of at least `block_count` free blocks, roughly.
-    fn find_best_fit(&self, block_count: u64) -> Option<u32> {
-        let classes = self.size_classes.iter().skip(block_count.ilog2() as usize);
-        classes
-            .filter_map(BTreeSet::first)
-            .find(|extent| self.partial[extent].get_longest_run() >= block_count)
-            .copied()
+    fn find_best_fit(&self, block_count: u64) -> Option<(u32, FreeBlocks)> {
+        self.list_candidates(block_count).find(|(_, blocks)| blocks.get_longest_run() >= block_count)
     }
 
-    fn find_longest_fit(&self, min_block_count: u64) -> Option<u32> {
-        self.size_classes
-            .iter()
-            .skip(min_block_count.ilog2() as usize)
-            .rev()
-            .find_map(BTreeSet::first)
-            .copied()
+    fn find_longest_fit(&self, min_block_count: u64) -> Option<(u32, FreeBlocks)> {
+        self.list_candidates(min_block_count).next_back()
     }
 
     /// Allocates a run of at most `block_count` blocks. It is shorter than both that and
@@ -259,15 +179,15 @@ impl Allocator {
         let block_count = block_count.min(EXTENT_BLOCKS);
         let used_block_count = self.get_used_block_count();
         let tolerated_block_count = used_block_count / 256 + (used_block_count / 8).min(512 * EXTENT_BLOCKS);
-        let partial_extent = if self.fragmented_block_count > tolerated_block_count.max(EXTENT_BLOCKS) {
+        let partial_extent = if self.partial.get_free_block_count() > tolerated_block_count.max(EXTENT_BLOCKS)
+        {
             self.find_best_fit(block_count).or_else(|| self.find_longest_fit(min_block_count))
         } else {
             self.find_best_fit(block_count.max(MIN_PREFERRED_RUN))
         };
-        let extent = partial_extent
-            .or_else(|| self.free.first().map(|extents| extents.start))
+        let (extent, blocks) = partial_extent
+            .or_else(|| self.free.first().map(|extents| (extents.start, FreeBlocks::ALL)))
             .or_else(|| self.find_longest_fit(1))?;
-        let blocks = self.get_free_blocks(extent);
         let length = block_count.min(blocks.get_longest_run());
         // Successive small allocations continue in the same long run.
         let find_run = |length| blocks.list_runs().find(|run| get_length(run) >= length);
@@ -287,7 +207,23 @@ impl Allocator {
         })
     }
 
+    /// Its time does not depend on the length of `addresses`.
     pub fn free_run(&mut self, addresses: Range<Address>) {
+        let (start, end) = (addresses.start.div_ceil(EXTENT_BLOCKS), addresses.end / EXTENT_BLOCKS);
+        if start >= end {
+            return self.free_blocks(addresses);
+        }
+        let extents = start as u32..end as u32;
+        let is_used = count_overlap(&self.backed, &extents) == end - start
+            && !self.free.overlaps(&extents)
+            && self.partial.list_extents(extents.clone()).next().is_none();
+        assert!(is_used, "{addresses:?} is freed twice");
+        self.set_extents(extents, ExtentState::Free);
+        self.free_blocks(addresses.start..start * EXTENT_BLOCKS);
+        self.free_blocks(end * EXTENT_BLOCKS..addresses.end);
+    }
+
+    fn free_blocks(&mut self, addresses: Range<Address>) {
         for (extent, freed) in split_by_extent(addresses.clone()) {
             let blocks = self.get_free_blocks(extent);
             assert!(blocks.combine(freed, |a, b| a & b) == FreeBlocks::NONE, "{addresses:?} is freed twice");
@@ -298,7 +234,7 @@ impl Allocator {
     /// Stops allocating from `extents`, and keeps their used blocks.
     pub fn withdraw_extents(&mut self, extents: Range<u32>) {
         self.remove_holes(extents.clone());
-        let partial: Vec<u32> = self.partial.range(extents.clone()).map(|(extent, _)| *extent).collect();
+        let partial: Vec<u32> = self.partial.list_extents(extents.clone()).collect();
         partial.into_iter().for_each(|extent| self.set_free_blocks(extent, FreeBlocks::NONE));
         for free in self.list_free_extents(&extents) {
             self.set_extents(free, ExtentState::Absent);
@@ -337,27 +273,41 @@ impl Allocator {
         let start = extents.start;
         let get_next_start =
             |set: &RangeSet<u32>| set.overlapping(&extents).next().map_or(extents.end, |range| range.start);
-        let find_next =
-            |map: &BTreeMap<u32, FreeBlocks>| map.range(extents.clone()).next().map(|(index, _)| *index);
-        let (build_change, end): (fn(Span) -> CatalogChange, u32) =
-            match find_next(&self.partial).into_iter().chain(find_next(&self.holes)).min() {
-                Some(index) if index == start => {
-                    let holes = self.holes.get(&index).copied().unwrap_or(FreeBlocks::NONE);
-                    let blocks = self.get_free_blocks(index).combine(holes, |a, b| a | b);
-                    let extent = PartialExtent { index, free_blocks: blocks.encode().into() };
-                    return (CatalogChange::PartialExtent(extent), start + 1);
-                }
-                next_partial => match (self.free.get(&start), self.backed.get(&start)) {
-                    (Some(free), _) => (CatalogChange::FreeExtents, free.end),
-                    (None, Some(backed)) => {
-                        let end = next_partial.map_or(backed.end, |index| backed.end.min(index));
-                        (CatalogChange::FullExtents, end.min(get_next_start(&self.free)))
+        let next_holes = self.holes.range(extents.clone()).next();
+        if let Some((_, holes)) = next_holes.filter(|(index, _)| **index == start) {
+            let blocks = self.get_free_blocks(start).combine(*holes, |a, b| a | b);
+            let extent = PartialExtent { index: start, free_blocks: blocks.encode().into() };
+            return (CatalogChange::PartialExtent(extent), start + 1);
+        }
+        let build_span = |end: u32| Span { start: start.into(), end: end.min(extents.end).into() };
+        let (change, end) = match (self.free.get(&start), self.backed.get(&start)) {
+            (Some(free), _) => (CatalogChange::FreeExtents(build_span(free.end)), free.end),
+            (None, Some(backed)) => {
+                let end = backed.end.min(get_next_start(&self.free));
+                let end = next_holes.map_or(end, |(index, _)| end.min(*index));
+                match self.partial.list_extents(start..end).next().unwrap_or(end) {
+                    full_end if full_end > start => {
+                        (CatalogChange::FullExtents(build_span(full_end)), full_end)
                     }
-                    (None, None) => (CatalogChange::AbsentExtents, get_next_start(&self.backed)),
-                },
-            };
-        let end = end.min(extents.end);
-        (build_change(Span { start: start.into(), end: end.into() }), end)
+                    _ => {
+                        let (entries, end) = self.partial.get_entries(start..end);
+                        (
+                            CatalogChange::UsedExtents(UsedExtents {
+                                start,
+                                end,
+                                entries: entries.to_vec().into(),
+                            }),
+                            end,
+                        )
+                    }
+                }
+            }
+            (None, None) => {
+                let end = get_next_start(&self.backed);
+                (CatalogChange::AbsentExtents(build_span(end)), end)
+            }
+        };
+        (change, end.min(extents.end))
     }
 
     /// Returns the catalog entry for the extents from `start` on, and its end, unless none is backed.
@@ -383,6 +333,10 @@ impl Allocator {
             CatalogChange::PartialExtent(extent) => {
                 self.set_free_blocks(extent.index, FreeBlocks::decode(&extent.free_blocks));
             }
+            CatalogChange::UsedExtents(UsedExtents { start, end, entries }) => {
+                self.set_extents(*start..*end, ExtentState::Full);
+                self.partial.replace_entries(*start..*end, entries);
+            }
             _ => {}
         }
         self.changed.clear();
@@ -391,16 +345,19 @@ impl Allocator {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::format::messages::{CatalogEntry, append_message, decode_messages};
 
     #[test]
     fn runs_are_disjoint_and_the_catalog_entries_restore_the_state() {
         let mut random = SmallRng::seed_from_u64(1);
         let (mut allocator, mut incremental) = (Allocator::default(), Allocator::default());
-        allocator.set_extents(2..10, ExtentState::Free);
+        allocator.set_extents(60..68, ExtentState::Free);
         let (mut runs, mut used) = (Vec::new(), BTreeSet::new());
         for _ in 0..20_000 {
             if random.random_ratio(11, 20) {
@@ -432,5 +389,37 @@ mod tests {
             assert_eq!((copy.backed, copy.free), (allocator.backed.clone(), allocator.free.clone()));
             assert_eq!(copy.partial, allocator.partial);
         }
+    }
+
+    /// Returns the allocator of a full store in which 1% of the blocks were discarded one by one.
+    fn build_aged_allocator(extent_count: u32) -> Allocator {
+        let (mut random, mut allocator) = (SmallRng::seed_from_u64(1), Allocator::default());
+        allocator.set_extents(0..extent_count, ExtentState::Full);
+        let mut address = 0;
+        while address < u64::from(extent_count) * EXTENT_BLOCKS {
+            allocator.free_run(address..address + 1);
+            address += random.random_range(1..200);
+        }
+        allocator
+    }
+
+    fn encode_sweep(allocator: &Allocator) -> Vec<u8> {
+        let (mut descriptor, mut start) = (Vec::new(), 0);
+        while let Some((change, end)) = allocator.describe_next_extents(start) {
+            append_message(&CatalogEntry { map: 0, change: Some(change) }, &mut descriptor);
+            start = end;
+        }
+        descriptor
+    }
+
+    #[test]
+    fn aged_store_takes_under_8_bytes_of_catalog_for_each_extent() {
+        let (allocator, mut loaded) = (build_aged_allocator(10_000), Allocator::default());
+        let descriptor = encode_sweep(&allocator);
+        assert!(descriptor.len() < 80_000, "{} bytes", descriptor.len());
+        for entry in decode_messages::<CatalogEntry>(descriptor.into()) {
+            loaded.load_change(&entry.unwrap().change.unwrap());
+        }
+        assert_eq!(loaded.partial, allocator.partial);
     }
 }

@@ -133,6 +133,17 @@ impl<'a> View<'a> {
             Err(key) => (Lookup::Missing(key, None), group_end),
             Ok(entry) if is_skipped(entry.get_max_stamp()) => (Lookup::Skipped, region_end),
             Ok(Region::Zeros { stamp }) => (Lookup::Found(stamp, Source::Zeros), region_end),
+            Ok(Region::SplitZeros { stamp, range_stamp, first_index, last_index }) => {
+                let (stamp, end_index) = match (blocks.start % REGION_BLOCKS) as u8 {
+                    index if index < first_index => (stamp, first_index.into()),
+                    index if index <= last_index => (range_stamp, u64::from(last_index) + 1),
+                    _ => (stamp, REGION_BLOCKS),
+                };
+                (
+                    Lookup::Found(stamp, Source::Zeros),
+                    region_end.min((region * REGION_BLOCKS).saturating_add(end_index)),
+                )
+            }
             Ok(Region::Unreadable { .. }) => unreadable,
             Ok(Region::Leaf(summary)) => {
                 match self.devices.find_page(self.pins, PageKind::Leaf, summary.page) {

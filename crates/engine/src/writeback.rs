@@ -359,6 +359,11 @@ impl LeafBuilder {
             (Region::Zeros { stamp }, None) => {
                 fill_page(&mut page, BlockEntry { stamp, content: BlockContent::Zeros })
             }
+            (Region::SplitZeros { stamp, range_stamp, first_index, last_index }, None) => {
+                fill_page(&mut page, BlockEntry { stamp, content: BlockContent::Zeros });
+                let entry = BlockEntry { stamp: range_stamp, content: BlockContent::Zeros };
+                (first_index..=last_index).for_each(|index| entry.write_to(&mut page, index.into()));
+            }
             (Region::Leaf(_) | Region::Unreadable { .. }, None) => {
                 fill_page(&mut page, BlockEntry::UNREADABLE)
             }
@@ -426,11 +431,8 @@ impl LeafBuilder {
             BlockEntry { stamp, content: BlockContent::Stored { address, checksum } }
                 .write_to(&mut self.page, index);
         }
-        let first_entry = BlockEntry::read_from(&self.page, 0);
-        if first_entry.content == BlockContent::Zeros
-            && list_block_entries(&self.page).all(|entry| entry == first_entry)
-        {
-            return Region::Zeros { stamp: first_entry.stamp };
+        if let Some(region) = Region::from_zeroed_leaf(&self.page) {
+            return region;
         }
         let (mut max_stamp, mut stored_block_count) = (SequenceNumber(0), 0);
         let (mut run, mut longest_run) = (Run::default(), Run::default());

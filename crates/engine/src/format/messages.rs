@@ -253,6 +253,18 @@ pub struct PartialExtent {
     pub free_blocks: Bytes,
 }
 
+/// The extents from `start` to `end`, all in one chunk, are full unless they have an entry.
+#[derive(Clone, PartialEq, Message)]
+pub struct UsedExtents {
+    #[prost(uint32, tag = "1")]
+    pub start: u32,
+    #[prost(uint32, tag = "2")]
+    pub end: u32,
+    /// As in `partial_extents.rs`.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub entries: Bytes,
+}
+
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct Container {
     #[prost(uint32, tag = "1")]
@@ -287,7 +299,7 @@ pub struct CatalogEntry {
     /// The map that the first four kinds of change apply to.
     #[prost(uint64, tag = "1")]
     pub map: u64,
-    #[prost(oneof = "CatalogChange", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12")]
+    #[prost(oneof = "CatalogChange", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13")]
     pub change: Option<CatalogChange>,
 }
 
@@ -317,6 +329,8 @@ pub enum CatalogChange {
     /// Makes release 0.2.0 refuse the store, because it would take blocks with XXH3 checksums for corrupt.
     #[prost(message, tag = "12")]
     RequireXxh3(Empty),
+    #[prost(message, tag = "13")]
+    UsedExtents(UsedExtents),
 }
 
 pub fn append_message(message: &impl Message, descriptor: &mut Vec<u8>) {

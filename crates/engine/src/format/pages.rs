@@ -126,6 +126,14 @@ pub enum Region {
     Zeros {
         stamp: SequenceNumber,
     },
+    /// Zeros with `stamp`, apart from those from `first_index` to `last_index`, which have `range_stamp`. So a
+    /// discard within an unwritten region needs no leaf.
+    SplitZeros {
+        stamp: SequenceNumber,
+        range_stamp: SequenceNumber,
+        first_index: u8,
+        last_index: u8,
+    },
     Leaf(LeafSummary),
     /// The entry was lost with an earlier page.
     Unreadable {
@@ -134,10 +142,33 @@ pub enum Region {
 }
 
 impl Region {
+    /// Returns the entry that can replace `leaf`, if there is one.
+    pub fn from_zeroed_leaf(leaf: &[u8]) -> Option<Self> {
+        let mut runs: Vec<(SequenceNumber, u8)> = Vec::new();
+        for (index, entry) in (0..=u8::MAX).zip(list_block_entries(leaf)) {
+            if entry.content != BlockContent::Zeros {
+                return None;
+            } else if runs.last().is_none_or(|(stamp, _)| *stamp != entry.stamp) {
+                runs.push((entry.stamp, index));
+            }
+        }
+        match runs[..] {
+            [(stamp, _)] => Some(Self::Zeros { stamp }),
+            [(stamp, _), (range_stamp, first_index)] => {
+                Some(Self::SplitZeros { stamp, range_stamp, first_index, last_index: u8::MAX })
+            }
+            [(stamp, _), (range_stamp, first_index), (last_stamp, end)] if last_stamp == stamp => {
+                Some(Self::SplitZeros { stamp, range_stamp, first_index, last_index: end - 1 })
+            }
+            _ => None,
+        }
+    }
+
     pub fn get_max_stamp(&self) -> SequenceNumber {
         match *self {
             Self::Zeros { stamp: max_stamp } | Self::Unreadable { max_stamp } => max_stamp,
             Self::Leaf(leaf) => leaf.max_stamp,
+            Self::SplitZeros { stamp, range_stamp, .. } => stamp.max(range_stamp),
         }
     }
 
@@ -145,12 +176,13 @@ impl Region {
     pub fn get_allocated_block_count(&self) -> u64 {
         match self {
             Self::Leaf(leaf) => u64::from(leaf.stored_block_count) + 1,
-            Self::Zeros { .. } | Self::Unreadable { .. } => 0,
+            Self::Zeros { .. } | Self::SplitZeros { .. } | Self::Unreadable { .. } => 0,
         }
     }
 
     /// The entry is four words: the stamp and the kind; the leaf's checksum; the leaf's address and the
-    /// stored block count; the run. Bits 57 to 63 of the third word are reserved for flags.
+    /// stored block count; the run. Bits 57 to 63 of the third word are reserved for flags. `SplitZeros` has
+    /// its other three fields in the last three words.
     pub fn decode(entry: &[u8; REGION_ENTRY_BYTES]) -> Self {
         let words: [u64; 4] = std::array::from_fn(|index| u64::from_le_bytes(entry.as_chunks().0[index]));
         let max_stamp = SequenceNumber(words[0] & MAX_STAMP.0);
@@ -166,6 +198,12 @@ impl Region {
                     block_count: (words[3] >> 48) as u16,
                 },
             }),
+            3 => Self::SplitZeros {
+                stamp: max_stamp,
+                range_stamp: SequenceNumber(words[1] & MAX_STAMP.0),
+                first_index: words[2] as u8,
+                last_index: words[3] as u8,
+            },
             _ => Self::Unreadable { max_stamp },
         }
     }
@@ -180,6 +218,9 @@ impl Region {
                 run.address | u64::from(run.first_index) << 40 | u64::from(run.block_count) << 48,
             ],
             Self::Unreadable { max_stamp } => [max_stamp.0 | 2 << 56, 0, 0, 0],
+            Self::SplitZeros { stamp, range_stamp, first_index, last_index } => {
+                [stamp.0 | 3 << 56, range_stamp.0, first_index.into(), last_index.into()]
+            }
         };
         let mut entry = [0; REGION_ENTRY_BYTES];
         entry.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use voldrain_disk_io::MemoryDisk;
 use voldrain_engine::{Disk, Store, StoreConfig, estimate_disk_bytes};
 use voldrain_storage::*;
-use voldrain_types::{BLOCK_SIZE, ReplicaId, Timestamp, VolumeId};
+use voldrain_types::{BLOCK_SIZE, ReplicaId, SequenceNumber, Timestamp, VolumeId};
 
 use crate::behaviour::BLOCKS_IN_100_GIB;
 use crate::support::*;
@@ -366,4 +366,29 @@ fn discard_returns_nine_tenths_of_a_volume_that_was_written_beside_another() {
         println!("writes of {write_block_count} blocks: {freed_mebibytes} MiB were freed");
         assert!(freed_mebibytes > 256 * 9 / 10);
     }
+}
+
+#[test]
+fn discard_within_an_unwritten_mib_takes_no_leaf_and_keeps_its_stamp() {
+    let (disk, mut store) = create_store_with(1, build_config());
+    let mut expected = Vec::new();
+    for region in 0..3000 {
+        let (first_block, block_count) =
+            (region * 256 + region % 256, 1 + region / 256 % (256 - region % 256));
+        commit_operation(&mut store, REPLICA, Operation::Zero { first_block, block_count });
+        store.run_requests();
+        let (blocks, stamp) = (first_block..first_block + block_count, SequenceNumber(region + 1));
+        expected.push(Extent { blocks, stamp, content: ExtentContent::Zeros });
+    }
+    write_checkpoint(&mut store);
+    assert!(store.get_statistics().space.used_bytes < MIB / 4, "{:?}", store.get_statistics().space);
+    // The first regions then get leaves.
+    for region in 0..200 {
+        commit_write(&mut store, REPLICA, region * 256 + 255, 7);
+    }
+    write_checkpoint(&mut store);
+    let mut store = reopen_after_power_loss(&disk, store);
+    let mut extents = scan_all_blocks(&mut store, REPLICA, select_changes_after(0));
+    extents.retain(|extent| extent.content == ExtentContent::Zeros);
+    assert_eq!(extents, expected);
 }
