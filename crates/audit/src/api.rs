@@ -66,7 +66,8 @@ impl Api {
                 "--write-out",
                 "\n%{http_code}",
             ]);
-            curl.args(["--request", method]);
+            // Without probes, a call to a machine that loses power would last for all of `max_time`.
+            curl.args(["--keepalive-time", "1", "--request", method]);
             if let Some(directory) = &self.tls_directory {
                 for (flag, file_name) in [("--cacert", "ca.crt"), ("--cert", "tls.crt"), ("--key", "tls.key")]
                 {

@@ -53,7 +53,8 @@ pub async fn skew_clock(daemon: &Daemon, duration: Duration, rng: &mut StdRng) -
     let _guard = daemon.lock.lock().await;
     let offset_file = format!("{}/clock", daemon.disk.mount_point);
     fs::write(&offset_file, "+0")?;
-    let mut environment = vec![("LD_PRELOAD", FAKETIME_LIBRARY)];
+    // A wrong clock does not alter the times that files already have.
+    let mut environment = vec![("LD_PRELOAD", FAKETIME_LIBRARY), ("NO_FAKE_STAT", "1")];
     match ["+0 x0.2", "+0 x5"].get(rng.random_range(0..4)) {
         Some(rate) => environment.push(("FAKETIME", rate)),
         None => environment.extend([
