@@ -45,7 +45,8 @@ pub async fn check_disk_replacement(fixture: &Fixture, rng: &mut StdRng) -> Resu
     })
     .await?;
     disk.erase_data().await?;
-    send_disk_action(api, node, disk, "replace").await?;
+    // It is refused until the node has noticed that the disk is empty.
+    super::retry_until_ok(async || send_disk_action(api, node, disk, "replace").await).await?;
     wait_for_disk_state(fixture, node, "working").await
 }
 
