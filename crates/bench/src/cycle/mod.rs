@@ -52,11 +52,10 @@ pub fn run_cycle(args: &CycleArgs, config: Option<&Path>) -> Result<Report> {
     let domain_count = args.failure_domains.unwrap_or(default_domain_count.min(args.nodes));
     ensure!(
         args.scenario != Scenario::Placement
-            || (config.is_none()
-                && args.layout == Layout::Domains
+            || (args.layout == Layout::Domains
                 && args.wave_size.is_none()
                 && args.nodes.is_multiple_of(domain_count)),
-        "--scenario placement needs --nodes as a multiple of --failure-domains, and no --config, --layout or --wave-size"
+        "--scenario placement needs --nodes as a multiple of --failure-domains, and no --layout or --wave-size"
     );
     let mut options = args.cluster.clone();
     options.isolate |= args.fault.fault.is_some();

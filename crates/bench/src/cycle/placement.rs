@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use tokio::time::sleep;
-use voldrain_api::{BackgroundRequest, LabelRequest, Node, RebalanceRequest, Volume};
+use voldrain_api::{LabelRequest, Node, RebalanceRequest, Volume};
 
 use super::layout::NodeLocation;
 use super::run::Run;
@@ -50,12 +50,17 @@ impl std::fmt::Display for PlacementReport {
 /// Pauses background work and cordons the new nodes, which it removes from `locations`. The others each get a
 /// failure domain of their own there, so that the layout ignores the real ones.
 pub async fn prepare_fleet(testbed: &Testbed, locations: &mut Vec<NodeLocation>) -> Result<LabelRequest> {
+    let volume_count = testbed.client.list_volumes(&Default::default()).await?.len();
+    ensure!(
+        volume_count == 0,
+        "--scenario placement would move the replicas of the cluster's {volume_count} volumes"
+    );
     let new_nodes = locations.split_off(locations.len() - (locations.len() / NEW_NODE_DIVISOR).max(1));
     locations.iter_mut().for_each(|location| location.failure_domain.clone_from(&location.node));
     let nodes = new_nodes.into_iter().map(|location| location.node).collect();
     let cordon = LabelRequest { nodes, label: testbed.get_name("new"), reason: None };
     testbed.client.cordon(&cordon).await?;
-    testbed.client.set_background(&BackgroundRequest { paused: true }).await?;
+    testbed.set_background_paused(true).await?;
     Ok(cordon)
 }
 
@@ -77,10 +82,11 @@ impl Run<'_> {
         let (volumes, nodes) = (self.list_volumes().await?, client.list_nodes(&Default::default()).await?);
         let names = Vec::from_iter(nodes.iter().map(|node| node.name.clone()));
         let min_repair_count = count_misplaced_replicas(&volumes, &nodes);
+        let initial_counters = client.get_cluster().await?.counters;
         self.run_warm_up(&volumes, &names).await?;
 
         log_progress(format_args!("repairing {min_repair_count} replicas that share a failure domain"));
-        client.set_background(&BackgroundRequest { paused: false }).await?;
+        self.testbed.set_background_paused(false).await?;
         let (repair_count, repair_s) = self.measure_replica_moves("repair").await?;
         log_progress(format_args!("adding {} nodes", cordon.nodes.len()));
         client.uncordon(cordon).await?;
@@ -92,10 +98,10 @@ impl Run<'_> {
         let mean = allocations.clone().sum::<f64>() / nodes.len() as f64;
         let report = PlacementReport {
             min_repair_count,
-            repair_count,
+            repair_count: repair_count.saturating_sub(initial_counters.replica_move_count),
             repair_s,
             new_node_count: cordon.nodes.len(),
-            balance_count: total_count - repair_count,
+            balance_count: total_count.saturating_sub(repair_count),
             balance_s,
             deviation_percent: allocations
                 .map(|bytes| 100.0 * (bytes / mean - 1.0).abs())
@@ -108,12 +114,12 @@ impl Run<'_> {
 
         self.begin_phase("rollout").await?;
         self.drive_rollout(&names, domain_size).await?;
-        let delta_count = self.sample_counts().await?.delta_count;
+        let delta_count = self.sample_counts().await?.delta_count - initial_counters.delta_count;
         ensure!(delta_count == 0, "the rollout needed {delta_count} delta replicas");
         Ok(())
     }
 
-    /// Measures until no background move is left. Returns the moves of the whole run so far, and the seconds.
+    /// Measures until no background move is left. Returns the leader's count of moves, and the seconds.
     async fn measure_replica_moves(&mut self, phase: &'static str) -> Result<(u64, f64)> {
         let client = &self.testbed.client;
         self.begin_phase(phase).await?;

@@ -11,7 +11,7 @@ mod machines;
 mod outage;
 mod usage;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
@@ -21,9 +21,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
 use voldrain_api::{
-    ApplyRequest, Client, ClientConfig, Condition, DeleteHostQuery, DetachRequest, HostSecret,
-    HostSecretRequest, LabelRequest, Node, NodeQuery, NodeState, RolloutAction, RolloutState, Size,
-    VolumeQuery, VolumeSpec,
+    ApplyRequest, BackgroundRequest, Client, ClientConfig, Condition, DeleteHostQuery, DetachRequest,
+    HostSecret, HostSecretRequest, LabelRequest, Node, NodeQuery, NodeState, RolloutAction, RolloutState,
+    Size, VolumeQuery, VolumeSpec,
 };
 use voldrain_cluster::{ClusterSpec, LocalCluster, Settings, StoreKind, merge_settings, parse_setting};
 
@@ -110,6 +110,7 @@ pub struct Testbed {
     absent_nodes: RefCell<BTreeSet<String>>,
     /// One entry for each time that this run has taken a node down.
     stopped_nodes: RefCell<Vec<String>>,
+    has_paused_background: Cell<bool>,
     cache: Option<CacheControl>,
 }
 
@@ -237,13 +238,23 @@ impl Testbed {
         }
         let prefix = format!("bench-{:08x}", rand::random::<u32>());
         let cache = CacheControl::new(&options.cache, &prefix, local.as_ref())?;
-        let (absent_nodes, stopped_nodes) = Default::default();
+        let (absent_nodes, stopped_nodes, has_paused_background) = Default::default();
         let spec = local.as_ref().map(LocalCluster::get_spec);
         let needs_secret = options.authenticate_hosts
             || spec.is_some_and(|spec| spec.has_tls && !spec.node_settings.contains_key("trusted_networks"));
         let host_secret =
             needs_secret.then(|| voldrain_nvme::auth::Secret::from_key(rand::random()).to_text());
-        Ok(Self { client, machine, local, host_secret, prefix, absent_nodes, stopped_nodes, cache })
+        Ok(Self {
+            client,
+            machine,
+            local,
+            host_secret,
+            prefix,
+            absent_nodes,
+            stopped_nodes,
+            has_paused_background,
+            cache,
+        })
     }
 
     /// Whether the nodes run on this machine, behind addresses that the hosts' namespace lacks.
@@ -315,6 +326,13 @@ impl Testbed {
         Ok(names)
     }
 
+    pub async fn set_background_paused(&self, paused: bool) -> Result<()> {
+        self.has_paused_background.set(true);
+        self.client.set_background(&BackgroundRequest { paused }).await?;
+        self.has_paused_background.set(paused);
+        Ok(())
+    }
+
     async fn set_host_secrets(&self, hosts: BTreeSet<String>) -> Result<()> {
         let Some(secret) = &self.host_secret else { return Ok(()) };
         (stream::iter(hosts).map(Ok).try_for_each_concurrent(REQUEST_CONCURRENCY, async |host_nqn| {
@@ -332,6 +350,9 @@ impl Testbed {
     async fn remove_own_objects(&self) -> Result<()> {
         log_progress("removing the benchmark's volumes and labels");
         self.restore_absent_nodes().await?;
+        if self.has_paused_background.get() {
+            self.set_background_paused(false).await?;
+        }
         let client = &self.client;
         for rollout in client.list_rollouts().await? {
             let is_finished = matches!(rollout.state, RolloutState::Completed | RolloutState::Aborted);
@@ -340,7 +361,8 @@ impl Testbed {
             }
         }
         for node in client.list_nodes(&NodeQuery::default()).await? {
-            for label in node.drain_labels.into_iter().filter(|label| label.starts_with(&self.prefix)) {
+            let labels = node.drain_labels.into_iter().chain(node.cordon_labels);
+            for label in labels.filter(|label| label.starts_with(&self.prefix)) {
                 client
                     .uncordon(&LabelRequest { nodes: vec![node.name.clone()], label, reason: None })
                     .await?;
