@@ -303,12 +303,14 @@ impl Admission {
             // An empty generation takes a record of any size.
             return writer_count > 0 && generation_bytes + cost_bytes > max_bytes;
         }
-        self.is_writeback_behind(context) || context.log.has_full_frame()
+        self.is_writeback_behind(context) || context.log.has_full_frame(context.devices.io.now)
     }
 
     /// Whether replicas with a large share of the generation must wait.
     pub fn is_writeback_behind(&self, context: &Context) -> bool {
         let Range { start, end } = HEAVY_WRITER_SHARES;
+        // The first share must last until the first requests of writeback complete.
+        let start = start * context.log.get_depth_factor(context.devices.io.now) as f64;
         let share = start + (end - start) * self.writeback_progress.unwrap_or(1.0);
         context.get_generation_bytes() as f64 >= share * context.config.get_max_generation_bytes() as f64
     }

@@ -16,6 +16,7 @@ use crate::admission::{Admission, Pressure};
 use crate::allocator::ExtentState;
 use crate::catalog::Catalog;
 use crate::context::Context;
+use crate::depth::{BASE_DEPTH, Depth, SATURATING_MULTIPLE};
 use crate::devices::LoadedPage;
 use crate::disk::HOST_IDLE_DURATION;
 use crate::format::messages::{CatalogChange, Span, Summary, TailEntry};
@@ -36,27 +37,8 @@ pub const MAX_FREED_RANGES: usize = 16_384;
 /// Bounds the catalog entries and the freed ranges that one call handles.
 const MAX_ITEMS_PER_CALL: usize = 128;
 
-/// The most page reads, writes and written bytes of writeback in flight on a disk.
-#[derive(Clone, Copy)]
-struct Depth {
-    request_count: usize,
-    size_bytes: u64,
-}
-
-const LOW_DEPTH: Depth = Depth { request_count: 8, size_bytes: 256 << 10 };
-const MEDIUM_DEPTH: Depth = Depth { request_count: 16, size_bytes: 512 << 10 };
-const HIGH_DEPTH: Depth = Depth { request_count: 32, size_bytes: 1 << 20 };
-
-impl Depth {
-    /// Returns one store's part of the depth.
-    fn get_share(self, context: &Context) -> Self {
-        let store_count = context.disk_load.writeback_store_count.max(1);
-        Self {
-            request_count: self.request_count.div_ceil(store_count),
-            size_bytes: self.size_bytes / store_count as u64,
-        }
-    }
-}
+/// Writeback's queue grows by `BASE_DEPTH` for each such fraction of the checkpoint by which it lags.
+const LAG_STEP: f64 = 0.05;
 
 enum Phase {
     /// The generation is not durable in the log yet.
@@ -275,10 +257,10 @@ impl Checkpointer {
             }
             Phase::WritingBack(mut writeback) => {
                 let (target_progress, depth) = choose_pace(context, checkpoint, writeback.get_progress());
-                context.devices.start_writes(depth.request_count, depth.size_bytes);
+                context.devices.start_writes(depth);
                 writeback.advance(context, target_progress, depth.request_count);
                 let queued_count = context.devices.get_queued_write_count();
-                context.devices.start_writes(depth.request_count, depth.size_bytes);
+                context.devices.start_writes(depth);
                 context.has_more_work |= queued_count >= depth.request_count
                     && context.devices.get_queued_write_count() < depth.request_count;
                 context.tree.advance_sweep(&context.devices.allocator, MAX_ITEMS_PER_CALL);
@@ -300,12 +282,12 @@ impl Checkpointer {
                     save_state(context, replica);
                 }
                 context.devices.close_batches();
-                context.devices.start_writes(MEDIUM_DEPTH.request_count, MEDIUM_DEPTH.size_bytes);
+                context.devices.start_writes(get_max_depth(context));
                 next_phase = checkpoint.replicas.is_empty().then_some(Phase::Draining);
                 checkpoint.phase = Phase::SavingStates;
             }
             Phase::Draining if context.devices.has_unwritten_blocks() => {
-                context.devices.start_writes(MEDIUM_DEPTH.request_count, MEDIUM_DEPTH.size_bytes);
+                context.devices.start_writes(get_max_depth(context));
             }
             Phase::Draining => {
                 let devices = &mut context.devices;
@@ -424,11 +406,21 @@ impl Checkpointer {
     }
 }
 
+/// Returns one store's part of `multiple` times `BASE_DEPTH`, or of the deepest queue that the disk needs.
+fn get_depth_share(context: &Context, multiple: u64) -> Depth {
+    let max_multiple = SATURATING_MULTIPLE * context.log.get_depth_factor(context.devices.io.now);
+    BASE_DEPTH.multiply(multiple.min(max_multiple)).divide(context.disk_load.writeback_store_count.max(1))
+}
+
+fn get_max_depth(context: &Context) -> Depth {
+    get_depth_share(context, u64::MAX)
+}
+
 /// Returns how far writeback should be by now, and how deep its queue may be to get there.
 fn choose_pace(context: &Context, checkpoint: &Checkpoint, progress: f64) -> (f64, Depth) {
     let io = &context.devices.io;
     if !io.disk.has_host_io(io.now) {
-        return (1.0, HIGH_DEPTH.get_share(context));
+        return (1.0, get_max_depth(context));
     }
     let is_reclaiming = context.tree.freed.len() >= MAX_FREED_RANGES && !context.tree.garbage.is_empty();
     let duration = context.config.checkpoint_interval / if is_reclaiming { 10 } else { 2 };
@@ -437,12 +429,9 @@ fn choose_pace(context: &Context, checkpoint: &Checkpoint, progress: f64) -> (f6
     let fill_fraction = context.get_generation_bytes() as f64
         / (context.config.get_max_generation_bytes() as f64 * FINISH_FRACTION);
     // Only a generation that fills faster than writeback proceeds justifies a deeper queue.
-    let depth = match fill_fraction - progress {
-        lag if lag > 0.15 => HIGH_DEPTH,
-        lag if lag > 0.03 || checkpoint.is_urgent => MEDIUM_DEPTH,
-        _ => LOW_DEPTH,
-    };
-    (if checkpoint.is_urgent { 1.0 } else { time_fraction.max(fill_fraction) }, depth.get_share(context))
+    let step_count = ((fill_fraction - progress) / LAG_STEP).round() as u64;
+    let depth = get_depth_share(context, 1 + step_count.max(checkpoint.is_urgent.into()));
+    (if checkpoint.is_urgent { 1.0 } else { time_fraction.max(fill_fraction) }, depth)
 }
 
 fn save_state(context: &mut Context, FrozenReplica { map, mut state, tail }: FrozenReplica) {

@@ -15,7 +15,8 @@ pub struct StoreConfig {
     pub cache_bytes: u64,
     /// The cache of group pages. It needs 32 MiB for each TiB of written 128 MiB groups.
     pub map_cache_bytes: u64,
-    /// The size at which a log frame takes no more records.
+    /// The size at which a log frame takes no more records of busy replicas. It rises with a long latency of the disk,
+    /// up to the fourfold size at which a frame takes no record at all.
     pub max_frame_bytes: u64,
     /// How long a lone `Record::Commit` waits to share a frame with another record.
     pub commit_write_delay: Duration,

@@ -16,6 +16,7 @@ use crate::active_reads::ActiveReads;
 use crate::allocator::Allocator;
 use crate::cache::{Cache, PageKind};
 use crate::containers::Containers;
+use crate::depth::Depth;
 use crate::format::checksum::{Integrity, check_metadata, compute_metadata_checksum};
 use crate::format::pages::PagePointer;
 use crate::format::{Address, BLOCK_BYTES, get_length};
@@ -315,10 +316,10 @@ impl Devices {
         }
     }
 
-    /// Starts queued writes while fewer than `max_count` writes and `max_bytes` are in flight.
-    pub fn start_writes(&mut self, max_count: usize, max_bytes: u64) {
-        while self.write_count < max_count
-            && self.written_block_count * BLOCK_BYTES < max_bytes
+    /// Starts queued writes while less than `depth` is in flight.
+    pub fn start_writes(&mut self, depth: Depth) {
+        while self.write_count < depth.request_count
+            && self.written_block_count * BLOCK_BYTES < depth.size_bytes
             && let Some(addresses) = self.queued_writes.pop_front()
         {
             let data: WriteData = addresses.clone().map(|address| self.unwritten[&address].clone()).collect();

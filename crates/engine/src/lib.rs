@@ -13,6 +13,7 @@ mod checkpoint;
 mod config;
 mod containers;
 mod context;
+mod depth;
 mod devices;
 mod disk;
 mod disk_probe;

@@ -15,6 +15,7 @@ use voldrain_storage::{LogIndex, StoreEvent};
 use voldrain_types::{ReplicaId, Timestamp, VolumeId};
 
 use crate::StoreConfig;
+use crate::depth::{DepthFactor, MAX_DEPTH_FACTOR};
 use crate::format::BLOCK_BYTES;
 use crate::format::frame::{FrameHeader, FrameKind, get_prefix_bytes};
 use crate::format::messages::{Action, LogRecord, append_message};
@@ -96,9 +97,10 @@ pub struct Log {
     open_frame: FrameContent,
     /// When the open frame must be written, if it has a reason to be.
     write_time: Option<Timestamp>,
-    /// The first one is in flight if `is_writing`.
+    /// The first one is in flight since `write_start_time`, if that is set.
     closed_frames: VecDeque<ClosedFrame>,
-    is_writing: bool,
+    write_start_time: Option<Timestamp>,
+    depth_factor: DepthFactor,
     closed_bytes: u64,
     /// The largest size of a record that found no room since the last resize.
     required_bytes: u64,
@@ -127,7 +129,8 @@ impl Log {
             open_frame: FrameContent::default(),
             write_time: None,
             closed_frames: VecDeque::new(),
-            is_writing: false,
+            write_start_time: None,
+            depth_factor: DepthFactor::default(),
             closed_bytes: 0,
             required_bytes: 0,
             growth_retry_time: None,
@@ -163,9 +166,19 @@ impl Log {
         self.closed_bytes + self.open_frame.data_bytes
     }
 
-    /// Whether the records that are not being written fill a frame.
-    pub fn has_full_frame(&self) -> bool {
-        self.closed_frames.len() > usize::from(self.is_writing)
+    /// Returns by how much the limits on the work that hosts wait for exceed their nominal values.
+    pub fn get_depth_factor(&self, now: Timestamp) -> u64 {
+        let write_age = now.saturating_sub(self.write_start_time.unwrap_or(now));
+        self.depth_factor.compute_factor(write_age, self.get_backlog_bytes())
+    }
+
+    /// Whether the records that are not being written fill a frame, so that busy replicas must wait.
+    pub fn has_full_frame(&self, now: Timestamp) -> bool {
+        let waiting_frames = self.closed_frames.iter().skip(usize::from(self.write_start_time.is_some()));
+        let closed_bytes: u64 = waiting_frames.map(|frame| frame.content.get_size_bytes()).sum();
+        !self.is_idle()
+            && closed_bytes + self.open_frame.get_size_bytes()
+                >= self.max_frame_bytes * self.get_depth_factor(now)
     }
 
     pub fn get_allocated_bytes(&self) -> u64 {
@@ -210,7 +223,7 @@ impl Log {
             Some(_) => Some(Timestamp::ZERO),
             None => self.write_time.or(Some(now + self.commit_write_delay)),
         };
-        if frame.get_size_bytes() >= self.max_frame_bytes {
+        if frame.get_size_bytes() >= self.max_frame_bytes * MAX_DEPTH_FACTOR {
             self.close_frame(false);
         }
     }
@@ -245,7 +258,7 @@ impl Log {
 
     fn start_write(&mut self, io: &mut Io) {
         let Some(ClosedFrame { position, is_last, content }) =
-            self.closed_frames.front_mut().filter(|_| !self.is_writing)
+            self.closed_frames.front_mut().filter(|_| self.write_start_time.is_none())
         else {
             return;
         };
@@ -270,12 +283,13 @@ impl Log {
         let operation = Operation::WriteDurably { file: file.handle.clone(), offset: position.offset, data };
         let lane = if content.has_host_write { Lane::HostWrite } else { Lane::OtherLogWrite };
         io.push_operation(lane, Purpose::LogFrame, operation);
-        self.is_writing = true;
+        self.write_start_time = Some(io.now);
     }
 
-    pub fn finish_write(&mut self, events: &mut VecDeque<StoreEvent>) {
+    pub fn finish_write(&mut self, now: Timestamp, events: &mut VecDeque<StoreEvent>) {
         let mut content = self.closed_frames.pop_front().expect("a frame is in flight").content;
-        self.is_writing = false;
+        let start_time = self.write_start_time.take().expect("a frame is in flight");
+        self.depth_factor.record_frame(now.saturating_sub(start_time), content.get_size_bytes());
         self.closed_bytes -= content.data_bytes;
         self.sync_count += 1;
         // One event for each replica is enough.
@@ -302,16 +316,19 @@ impl Log {
         let expected_bytes = used_bytes + (used_bytes / 2).max(GROWTH_BYTES / 2);
         let expected_length = expected_bytes.min(self.max_generation_bytes) + SLACK_BYTES;
         let required_length = used_bytes + std::mem::take(&mut self.required_bytes) + SLACK_BYTES;
+        let factor = self.get_depth_factor(io.now);
         let (file_index, size_bytes) = if self.files[current_index].length < required_length {
             (
                 current_index,
-                (required_length - self.files[current_index].length).max(used_bytes).min(URGENT_GROWTH_BYTES),
+                (required_length - self.files[current_index].length)
+                    .max(used_bytes)
+                    .min(URGENT_GROWTH_BYTES * factor),
             )
         } else if let Some(index) = [current_index, 1 - current_index]
             .into_iter()
             .find(|index| self.files[*index].length < expected_length)
         {
-            (index, GROWTH_BYTES)
+            (index, (expected_length - self.files[index].length).min(self.max_frame_bytes * (factor - 1)))
         } else {
             return;
         };

@@ -9,6 +9,7 @@ use voldrain_storage::{LogDamage, Record};
 use voldrain_types::{BLOCK_SIZE, Position, ReplicaId};
 
 use crate::admission::apply_logged_action;
+use crate::depth::MAX_DEPTH_FACTOR;
 use crate::format::frame::{Frame, FrameHeader, FrameKind, FrameReader};
 use crate::format::messages::{LogRecord, Summary, decode_messages};
 use crate::format::{BLOCK_BYTES, get_length};
@@ -17,7 +18,7 @@ use crate::record::{Action, Bypass, DataSource, validate_record};
 use crate::{Store, StoreError};
 
 /// How far beyond the last intact frame the next one is searched for. It exceeds the largest frame.
-const MAX_HOLE_BYTES: u64 = 4 << 20;
+const MAX_HOLE_BYTES: u64 = (3 + MAX_DEPTH_FACTOR) << 20;
 
 /// Exceeds the number of frames that an unreadable end of the log may hide, so that none of them is replayed
 /// after new ones.

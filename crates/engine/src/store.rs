@@ -189,7 +189,9 @@ impl Store {
         let context = &mut self.context;
         let devices = &mut context.devices;
         match purpose {
-            Purpose::LogFrame => result.map(|_| context.log.finish_write(&mut context.events))?,
+            Purpose::LogFrame => {
+                result.map(|_| context.log.finish_write(context.devices.io.now, &mut context.events))?
+            }
             Purpose::LogResize { file_index } => {
                 context.log.finish_resize(devices.io.now, file_index, result)?
             }
@@ -608,7 +610,7 @@ impl ReplicaStore for Store {
         let io = &self.context.devices.io;
         self.get_failure().is_none()
             && (io.disk.get_start_time(io.now) > io.now
-                || self.context.log.has_full_frame()
+                || self.context.log.has_full_frame(io.now)
                 || self.admission.is_writeback_behind(&self.context))
     }
 

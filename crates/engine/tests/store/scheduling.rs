@@ -135,3 +135,18 @@ fn disk_reports_the_age_of_a_hung_request_and_the_backlog() {
         (1, Some(Duration::from_secs(3)), 4096)
     );
 }
+
+#[test]
+fn scan_waits_for_the_budget_while_a_slow_host_write_is_in_flight() {
+    let mut store = create_paced_store(StoreConfig::default());
+    (0..8).for_each(|index| _ = commit_operation(&mut store, REPLICA, build_write(index * 256, 256, 1)));
+    run_until_idle(&mut store);
+    commit_write(&mut store, REPLICA, 1 << 20, 2);
+    let held = run_requests_except(&mut store, |request| request.priority == Priority::Foreground);
+    assert_eq!(held.len(), 1);
+    store.set_time(Duration::from_secs(1));
+    let read_bytes = store.get_statistics().io.read_bytes;
+    store.start_scan(0, REPLICA, 0..2048, ScanMode::Checksums, 2048 * BLOCK_SIZE);
+    store.run_requests();
+    assert!(store.get_statistics().io.read_bytes - read_bytes <= MIB);
+}

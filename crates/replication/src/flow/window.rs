@@ -19,6 +19,9 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// The lowest target beside light requests, and otherwise.
 const MIN_CONTENDED_TARGET: Duration = Duration::from_millis(1);
 const MIN_TARGET: Duration = Duration::from_millis(50);
+/// The window of this shard's own disk, which all its targets share, allows this rate at any latency up to
+/// `MAX_QUEUE_DELAY`. A disk that is slow at a lower rate is kept busy by others, and a smaller window would not help.
+const MIN_LOCAL_BYTES_PER_SECOND: f64 = 12e6;
 
 /// The part of a window that a request counts against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -193,6 +196,8 @@ impl Window {
             true => self.size_bytes + self.min_bytes / 4,
             false => self.size_bytes,
         };
+        let min_rate = if self.granted_bytes.is_none() { MIN_LOCAL_BYTES_PER_SECOND } else { 0.0 };
+        let size_bytes = size_bytes.max((latency.min(MAX_QUEUE_DELAY).as_secs_f64() * min_rate) as usize);
         self.size_bytes = size_bytes.clamp(self.min_bytes, MAX_WINDOW_BYTES);
     }
 }
