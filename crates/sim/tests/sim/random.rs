@@ -50,7 +50,7 @@ fn every_volume_heals_without_loss_after_any_one_disk_is_lost() {
 
 #[test]
 fn replicas_stay_identical_and_guards_lose_nothing_under_random_recovery_commands() {
-    let coverage = run_seeds(200, run_recovery_commands);
+    let coverage = run_seeds(300, run_recovery_commands);
     assert!(coverage.salvage_count >= 20 && coverage.diverged_replica_count >= 5, "{coverage:?}");
     assert!(coverage.compared_replica_count >= 10_000, "{coverage:?}");
 }
