@@ -5,8 +5,8 @@ use std::mem::{replace, take};
 use std::time::Duration;
 
 use voldrain_storage::DiskActivity;
-use voldrain_types::health::{HealthSample, LATE_ROUND_TRIP_TIME, LinkSample};
-use voldrain_types::{DiskKey, HostOperation, NodeId, Timestamp};
+use voldrain_types::health::{BACKLOG_AGE, HealthSample, LATE_ROUND_TRIP_TIME, LinkSample};
+use voldrain_types::{DiskKey, HostOperation, NodeId, Timestamp, WaitCause, WaitSource};
 
 /// Under half of the controller's round, so that every round has a recent sample of a working shard.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(90);
@@ -38,10 +38,22 @@ impl HealthMeter {
         };
     }
 
+    pub fn record_wait(&mut self, source: WaitSource, age: Duration) {
+        if age >= BACKLOG_AGE && matches!(source.cause, WaitCause::Queue | WaitCause::Disk | WaitCause::Peer)
+        {
+            let link = self.get_link(source.node);
+            link.backlog_age_ms = link.backlog_age_ms.max(age.as_millis() as u32);
+        }
+    }
+
+    fn get_link(&mut self, peer: NodeId) -> &mut LinkSample {
+        self.links.entry(peer).or_insert(LinkSample { peer, ..LinkSample::default() })
+    }
+
     pub fn record_round_trip(&mut self, now: Timestamp, peer: NodeId, duration: Duration) {
-        let link = self.links.entry(peer).or_insert(LinkSample { peer, ..LinkSample::default() });
-        link.round_trip_count += 1;
         let limit = LATE_ROUND_TRIP_TIME.max(self.median_round_trip * LATE_MEDIAN_FACTOR);
+        let link = self.get_link(peer);
+        link.round_trip_count += 1;
         link.late_round_trip_count += u32::from(duration > limit);
         self.median_round_trip = match duration > self.median_round_trip {
             true => (self.median_round_trip + MEDIAN_STEP).min(MAX_MEDIAN_ROUND_TRIP),

@@ -8,6 +8,8 @@ use crate::{DiskKey, NodeId};
 pub const LATE_DISK_LATENCY: Duration = Duration::from_millis(10);
 /// A barrier that takes longer is late. Barriers wait for no disk.
 pub const LATE_ROUND_TRIP_TIME: Duration = Duration::from_millis(20);
+/// A volume whose oldest request is older has a backlog.
+pub const BACKLOG_AGE: Duration = Duration::from_millis(120);
 
 /// What nodes know of a verdict. Targets do not start waiting for the syncing replicas that it covers, unless a
 /// volume needs them.
@@ -50,6 +52,7 @@ impl HealthSample {
         self.links.dedup_by(|link, sum| {
             let is_same_peer = link.peer == sum.peer;
             if is_same_peer {
+                sum.backlog_age_ms = sum.backlog_age_ms.max(link.backlog_age_ms);
                 sum.round_trip_count += link.round_trip_count;
                 sum.late_round_trip_count += link.late_round_trip_count;
                 sum.segment_count = sum.segment_count.saturating_add(link.segment_count);
@@ -69,4 +72,6 @@ pub struct LinkSample {
     pub segment_count: u32,
     /// Retransmitted TCP segments, without those that the peer received twice.
     pub lost_segment_count: u32,
+    /// The age of the oldest backlog that waited for the peer, which may be the reporting node itself.
+    pub backlog_age_ms: u32,
 }

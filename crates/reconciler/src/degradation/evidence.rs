@@ -17,7 +17,7 @@ const SEVERE_LOSS_PERCENT: u8 = 6;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Evidence {
     HungDisk,
-    SlowDisk { percent: u8, disk: DiskKey },
+    SlowDisk { percent: u8, disk: DiskKey, backlog_ms: Option<u32> },
     DiskLatency { mean_ms: u32, disk: DiskKey },
     LateReplies { percent: u8 },
     OutboundLoss { percent: u8 },
@@ -30,7 +30,9 @@ impl Evidence {
     pub fn is_severe(self) -> bool {
         match self {
             Self::HungDisk | Self::FailedLinks { .. } => true,
-            Self::SlowDisk { percent, .. } => percent >= SEVERE_DISK_PERCENT,
+            Self::SlowDisk { percent, backlog_ms, .. } => {
+                percent >= SEVERE_DISK_PERCENT || backlog_ms.is_some()
+            }
             Self::DiskLatency { .. } => false,
             Self::LateReplies { percent } => percent >= SEVERE_ROUND_TRIP_PERCENT,
             Self::OutboundLoss { percent } | Self::InboundLoss { percent } => percent >= SEVERE_LOSS_PERCENT,
@@ -59,10 +61,13 @@ impl fmt::Display for Evidence {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::HungDisk => write!(formatter, "its disk hangs"),
-            Self::SlowDisk { percent, .. } => write!(
-                formatter,
-                "requests were over {LATE_DISK_LATENCY:?} late on its disk for {percent}% of the time"
-            ),
+            Self::SlowDisk { percent, backlog_ms, .. } => {
+                write!(
+                    formatter,
+                    "requests were over {LATE_DISK_LATENCY:?} late on its disk for {percent}% of the time"
+                )?;
+                backlog_ms.map_or(Ok(()), |age_ms| write!(formatter, ", with a backlog of {age_ms} ms"))
+            }
             Self::DiskLatency { mean_ms, .. } => {
                 write!(formatter, "its disk takes {mean_ms} ms under a light load")
             }

@@ -27,12 +27,18 @@ const LINK_ROUND_COUNT: u32 = 8;
 /// The fewest late round trips or lost segments in a round.
 const MIN_EVENT_COUNT: u64 = 3;
 const MIN_LATE_DISK_SHARE: f64 = 0.3;
-/// A shorter stall of a disk may touch enough rounds, and is over by then.
-const MIN_LATE_DISK_TIME_US: u64 = 400_000;
+/// In rounds. A shorter stall of a disk may touch enough rounds, and is over by then.
+const MIN_LATE_DISK_TIME: f64 = 2.0;
 const MIN_LATE_ROUND_TRIP_SHARE: f64 = 0.25;
 const MIN_LOST_SEGMENT_SHARE: f64 = 0.03;
 /// A share must also be this many times that of the other nodes.
 const OUTLIER_FACTOR: f64 = 8.0;
+/// A node has a backlog of its own if that is this many times as old as `Round::reference_backlog_ms`.
+const BACKLOG_OUTLIER_FACTOR: u32 = 3;
+/// It replaces `OUTLIER_FACTOR` for the disk of such a node.
+const BACKLOG_DISK_FACTOR: f64 = 2.0;
+/// No catch-up explains such a backlog.
+const EXCESSIVE_BACKLOG_MS: u32 = 1000;
 /// The fewest other nodes with work that make a comparison meaningful.
 const MIN_REFERENCE_COUNT: usize = 2;
 /// A node that does over this many times the median node's work is overloaded.
@@ -72,10 +78,14 @@ impl Ratio {
 
     /// Returns it in percent, if it reaches `min_share` and stands out from the rest of `fleet`.
     fn find_outlier(self, fleet: Self, min_share: f64) -> Option<u8> {
+        self.find_multiple(fleet, min_share, OUTLIER_FACTOR)
+    }
+
+    fn find_multiple(self, fleet: Self, min_share: f64, factor: f64) -> Option<u8> {
         // The added item keeps a few samples of the others from passing for a quiet fleet.
         let mut others = fleet.subtract(self);
         others.add(1u64, 1u64);
-        (self.get_value() >= min_share.max(others.get_value() * OUTLIER_FACTOR))
+        (self.get_value() >= min_share.max(others.get_value() * factor))
             .then(|| (self.get_value() * 100.0).min(100.0) as u8)
     }
 }
@@ -114,6 +124,8 @@ struct NodeRound {
     latest_disk: (u64, DiskKey),
     /// The requests of one shard to one disk, per microsecond.
     disk_requests: Ratio,
+    /// The oldest backlog that waited for it.
+    backlog_ms: u32,
     answered_round_trips: Traffic,
     sent_segments: Traffic,
     received_segments: Traffic,
@@ -143,6 +155,8 @@ struct Round {
     segments: Ratio,
     /// The two nodes with the most late time, in a fleet that can spare one from a comparison.
     latest_disks: Vec<(NodeId, Ratio)>,
+    /// The third oldest of the nodes' backlogs, so that one faulty node does not hide a second.
+    reference_backlog_ms: u32,
 }
 
 impl Round {
@@ -172,11 +186,18 @@ impl Round {
         worst.map_or(self.late_disk_time, |(_, time)| self.late_disk_time.subtract(*time))
     }
 
+    fn find_backlog(&self, node: &NodeRound) -> Option<u32> {
+        Some(node.backlog_ms).filter(|age_ms| age_ms / BACKLOG_OUTLIER_FACTOR > self.reference_backlog_ms)
+    }
+
     fn find_symptom(&self, id: NodeId, node: &NodeRound) -> Option<Evidence> {
-        let find_loss = |traffic: &Traffic| traffic.find_outlier(self.segments, MIN_LOST_SEGMENT_SHARE);
-        if let Some(percent) = find_loss(&node.sent_segments) {
+        // A loss in both directions must not raise its own reference.
+        let find_loss = |traffic: &Traffic, opposite: &Traffic| {
+            traffic.find_outlier(self.segments.subtract(opposite.ratio), MIN_LOST_SEGMENT_SHARE)
+        };
+        if let Some(percent) = find_loss(&node.sent_segments, &node.received_segments) {
             Some(Evidence::OutboundLoss { percent })
-        } else if let Some(percent) = find_loss(&node.received_segments) {
+        } else if let Some(percent) = find_loss(&node.received_segments, &node.sent_segments) {
             Some(Evidence::InboundLoss { percent })
         } else if let Some(percent) =
             node.answered_round_trips.find_outlier(self.round_trips, MIN_LATE_ROUND_TRIP_SHARE)
@@ -188,9 +209,10 @@ impl Round {
             // A process that does not run sees its disk's completions late.
             None
         } else {
-            let percent =
-                node.late_disk_time.find_outlier(self.get_disk_reference(id), MIN_LATE_DISK_SHARE)?;
-            Some(Evidence::SlowDisk { percent, disk: node.latest_disk.1 })
+            let (reference, backlog_ms) = (self.get_disk_reference(id), self.find_backlog(node));
+            let factor = if backlog_ms.is_some() { BACKLOG_DISK_FACTOR } else { OUTLIER_FACTOR };
+            let percent = node.late_disk_time.find_multiple(reference, MIN_LATE_DISK_SHARE, factor)?;
+            Some(Evidence::SlowDisk { percent, disk: node.latest_disk.1, backlog_ms })
         }
     }
 }
@@ -202,7 +224,8 @@ struct SymptomPeriod {
     /// How many of the latest ones were severe.
     severe_round_count: u32,
     work: Ratio,
-    late_disk_time_us: u64,
+    /// In rounds.
+    late_disk_time: f64,
 }
 
 impl SymptomPeriod {
@@ -210,11 +233,10 @@ impl SymptomPeriod {
     fn add_round(&mut self, node: &NodeRound, evidence: Evidence) -> bool {
         self.round_count += 1;
         self.work.add(node.work.part, node.work.total);
-        self.late_disk_time_us = self.late_disk_time_us.saturating_add(node.late_disk_time.part);
+        self.late_disk_time += node.late_disk_time.get_value();
         self.severe_round_count = if evidence.is_severe() { self.severe_round_count + 1 } else { 0 };
         self.round_count >= SEVERE_ROUND_COUNT
-            && (!matches!(evidence, Evidence::SlowDisk { .. })
-                || self.late_disk_time_us >= MIN_LATE_DISK_TIME_US)
+            && (!matches!(evidence, Evidence::SlowDisk { .. }) || self.late_disk_time >= MIN_LATE_DISK_TIME)
     }
 
     fn is_conclusive(&self) -> bool {
@@ -232,8 +254,15 @@ struct NodeHistory {
     /// Likewise, without the time under a verdict.
     usual_disk_iops: f64,
     is_degraded: bool,
-    exempt_until: Timestamp,
+    catching_up_until: Timestamp,
+    overloaded_until: Timestamp,
     catch_up_bytes: u64,
+}
+
+impl NodeHistory {
+    fn is_exempt(&self, now: Timestamp) -> bool {
+        now < self.catching_up_until.max(self.overloaded_until)
+    }
 }
 
 /// A link from its first loss, for as long as its share of lost segments stands out.
@@ -277,7 +306,7 @@ impl SymptomDetector {
         if std::mem::replace(&mut history.catch_up_bytes, statistics.catch_up_bytes)
             < statistics.catch_up_bytes
         {
-            history.exempt_until = now + EXEMPTION_DURATION;
+            history.catching_up_until = now + EXEMPTION_DURATION;
         }
         for sample in &statistics.health_samples {
             let node = round.nodes.entry(id).or_default();
@@ -303,6 +332,7 @@ impl SymptomDetector {
                     watched.segments.add(link.lost_segment_count, link.segment_count);
                 }
                 let peer = round.nodes.entry(link.peer).or_default();
+                peer.backlog_ms = peer.backlog_ms.max(link.backlog_age_ms);
                 peer.received_segments.add(id, link.lost_segment_count, link.segment_count);
                 if !is_degraded {
                     round.round_trips.add(link.late_round_trip_count, link.round_trip_count);
@@ -340,6 +370,9 @@ impl SymptomDetector {
         let mut round = std::mem::take(&mut self.round);
         round.nodes.retain(|id, _| is_reachable(*id));
         round.find_latest_disks();
+        let mut backlogs_ms = Vec::from_iter(round.nodes.values().map(|node| node.backlog_ms));
+        backlogs_ms.sort_unstable_by_key(|age_ms| Reverse(*age_ms));
+        round.reference_backlog_ms = backlogs_ms.get(2).copied().unwrap_or_default();
         self.histories.retain(|id, _| is_reachable(*id));
         let working_nodes = round.nodes.iter().filter(|(_, node)| node.work.part > 0);
         let usual_rates =
@@ -353,12 +386,12 @@ impl SymptomDetector {
                 if node.late_disk_time.get_value() >= MIN_LATE_DISK_SHARE
                     && round.late_disk_time.get_value() >= MIN_LATE_DISK_SHARE
                 {
-                    history.exempt_until = now + EXEMPTION_DURATION;
+                    history.overloaded_until = now + EXEMPTION_DURATION;
                 } else if node.work.total > 0 && !node.has_late_work() {
                     history.usual_work_rate +=
                         (node.work.get_value() - history.usual_work_rate) * USUAL_RATE_WEIGHT;
                     // A catch-up takes all that a disk has to spare, which its probe must not require.
-                    if !history.is_degraded && now >= history.exempt_until {
+                    if !history.is_degraded && !history.is_exempt(now) {
                         history.usual_disk_iops += (node.disk_requests.get_value() * 1e6
                             - history.usual_disk_iops)
                             * USUAL_RATE_WEIGHT;
@@ -376,15 +409,18 @@ impl SymptomDetector {
             findings.insert(id, Finding::Inconclusive);
             if history.symptoms.add_round(node, evidence) {
                 let (rate, usual_rate) = (history.symptoms.work.get_value(), history.usual_work_rate);
+                let is_excessive =
+                    now >= history.overloaded_until && round.find_backlog(node) >= Some(EXCESSIVE_BACKLOG_MS);
                 // A probe includes a catch-up, and would otherwise never fail.
-                let is_exempt = now < history.exempt_until && !(history.is_degraded && evidence.is_severe());
+                let is_exempt =
+                    history.is_exempt(now) && !is_excessive && !(history.is_degraded && evidence.is_severe());
                 tracing::debug!(%id, %evidence, rate, usual_rate, median_rate, node.cpu_share, is_exempt, "a symptom");
                 let is_overloaded =
                     rate > median_rate * OVERLOAD_FACTOR && rate > usual_rate * SUSTAINED_WORK_SHARE;
                 // Only a surge explains loss, because a node that is always busy loses nothing.
                 let is_surge = rate > usual_rate * OVERLOAD_FACTOR;
                 if (is_overloaded && (is_surge || !evidence.is_loss())) || node.is_cpu_bound(evidence) {
-                    history.exempt_until = now + EXEMPTION_DURATION;
+                    history.overloaded_until = now + EXEMPTION_DURATION;
                 } else if !is_exempt && usual_rates.len() > MIN_REFERENCE_COUNT {
                     if !history.symptoms.is_conclusive() {
                         continue;
@@ -396,7 +432,7 @@ impl SymptomDetector {
         }
         let disks = round.list_disks();
         self.light_load.retain_nodes(is_reachable);
-        let is_exempt = |id| now < self.histories[&id].exempt_until;
+        let is_exempt = |id| self.histories[&id].is_exempt(now);
         for (id, finding) in self.light_load.finish_round(now, &disks, is_exempt) {
             if !matches!(findings.get(&id), Some(Finding::Confirmed(_))) {
                 findings.insert(id, finding);
@@ -404,7 +440,7 @@ impl SymptomDetector {
         }
         for disk in self.starvation.finish_round(&disks) {
             let percent = (disk.late_share * 100.0).min(100.0) as u8;
-            let evidence = Evidence::SlowDisk { percent, disk: disk.disk };
+            let evidence = Evidence::SlowDisk { percent, disk: disk.disk, backlog_ms: None };
             findings.insert(disk.node, Finding::Confirmed(evidence));
         }
         findings

@@ -141,7 +141,13 @@ impl Target {
             let late_stall = stall.filter(|stall| stall.duration > timeout / 2);
             let verdict = late_stall.and_then(|stall| {
                 if self.members[index].is_link_silent(env.context, timeout / 2) {
-                    return (stall.duration > link_timeout).then_some(FailureReason::Timeout);
+                    // A closed link is the stronger evidence: a new leader acts on it at once.
+                    let member = &self.members[index];
+                    let is_down = member.link.is_some_and(|key| !env.context.links.is_up(key));
+                    let earlier_reason =
+                        member.failure.filter(|reason| is_down && *reason == FailureReason::Unreachable);
+                    return (stall.duration > link_timeout)
+                        .then_some(earlier_reason.unwrap_or(FailureReason::Timeout));
                 }
                 let is_isolated = self.is_stall_isolated(env, stall) && self.shared_stall_at.is_none();
                 (is_isolated && stall.duration > timeout).then_some(FailureReason::Stalled)

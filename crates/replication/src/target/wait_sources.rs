@@ -42,6 +42,8 @@ impl Target {
                 }
                 (None, None) => continue,
             };
+            let age = context.get_age(start);
+            env.context.health_meter.record_wait(source, age);
             env.context.waits.add_sample((self.record.id, direction), start..env.context.now, source);
         }
     }

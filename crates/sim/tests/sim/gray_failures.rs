@@ -21,6 +21,7 @@ enum Fault {
     CpuShortage,
     OutboundLoss,
     InboundLoss,
+    TwoWayLoss,
 }
 
 /// Starts one volume for each node, with its replicas on that node and the next two.
@@ -59,7 +60,8 @@ fn run_load(world: &mut World, fault: Option<Fault>, second_count: u64) -> Outco
     let disk_delay = if fault == Some(Fault::SlowDisk) { 15..25 } else { 0..2 };
     world.set_disk_delay(FAULTY_NODE, MILLISECOND * disk_delay.start..MILLISECOND * disk_delay.end);
     for machine in world.list_machines() {
-        let get_probability = |loss| if fault == Some(loss) { 0.1 } else { 0.0 };
+        let get_probability =
+            |loss| if fault == Some(loss) || fault == Some(Fault::TwoWayLoss) { 0.1 } else { 0.0 };
         world.set_packet_loss(Machine::Node(FAULTY_NODE), machine, get_probability(Fault::OutboundLoss));
         world.set_packet_loss(machine, Machine::Node(FAULTY_NODE), get_probability(Fault::InboundLoss));
     }
@@ -153,6 +155,15 @@ fn disk_that_keeps_up_with_batched_writes_but_not_with_its_usual_rate_fails_its_
         run_load(world, None, 30)?;
         assert_eq!(world.list_warnings(), [""; 0]);
         Ok(())
+    });
+}
+
+#[test]
+fn node_that_loses_packets_both_ways_is_excluded_within_two_seconds() {
+    check_fleet(NODE_COUNT, |world| {
+        run_load(world, Some(Fault::TwoWayLoss), 2)?;
+        assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+        run_load(world, None, 1)
     });
 }
 
