@@ -90,6 +90,12 @@ pub async fn accept_swapped_disks(fixture: &Fixture) -> Infallible {
             {
                 let result = send_disk_action(&fixture.api, node, disk, "replace").await;
                 report::add_count("replaced_second_disks", u64::from(result.is_ok()));
+                // Unlike `replace node`, it accepts an old disk only once that is erased.
+                if result.is_err_and(|error| error.to_string().contains("erase it"))
+                    && let Ok(_guard) = node.lock.try_lock()
+                {
+                    report::log(format!("erase {}: {:?}", disk.mount_point, disk.erase_data().await));
+                }
             }
         }
         for node in
