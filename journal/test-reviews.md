@@ -33,6 +33,19 @@ Another reviewer, who wrote none of the product, read these changes at 8f04622.
 | The independent check's roles | `read-only` may call `/v1/rollout-plan` | As strict: it is a query, and the cluster must stay unchanged. The check lacked the roles `maintenance` and `volumes`, and now has them |
 | The independent check's `accept` | It accepts a hold for the reason `pause` | As strict on P4, which it measures at its own hosts. It would not notice a hold for a pause that never happened |
 
+The same reviewer read these later commits.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| a93120f | `ok-to-stop` must refuse the only controller's machine before its drain instead of after it | As strict: a drain now retires that machine, which the test asserts, and retires no other |
+| 13bc989 | Exit code 255 no longer fails a node that stops | As strict: the old sequence has its own test |
+| b48b70f | The monitor follows records that are saved late or first committed by a recovery | Stricter: it accepts only records that were committed, and checks more of them |
+| b48b70f | A member that is rebuilt in place inherits its predecessor's position | Looser, and sound: that position is frozen at the commit, so no later write is excused |
+| 78101d0 | Two drain tests no longer stall the draining node | As strict: every destination is still stalled, so the drain is unfinished at the restart |
+| ce64e81 | The canary's slow disk is reported through heartbeats | As strict. The assertion about an idle disk's last mean went with its code |
+| 8f3d62c | A rate limit yields after 5 s instead of 8 s | As strict, with exact counts. The product changed |
+| a50777b | 300 seeds instead of 200, after a coverage count fell to 4 of the required 5 | Stricter on safety, because the old seeds remain. The coverage that it requires of each seed fell by a third |
+
 ## Checks that were restored
 
 - **Freed space.** The independent check requires nine tenths again, and passed 4 of 4 runs. In the engine, discarding 256 MiB that
