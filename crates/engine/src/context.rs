@@ -79,7 +79,10 @@ impl Context {
                 extent_count: extent_count.max((2 * bypass_extent_count).saturating_sub(free_extent_count)),
             };
         }
-        let block_count = (spare_count - headroom * 3 / 2).max(0) as u64;
+        // In a small store the headroom is most of the space, and allocating it again costs little.
+        let is_small = headroom as u64 * BLOCK_BYTES <= self.config.min_headroom_bytes;
+        let kept_count = if is_small { headroom * 7 / 8 } else { headroom * 3 / 2 };
+        let block_count = (spare_count - kept_count).max(0) as u64;
         SpaceBalance::Surplus {
             extent_count: (block_count / EXTENT_BLOCKS)
                 .min(free_extent_count.saturating_sub(2 * bypass_extent_count + 1)),

@@ -35,6 +35,15 @@ fn new_store_is_small() {
 }
 
 #[test]
+fn discard_of_all_but_2_mib_leaves_less_than_8_mib() {
+    let (disk, mut store) = create_store_with(1, StoreConfig::default());
+    assert!(write_sequentially(&mut store, REPLICA, 64, 7));
+    commit_operation(&mut store, REPLICA, Operation::Zero { first_block: 256, block_count: 62 * 256 });
+    run_for(&mut store, &mut Timestamp::default(), Duration::from_secs(60));
+    assert!(disk.get_allocated_bytes("container") < 8 * MIB, "{:?}", store.get_statistics().space);
+}
+
+#[test]
 fn scattered_blocks_take_two_blocks_each_and_the_totals_are_exact() {
     let (disk, mut store) = create_store_with(1, build_config());
     for index in 0..2000 {

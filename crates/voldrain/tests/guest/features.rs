@@ -52,8 +52,7 @@ fn discard_frees_space_on_every_replica_and_reads_as_zeros(kernel: Kernel) {
     ));
     assert_eq!(remaining_bytes, (2 << 20).to_string());
     wait_until("every replica has freed the space", || {
-        // Beside the remaining 2 MiB, a container keeps up to 7.5 MiB of free space.
-        get_replica_mebibytes(&fixture).iter().all(|size| *size < 12)
+        get_replica_mebibytes(&fixture).iter().all(|size| *size < 8)
     });
     fixture.assert_consistent();
 }
