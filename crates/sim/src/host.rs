@@ -204,7 +204,13 @@ impl HostProcess {
         monitor.failed_request_count += u64::from(result.is_err());
         let is_retryable = matches!(result, Ok(_) | Err(Error::Timeout(_)));
         let is_revoked = monitor.revoked_attachments.contains(&(self.index, volume));
-        monitor.require(is_retryable || is_revoked, || {
+        let mut logical_blocks = request.first_block..request.first_block + u64::from(request.block_count);
+        let is_destroyed = logical_blocks.any(|block| {
+            monitor
+                .destroyed_blocks
+                .contains(&(volume, block / (voldrain_types::BLOCK_SIZE / block_size) as u64))
+        });
+        monitor.require(is_retryable || is_revoked || is_destroyed, || {
             format!("P4: {request:?} ended with {:?}", result.as_ref().err())
         });
         if let Some(outcome) = imposed_outcome {

@@ -5,6 +5,7 @@
 
 mod bandwidth;
 mod controller;
+mod destroyed_blocks;
 mod disks;
 mod faults;
 mod gray_faults;

@@ -84,6 +84,8 @@ pub struct Monitor {
     pub revoked_attachments: BTreeSet<(usize, Uuid)>,
     /// The operator has accepted a loss, or several disks of a volume were rolled back.
     pub allows_data_loss: bool,
+    /// The blocks, with their volumes, that an accepted loss has left without an intact copy.
+    pub destroyed_blocks: BTreeSet<(Uuid, u64)>,
     pub max_latency: Duration,
     pub failed_request_count: u64,
     violation: Option<String>,

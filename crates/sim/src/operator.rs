@@ -256,7 +256,7 @@ impl World {
     }
 
     pub fn force_delete_node(&mut self, node: usize) -> Result<(), Failure> {
-        let command = Command::RemoveNode { node: get_node_name(node), force: true };
+        let command = self.prepare_node_deletion(node, true);
         self.run_command(|world| world.submit_command(command.clone())).map(drop)
     }
 

@@ -71,6 +71,8 @@ pub fn run_recovery_commands(settings: Settings) -> Result<Coverage, Failure> {
         world.compare_replica_contents()?;
     }
     world.finish_recovery()?;
+    world.overwrite_destroyed_blocks()?;
+    world.set_loading(true);
     world.check_recovery()?;
     Ok(world.get_coverage())
 }
@@ -138,6 +140,7 @@ impl World {
                 request: api::ReplaceNodeRequest { accept_data_loss: force },
             }),
             (Step::RecoverVolume, Some(volume)) => {
+                self.note_destroyed_blocks(&volume);
                 let request = api::RecoverRequest { from_node: node, accept_data_loss: force };
                 Some(Command::Recover { volume, request })
             }
@@ -228,6 +231,7 @@ impl World {
             let full_replicas = volume.replicas.iter().filter(|replica| !replica.is_delta);
             let Some(replica) = full_replicas.choose(&mut self.environment.random) else { continue };
             let request = api::RecoverRequest { from_node: replica.node.clone(), accept_data_loss };
+            self.note_destroyed_blocks(&volume.name);
             self.submit_command(Command::Recover { volume: volume.name.clone(), request });
         }
     }

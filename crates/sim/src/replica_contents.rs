@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use voldrain_engine::{Disk, Store, StoreConfig};
-use voldrain_storage::{ExtentContent, ReplicaStore, ScanMode, StoreEvent};
+use voldrain_storage::{Extent, ExtentContent, ReplicaStore, ScanMode, StoreEvent};
 use voldrain_types::{BLOCK_SIZE, ReplicaId, Role, SequenceNumber, VolumeRecord};
 
 use crate::{Failure, World};
@@ -14,6 +14,26 @@ struct Contents {
     committed: SequenceNumber,
     /// The stamp and the data of each block that is not corrupt. Zeros have no data.
     blocks: BTreeMap<u64, (SequenceNumber, Option<Bytes>)>,
+}
+
+pub(crate) fn scan_replica(
+    store: &mut Store,
+    record: &VolumeRecord,
+    replica: ReplicaId,
+) -> Option<Vec<Extent>> {
+    let mut extents = Vec::new();
+    let (mut next_block, end) = (0, record.size_bytes / BLOCK_SIZE as u64);
+    while next_block < end {
+        store.start_scan(0, replica, next_block..end, ScanMode::Contents, 1 << 20);
+        store.run_requests();
+        let result = std::iter::from_fn(|| store.poll_event()).find_map(|event| match event {
+            StoreEvent::ScanFinished { result, .. } => Some(result),
+            _ => None,
+        })?;
+        next_block = result.next_block;
+        extents.extend(result.extents);
+    }
+    Some(extents)
 }
 
 /// Returns `None` unless the replica is complete and has committed an entry of the record's epoch.
@@ -26,26 +46,14 @@ fn read_contents(store: &mut Store, record: &VolumeRecord, replica: ReplicaId) -
     // A catch-up omits a block that a later entry overwrites.
     let pending_blocks = Vec::from_iter(state.tail.iter().map(|entry| entry.operation.get_blocks()));
     let mut contents = Contents { replica, committed: state.committed.sequence, blocks: BTreeMap::new() };
-    let (mut next_block, end) = (0, record.size_bytes / BLOCK_SIZE as u64);
-    while next_block < end {
-        store.start_scan(0, replica, next_block..end, ScanMode::Contents, 1 << 20);
-        store.run_requests();
-        let result = std::iter::from_fn(|| store.poll_event()).find_map(|event| match event {
-            StoreEvent::ScanFinished { result, .. } => Some(result),
-            _ => None,
-        })?;
-        next_block = result.next_block;
-        for extent in result.extents {
-            for (index, block) in extent.blocks.enumerate() {
-                let data = match &extent.content {
-                    ExtentContent::Data(data) => {
-                        Some(data.slice(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE))
-                    }
-                    ExtentContent::Zeros => None,
-                    ExtentContent::Corrupt | ExtentContent::Checksums(_) => continue,
-                };
-                contents.blocks.insert(block, (extent.stamp, data));
-            }
+    for extent in scan_replica(store, record, replica)? {
+        for (index, block) in extent.blocks.enumerate() {
+            let data = match &extent.content {
+                ExtentContent::Data(data) => Some(data.slice(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE)),
+                ExtentContent::Zeros => None,
+                ExtentContent::Corrupt | ExtentContent::Checksums(_) => continue,
+            };
+            contents.blocks.insert(block, (extent.stamp, data));
         }
     }
     contents.blocks.retain(|block, _| !pending_blocks.iter().any(|blocks| blocks.contains(block)));
@@ -68,15 +76,19 @@ fn find_difference(first: &Contents, second: &Contents) -> Option<String> {
 }
 
 impl World {
-    /// Requires the in-sync replicas on the running nodes to be identical, as far as their logs are committed.
-    pub fn compare_replica_contents(&mut self) -> Result<(), Failure> {
+    /// Opens a copy, without read errors, of each store of the running nodes.
+    pub(crate) fn open_store_copies(&self) -> Vec<Store> {
         let open_copy = |device: &voldrain_disk_io::MemoryDisk| {
             let device = device.clone_disk();
+            device.clear_fault_rule();
             Store::open(device.open_root(), Disk::new_unpaced(), StoreConfig::new_small()).ok()
         };
-        let mut stores = Vec::from_iter(
-            self.nodes.values().flat_map(|node| node.iter_open_devices()).filter_map(open_copy),
-        );
+        Vec::from_iter(self.nodes.values().flat_map(|node| node.iter_open_devices()).filter_map(open_copy))
+    }
+
+    /// Requires the in-sync replicas on the running nodes to be identical, as far as their logs are committed.
+    pub fn compare_replica_contents(&mut self) -> Result<(), Failure> {
+        let mut stores = self.open_store_copies();
         for record in self.environment.monitor.records.clone().into_values() {
             let mut replicas = Vec::new();
             for member in record.members.iter().filter(|member| member.role == Role::InSync) {

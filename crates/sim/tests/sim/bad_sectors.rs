@@ -1,6 +1,7 @@
 //! A sector that stays unreadable is repaired from another replica, and left as it is without one.
 
 use voldrain_api::{Role, VolumeHealth};
+use voldrain_disk_io::{AccessKind, Fault};
 use voldrain_history::Operation;
 use voldrain_sim::{Settings, World};
 
@@ -108,4 +109,37 @@ fn unreadable_log_of_a_stale_replica_is_kept_while_a_delta_depends_on_it() {
         assert!(world.has_failed_store(1));
         Ok(())
     });
+}
+
+#[test]
+fn blocks_that_a_lost_log_overwrote_fail_after_the_accepted_loss_of_their_other_copies() {
+    let destroyed_count = std::cell::Cell::new(0);
+    check_three_nodes(&[0, 1, 2], |world| {
+        world.allow_data_loss();
+        world.run_for(seconds(2))?;
+        world.locate_block(2, 0);
+        // Writeback overwrites the blocks, and its checkpoint never ends.
+        world.damage_disk(2, |disk| {
+            disk.set_fault_rule(|access| (access.kind == AccessKind::Flush).then_some(Fault::Fail))
+        });
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        wait_for_role(world, 2, Role::Stale)?;
+        retire_node(world, 2)?;
+        world.restart_with_unreadable_log(2);
+        world.run_for(seconds(2))?;
+        for node in [0, 1] {
+            world.mount_empty_disk(node);
+            world.approve_disk(node);
+        }
+        world.run_for(seconds(10))?;
+        world.uncordon(&[2])?;
+        let count = world.note_destroyed_blocks("volume-0");
+        destroyed_count.set(destroyed_count.get() + count);
+        world.recover_volume(2)?;
+        world.wait_for_healthy_volumes()?;
+        assert_eq!(world.check_identical_replicas().is_ok(), count == 0);
+        (0..BLOCK_COUNT).for_each(|block| world.submit_request(0, 0, Operation::Read, block));
+        world.overwrite_destroyed_blocks()
+    });
+    assert!(destroyed_count.get() > 0);
 }

@@ -152,3 +152,15 @@ fn stale_member_that_is_ahead_of_the_chosen_log_is_no_source() {
         world.run_for(seconds(10))
     });
 }
+
+#[test]
+fn retired_node_that_is_deleted_returns_as_a_new_node() {
+    check_script(|world| {
+        retire_node(world, 2)?;
+        world.kill_node(2);
+        world.run_for(seconds(20))?;
+        world.force_delete_node(2)?;
+        world.start_with_empty_disk(2);
+        world.run_for(seconds(5))
+    });
+}
