@@ -198,7 +198,8 @@ impl Store {
         if let Some(error) = read_error.filter(|_| write_error.is_none()) {
             store.damage.push(error.to_string());
             store.fail_store(format!(
-                "{error}; the store is unchanged, and resumes once other replicas have its writes"
+                "{error}; the store is unchanged, and resumes once other replicas have its writes, its orphans are \
+                 deleted and its single-replica volumes are recovered or deleted"
             ));
             store.unrecovered_summary = Some(summary);
             return Ok(store);

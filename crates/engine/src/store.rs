@@ -557,7 +557,7 @@ impl ReplicaStore for Store {
         let index = self.generate_index();
         log_action(&mut self.context, replica, Some(index), &Action::Delete, DataSource::Logged);
         self.deletion_frame_end = self.context.log.get_head().number + 1;
-        self.get_failure().is_none().then_some(index)
+        (self.get_failure().is_none() || self.unrecovered_summary.is_some()).then_some(index)
     }
 
     fn submit_record(&mut self, replica: ReplicaId, mut record: Record) -> LogIndex {

@@ -77,6 +77,10 @@ pub fn run_recovery_commands(settings: Settings) -> Result<Coverage, Failure> {
     Ok(world.get_coverage())
 }
 
+fn build_orphan_deletion(orphan: &api::Orphan, force: bool) -> Command {
+    Command::DeleteOrphan { node: orphan.node.clone(), replica: ReplicaId(orphan.replica_id), force }
+}
+
 impl World {
     /// From now on reads may return lost writes, or miss acknowledged ones.
     pub fn allow_data_loss(&mut self) {
@@ -144,13 +148,10 @@ impl World {
                 let request = api::RecoverRequest { from_node: node, accept_data_loss: force };
                 Some(Command::Recover { volume, request })
             }
-            (Step::DeleteOrphan, _) => {
-                self.list_orphans().choose(&mut self.environment.random).map(|orphan| Command::DeleteOrphan {
-                    node: orphan.node.clone(),
-                    replica: ReplicaId(orphan.replica_id),
-                    force,
-                })
-            }
+            (Step::DeleteOrphan, _) => self
+                .list_orphans()
+                .choose(&mut self.environment.random)
+                .map(|orphan| build_orphan_deletion(orphan, force)),
             (Step::DeleteNode, _) => Some(self.prepare_node_deletion(index, force)),
             (Step::Evacuate, _) => {
                 Some(Command::Evacuate(api::EvacuateRequest { nodes: vec![node], cancel: is_variant }))
@@ -172,6 +173,11 @@ impl World {
         self.label_commands.remove(&index);
         self.retirements.retired_nodes.remove(&index);
         Command::RemoveNode { node: get_node_name(index), force }
+    }
+
+    pub fn delete_orphan(&mut self, orphan: &api::Orphan) -> Result<(), Failure> {
+        let command = build_orphan_deletion(orphan, false);
+        self.run_command(|world| world.submit_command(command.clone())).map(drop)
     }
 
     pub fn list_orphans(&self) -> Vec<api::Orphan> {

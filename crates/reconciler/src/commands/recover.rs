@@ -39,9 +39,15 @@ pub fn recover_volume(
     }
     // Histories are never merged, so a return to an abandoned one gives up every other member.
     let is_source_diverged = record.find_member(source).is_some_and(|member| volume.is_diverged(member));
+    // Its node then gives up a log that it cannot read. After any other failure the salvage waits for the repair.
+    let is_only_copy = |member: &Member| record.members.len() == 1 && !volume.is_damaged(member);
     let is_readable = |member: &Member| {
         cluster.nodes[&member.node].is_reachable()
-            && if is_source_diverged { member.node == source } else { !volume.has_storage_failed(member) }
+            && if is_source_diverged {
+                member.node == source
+            } else {
+                !volume.has_storage_failed(member) || is_only_copy(member)
+            }
     };
     let (mut members, abandoned): (Vec<Member>, Vec<Member>) =
         record.members.iter().partition(|member| is_readable(member));

@@ -8,11 +8,11 @@ use super::Replicator;
 use crate::volume::Volume;
 
 impl<S: ReplicaStore + 'static> Replicator<S> {
-    /// Resumes the store of `disk` once the controller has dropped each of its replicas for `min_copies` in-sync ones. Until
-    /// then nothing is written, so a disk that recovers gives back every write.
+    /// Resumes the store of `disk` once the controller has dropped each of its replicas for `min_copies` in-sync ones, or
+    /// an operator has recovered or deleted it. Until then nothing is written, so a disk that recovers gives back every write.
     pub(super) fn try_discard_unreadable_log(&mut self, disk: DiskKey) {
         let (store, node) = (&self.context.store, self.context.node);
-        let has_other_copy = |volume: &Volume| {
+        let may_lose_writes = |volume: &Volume| {
             let record = &volume.record;
             let is_copy = |member: &&Member| {
                 member.role == Role::InSync && self.context.links.is_peer_online(member.node)
@@ -22,11 +22,14 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                 && record.members.iter().all(Member::is_full)
                 && record.members.iter().filter(is_copy).count() >= usize::from(record.min_copies);
             let is_confirmed = volume.startup_fence == record.epoch;
-            is_confirmed && !record.requires_full_comparison() && (is_dropped || !record.is_initialized())
+            let is_loss_accepted =
+                record.is_salvaging() && record.target_node == node && record.replica_count == 1;
+            let is_redundant = !record.requires_full_comparison() && (is_dropped || !record.is_initialized());
+            is_confirmed && (is_redundant || is_loss_accepted)
         };
         let is_dispensable = |replica| {
             let volume = store.get_state(replica).and_then(|state| self.volumes.get(&state.volume));
-            volume.is_some_and(|volume| volume.replica.id == replica && has_other_copy(volume))
+            volume.is_some_and(|volume| volume.replica.id == replica && may_lose_writes(volume))
         };
         let mut replicas = store.list_replicas();
         replicas.retain(|replica| store.get_disk(*replica) == disk);

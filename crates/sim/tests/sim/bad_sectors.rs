@@ -143,3 +143,18 @@ fn blocks_that_a_lost_log_overwrote_fail_after_the_accepted_loss_of_their_other_
     });
     assert!(destroyed_count.get() > 0);
 }
+
+#[test]
+fn recovery_of_a_single_replica_volume_resumes_its_store_without_the_unreadable_log() {
+    check_three_nodes(&[0], |world| {
+        // The checkpoint leaves no write in the log.
+        world.run_for(seconds(2))?;
+        world.locate_block(0, 0);
+        world.create_volumes(&[create_shape(&[0]), create_shape(&[1, 0, 2])])?;
+        world.restart_with_unreadable_log(0);
+        world.run_for(seconds(20))?;
+        assert!(world.has_failed_store(0));
+        world.recover_volume(0)?;
+        world.wait_for_healthy_volumes()
+    });
+}

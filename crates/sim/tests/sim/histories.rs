@@ -35,17 +35,19 @@ fn roll_back_two_disks(world: &mut World) -> Outcome {
     Ok(())
 }
 
+fn create_forked_orphan(world: &mut World) -> Outcome {
+    world.allow_data_loss();
+    roll_back_two_disks(world)?;
+    (0..2).for_each(|node| world.start_node(node));
+    wait_for_role(world, 2, Role::Stale)?;
+    write_blocks(world, 8..BLOCK_COUNT)?;
+    world.start_node(2);
+    wait_for_orphan(world, 2)
+}
+
 #[test]
 fn member_that_returns_after_two_old_disks_have_served_is_kept_as_an_orphan() {
-    check_counterexample(Safeguard::Lineage, |world| {
-        world.allow_data_loss();
-        roll_back_two_disks(world)?;
-        (0..2).for_each(|node| world.start_node(node));
-        wait_for_role(world, 2, Role::Stale)?;
-        write_blocks(world, 8..BLOCK_COUNT)?;
-        world.start_node(2);
-        wait_for_orphan(world, 2)
-    });
+    check_counterexample(Safeguard::Lineage, create_forked_orphan);
 }
 
 #[test]
@@ -162,5 +164,20 @@ fn retired_node_that_is_deleted_returns_as_a_new_node() {
         world.force_delete_node(2)?;
         world.start_with_empty_disk(2);
         world.run_for(seconds(5))
+    });
+}
+
+#[test]
+fn deletion_of_an_orphan_resumes_its_store_without_the_unreadable_log() {
+    check_script(|world| {
+        create_forked_orphan(world)?;
+        world.create_volumes(&[create_shape(&[0, 1, 2]), create_shape(&[1, 0, 2])])?;
+        world.restart_with_unreadable_log(2);
+        world.run_for(seconds(20))?;
+        assert!(world.has_failed_store(2));
+        world.delete_orphan(&world.list_orphans()[0])?;
+        world.run_for(seconds(5))?;
+        assert!(!world.has_failed_store(2));
+        Ok(())
     });
 }
