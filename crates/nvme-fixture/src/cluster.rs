@@ -59,6 +59,7 @@ impl MemoryCluster {
                 secret_revision: Default::default(),
                 admission: Default::default(),
                 probe_number: None,
+                is_initiator_ambiguous: false,
                 path_nodes: Vec::new(),
             },
             volumes: BTreeMap::new(),

@@ -52,6 +52,10 @@ impl HostAccess {
             return self.forget_host(host);
         }
         self.initiators.advance(cluster, host, self.statuses.entry(host).or_default());
+        let incumbent = cluster.hosts[&host].record.initiator.as_ref();
+        let is_ambiguous = incumbent.is_some_and(|incumbent| !incumbent.has_instance_id())
+            && self.iter_statuses(host).any(|status| !status.conflicting_addresses.is_empty());
+        cluster.publish_initiator_ambiguity(host, is_ambiguous);
         if self.list_conflicting_addresses(cluster, host).is_empty() {
             self.conflicting_hosts.remove(&host);
         } else if self.conflicting_hosts.insert(host) {
@@ -150,7 +154,10 @@ impl HostAccess {
                 format!("{refused} was fenced, and is refused until it reboots or its program restarts")
             }
             Some(refused) => format!("{refused} is refused while the first one answers"),
-            None => "they also share a host ID and an address, so each node refuses the later one".to_owned(),
+            None => {
+                "they also share a host ID and an address, so neither gets a new connection until one stops"
+                    .to_owned()
+            }
         };
         format!(
             "several machines or programs use the host NQN {} (from {}): {refusal}; give each its own NQN",

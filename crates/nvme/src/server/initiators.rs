@@ -6,7 +6,8 @@
 //! Invariant: a host's association belongs to an initiator that its present entry admits.
 //!
 //! Clones that share both a Host Identifier and a source address look like one initiator. So a Connect that
-//! may come from a clone replaces a working association only after that one has failed a probe.
+//! may come from a clone replaces a working association only after that one has failed a probe. If it answers, the
+//! controller stops all nodes from giving that initiator a new association, so the clone gains no path.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -249,7 +250,8 @@ impl NvmeServer {
         }
         let admin_queue =
             host.association.filter(|_| host.is_connected).and_then(|key| self.connections.get(&key));
-        let Some(incumbent) = admin_queue.map(|queue| queue.get_initiator()) else { return Decision::Admit };
+        let unopposed = if host.entry.is_initiator_ambiguous { Decision::Refuse } else { Decision::Admit };
+        let Some(incumbent) = admin_queue.map(|queue| queue.get_initiator()) else { return unopposed };
         if incumbent.has_instance_id() && incumbent == held.initiator {
             return Decision::Admit;
         }
@@ -258,7 +260,7 @@ impl NvmeServer {
             .get_or_insert_with(|| self.start_probe(now, host_id, REPLACEMENT_PROBE_TIMEOUT));
         match self.poll_probe(now, host_id, probe) {
             None => Decision::Wait,
-            Some(false) => Decision::Admit,
+            Some(false) => unopposed,
             Some(true) => {
                 let addresses =
                     BTreeSet::from_iter([incumbent.addresses, held.initiator.addresses.clone()].concat());

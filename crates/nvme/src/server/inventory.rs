@@ -224,9 +224,9 @@ impl NvmeServer {
             waiting_connects: Vec::new(),
         });
         let has_changed = !host.is_assigned || host.entry != *entry;
-        let HostEntry { admission, probe_number, .. } = entry.clone();
-        let has_new_log =
-            !host.is_assigned || *entry != HostEntry { admission, probe_number, ..host.entry.clone() };
+        let HostEntry { admission, probe_number, is_initiator_ambiguous, .. } = entry.clone();
+        let has_new_log = !host.is_assigned
+            || *entry != HostEntry { admission, probe_number, is_initiator_ambiguous, ..host.entry.clone() };
         host.entry = entry.clone();
         host.secrets = parse_secrets(entry);
         host.is_assigned = true;

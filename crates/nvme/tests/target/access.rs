@@ -337,3 +337,21 @@ fn identifier_from_a_file_is_admitted_only_from_a_recorded_address() {
     assert_eq!(fixture.receive_completion(clone).status, Status::CONNECT_CONTROLLER_BUSY);
     assert!(fixture.get_host_status().is_empty());
 }
+
+#[test]
+fn ambiguous_initiator_keeps_its_association_and_gets_no_new_one() {
+    let mut fixture = Fixture::new();
+    let set_ambiguous = |fixture: &mut Fixture, is_initiator_ambiguous| {
+        let hosts = vec![HostEntry { is_initiator_ambiguous, ..create_host(HOST) }];
+        fixture.target.handle_update(fixture.now, &Update { hosts, ..Update::default() });
+        fixture.process();
+    };
+    let Queues { admin, io } = fixture.connect_host();
+    set_ambiguous(&mut fixture, true);
+    assert!(!fixture.is_closed(admin) && !fixture.is_closed(io));
+    fixture.target.handle_connection_closed(fixture.now, admin);
+    let refused = fixture.open_queue(HOST_NQN, SUBSYSTEM_NQN, 0);
+    assert_eq!(fixture.receive_completion(refused).status, Status::CONNECT_CONTROLLER_BUSY);
+    set_ambiguous(&mut fixture, false);
+    fixture.connect_host();
+}

@@ -32,6 +32,7 @@ pub fn create_host(id: HostId) -> HostEntry {
         secret_revision: Default::default(),
         admission: Default::default(),
         probe_number: None,
+        is_initiator_ambiguous: false,
         path_nodes: vec![NODE],
     }
 }

@@ -312,6 +312,10 @@ impl ClusterState {
         self.publisher.0.set_host_probe(host, probe);
     }
 
+    pub fn publish_initiator_ambiguity(&mut self, host: HostId, is_ambiguous: bool) {
+        self.publisher.0.set_initiator_ambiguous(host, is_ambiguous);
+    }
+
     pub fn flush_updates(&mut self, outputs: &mut VecDeque<Output>) {
         self.publisher.0.flush(outputs);
     }

@@ -34,6 +34,7 @@ pub(crate) struct HostProbe {
 #[derive(Default)]
 struct PublishedHost {
     probe: Option<HostProbe>,
+    is_initiator_ambiguous: bool,
     record: Option<HostRecord>,
     /// The revision of the update with its latest secrets. `None` until that update is built.
     secret_revision: Option<StoreRevision>,
@@ -253,6 +254,15 @@ impl Publisher {
         }
     }
 
+    /// Needs no commit, because it grants nothing.
+    pub fn set_initiator_ambiguous(&mut self, id: HostId, is_ambiguous: bool) {
+        if let Some(host) = self.hosts.get_mut(&id).filter(|host| host.is_initiator_ambiguous != is_ambiguous)
+        {
+            host.is_initiator_ambiguous = is_ambiguous;
+            self.changed_hosts.insert(id);
+        }
+    }
+
     pub fn get_host_probe(&self, id: HostId) -> Option<HostProbe> {
         self.hosts.get(&id)?.probe
     }
@@ -421,6 +431,7 @@ impl Publisher {
                         .filter(|_| host.probe.is_none_or(|probe| !probe.is_fence))
                         .map_or(HostAdmission::Nobody, HostAdmission::Only),
                     probe_number: host.probe.map(|probe| probe.number),
+                    is_initiator_ambiguous: host.is_initiator_ambiguous,
                 }),
                 None => update.removed_hosts.push(*id),
             }

@@ -94,3 +94,20 @@ fn previous_secret_is_dropped_once_the_new_one_has_replaced_it_on_every_associat
     model.restart_controller();
     assert!(!has_previous_secret(&model));
 }
+
+#[test]
+fn clone_that_one_node_detects_makes_the_initiator_ambiguous_on_all_nodes() {
+    let mut model = create_attached_volume(&[0, 1, 2]);
+    let addresses = vec!["192.0.2.1".to_owned()];
+    let initiator = voldrain_types::Initiator { id: uuid::Uuid::from_u128(7), addresses: addresses.clone() };
+    let empty = HostStatus { host: HostId(1), ..Default::default() };
+    for (status, expected) in [
+        (HostStatus { candidates: vec![initiator], ..empty.clone() }, false),
+        (HostStatus { conflicting_addresses: addresses, ..empty.clone() }, true),
+        (empty, false),
+    ] {
+        model.send_message(0, NodeMessage::Report(Report { hosts: vec![status], ..Default::default() }));
+        model.run_for(Duration::from_secs(1));
+        assert_eq!(model.nodes[1].inventory.hosts.values().next().unwrap().is_initiator_ambiguous, expected);
+    }
+}

@@ -172,6 +172,9 @@ fn deletion_of_an_orphan_resumes_its_store_without_the_unreadable_log() {
     check_script(|world| {
         create_forked_orphan(world)?;
         world.create_volumes(&[create_shape(&[0, 1, 2]), create_shape(&[1, 0, 2])])?;
+        // A start writes a frame, so the log is not empty.
+        world.kill_node(2);
+        world.start_node(2);
         world.restart_with_unreadable_log(2);
         world.run_for(seconds(20))?;
         assert!(world.has_failed_store(2));

@@ -93,6 +93,7 @@ impl ScriptedCluster {
                 secret_revision: Default::default(),
                 admission: Default::default(),
                 probe_number: None,
+                is_initiator_ambiguous: false,
                 path_nodes: node_ids.clone(),
             }],
             assignments: vec![Assignment { record: Arc::new(record.clone()), should_prepare: false }],

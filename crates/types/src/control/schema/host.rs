@@ -16,6 +16,7 @@ define_schema! {
         9 => secret_revision: u64,
         20 => admission: OrDefault<HostAdmission>,
         21 => probe_number: Option<u64>,
+        22 => is_initiator_ambiguous: bool,
     }
 
     oneof HostAdmission for crate::HostAdmission {
