@@ -256,3 +256,16 @@ fn validate_policy(policy: &voldrain_reconciler::Config) -> Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzzed_config_file_is_loaded_or_rejected() {
+        let sample = include_str!("../../../packaging/config/controller.toml");
+        voldrain_fuzz::fuzz_config_file(sample, |path| {
+            Settings::load(path).and_then(Settings::build_config).is_ok()
+        });
+    }
+}

@@ -294,3 +294,18 @@ impl Catalog {
         4 * self.file_bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzzed_entry_is_applied_or_rejected() {
+        use prost::Message;
+        voldrain_fuzz::fuzz_parser(20_000, vec![Vec::new()], voldrain_fuzz::mutate_message, |input| {
+            let entry = CatalogEntry::decode(input).ok()?;
+            Contents::default().apply_frame(entry.encode_length_delimited_to_vec().into()).ok()?;
+            Some(entry.encode_to_vec())
+        });
+    }
+}

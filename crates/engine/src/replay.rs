@@ -322,3 +322,34 @@ impl Replayer<'_> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzzed_record_is_applied_or_rejected() {
+        use prost::Message;
+        let header = FrameHeader {
+            kind: FrameKind::Log,
+            store_id: 1,
+            generation: 0,
+            number: 0,
+            is_last: false,
+            is_partial: false,
+            data_block_count: 4,
+        };
+        voldrain_fuzz::fuzz_parser(20_000, vec![Vec::new()], voldrain_fuzz::mutate_message, |input| {
+            let record = LogRecord::decode(input).ok()?;
+            let (descriptor, data) =
+                (record.encode_length_delimited_to_vec().into(), ZEROS[..4 * BLOCK_SIZE].into());
+            let frame = Frame { header, descriptor, data, offsets: 0..0, is_corrected: false };
+            if let Action::Apply(record) = decode_frame(&frame).ok()?.pop()?.action {
+                let mut state = voldrain_storage::ReplicaState::default();
+                validate_record(&state, &record).ok()?;
+                state.apply(&record, |entry| _ = entry.operation.get_blocks());
+            }
+            Some(record.encode_to_vec())
+        });
+    }
+}

@@ -505,4 +505,12 @@ mod tests {
             assert_eq!(config.is_trusted(address.parse().unwrap()), expected, "{address}");
         }
     }
+
+    #[test]
+    fn fuzzed_config_file_is_loaded_or_rejected() {
+        let sample = include_str!("../../../packaging/config/node.toml");
+        voldrain_fuzz::fuzz_config_file(sample, |path| {
+            NodeConfig::load(NodeArgs { config_file: Some(path.into()), ..NodeArgs::default() }).is_ok()
+        });
+    }
 }

@@ -196,3 +196,43 @@ fn mutated_streams_decode_or_fail_without_a_panic() {
     }
     assert!((50_000..100_000).contains(&error_count), "error_count {error_count} covers one outcome only");
 }
+
+fn fuzz_headers<Message: WireMessage + Clone + PartialEq + std::fmt::Debug>(messages: Vec<Message>) {
+    let encode_header = |message: Message| {
+        let mut frame = BytesMut::new();
+        message.encode(PROTOCOL_VERSION, &mut frame).unwrap();
+        // The kind goes last, so that the rest is a message of its own.
+        [&frame[9..], &frame[8..9]].concat()
+    };
+    let mutate_header: voldrain_fuzz::Mutation = |input, random| {
+        let kind = input.pop();
+        voldrain_fuzz::mutate_message(input, random);
+        input.extend(kind);
+    };
+    voldrain_fuzz::fuzz_parser(
+        10_000,
+        messages.into_iter().map(encode_header).collect(),
+        mutate_header,
+        |input| {
+            let (header, kind) = input.split_at(input.len() - 1);
+            let decode_frame = |payload: &[u8]| {
+                decode_in_chunks::<Message>(&build_frame(&[kind, header].concat(), payload), usize::MAX)
+                    .ok()?
+                    .pop()
+            };
+            let message = decode_frame(&[]).or_else(|| decode_frame(&[7; BLOCK_SIZE]))?;
+            let messages = vec![message.clone()];
+            assert_eq!(
+                decode_in_chunks::<Message>(&encode_all(messages.clone()), usize::MAX).unwrap(),
+                messages
+            );
+            Some(encode_header(message))
+        },
+    );
+}
+
+#[test]
+fn fuzzed_header_round_trips_or_is_rejected() {
+    fuzz_headers(create_requests());
+    fuzz_headers(create_replies());
+}

@@ -150,4 +150,15 @@ mod tests {
         let request = parse_manifest(&format!("volumes:\n{}", entries.collect::<String>())).unwrap();
         assert_eq!(request.volumes.len(), 150_000);
     }
+
+    #[test]
+    fn fuzzed_manifest_equals_its_json_form_or_is_rejected() {
+        let sample = "volumes:\n  - &a\n    name: a\n    size: 64MiB\n    replicas: 3\n    hosts: [nqn.x]\n  - <<: *a\n    name: b\n";
+        voldrain_fuzz::fuzz_parser(5000, vec![sample.into()], voldrain_fuzz::mutate_text, |input| {
+            let request = parse_manifest(str::from_utf8(input).ok()?).ok()?;
+            let json = serde_json::to_vec(&request).unwrap();
+            assert_eq!(serde_json::from_slice::<ApplyRequest>(&json).unwrap(), request);
+            Some(json)
+        });
+    }
 }

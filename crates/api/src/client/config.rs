@@ -50,3 +50,16 @@ impl ClientConfig {
         self.endpoints.iter().map(parse_endpoint).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzzed_config_file_is_loaded_or_rejected() {
+        let sample = include_str!("../../../../packaging/config/client.toml");
+        voldrain_fuzz::fuzz_config_file(sample, |path| {
+            ClientConfig::load(path).and_then(|config| config.list_hosts()).is_ok()
+        });
+    }
+}

@@ -317,3 +317,25 @@ fn oldest_and_unreadable_reports_leave_the_store() {
     assert!((1..=last_id).all(|id| fixture.find_report(id).is_some() == (id > 2)));
     assert!(StoredReport::extract_all(&mut fixture.store).into_keys().eq(3..=last_id));
 }
+
+#[test]
+fn fuzzed_report_is_shown_or_deleted() {
+    let mut fixture = Fixture::new(2);
+    fixture.commit(vec![build_rollout(1, RolloutState::Running, RolloutStep::Draining)]);
+    fixture.move_targets(0..2, true);
+    fixture.report_pause(0, 2, 5);
+    fixture.report_activity(build_activity(1, 200, 200));
+    fixture.advance_time(60_000);
+    let (intact, now_ms) = (fixture.store.clone(), fixture.now_ms);
+    assert!(intact.len() >= 2, "the report has no slot");
+    for (key, value) in &intact {
+        voldrain_fuzz::fuzz_parser(2000, vec![value.to_vec()], voldrain_fuzz::mutate_message, |input| {
+            (fixture.store, fixture.now_ms) = (intact.clone(), now_ms);
+            fixture.store.insert(key.clone(), input.to_vec().into());
+            fixture.replace_leader();
+            fixture.advance_time(60_000);
+            let report = serde_json::to_string(&fixture.find_report(1)?).unwrap();
+            report.contains("volume-").then(|| input.to_vec())
+        });
+    }
+}

@@ -103,4 +103,16 @@ mod tests {
             );
         }
     }
+
+    #[test]
+    fn fuzzed_backup_with_a_valid_checksum_round_trips_or_is_rejected() {
+        let cluster = Record::Cluster(ClusterRecord::new(Uuid::max())).encode().into();
+        let samples = [Records::from([(RecordKey::Cluster.to_string(), cluster)])];
+        let encode = |records: &Records| Contents { records: records.clone() }.encode_to_vec();
+        voldrain_fuzz::fuzz_round_trip(10_000, &samples, encode, |input| {
+            let mut bytes = [HEADER, input].concat();
+            bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+            Some(Backup::decode(&bytes).ok()?.records)
+        });
+    }
 }

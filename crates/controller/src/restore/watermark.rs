@@ -157,4 +157,13 @@ mod tests {
             assert_eq!(SavedWatermark::load(root.path()), SavedWatermark::Missing, "bit {bit}");
         }
     }
+
+    #[test]
+    fn fuzzed_line_is_unchanged_or_rejected() {
+        let line = encode_line(WATERMARK, 1, Duration::ZERO);
+        voldrain_fuzz::fuzz_parser(10_000, vec![line.into()], voldrain_fuzz::mutate_text, |input| {
+            assert_eq!(decode_line(str::from_utf8(input).ok()?)?, (WATERMARK, 1, Duration::ZERO));
+            Some(input.to_vec())
+        });
+    }
 }

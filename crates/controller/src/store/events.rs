@@ -35,3 +35,14 @@ pub fn encode_events(events: Vec<api::Event>) -> Bytes {
 pub fn decode_events(value: &[u8]) -> Result<Vec<api::Event>, DecodeError> {
     Chunk::decode_value(value).map(|chunk: EventChunk| chunk.events)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzzed_events_round_trip_or_are_rejected() {
+        let encode = |events: &Vec<api::Event>| encode_events(events.clone()).into();
+        voldrain_fuzz::fuzz_round_trip(10_000, &[], encode, |input| decode_events(input).ok());
+    }
+}

@@ -146,3 +146,25 @@ pub fn check_format(stored: Option<&Bytes>, is_store_empty: bool) -> Result<(), 
         _ => Ok(()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzzed_log_entry_round_trips_or_is_rejected() {
+        let decode = |input: &[u8]| Some(Vec::from(LogEntry::decode(Some(input), 0)?.encode()));
+        voldrain_fuzz::fuzz_round_trip(10_000, &[], Vec::clone, decode);
+    }
+
+    #[test]
+    fn fuzzed_head_and_checkpoint_give_a_bounded_log_or_are_rejected() {
+        let samples = vec![Head::default().format_text().into()];
+        voldrain_fuzz::fuzz_parser(10_000, samples, voldrain_fuzz::mutate_text, |input| {
+            let head = Head::decode(Some(input)).ok()?;
+            assert_eq!(Head::decode(Some(&head.format_text())).unwrap(), head);
+            assert!(list_unflushed_sequences(Some(input), head).ok()?.count() as u64 <= LOG_LENGTH);
+            Some(input.to_vec())
+        });
+    }
+}

@@ -295,3 +295,26 @@ impl IdentityFiles {
         write().with_context(|| format!("cannot write {name}"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzzed_identity_with_a_valid_checksum_round_trips_or_is_rejected() {
+        let sample = Contents::new("a", 1, Origin::Joined { cluster: Uuid::max(), generation: 1 });
+        let sample = Contents { disk_id: Uuid::max(), tokens: vec!["1f".to_owned()], ..sample };
+        let encode = |contents: &Contents| contents.encode().unwrap().trim_ascii().to_vec();
+        voldrain_fuzz::fuzz_parser(5000, vec![encode(&sample)], voldrain_fuzz::mutate_text, |input| {
+            let mut fields = serde_json::from_slice::<Value>(input).ok()?;
+            fields.as_object_mut()?.remove("checksum");
+            fields["checksum"] = compute_checksum(&fields).into();
+            let contents = Contents::decode(fields.to_string().as_bytes()).ok()??;
+            assert_eq!(
+                Contents::decode(&encode(&contents)).unwrap().unwrap().get_claim(),
+                contents.get_claim()
+            );
+            Some(encode(&contents))
+        });
+    }
+}

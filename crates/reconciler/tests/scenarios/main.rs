@@ -7,6 +7,7 @@ mod disks;
 mod drain;
 mod failover_cost;
 mod failures;
+mod fuzzed_records;
 mod hosts;
 mod hung_disks;
 mod model;

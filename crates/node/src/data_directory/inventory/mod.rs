@@ -331,4 +331,19 @@ mod tests {
         FILE_NAMES.iter().for_each(|name| fs::write(root.path().join(name), [0xff; 100]).unwrap());
         assert_eq!(load_inventory(root.path()), Inventory::default());
     }
+
+    #[test]
+    fn fuzzed_log_gives_one_of_its_saves_or_is_rejected() {
+        let (root, random) = (tempfile::tempdir().unwrap(), &mut SmallRng::seed_from_u64(3));
+        let (mut files, mut inventory) = open_files(root.path());
+        let saves = [(); 3].map(|()| {
+            save_random_change(&mut files, &mut inventory, random);
+            inventory.clone()
+        });
+        let sample = fs::read(root.path().join(FILE_NAMES[0])).unwrap()[..3 * BLOCK_BYTES].to_vec();
+        voldrain_fuzz::fuzz_parser(5000, vec![sample], voldrain_fuzz::mutate_bytes, |input| {
+            assert!(saves.contains(&decode_log(input, DiskId(Uuid::nil()))?.0));
+            Some(input.to_vec())
+        });
+    }
 }
