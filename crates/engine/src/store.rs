@@ -175,7 +175,15 @@ impl Store {
 
     pub fn handle_completion(&mut self, completion: Completion) {
         self.has_input = true;
-        let Some((purpose, result)) = self.context.devices.io.finish_request(completion) else { return };
+        if let Some((purpose, result)) = self.context.devices.io.finish_request(completion) {
+            self.handle_result(purpose, result);
+        }
+        while let Some((purpose, result)) = self.context.devices.io.poll_confirmed_write() {
+            self.handle_result(purpose, result);
+        }
+    }
+
+    fn handle_result(&mut self, purpose: Purpose, result: io::Result<Output>) {
         let is_read = matches!(purpose, Purpose::Page { .. } | Purpose::Data { .. });
         if !is_read && self.get_failure().is_some() {
             return self.context.devices.io.cancel_queued_changes();

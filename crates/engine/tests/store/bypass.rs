@@ -91,3 +91,26 @@ fn scattered_copy_goes_through_the_log() {
     assert!(is_durable(&run_until_idle(&mut store), REPLICA, index));
     assert_eq!(store.get_statistics().bypassed_bytes, 0);
 }
+
+#[test]
+fn bypassed_write_is_durable_only_once_a_concurrent_flush_has_succeeded() {
+    for does_flush_fail in [false, true] {
+        let (disk, mut store) = create_store(1);
+        commit_operation(&mut store, REPLICA, build_write(0, 8, 7));
+        run_until_idle(&mut store);
+        store.request_checkpoint();
+        let flush = loop {
+            match store.poll_request().unwrap() {
+                request if matches!(request.operation, voldrain_disk_io::Operation::Flush { .. }) => {
+                    break request;
+                }
+                request => store.handle_completion(request.execute()),
+            }
+        };
+        let index = commit_operation(&mut store, REPLICA, build_write(8, 8, 8));
+        assert!(!is_durable(&run_until_idle(&mut store), REPLICA, index));
+        disk.set_next_flush_failing(does_flush_fail);
+        store.handle_completion(flush.execute());
+        assert_eq!(is_durable(&run_until_idle(&mut store), REPLICA, index), !does_flush_fail);
+    }
+}
