@@ -14,7 +14,11 @@ use voldrain_types::SequenceNumber;
 use crate::StoreError;
 use crate::allocator::Allocator;
 use crate::format::frame::{Frame, FrameHeader, FrameKind, FrameReader};
-use crate::format::messages::{CatalogChange, CatalogEntry, Empty, Summary, append_message, decode_messages};
+use crate::format::messages::{
+    CatalogChange, CatalogEntry, Empty, Span, Summary, append_message, decode_messages,
+};
+use crate::format::pages::ADDRESS_LIMIT;
+use crate::format::{EXTENT_BLOCKS, GROUP_BLOCKS};
 use crate::io::{Io, Lane, Purpose, is_disk_full};
 use crate::log::LogPosition;
 use crate::map::{BlockMap, MapId, Owner};
@@ -44,12 +48,28 @@ pub struct Contents {
     pub write_error: Option<std::io::Error>,
 }
 
+fn check_ranges(change: &CatalogChange) -> Result<(), String> {
+    use CatalogChange::*;
+    let (extent_limit, group_limit) = (ADDRESS_LIMIT / EXTENT_BLOCKS, u64::MAX.div_ceil(GROUP_BLOCKS));
+    let check_index = |start: u64, limit| Span { start, end: start.wrapping_add(1) }.check_bounds(limit);
+    match change {
+        AbsentExtents(span) | FreeExtents(span) | FullExtents(span) => span.check_bounds(extent_limit),
+        PartialExtent(extent) => check_index(extent.index.into(), extent_limit),
+        ZeroGroups(zeros) => zeros.groups.check_bounds(group_limit),
+        PutGroup(group) => check_index(group.index, group_limit),
+        Summary(summary) => summary.unreferenced.iter().try_for_each(|run| run.check_bounds(ADDRESS_LIMIT)),
+        _ => Ok(()),
+    }
+}
+
 impl Contents {
     fn apply_frame(&mut self, descriptor: Bytes) -> Result<(), String> {
         for entry in decode_messages::<CatalogEntry>(descriptor) {
             let CatalogEntry { map, change } = entry?;
             let id = MapId(map);
-            match change.ok_or("an entry has a kind that this build does not know")? {
+            let change = change.ok_or("an entry has a kind that this build does not know")?;
+            check_ranges(&change)?;
+            match change {
                 CatalogChange::PutMap(put) => {
                     let map = self.maps.entry(id).or_default();
                     map.owner = put.replica.map_or(Owner::Garbage, Owner::Replica);

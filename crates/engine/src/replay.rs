@@ -12,6 +12,7 @@ use crate::admission::apply_logged_action;
 use crate::depth::MAX_DEPTH_FACTOR;
 use crate::format::frame::{Frame, FrameHeader, FrameKind, FrameReader};
 use crate::format::messages::{LogRecord, Summary, decode_messages};
+use crate::format::pages::ADDRESS_LIMIT;
 use crate::format::{BLOCK_BYTES, get_length};
 use crate::log::{FILE_NAMES, LogPosition};
 use crate::record::{Action, Bypass, DataSource, validate_record};
@@ -49,13 +50,17 @@ fn decode_frame(frame: &Frame) -> Result<Vec<DecodedRecord>, StoreError> {
     let mut remaining_data = frame.data.clone();
     let decode_record = |record: Result<LogRecord, String>| {
         let LogRecord { replica, checksums, runs, action } = record?;
+        runs.iter().try_for_each(|run| run.check_bounds(ADDRESS_LIMIT))?;
+        let checksum_count = checksums.len() / size_of::<u32>();
         let (data, source) = if runs.is_empty() {
-            let length = checksums.len() / size_of::<u32>() * BLOCK_SIZE;
+            let length = checksum_count * BLOCK_SIZE;
             let data = (length <= remaining_data.len())
                 .then(|| remaining_data.split_to(length))
                 .ok_or("a record lacks its data")?;
             let source = DataSource::check_data(&data, &checksums);
             (data, source)
+        } else if runs.iter().map(|run| run.end - run.start).sum::<u64>() != checksum_count as u64 {
+            return Err(format!("a record has {checksum_count} checksums for the addresses {runs:?}"));
         } else {
             let bypass = Bypass {
                 runs: runs.iter().map(Into::into).collect(),

@@ -319,7 +319,7 @@ fn oldest_and_unreadable_reports_leave_the_store() {
 }
 
 #[test]
-fn fuzzed_report_is_shown_or_deleted() {
+fn fuzzed_report_is_shown_or_started_again() {
     let mut fixture = Fixture::new(2);
     fixture.commit(vec![build_rollout(1, RolloutState::Running, RolloutStep::Draining)]);
     fixture.move_targets(0..2, true);
@@ -332,10 +332,12 @@ fn fuzzed_report_is_shown_or_deleted() {
         voldrain_fuzz::fuzz_parser(2000, vec![value.to_vec()], voldrain_fuzz::mutate_message, |input| {
             (fixture.store, fixture.now_ms) = (intact.clone(), now_ms);
             fixture.store.insert(key.clone(), input.to_vec().into());
+            let stored = &StoredReport::extract_all(&mut fixture.store.clone())[&1];
+            let is_readable = stored.decode_header().is_ok() && stored.decode_tables().is_ok();
             fixture.replace_leader();
             fixture.advance_time(60_000);
-            let report = serde_json::to_string(&fixture.find_report(1)?).unwrap();
-            report.contains("volume-").then(|| input.to_vec())
+            assert!(fixture.find_report(1).is_some());
+            is_readable.then(|| input.to_vec())
         });
     }
 }

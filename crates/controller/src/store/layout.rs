@@ -51,7 +51,7 @@ impl Head {
         let Some(value) = value else { return Ok(Self::default()) };
         let parse_text = |(term, text): (u64, &str)| {
             let mut numbers = text.split(' ').map_while(|number| number.parse().ok());
-            let sequence = numbers.next()?;
+            let sequence = numbers.next().filter(|sequence| *sequence < u64::MAX)?;
             let digest = Digest { record_count: numbers.next()?, checksum_sum: numbers.next()? };
             Some(Self { term, sequence, digest })
         };

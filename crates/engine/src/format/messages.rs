@@ -22,6 +22,15 @@ impl From<&Range<u64>> for Span {
     }
 }
 
+impl Span {
+    pub fn check_bounds(&self, limit: u64) -> Result<(), String> {
+        match *self {
+            Self { start, end } if start <= end && end <= limit => Ok(()),
+            Self { start, end } => Err(format!("the range {start}..{end} is reversed or exceeds {limit}")),
+        }
+    }
+}
+
 impl From<&Span> for Range<u64> {
     fn from(span: &Span) -> Self {
         span.start..span.end
