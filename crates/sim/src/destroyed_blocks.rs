@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use voldrain_engine::Store;
 use voldrain_history::Operation;
 use voldrain_storage::{ExtentContent, ReplicaStore};
-use voldrain_types::BLOCK_SIZE;
+use voldrain_types::{BLOCK_SIZE, Member, VolumeRecord};
 
 use crate::operator::SETTLE_TIMEOUT;
 use crate::replica_contents::scan_replica;
@@ -16,14 +17,14 @@ use crate::{Failure, Machine, World};
 impl World {
     /// Notes each block of the volume whose latest version is corrupt in a replica with lost records, and intact
     /// in no member. Returns their number. It notes none unless the loss of data is allowed.
-    pub fn note_destroyed_blocks(&mut self, volume_name: &str) -> usize {
-        let mut stores = self.open_store_copies();
+    fn note_blocks_without_copy(&mut self, stores: &mut [Store], record: &VolumeRecord) -> usize {
         let monitor = &mut self.environment.monitor;
-        let record = monitor.records.values().find(|record| record.name == volume_name);
-        let Some(record) = record.filter(|_| monitor.allows_data_loss) else { return 0 };
+        if !monitor.allows_data_loss {
+            return 0;
+        }
         // For each block, the highest stamp and whether a read must return that version.
         let mut latest_versions = BTreeMap::new();
-        for store in &mut stores {
+        for store in stores {
             for member in &record.members {
                 let Some(state) = store.get_state(member.replica).cloned() else { continue };
                 if !record.is_in_history(state.get_last_position().epoch) {
@@ -41,6 +42,33 @@ impl World {
         latest_versions.retain(|_, (_, is_readable)| !*is_readable);
         monitor.destroyed_blocks.extend(latest_versions.keys().map(|block| (record.uuid, *block)));
         latest_versions.len()
+    }
+
+    /// Call it before `recover volume`, which gives up the members that are absent.
+    pub fn note_destroyed_blocks(&mut self, volume_name: &str) -> usize {
+        let record =
+            self.environment.monitor.records.values().find(|record| record.name == volume_name).cloned();
+        record.map_or(0, |record| self.note_blocks_without_copy(&mut self.open_store_copies(), &record))
+    }
+
+    /// Notes the blocks whose other copies are lost to rollbacks, once a store has given up its log or a disk has changed.
+    pub(crate) fn observe_lost_logs(&mut self, has_disk_changed: bool) {
+        if !self.environment.monitor.allows_data_loss {
+            return;
+        }
+        let failed_count = self.nodes.values().filter(|node| node.has_failed_store()).count();
+        if std::mem::replace(&mut self.failed_store_count, failed_count) <= failed_count && !has_disk_changed
+        {
+            return;
+        }
+        let mut stores = self.open_store_copies();
+        for record in self.environment.monitor.records.clone().values() {
+            let is_present =
+                |member: &Member| stores.iter().any(|store| store.get_state(member.replica).is_some());
+            if record.iter_required_members().all(is_present) {
+                self.note_blocks_without_copy(&mut stores, record);
+            }
+        }
     }
 
     /// Writes the destroyed blocks again, after which no request may fail because of them.

@@ -67,6 +67,7 @@ pub fn run_recovery_commands(settings: Settings) -> Result<Coverage, Failure> {
             *WEIGHTS.choose_weighted(random, |(_, weight)| *weight).expect("a weight is positive");
         let delay = Duration::from_secs(6).mul_f64(random.random::<f64>().powi(3));
         world.run_recovery_step(step)?;
+        world.observe_lost_logs(matches!(step, Step::RollBackDisks | Step::MountEarlierDisk));
         world.run_for(delay)?;
         world.compare_replica_contents()?;
     }

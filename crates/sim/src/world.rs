@@ -65,6 +65,8 @@ pub struct World {
     /// For each node, the last command that set (`true`) or removed its label.
     pub(crate) label_commands: BTreeMap<usize, (CommandId, bool)>,
     pub(crate) retirements: RetirementCheck,
+    /// The nodes that had a failed store after the last step.
+    pub(crate) failed_store_count: usize,
     pub(crate) forced_detaches: Vec<ForcedDetach>,
     pub(crate) store_backup: Option<BTreeMap<RecordKey, Vec<u8>>>,
     /// The store was restored, so its list of volumes may be incomplete.
@@ -100,6 +102,7 @@ impl World {
             allows_disk_faults: true,
             label_commands: BTreeMap::new(),
             retirements: RetirementCheck::default(),
+            failed_store_count: 0,
             forced_detaches: Vec::new(),
             store_backup: None,
             is_recovering_store: false,
@@ -167,6 +170,7 @@ impl World {
             }
             self.observe_forced_detaches();
             self.observe_retirements();
+            self.observe_lost_logs(false);
             self.accept_approved_disks();
             if let Some(violation) = self.environment.monitor.get_violation() {
                 return Err(self.build_failure(true, violation));
