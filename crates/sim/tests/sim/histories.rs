@@ -170,6 +170,7 @@ fn retired_node_that_is_deleted_returns_as_a_new_node() {
 #[test]
 fn deletion_of_an_orphan_resumes_its_store_without_the_unreadable_log() {
     check_script(|world| {
+        world.run_for(seconds(2))?;
         // The checkpoint puts the replica into the catalog.
         world.locate_block(2, 0);
         create_forked_orphan(world)?;
