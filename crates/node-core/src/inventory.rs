@@ -44,6 +44,8 @@ pub(crate) struct InventoryTracker {
     /// Counts the updates that changed the saved part of `inventory`.
     change_count: u64,
     saved_change_count: u64,
+    /// The updates since the start of the last save. `None` if the next save needs the complete inventory.
+    unsaved_changes: Option<Inventory>,
     save_state: SaveState,
     /// Each message with the `change_count` that must be saved before its release.
     waiting_messages: VecDeque<(u64, ControllerMessage)>,
@@ -57,6 +59,7 @@ impl InventoryTracker {
             inventory,
             change_count: 0,
             saved_change_count: 0,
+            unsaved_changes: None,
             save_state: SaveState::Idle,
             waiting_messages: VecDeque::new(),
         }
@@ -94,10 +97,13 @@ impl InventoryTracker {
         let has_changes = match &message {
             ControllerMessage::Snapshot { node, update, .. } => {
                 self.accept_revision(update)?;
+                self.unsaved_changes = None;
                 self.inventory.apply_snapshot(*node, update)
             }
             ControllerMessage::Update(update) => {
                 self.accept_revision(update)?;
+                self.unsaved_changes.take_if(|_| self.inventory.is_reduced_by(update));
+                self.unsaved_changes.iter_mut().for_each(|changes| _ = changes.apply_update(update));
                 self.inventory.apply_update(update)
             }
             _ => false,
@@ -147,7 +153,12 @@ impl InventoryTracker {
             _ => return,
         };
         self.save_state = SaveState::Running { change_count: self.change_count, stall_deadline };
-        outputs.push_back(Output::Save(Save::Inventory(Box::new(self.inventory.clone_saved_part()))));
+        let no_changes =
+            Inventory { is_outdated: self.inventory.is_outdated, ..Inventory::new(self.inventory.node) };
+        outputs.push_back(Output::Save(match self.unsaved_changes.replace(no_changes) {
+            Some(changes) => Save::InventoryChanges(Box::new(changes.clone_saved_part())),
+            None => Save::Inventory(Box::new(self.inventory.clone_saved_part())),
+        }));
     }
 
     pub fn handle_save_result(&mut self, now: Timestamp, result: Result<(), String>) {
@@ -163,6 +174,7 @@ impl InventoryTracker {
                 if stall_deadline.is_some() {
                     tracing::error!(error, "cannot save the inventory: updates wait until a retry succeeds");
                 }
+                self.unsaved_changes = None;
                 SaveState::Failed { retry_at: now + RETRY_DELAY }
             }
         };
@@ -195,7 +207,9 @@ mod tests {
         let mut outputs = VecDeque::new();
         tracker.process(now, &mut outputs);
         outputs.pop_front().map(|output| match output {
-            Output::Save(Save::Inventory(inventory)) => inventory.revision,
+            Output::Save(Save::Inventory(inventory) | Save::InventoryChanges(inventory)) => {
+                inventory.revision
+            }
             output => panic!("unexpected {output:?}"),
         })
     }
@@ -216,6 +230,34 @@ mod tests {
         // A repeated update changes nothing, so it needs no save.
         tracker.enqueue_message(build_update(3)).unwrap();
         assert_eq!((start_save(&mut tracker, now), tracker.poll_message()), (None, Some(build_update(3))));
+    }
+
+    #[test]
+    fn saved_changes_add_up_to_the_inventory_across_removals_and_failed_saves() {
+        let (mut tracker, mut saved) = (InventoryTracker::new(Inventory::default()), Inventory::default());
+        let (mut outputs, mut complete_revisions) = (VecDeque::new(), Vec::new());
+        for revision in 1..10 {
+            let ControllerMessage::Update(mut update) = build_update(revision) else { unreachable!() };
+            update.removed_peers.extend((revision == 4).then_some(NodeId(2)));
+            tracker.enqueue_message(ControllerMessage::Update(update)).unwrap();
+            let now = RETRY_DELAY * revision as u32;
+            tracker.process(now, &mut outputs);
+            match outputs.pop_front() {
+                Some(_) if revision == 7 => {
+                    tracker.handle_save_result(now, Err("no space".to_owned()));
+                    continue;
+                }
+                Some(Output::Save(Save::InventoryChanges(changes))) => saved.merge_changes(*changes),
+                Some(Output::Save(Save::Inventory(inventory))) => {
+                    saved = *inventory;
+                    complete_revisions.push(revision);
+                }
+                output => panic!("unexpected {output:?}"),
+            }
+            tracker.handle_save_result(now, Ok(()));
+            assert_eq!(&saved, tracker.get_inventory());
+        }
+        assert_eq!(complete_revisions, [1, 4, 8]);
     }
 
     #[test]

@@ -69,6 +69,8 @@ pub enum ShardCommand {
 pub enum Save {
     Identity(Vec<DiskClaim>),
     Inventory(Box<Inventory>),
+    /// For `Inventory::merge_changes`. It follows a successful save of the inventory in the same run.
+    InventoryChanges(Box<Inventory>),
 }
 
 #[derive(Debug)]
@@ -193,7 +195,7 @@ impl NodeCore {
                 self.identity.handle_save_result(disks, result, &mut self.outputs);
                 self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
             }
-            Save::Inventory(_) => self.inventory.handle_save_result(now, result),
+            Save::Inventory(_) | Save::InventoryChanges(_) => self.inventory.handle_save_result(now, result),
         }
     }
 
@@ -272,6 +274,10 @@ impl NodeCore {
         messages.extend(self.identity.take_message());
         messages.extend(self.shutdown.take_request(stream));
         messages
+    }
+
+    pub fn get_inventory(&self) -> &Inventory {
+        self.inventory.get_inventory()
     }
 
     pub fn has_controller(&self) -> bool {

@@ -3,13 +3,13 @@
 //! It belongs in the data directory. If that fails or is late, every other disk gets it, and the first to finish
 //! completes the save. A start takes the newest copy of all disks.
 
-use std::pin::pin;
+use std::cell::LazyCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::select_ok;
+use futures::future::{LocalBoxFuture, select_ok};
 use voldrain_types::control::Inventory;
 
 use super::Node;
@@ -19,25 +19,39 @@ use crate::data_directory::SavedInventory;
 const FALLBACK_DELAY: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(super) async fn save_inventory(node: &Node, inventory: Inventory) -> Result<(), String> {
+/// Saves the core's inventory. `changes` is what that has gained since the previous save, if it has lost nothing.
+pub(super) async fn save_inventory(node: &Node, changes: Option<Inventory>) -> Result<(), String> {
     node.inventory_save_count.update(|count| count + 1);
-    let saved = Arc::new(SavedInventory { inventory, save_count: node.inventory_save_count.get() });
+    let (writer, save_count) = (node.inventory_writer.clone(), node.inventory_save_count.get());
+    let complete = LazyCell::new(|| {
+        Arc::new(SavedInventory {
+            inventory: node.core.borrow().get_inventory().clone_saved_part(),
+            save_count,
+        })
+    });
     node.missed_inventory.take();
-    save_on_any_disk(node, &saved).await?;
-    node.missed_inventory.replace(Some(saved).filter(|saved| !node.inventory_writer.has_saved(saved)));
+    let first_save = match changes.filter(|_| writer.has_saved(save_count - 1)) {
+        Some(changes) => writer.save_changes(changes, save_count).boxed_local(),
+        None => writer.save(complete.clone()).boxed_local(),
+    };
+    save_on_any_disk(node, first_save, || complete.clone()).await?;
+    node.missed_inventory.replace((!node.inventory_writer.has_saved(save_count)).then(|| complete.clone()));
     Ok(())
 }
 
-async fn save_on_any_disk(node: &Node, saved: &Arc<SavedInventory>) -> Result<(), String> {
-    let mut first_save = pin!(node.inventory_writer.clone().save(saved.clone()));
+async fn save_on_any_disk(
+    node: &Node,
+    mut first_save: LocalBoxFuture<'_, Result<(), String>>,
+    get_complete_inventory: impl Fn() -> Arc<SavedInventory>,
+) -> Result<(), String> {
     let first_save = match tokio::time::timeout(FALLBACK_DELAY, &mut first_save).await {
         Ok(Ok(())) => return Ok(()),
         Ok(error) => std::future::ready(error).boxed_local(),
-        Err(_) => first_save.boxed_local(),
+        Err(_) => first_save,
     };
     let mut saves = vec![first_save];
     for writer in node.additional_disks.borrow().iter_inventory_writers() {
-        saves.push(writer.clone().save(saved.clone()).boxed_local());
+        saves.push(writer.clone().save(get_complete_inventory()).boxed_local());
     }
     select_ok(saves).await.map(drop)
 }
@@ -46,7 +60,7 @@ async fn save_on_any_disk(node: &Node, saved: &Arc<SavedInventory>) -> Result<()
 pub(super) async fn repair_data_directory(node: Rc<Node>) {
     loop {
         let missed = node.missed_inventory.borrow().clone();
-        if let Some(missed) = missed.filter(|missed| !node.inventory_writer.has_saved(missed)) {
+        if let Some(missed) = missed.filter(|missed| !node.inventory_writer.has_saved(missed.save_count)) {
             _ = node.inventory_writer.clone().save(missed).await;
         }
         tokio::time::sleep(RETRY_INTERVAL).await;

@@ -238,7 +238,10 @@ async fn report_credentials(node: Rc<Node>) {
 
 async fn run_save(node: Rc<Node>, mut save: Save) {
     let result = match &mut save {
-        Save::Inventory(inventory) => inventory::save_inventory(&node, std::mem::take(inventory)).await,
+        Save::Inventory(_) => inventory::save_inventory(&node, None).await,
+        Save::InventoryChanges(changes) => {
+            inventory::save_inventory(&node, Some(std::mem::take(changes))).await
+        }
         Save::Identity(claims) => {
             let (directory, claims) = (node.directory.clone(), claims.clone());
             // The task fails only while the runtime stops.

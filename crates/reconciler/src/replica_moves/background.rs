@@ -128,5 +128,5 @@ fn count_domains<'a>(nodes: impl Iterator<Item = &'a Node>) -> usize {
 pub fn has_shared_domain(cluster: &ClusterState, volume: &Volume) -> bool {
     let members = volume.get_record().members.iter().filter(|member| member.is_full());
     let nodes: smallvec::SmallVec<[_; 8]> = members.map(|member| member.node).collect();
-    nodes.iter().any(|&node| count_shared_domains(cluster, &nodes, node) > 0)
+    (1..nodes.len()).any(|index| count_shared_domains(cluster, &nodes[..index], nodes[index]) > 0)
 }

@@ -71,8 +71,9 @@ impl NodeDisk {
     pub(super) fn apply_save(&mut self, save: Save) -> Result<(), String> {
         match save {
             Save::Identity(mut disks) => self.identity = disks.remove(0),
-            Save::Inventory(_) if self.is_inventory_unwritable => return Err("the disk is full".to_owned()),
+            _ if self.is_inventory_unwritable => return Err("the disk is full".to_owned()),
             Save::Inventory(inventory) => self.inventory = *inventory,
+            Save::InventoryChanges(changes) => self.inventory.merge_changes(*changes),
         }
         Ok(())
     }
@@ -170,9 +171,11 @@ impl NodeProcess {
     pub(super) fn start_save(&mut self, environment: &mut Environment, save: Save) {
         let removed_safeguard = environment.settings.removed_rollback_safeguard;
         // The first record of a volume is saved even so, or the node would confirm none.
-        if let Save::Inventory(inventory) = &save
+        if let Save::Inventory(inventory) | Save::InventoryChanges(inventory) = &save
             && removed_safeguard == Some(RollbackSafeguard::DurableRecords)
-            && inventory.volumes.keys().eq(self.disk.inventory.volumes.keys())
+            && inventory.volumes.keys().all(|id| self.disk.inventory.volumes.contains_key(id))
+            && (matches!(save, Save::InventoryChanges(_))
+                || inventory.volumes.len() == self.disk.inventory.volumes.len())
         {
             return self.core.handle_save_result(environment.now, save, Ok(()));
         }

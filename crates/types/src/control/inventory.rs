@@ -61,6 +61,28 @@ impl Inventory {
         }
     }
 
+    /// Adds or replaces the entries of `changes`, which is the saved part of later updates.
+    pub fn merge_changes(&mut self, changes: Self) {
+        (self.node, self.revision, self.is_outdated) = (changes.node, changes.revision, changes.is_outdated);
+        self.peers.extend(changes.peers);
+        self.volumes.extend(changes.volumes);
+        self.secret_revisions.extend(changes.secret_revisions);
+        self.deleted_volumes.extend(changes.deleted_volumes);
+        self.records.extend(changes.records);
+    }
+
+    /// Whether `update` does more to the saved part than `merge_changes` can repeat.
+    pub fn is_reduced_by(&self, update: &Update) -> bool {
+        update.removed_peers.iter().any(|id| self.peers.contains_key(id))
+            || update
+                .removed_volumes
+                .iter()
+                .chain(&update.deleted_volumes)
+                .any(|id| self.volumes.contains_key(id))
+            || update.removed_hosts.iter().any(|id| self.secret_revisions.contains_key(id))
+            || update.removed_records.iter().any(|key| self.records.contains_key(key))
+    }
+
     pub fn is_record_holder(&self) -> bool {
         self.records.contains_key(&SavedKey::CLUSTER)
     }

@@ -9,7 +9,6 @@
 mod version_1;
 mod writer;
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -100,29 +99,40 @@ impl InventoryFiles {
     }
 
     pub fn save(&mut self, inventory: &Inventory, save_count: u64) -> Result<()> {
-        // The frames of one log have consecutive counts.
-        let is_consecutive = std::mem::replace(&mut self.save_count, save_count) + 1 == save_count;
-        let result = match self.log.take().filter(|_| is_consecutive) {
-            Some((log, files)) => self.append_changes(log, files, inventory),
-            None => self.restart_log(inventory).and_then(|()| {
-                // The files may be new.
+        self.save_count = save_count;
+        let may_be_new = self.log.take().is_none();
+        let result = self.restart_log(inventory).and_then(|()| {
+            if may_be_new {
                 File::open(&self.directory)?.sync_all()?;
-                version_1::remove_files(&self.directory)
-            }),
-        };
-        result.with_context(|| format!("cannot write {}", self.directory.join("inventory.*").display()))
+                version_1::remove_files(&self.directory)?;
+            }
+            Ok(())
+        });
+        result.with_context(|| self.describe_failure())
     }
 
-    fn append_changes(&mut self, mut log: Log, files: [File; 2], inventory: &Inventory) -> io::Result<()> {
-        let frame =
-            find_changes(&log.inventory, inventory).map(|changes| self.encode_frame(log.id, &changes));
-        let Some(frame) = frame.filter(|frame| log.end_offset + frame.len() <= log.file_bytes) else {
-            return self.restart_log(inventory);
-        };
+    /// Adds `changes` to the inventory. Fails unless the files have the save before `save_count`.
+    pub fn save_changes(&mut self, changes: &Inventory, save_count: u64) -> Result<()> {
+        let log = self.log.take_if(|_| self.save_count + 1 == save_count);
+        let (log, files) =
+            log.with_context(|| format!("{} lacks an earlier save", self.directory.display()))?;
+        self.save_count = save_count;
+        self.append_changes(log, files, changes).with_context(|| self.describe_failure())
+    }
+
+    fn describe_failure(&self) -> String {
+        format!("cannot write {}", self.directory.join("inventory.*").display())
+    }
+
+    fn append_changes(&mut self, mut log: Log, files: [File; 2], changes: &Inventory) -> io::Result<()> {
+        let frame = self.encode_frame(log.id, changes);
+        log.inventory.merge_changes(changes.clone());
+        if log.end_offset + frame.len() > log.file_bytes {
+            return self.restart_log(&log.inventory);
+        }
         files.iter().try_for_each(|file| file.write_all_at(&frame, log.end_offset as u64))?;
         files.iter().try_for_each(File::sync_data)?;
         log.end_offset += frame.len();
-        log.inventory.clone_from(inventory);
         self.log = Some((log, files));
         Ok(())
     }
@@ -176,28 +186,6 @@ fn compute_checksum(owner: DiskId, frame: &[u8]) -> U32 {
     crc_fast::crc32_iscsi(&[&owner.0.as_bytes()[..], &frame[size_of::<U32>()..]].concat()).into()
 }
 
-/// Returns the entries of `current` that differ from `saved`, or `None` if one was removed.
-fn find_changes(saved: &Inventory, current: &Inventory) -> Option<Inventory> {
-    Some(Inventory {
-        peers: find_changed_entries(&saved.peers, &current.peers)?,
-        hosts: BTreeMap::new(),
-        volumes: find_changed_entries(&saved.volumes, &current.volumes)?,
-        secret_revisions: find_changed_entries(&saved.secret_revisions, &current.secret_revisions)?,
-        deleted_volumes: current.deleted_volumes.strip_prefix(&saved.deleted_volumes[..])?.to_vec(),
-        records: find_changed_entries(&saved.records, &current.records)?,
-        ..*current
-    })
-}
-
-fn find_changed_entries<Key: Ord + Copy, Value: PartialEq + Clone>(
-    saved: &BTreeMap<Key, Value>,
-    current: &BTreeMap<Key, Value>,
-) -> Option<BTreeMap<Key, Value>> {
-    let changed = current.iter().filter(|(key, value)| saved.get(key) != Some(value));
-    let has_removal = saved.keys().any(|key| !current.contains_key(key));
-    (!has_removal).then(|| changed.map(|(key, value)| (*key, value.clone())).collect())
-}
-
 /// Returns the inventory and save count of the file's intact prefix.
 fn read_copy(path: &Path, owner: DiskId) -> Option<(Inventory, u64)> {
     let copy = match fs::read(path) {
@@ -214,17 +202,10 @@ fn read_copy(path: &Path, owner: DiskId) -> Option<(Inventory, u64)> {
 fn decode_log(bytes: &[u8], owner: DiskId) -> Option<(Inventory, u64)> {
     let (first, mut inventory, mut offset) = decode_frame(bytes, owner)?;
     let mut save_count = first.save_count.get();
-    while let Some((header, mut changes, frame_bytes)) =
-        decode_frame(&bytes[offset.min(bytes.len())..], owner)
+    while let Some((header, changes, frame_bytes)) = decode_frame(&bytes[offset.min(bytes.len())..], owner)
         && (header.log_id, header.save_count.get()) == (first.log_id, save_count + 1)
     {
-        inventory.peers.append(&mut changes.peers);
-        inventory.volumes.append(&mut changes.volumes);
-        inventory.secret_revisions.append(&mut changes.secret_revisions);
-        inventory.deleted_volumes.append(&mut changes.deleted_volumes);
-        inventory.records.append(&mut changes.records);
-        let Inventory { node, revision, is_outdated, .. } = changes;
-        inventory = Inventory { node, revision, is_outdated, ..inventory };
+        inventory.merge_changes(changes);
         (offset, save_count) = (offset + frame_bytes, save_count + 1);
     }
     Some((inventory, save_count))
@@ -254,22 +235,26 @@ mod tests {
     /// Adds, changes or removes a random peer, and saves the result.
     fn save_random_change(files: &mut InventoryFiles, inventory: &mut Inventory, random: &mut SmallRng) {
         let id = NodeId(random.random_range(0..50));
-        inventory.revision = inventory.revision.next();
-        if random.random_bool(0.02) {
-            inventory.peers.pop_first();
-        }
-        inventory
+        let mut changes = Inventory { revision: inventory.revision.next(), ..Inventory::default() };
+        changes
             .peers
             .insert(id, Peer { id, name: "n".repeat(random.random_range(1..300)), ..Peer::default() });
         if random.random_bool(0.3) {
-            inventory.secret_revisions.insert(voldrain_types::HostId(id.0), inventory.revision);
-            inventory.deleted_volumes.push((voldrain_types::VolumeId(id.0.into()), inventory.revision));
-            inventory.records.insert(SavedKey { kind: 1, id: id.0.into() }, vec![random.random(); 9].into());
+            changes.secret_revisions.insert(voldrain_types::HostId(id.0), changes.revision);
+            changes.deleted_volumes.push((voldrain_types::VolumeId(id.0.into()), changes.revision));
+            changes.records.insert(SavedKey { kind: 1, id: id.0.into() }, vec![random.random(); 9].into());
         }
+        inventory.merge_changes(changes.clone());
+        let has_removal = random.random_bool(0.02) && inventory.peers.pop_first().is_some();
         // Another disk may have taken some saves.
-        files
-            .save(inventory, files.save_count + 1 + u64::from(inventory.revision.0.is_multiple_of(97)))
-            .unwrap();
+        let has_missed_save = inventory.revision.0.is_multiple_of(97);
+        let save_count = files.save_count + 1 + u64::from(has_missed_save);
+        if has_missed_save || files.log.is_none() {
+            files.save_changes(&changes, save_count).unwrap_err();
+        } else if !has_removal {
+            return files.save_changes(&changes, save_count).unwrap();
+        }
+        files.save(inventory, save_count).unwrap();
     }
 
     fn open_files(directory: &Path) -> (InventoryFiles, Inventory) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use voldrain_types::control::DiskHealth;
+use voldrain_types::control::{DiskHealth, Inventory};
 
 use super::{InventoryFiles, SavedInventory};
 
@@ -32,14 +32,27 @@ impl InventoryWriter {
 
     /// Fails at once while an earlier save runs. A save that has started goes on if the future is dropped.
     pub async fn save(self, saved: Arc<SavedInventory>) -> Result<(), String> {
+        self.run_save(move |files| files.save(&saved.inventory, saved.save_count)).await
+    }
+
+    /// Like `save`, for a disk that has the save before `save_count`.
+    pub async fn save_changes(self, changes: Inventory, save_count: u64) -> Result<(), String> {
+        self.run_save(move |files| files.save_changes(&changes, save_count)).await
+    }
+
+    async fn run_save(
+        self,
+        save: impl FnOnce(&mut InventoryFiles) -> anyhow::Result<()> + Send + 'static,
+    ) -> Result<(), String> {
         match &mut *self.state.lock() {
             WriterState::Saving { .. } => return Err("an earlier save has not finished".to_owned()),
             state => *state = WriterState::Saving { started_at: Instant::now() },
         }
         let task = tokio::task::spawn_blocking(move || {
-            let result = self.files.lock().save(&saved.inventory, saved.save_count);
+            let mut files = self.files.lock();
+            let result = save(&mut files);
             *self.state.lock() = match result {
-                Ok(()) => WriterState::Saved { save_count: saved.save_count },
+                Ok(()) => WriterState::Saved { save_count: files.save_count },
                 Err(_) => WriterState::Failed,
             };
             result.map_err(|error| format!("{error:#}"))
@@ -47,8 +60,8 @@ impl InventoryWriter {
         task.await.unwrap_or_else(|error| Err(error.to_string()))
     }
 
-    pub fn has_saved(&self, saved: &SavedInventory) -> bool {
-        matches!(*self.state.lock(), WriterState::Saved { save_count } if save_count == saved.save_count)
+    pub fn has_saved(&self, expected_count: u64) -> bool {
+        matches!(*self.state.lock(), WriterState::Saved { save_count } if save_count == expected_count)
     }
 
     pub fn get_health(&self) -> DiskHealth {
