@@ -10,6 +10,9 @@ use voldrain_sim::{
     run_recovery_commands, run_replica_moves, run_several_disks, run_store_rollbacks,
 };
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const MAX_PRINTED_FAILURES: usize = 40;
 
 thread_local! {
