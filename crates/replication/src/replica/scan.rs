@@ -1,0 +1,85 @@
+//! Serves scans of a replica's blocks to other nodes.
+
+use voldrain_storage::{ScanMode, ScanResult};
+use voldrain_types::Epoch;
+
+use super::Replica;
+use crate::context::{Context, ServedScan};
+use crate::message::{ScanReply, ScanRequest};
+use crate::target::SEQUENCE_JUMP;
+use crate::{ConnectionId, Reply, Safeguard};
+
+impl Replica {
+    /// Starts a scan for another member. Returns false if this replica cannot serve it.
+    pub fn serve_scan(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        epoch: Epoch,
+        request_tag: u64,
+        scan: ScanRequest,
+    ) -> bool {
+        let scan =
+            ScanRequest { mode: if scan.prefers_hashes { ScanMode::Hashes } else { scan.mode }, ..scan };
+        self.commit_known(context, scan.known_committed);
+        let Some(state) = self.get_state(context) else { return false };
+        let covered_after = state.delta_start.unwrap_or_default().sequence;
+        let mut covered_through =
+            state.gaps.iter().map(|gap| gap.after).min().unwrap_or(state.committed.sequence);
+        let is_covered = match scan.mode {
+            ScanMode::Changes { .. } if scan.accepts_holes => {
+                // Until the target has made it skip, its tail may hold writes that the scan would miss.
+                if state.committed.sequence < scan.known_committed.sequence {
+                    return false;
+                }
+                true
+            }
+            ScanMode::Changes { through, .. } if !context.config.has_safeguard(Safeguard::SourceCoverage) => {
+                covered_through = through;
+                true
+            }
+            ScanMode::Changes { after, .. } => (covered_after..covered_through).contains(&after),
+            ScanMode::Contents | ScanMode::Checksums | ScanMode::Hashes => {
+                covered_after.0 == 0 && self.is_trusted() && covered_through >= scan.known_committed.sequence
+            }
+        };
+        let (committed, known) = (state.committed, scan.known_committed);
+        let precedes_salvage = known.sequence.0.saturating_sub(committed.sequence.0) >= SEQUENCE_JUMP;
+        let is_other_history = precedes_salvage || state.lineage.excludes_position(committed, known);
+        if epoch < state.fenced_epoch || scan.blocks.is_empty() || is_other_history {
+            return false;
+        }
+        if !is_covered {
+            // Unlike a refusal, an empty reply tells the requester not to wait for this replica.
+            let ScanMode::Changes { after, .. } = scan.mode else { return false };
+            let next_block = scan.blocks.start;
+            let is_lacking = state.get_last_position().sequence <= after
+                || (after < state.gap_end.sequence
+                    && state.gaps.iter().any(|gap| gap.blocks.contains(&next_block) && gap.after <= after));
+            if is_lacking {
+                let reply = ScanReply {
+                    result: ScanResult { extents: Vec::new(), next_block, has_read_error: false },
+                    covered_through: after,
+                    committed: Some(committed),
+                };
+                context.send_reply(connection, Reply::Scan { tag: request_tag, result: Some(reply) });
+            }
+            return is_lacking;
+        }
+        let tag = context.allocate_tag();
+        context.served_scans.insert(
+            tag,
+            ServedScan {
+                volume: self.volume,
+                connection,
+                request_tag,
+                covered_through,
+                committed,
+                mode: scan.mode,
+            },
+        );
+        let max_bytes = context.config.copy_bytes.min(scan.max_bytes as usize);
+        context.store.start_scan(tag, self.id, scan.blocks, scan.mode, max_bytes);
+        true
+    }
+}
