@@ -193,14 +193,7 @@ async fn grow_volume(api: &Api, load: &Load, rng: &mut StdRng) -> Result<()> {
     }
     let size = recorded_size + 4096 * rng.random_range(1..=100);
     report::log(format!("grow {} to {size}", volume.name));
-    let path = format!("{}/grow", volume.get_api_path());
-    let response = api.send(&path, Some(&json!({"size": size}))).await?;
-    // A full disk has no capacity.
-    if response.body["kind"] == "insufficient-capacity" {
-        report::add_count("refused_growths", 1);
-        return Ok(());
-    }
-    response.into_body(&path)?;
+    api.post(&format!("{}/grow", volume.get_api_path()), json!({"size": size})).await?;
     let condition = json!({"condition": "volumes-ready", "volumes": [volume.name]});
     if api.wait_until(condition, Duration::from_secs(1)).await? {
         volume.extend_to(size);
