@@ -45,6 +45,7 @@ const SWITCHOVER_PERIOD: Duration = Duration::from_secs(3);
 /// How long a node is named after its last evidence, if the cap allows no verdict.
 const SYMPTOM_LIFETIME: Duration = Duration::from_secs(10);
 const SUSPICION_LIFETIME: Duration = Duration::from_secs(2);
+const MAX_NAMED_VOLUME_COUNT: usize = 5;
 
 struct Exclusion {
     duration: Duration,
@@ -251,6 +252,25 @@ fn advance_stage(cluster: &mut ClusterState, id: NodeId, has_symptom: bool) {
         );
     }
     cluster.set_degradation(id, Some(degradation));
+}
+
+/// Names the volumes that `min_copies` or the lack of another full replica keeps on a degraded `node`.
+pub fn describe_waiting_volumes(cluster: &ClusterState, node: &Node) -> Option<String> {
+    node.degradation?;
+    let records = cluster.iter_node_volumes(node).map(Volume::get_record).filter(|record| {
+        record
+            .iter_required_members()
+            .any(|member| member.node == node.record.id && node.is_excluded(member.disk))
+    });
+    let names = Vec::from_iter(records.map(|record| record.name.as_str()));
+    (!names.is_empty()).then(|| {
+        let examples = names[..names.len().min(MAX_NAMED_VOLUME_COUNT)].join(", ");
+        format!(
+            "{} volumes still wait for the degraded node {}, such as {examples}",
+            names.len(),
+            node.record.name
+        )
+    })
 }
 
 /// Describes the volumes of `nodes` that still wait for a degraded node, which a rollout's next wave must not burden

@@ -168,6 +168,21 @@ fn node_that_loses_packets_both_ways_is_excluded_within_two_seconds() {
 }
 
 #[test]
+fn volume_whose_only_full_replica_is_on_the_degraded_node_is_named() {
+    check_fleet(NODE_COUNT, |world| {
+        retire_node(world, 1)?;
+        retire_node(world, 2)?;
+        run_load(world, Some(Fault::SlowDisk), 6)?;
+        let expected = format!(
+            "1 volumes still wait for the degraded node node-0, such as {}",
+            world.get_volume(0).unwrap().name
+        );
+        assert!(world.list_warnings().contains(&expected), "{:?}", world.list_warnings());
+        run_load(world, None, 1)
+    });
+}
+
+#[test]
 fn targets_of_a_node_that_still_works_switch_over() {
     check_fleet(NODE_COUNT, |world| {
         run_load(world, Some(Fault::OutboundLoss), 8)?;
