@@ -13,7 +13,7 @@
 
 The price is that the address is known only after the leaf. So the parent entry holds the region's longest run of consecutive addresses, and a read fetches that beside the leaf. A region that was first written in random order stays fragmented, as it did in a sparse file: its reads take two serial requests, and nothing defragments it.
 
-The allocator has a bitmap only for partly used extents. If discards of less than 1 MiB left every extent of 20 TiB partly used, it would take 1.2 GiB and the start would read it all. Small allocations fill holes first once they exceed a threshold, which should keep that far away. An aged store was not measured.
+The allocator has a bitmap only for partly used extents. If discards of less than 1 MiB left every extent of 20 TiB partly used, it would take 1.2 GiB and the start would read it all. Small allocations fill holes first once they exceed a threshold, which should keep that far away. That was wrong: see [aged-stores.md](aged-stores.md).
 
 A region with one block still takes a leaf, so single scattered blocks take twice their size, as before. Putting that block's entry in the parent would remove the leaf. It was left out because it would also remove the leaf reads from the scattered benchmark layout, which stands in for dense volumes.
 

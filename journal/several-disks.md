@@ -65,7 +65,3 @@ returned almost nothing, and another shard stalled at 586 of 768 MiB that placem
 
 The catalog lists the holes as free, so a start must allocate them again. An empty marker file limits that to the stores that have
 punched any.
-
-**Small discards** were left as they are. 30,000 discards of one block, each in another unwritten MiB, took 122 MiB: a discard has a
-stamp, which catch-up needs, so its MiB gets a leaf. That is the 1/256 which capacity sets aside. On a disk in memory and a busy machine,
-submitting one took at most 0.3 ms, and one discard over all of them 1.2 ms. The reported 59 ms did not appear there; writeback was not timed.
