@@ -9,6 +9,7 @@ use tempfile::TempDir;
 use tokio::process::{Child, Command};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use voldrain_bench::{LoadOptions, VerifiedLoad};
+use voldrain_client::{Endpoint, Host, HostConfig, Volume};
 use voldrain_cluster::{ClusterGuard, LocalCluster};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_voldrain");
@@ -66,6 +67,36 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
 /// Returns one field of each element of a JSON array.
 pub fn select_field(array: &Value, field: &str) -> Value {
     array.as_array().unwrap().iter().map(|element| element[field].clone()).collect()
+}
+
+pub async fn open_volume(volume: &Value) -> (Host, Volume) {
+    let attachment: voldrain_api::Attachment =
+        serde_json::from_value(volume["attachments"][0].clone()).unwrap();
+    let endpoints =
+        attachment.paths.into_iter().map(|path| Endpoint { address: path.address, port: path.port });
+    let mut config = HostConfig::new(attachment.host_nqn, endpoints.collect());
+    config.io_timeout = TIMEOUT;
+    let host = Host::start(config).unwrap();
+    let volume = host.open_volume(attachment.nsid).await.unwrap();
+    (host, volume)
+}
+
+/// Creates `v000` and so on, each with a host of its own, and opens them. `get_target` may name a node by its index.
+pub async fn open_volumes(
+    workspace: &Workspace,
+    count: usize,
+    size: &str,
+    get_target: fn(usize) -> Option<usize>,
+) -> Vec<(Host, Volume)> {
+    let volumes = Vec::from_iter((0..count).map(|index| {
+        let target_node = get_target(index).map(|node_index| format!("node-{node_index}"));
+        let hosts = [format!("{HOST_NQN}-{index}")];
+        json!({"name": format!("v{index:03}"), "size": size, "target_node": target_node, "hosts": hosts})
+    }));
+    workspace.write_file("volumes.json", json!({ "volumes": volumes }).to_string());
+    workspace.run_ok("apply -f volumes.json").await;
+    let listed = workspace.get_json("get volumes").await;
+    futures::future::join_all(listed.as_array().unwrap().iter().map(open_volume)).await
 }
 
 /// A temporary working directory, with at most one cluster in its subdirectory `cluster`.

@@ -5,23 +5,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::join_all;
 use serde_json::{Value, json};
-use voldrain_client::{Endpoint, Host, HostConfig, Volume};
 
-use crate::harness::{HOST_NQN, TIMEOUT, Workspace};
+use crate::harness::{HOST_NQN, Workspace, open_volume, open_volumes};
 
 const MIB: usize = 1 << 20;
-
-async fn open_volume(volume: &Value) -> (Host, Volume) {
-    let attachment: voldrain_api::Attachment =
-        serde_json::from_value(volume["attachments"][0].clone()).unwrap();
-    let endpoints =
-        attachment.paths.into_iter().map(|path| Endpoint { address: path.address, port: path.port });
-    let mut config = HostConfig::new(attachment.host_nqn, endpoints.collect());
-    config.io_timeout = TIMEOUT;
-    let host = Host::start(config).unwrap();
-    let volume = host.open_volume(attachment.nsid).await.unwrap();
-    (host, volume)
-}
 
 fn read_peak_memory_bytes(pid: &Value) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
@@ -34,14 +21,8 @@ async fn deep_writes_of_150_hosts_cause_no_failover_and_stay_within_the_memory_b
     let settings =
         ["buffer_memory=128MiB", "cache_size=16MiB", "max_log_size=32MiB"].join(" --node-setting ");
     let workspace = Workspace::with_cluster(&format!("--nodes 3 --node-setting {settings}")).await;
-    let describe_volume = |index| json!({"name": format!("v{index}"), "size": "8MiB", "hosts": [format!("{HOST_NQN}-{index}")]});
-    workspace.write_file(
-        "volumes.json",
-        json!({"volumes": Vec::from_iter((0..150).map(describe_volume))}).to_string(),
-    );
-    workspace.run_ok("apply -f volumes.json").await;
+    let volumes = open_volumes(&workspace, 150, "8MiB", |_| None).await;
     let listed = workspace.get_json("get volumes").await;
-    let volumes = join_all(listed.as_array().unwrap().iter().map(open_volume)).await;
     let blocks = Vec::from_iter((0..8).map(|index| Bytes::from(vec![index + 1; MIB])));
 
     let accesses = || {
@@ -120,14 +101,7 @@ async fn deep_large_writes_behind_a_rate_limit_do_not_time_out() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn large_write_does_not_starve_behind_small_writes_of_150_volumes() {
     let workspace = Workspace::with_cluster("--nodes 3").await;
-    let describe_volume = |index| json!({"name": format!("v{index}"), "size": "1MiB", "target_node": "node-0", "hosts": [format!("{HOST_NQN}-{index}")]});
-    workspace.write_file(
-        "volumes.json",
-        json!({"volumes": Vec::from_iter((0..151).map(describe_volume))}).to_string(),
-    );
-    workspace.run_ok("apply -f volumes.json").await;
-    let listed = workspace.get_json("get volumes").await;
-    let volumes = join_all(listed.as_array().unwrap().iter().map(open_volume)).await;
+    let volumes = open_volumes(&workspace, 151, "1MiB", |_| Some(0)).await;
     let mut writers = tokio::task::JoinSet::new();
     for (volume, block) in
         volumes[1..].iter().flat_map(|(_, volume)| (0..32).map(|block| (volume.clone(), block)))
