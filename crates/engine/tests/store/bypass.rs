@@ -99,18 +99,43 @@ fn bypassed_write_is_durable_only_once_a_concurrent_flush_has_succeeded() {
         commit_operation(&mut store, REPLICA, build_write(0, 8, 7));
         run_until_idle(&mut store);
         store.request_checkpoint();
-        let flush = loop {
-            match store.poll_request().unwrap() {
-                request if matches!(request.operation, voldrain_disk_io::Operation::Flush { .. }) => {
-                    break request;
-                }
-                request => store.handle_completion(request.execute()),
-            }
-        };
+        let flush = run_until_flush(&mut store);
         let index = commit_operation(&mut store, REPLICA, build_write(8, 8, 8));
         assert!(!is_durable(&run_until_idle(&mut store), REPLICA, index));
         disk.set_next_flush_failing(does_flush_fail);
         store.handle_completion(flush.execute());
         assert_eq!(is_durable(&run_until_idle(&mut store), REPLICA, index), !does_flush_fail);
     }
+}
+
+/// Executes the store's requests up to its next flush, and returns that.
+fn run_until_flush(store: &mut voldrain_engine::Store) -> voldrain_disk_io::Request {
+    for _ in 0..10_000 {
+        match store.poll_request() {
+            Some(request) if matches!(request.operation, voldrain_disk_io::Operation::Flush { .. }) => {
+                return request;
+            }
+            Some(request) => store.handle_completion(request.execute()),
+            None => {}
+        }
+    }
+    panic!("the store requests no flush");
+}
+
+#[test]
+fn checkpoint_ends_only_once_the_concurrent_flush_of_a_growth_has_succeeded() {
+    let (_disk, mut store) = create_store(1);
+    commit_write(&mut store, REPLICA, 0, 7);
+    run_until_idle(&mut store);
+    store.request_checkpoint();
+    let checkpoint_flush = run_until_flush(&mut store);
+    (1..4).for_each(|region| _ = commit_operation(&mut store, REPLICA, build_write(region * 256, 256, 8)));
+    let (growth_flush, checkpoint_count) =
+        (run_until_flush(&mut store), store.get_statistics().checkpoint_count);
+    store.handle_completion(checkpoint_flush.execute());
+    run_until_idle(&mut store);
+    assert_eq!(store.get_statistics().checkpoint_count, checkpoint_count);
+    store.handle_completion(growth_flush.execute());
+    run_until_idle(&mut store);
+    assert!(store.get_statistics().checkpoint_count > checkpoint_count);
 }
