@@ -121,6 +121,10 @@ pub struct NodeArgs {
     #[arg(long, value_name = "SIZE")]
     pub buffer_memory: Option<ByteSize>,
 
+    /// The most data a second that this node copies for replica moves and evacuations [default: what its disks allow]
+    #[arg(long, value_name = "SIZE")]
+    pub move_bandwidth: Option<ByteSize>,
+
     /// How long a shard polls for the next event before it sleeps, such as 200us [default: 0s]
     // It saves a wake-up on each hop of a request. It is off because a node under any steady load then
     // uses a whole core for each shard. Turn it on where cores are dedicated and depth-1 latency
@@ -182,6 +186,7 @@ pub(crate) struct NodeConfig {
     pub trusted_networks: Vec<IpNet>,
     pub shutdown_timeout: Duration,
     pub buffer_memory_bytes: usize,
+    pub move_bandwidth: Option<ByteSize>,
     pub busy_poll: Duration,
     pub time_slice: Option<Duration>,
     pub disk: DiskConfig,
@@ -288,6 +293,7 @@ impl NodeConfig {
             tls_directory,
             trusted_networks: get_setting!(trusted_networks).unwrap_or_default(),
             shutdown_timeout: get_setting!(shutdown_timeout).unwrap_or(DEFAULT_SHUTDOWN_TIMEOUT),
+            move_bandwidth: get_setting!(move_bandwidth),
             buffer_memory_bytes: get_setting!(buffer_memory)
                 .unwrap_or(fit_default(MIN_BUFFER_MEMORY, DEFAULT_BUFFER_MEMORY))
                 .as_u64() as usize,
@@ -325,6 +331,7 @@ impl NodeConfig {
         if let Some(count) = self.shard_count {
             ensure!((1..=MAX_SHARD_COUNT).contains(&count), "shards is {count}, not 1 to {MAX_SHARD_COUNT}");
         }
+        ensure!(self.move_bandwidth != Some(ByteSize(0)), "move_bandwidth is 0; omit it to set no limit");
         let buffer_memory = ByteSize(self.buffer_memory_bytes as u64);
         ensure!(
             buffer_memory >= MIN_BUFFER_MEMORY,

@@ -84,6 +84,10 @@ pub struct ReplicationConfig {
     /// The copies that are being written, when the shard has no other traffic. Otherwise half as many. Twice as
     /// many are requested ahead, and four times as many of the smaller ones.
     pub copy_count: usize,
+    /// Limits the copies to new replicas of volumes that have all their replicas in sync, which lowers the hosts'
+    /// tail latency meanwhile. Off by default, because it also delays evacuations and the drains that need a copy.
+    /// Set it where latency matters more than the time to fill a node (journal/replica-moves.md).
+    pub move_bytes_per_second: Option<std::num::NonZeroU64>,
     /// With any value the replicator loses data or returns stale reads.
     #[cfg(removable_safeguards)]
     pub removed_safeguard: Option<Safeguard>,
@@ -112,6 +116,7 @@ impl ReplicationConfig {
             buffer_bytes: 256 << 20,
             copy_bytes: 1 << 20,
             copy_count: 8,
+            move_bytes_per_second: None,
             #[cfg(removable_safeguards)]
             removed_safeguard: None,
         }

@@ -5,10 +5,11 @@
 //! disk's budget allows, which follows the latency of host I/O.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use voldrain_storage::LogIndex;
+use voldrain_storage::{Extent, LogIndex};
 use voldrain_types::{BLOCK_SIZE, ReplicaId, Role, Timestamp, VolumeId};
 
 use crate::context::Context;
@@ -19,6 +20,9 @@ use crate::volume::Volume;
 const FOREGROUND_WINDOW: Duration = Duration::from_millis(100);
 /// One copy is installed in this time however congested the store is, so that hosts cannot starve a catch-up.
 const MAX_INSTALL_INTERVAL: Duration = Duration::from_millis(250);
+/// The size of a copy under `move_bytes_per_second`, and the unused time that it may make up for: one tick.
+const PACED_COPY_BYTES: usize = 64 << 10;
+const MAX_PACING_CREDIT: Duration = Duration::from_millis(50);
 
 struct Limits {
     /// The copies that are requested and not installed.
@@ -60,17 +64,30 @@ pub(crate) struct CopyScheduler {
     /// The urgent ones come first.
     received_copies: VecDeque<ReceivedCopy>,
     last_install_at: Timestamp,
+    /// The earliest time of the next request under `move_bytes_per_second`.
+    next_paced_request_at: Timestamp,
     /// A reply has arrived or a slot has become free since `advance_copies` last ran.
     has_pending_event: bool,
     undurable_indexes: VecDeque<(ReplicaId, LogIndex)>,
 }
 
+fn count_in_sync_members(volume: &Volume) -> usize {
+    volume.record.members.iter().filter(|member| member.role == Role::InSync).count()
+}
+
+/// Returns the limit on the volume's copies, which applies only while they restore no redundancy.
+fn find_bandwidth_limit(context: &Context, volume: &Volume) -> Option<NonZeroU64> {
+    context.config.move_bytes_per_second.filter(|_| {
+        let mut members = volume.record.members.iter();
+        members.any(|member| member.replica == volume.replica.id && member.role == Role::Syncing)
+            && count_in_sync_members(volume) >= usize::from(volume.record.replica_count)
+    })
+}
+
 impl CopyScheduler {
     pub fn enqueue(&mut self, context: &Context, volume: &Volume) {
         if volume.catch_up.has_work(context, &volume.replica) && !volume.catch_up.is_blocked() {
-            let in_sync_count =
-                volume.record.members.iter().filter(|member| member.role == Role::InSync).count();
-            let priority = if volume.catch_up.has_repairs() { 0 } else { 1 + in_sync_count };
+            let priority = if volume.catch_up.has_repairs() { 0 } else { 1 + count_in_sync_members(volume) };
             self.queue.insert((priority, volume.catch_up.get_copy_count(), volume.record.id));
         }
     }
@@ -148,6 +165,12 @@ impl CopyScheduler {
         }) {
             self.requested_tags.retain(|requested| *requested != copy.tag);
             let Some(volume) = volumes.get_mut(&copy.volume) else { continue };
+            if let Some((limit, reply)) = find_bandwidth_limit(context, volume).zip(copy.reply.as_ref()) {
+                let byte_count: usize = reply.result.extents.iter().map(Extent::get_data_length).sum();
+                self.next_paced_request_at =
+                    self.next_paced_request_at.max(context.now.saturating_sub(MAX_PACING_CREDIT))
+                        + Duration::from_secs_f64(byte_count as f64 / limit.get() as f64);
+            }
             let index = volume.catch_up.handle_reply(
                 context,
                 &volume.record,
@@ -180,12 +203,17 @@ impl CopyScheduler {
             let Some(volume) = volumes.get_mut(&id).filter(|volume| !volume.catch_up.is_blocked()) else {
                 continue;
             };
-            if context.now < volume.catch_up.retry_at {
+            let is_paced = find_bandwidth_limit(context, volume).is_some();
+            let copy_bytes =
+                if is_paced { limits.copy_bytes.min(PACED_COPY_BYTES) } else { limits.copy_bytes };
+            if context.now < volume.catch_up.retry_at
+                || (is_paced
+                    && (context.now < self.next_paced_request_at || volume.catch_up.get_copy_count() > 0))
+            {
                 deferred_keys.push(key);
                 continue;
             }
-            match volume.catch_up.start_copy(context, &volume.record, &mut volume.replica, limits.copy_bytes)
-            {
+            match volume.catch_up.start_copy(context, &volume.record, &mut volume.replica, copy_bytes) {
                 Some(tag) => {
                     self.requested_tags.push(tag);
                     self.enqueue(context, volume);

@@ -180,7 +180,13 @@ pub(crate) fn start_shards(
     for ((index, poll), store) in (0..shard_count).zip(polls).zip(stores) {
         let (shards, notifier) = (shards.clone(), ExitNotifier(events.clone()));
         let buffer_bytes = (config.buffer_memory_bytes / 2 / usize::from(shard_count)).max(MIN_BUFFER_BYTES);
-        let config = ReplicationConfig { buffer_bytes, ..ReplicationConfig::new(run, index, shard_count) };
+        let move_bytes_per_second =
+            config.move_bandwidth.and_then(|size| size.0.div_ceil(shard_count.into()).try_into().ok());
+        let config = ReplicationConfig {
+            buffer_bytes,
+            move_bytes_per_second,
+            ..ReplicationConfig::new(run, index, shard_count)
+        };
         threads.push(std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
             time_slice.map(time_slice::set_time_slice).transpose().context("cannot apply time_slice")?;
             if let Err(error) = voldrain_disk_io::mark_thread_as_io_flusher() {

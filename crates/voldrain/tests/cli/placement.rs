@@ -33,3 +33,19 @@ async fn replicas_move_and_change_their_count_under_load() {
     assert!(cluster["used_bytes"].as_u64().unwrap() > 0, "{cluster}");
     workspace.finish_load(load).await;
 }
+
+#[tokio::test]
+async fn move_bandwidth_holds_a_move_until_its_volume_loses_a_replica() {
+    let workspace = Workspace::with_cluster("--nodes 4 --node-setting move_bandwidth=1").await;
+    workspace.run_ok("cordon node-3 --label new").await;
+    workspace.create_volumes(1).await;
+    let mut load = workspace.start_load().await;
+    load.wait_for_requests(1000, crate::harness::TIMEOUT).await.unwrap();
+    let name = workspace.get_json("get volumes").await[0]["name"].as_str().unwrap().to_owned();
+    workspace.run_ok("uncordon node-3 --label new").await;
+    workspace.run(&format!("move-replica {name} --from node-0 --timeout 3s")).await.expect_exit_code(3);
+    workspace.run_ok("cluster kill --dir cluster node-0").await;
+    workspace.run_ok("wait node-3 --timeout 1m").await;
+    workspace.run_ok("cluster start --dir cluster node-0").await;
+    workspace.finish_load(load).await;
+}
