@@ -17,8 +17,8 @@ use super::protocol::*;
 use super::workload::Access;
 
 const CONNECTING_HOST_LIMIT: usize = 4;
-/// Volumes that a worker prefills or reads back at a time.
-const BULK_VOLUME_LIMIT: usize = 16;
+/// The requests that a worker has in flight while it prefills or reads back.
+const BULK_QUEUE_DEPTH: usize = 16;
 const BULK_REQUEST_BLOCKS: u32 = 64;
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -155,24 +155,24 @@ impl Worker {
     /// Applies `operation` to the blocks that `get_blocks` returns for each volume index.
     /// Stops at the first error, so that an unavailable cluster costs one I/O timeout.
     async fn access_blocks(&self, operation: Operation, get_blocks: impl Fn(usize) -> RoaringBitmap) -> bool {
-        let access_volume = async |index| {
-            let blocks = get_blocks(index);
-            let mut blocks = blocks.iter().peekable();
-            while let Some(first) = blocks.next() {
-                let mut block_count = 1;
+        let iter_accesses = |index| {
+            let mut blocks = get_blocks(index).into_iter().peekable();
+            stream::iter(std::iter::from_fn(move || {
+                let (first, mut block_count) = (blocks.next()?, 1);
                 while block_count < BULK_REQUEST_BLOCKS && blocks.next_if_eq(&(first + block_count)).is_some()
                 {
                     block_count += 1;
                 }
-                let access = Access { operation, first_block: first.into(), block_count };
-                if !self.generator.execute_access(index, access).await {
-                    return false;
-                }
-            }
-            true
+                Some((index, Access { operation, first_block: first.into(), block_count }))
+            }))
         };
-        let volumes = stream::iter(0..self.generator.get_volume_count());
-        volumes.map(access_volume).buffer_unordered(BULK_VOLUME_LIMIT).all(future::ready).await
+        // The largest volumes get the whole queue depth once the others are done.
+        stream::iter(0..self.generator.get_volume_count())
+            .flat_map_unordered(BULK_QUEUE_DEPTH, iter_accesses)
+            .map(|(index, access)| self.generator.execute_access(index, access))
+            .buffer_unordered(BULK_QUEUE_DEPTH)
+            .all(future::ready)
+            .await
     }
 
     async fn prefill_volumes(&self) -> Result<()> {
