@@ -360,9 +360,9 @@ impl Leader {
         self.commits.spawn(async move {
             let start_time = Instant::now();
             writes.extend(transaction.deletes.iter().map(|key| Write { key: key.to_string(), value: None }));
-            writes.extend(transaction.puts.iter().map(|record| Write {
+            writes.extend(transaction.iter_puts().map(|(record, encoded)| Write {
                 key: record.get_key().to_string(),
-                value: Some(record.encode().into()),
+                value: Some(encoded.unwrap_or_else(|| record.encode().into())),
             }));
             let write_count = writes.len();
             reports.commit_transaction(&transaction, writes).await?;

@@ -6,7 +6,7 @@ mod resyncs;
 
 use std::collections::BTreeSet;
 
-use voldrain_types::{FailureReason, Member, MemberHealth, TargetPhase, VolumeId, VolumeRecord};
+use voldrain_types::{FailureReason, Member, MemberHealth, TargetPhase, VolumeId};
 
 use self::additions::add_new_members;
 pub(crate) use self::additions::add_restore_member;
@@ -104,8 +104,10 @@ impl Membership {
             }
         }
         // A diverged replica may hold the only copy of abandoned writes, so it remains as an orphan.
-        let mut deletable = VolumeRecord::clone(&record);
-        deletable.members.retain(|member| !cluster.volumes[&id].is_diverged(member));
+        let deleted_members = Vec::from_iter(record.members.iter().filter(|member| {
+            change.members.iter().all(|other| other.replica != member.replica)
+                && !cluster.volumes[&id].is_diverged(member)
+        }));
         cluster.update_volume(id, priority, |record| {
             record.members = change.members;
             record.membership_version = record.membership_version.next();
@@ -119,7 +121,9 @@ impl Membership {
                 record.lifecycle.end_comparison();
             }
         });
-        cluster.delete_former_members(&deletable);
+        deleted_members
+            .into_iter()
+            .for_each(|member| cluster.order_deletion(id, member.replica, member.node));
     }
 }
 

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use uuid::Uuid;
 use voldrain_types::control::{Assignment, ControllerMessage, DeletionOrder, HostEntry, Peer, Update};
@@ -123,7 +124,7 @@ impl Publisher {
         self.hosts.get(&host)?.secret_revision
     }
 
-    fn replace_saved_record(&mut self, key: RecordKey, record: Option<&Record>) {
+    fn replace_saved_record(&mut self, key: RecordKey, record: Option<(&Record, Bytes)>) {
         let own_node = if let RecordKey::Node(id) = key { Some(id) } else { None };
         let nodes = match self.saved.replace_record(key, record) {
             Recipients::Nobody => return,
@@ -149,8 +150,9 @@ impl Publisher {
         }
     }
 
-    pub fn apply_put(&mut self, record: &Record) {
-        self.replace_saved_record(record.get_key(), Some(record));
+    /// `saved_bytes` is what nodes save of `record`.
+    pub fn apply_put(&mut self, record: &Record, saved_bytes: Option<Bytes>) {
+        self.replace_saved_record(record.get_key(), Some(record).zip(saved_bytes));
         match record {
             Record::Cluster(cluster) => {
                 for (node, _) in self.saved.holders.iter().filter(|(_, due)| **due > self.revision) {

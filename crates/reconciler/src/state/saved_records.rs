@@ -39,8 +39,8 @@ pub(super) enum Recipients {
 
 impl SavedRecords {
     /// `record` is `None` for a deletion.
-    pub(super) fn replace_record(&mut self, key: RecordKey, record: Option<&Record>) -> Recipients {
-        let bytes = record.and_then(Record::encode_for_nodes);
+    pub(super) fn replace_record(&mut self, key: RecordKey, record: Option<(&Record, Bytes)>) -> Recipients {
+        let (record, bytes) = record.unzip();
         if let RecordKey::Volume(id) = key {
             match bytes {
                 Some(bytes) => self.volumes.insert(id, bytes),

@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use voldrain_api::{self as api, limits};
 use voldrain_types::{HostId, NodeId, StoreRevision, Timestamp, VolumeId};
@@ -32,6 +33,19 @@ pub struct Transaction {
     pub deletes: Vec<RecordKey>,
     /// The driver fills in `sequence` and `time_ms`, and stores them in the same transaction.
     pub events: Vec<api::Event>,
+    /// `Record::encode` of each volume in `puts`. The store and the nodes share it, because a failover waits for both.
+    pub encoded_volumes: Vec<Bytes>,
+}
+
+impl Transaction {
+    /// Returns each of `puts` with its entry in `encoded_volumes`.
+    pub fn iter_puts(&self) -> impl Iterator<Item = (&Record, Option<Bytes>)> {
+        let mut encoded_volumes = self.encoded_volumes.iter().cloned();
+        self.puts.iter().map(move |record| match record {
+            Record::Volume(_) => (record, encoded_volumes.next()),
+            _ => (record, None),
+        })
+    }
 }
 
 /// In descending order.
@@ -227,8 +241,8 @@ impl ClusterState {
         self.writes.committed_count += 1;
         self.writes.snapshot_holds.retain(|key| self.writes.pending.contains_key(key));
         self.change_count += 1;
-        for record in &transaction.puts {
-            self.publisher.0.apply_put(record);
+        for (record, encoded) in transaction.iter_puts() {
+            self.publisher.0.apply_put(record, encoded.or_else(|| record.encode_for_nodes()));
             if let RecordKey::Volume(id) = record.get_key()
                 && let Some(volume) = self.volumes.0.get_mut(&id)
                 && !std::mem::replace(&mut volume.is_in_store, true)
@@ -284,6 +298,12 @@ impl ClusterState {
                 match self.take_record(key) {
                     // Every transaction ends with it.
                     Some(Record::Cluster(_)) => {}
+                    Some(record @ Record::Volume(_)) => {
+                        let bytes = record.encode();
+                        record_bytes += bytes.len();
+                        transaction.encoded_volumes.push(bytes.into());
+                        transaction.puts.push(record);
+                    }
                     Some(record) => {
                         record_bytes += record.get_encoded_size();
                         transaction.puts.push(record);
