@@ -125,6 +125,7 @@ impl Replica {
             source > state.committed && !state.contains(source) && source.epoch < state.fenced_epoch;
         // The next target chooses the most advanced log of the required members.
         let may_be_chosen = is_source_required
+            && source > state.get_last_position()
             && self.session.as_ref().is_none_or(|session| session.phase == SessionPhase::Opened);
         let may_be_abandoned = is_ahead_in_older_epoch
             && !may_be_chosen

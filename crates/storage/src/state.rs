@@ -18,6 +18,10 @@ use crate::Lineage;
 /// Every block index, whatever the size of the volume.
 pub const ALL_BLOCKS: Range<u64> = 0..u64::MAX;
 
+/// How far a salvage skips. It exceeds the writes that a damaged log can lose. Their blocks may still be in a replica,
+/// and a copy finds only stamps up to the end of a gap.
+pub const SEQUENCE_JUMP: u64 = 1 << 32;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
     /// Changes no block. It is the first entry of an epoch, and later it measures idle members.
@@ -214,13 +218,15 @@ impl ReplicaState {
             self.delta_start = Some(start);
             self.committed = start;
         }
-        let after = self.committed.sequence;
+        // The members of a salvage may have used the same stamps for different writes, so they copy all that they cover.
+        let is_salvage = to.sequence.0.saturating_sub(self.committed.sequence.0) >= SEQUENCE_JUMP;
+        let after = if is_salvage { self.delta_start.unwrap_or_default() } else { self.committed }.sequence;
         let mut gaps = Vec::new();
         let mut next_block = 0;
         for gap in self.gaps.drain(..) {
             gaps.push(Gap { blocks: next_block..gap.blocks.start, after });
             next_block = gap.blocks.end;
-            gaps.push(gap);
+            gaps.push(Gap { after: gap.after.min(after), ..gap });
         }
         gaps.push(Gap { blocks: next_block..ALL_BLOCKS.end, after });
         self.tail.clear();
@@ -252,5 +258,31 @@ impl ReplicaState {
             is_continuation
         });
         self.gaps = gaps;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_position(sequence: u64) -> Position {
+        Position { epoch: Epoch(1), sequence: SequenceNumber(sequence) }
+    }
+
+    #[test]
+    fn salvage_makes_every_kind_of_replica_copy_all_the_writes_that_it_covers() {
+        for (delta_start, is_backfilled, expected) in
+            [(None, false, 0), (Some(5), false, 5), (Some(5), true, 0)]
+        {
+            let mut state = ReplicaState::default();
+            state.skip_to(build_position(9), delta_start.map(build_position));
+            state.raise_gaps(&Gap { blocks: 0..4, after: SequenceNumber(9) });
+            state.raise_gaps(&Gap { blocks: ALL_BLOCKS, after: SequenceNumber(7) });
+            if is_backfilled {
+                state.apply(&Record::ConvertDelta { is_backfilled }, drop);
+            }
+            state.skip_to(build_position(9 + SEQUENCE_JUMP), None);
+            assert_eq!(state.gaps, [Gap { blocks: ALL_BLOCKS, after: SequenceNumber(expected) }]);
+        }
     }
 }

@@ -117,6 +117,10 @@ impl CatchUp {
         let state = replica.get_state(context)?;
         let is_salvaging =
             record.is_salvaging() && record.target_node == context.node && !state.gaps.is_empty();
+        if record.is_salvaging() && self.is_backfilling && !state.gaps.is_empty() {
+            // The salvage may change the blocks that were copied before it.
+            self.backfill_ranges = VecDeque::from_iter(std::iter::once(ALL_BLOCKS));
+        }
         self.salvage.take_if(|salvage| !is_salvaging || salvage.gap_end != state.gap_end);
         if is_salvaging && !self.copies.is_empty() {
             return None;

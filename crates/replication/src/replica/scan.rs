@@ -1,12 +1,11 @@
 //! Serves scans of a replica's blocks to other nodes.
 
-use voldrain_storage::{ScanMode, ScanResult};
+use voldrain_storage::{SEQUENCE_JUMP, ScanMode, ScanResult};
 use voldrain_types::Epoch;
 
 use super::Replica;
 use crate::context::{Context, ServedScan};
 use crate::message::{ScanReply, ScanRequest};
-use crate::target::SEQUENCE_JUMP;
 use crate::{ConnectionId, Reply, Safeguard};
 
 impl Replica {

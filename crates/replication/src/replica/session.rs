@@ -13,7 +13,6 @@ use super::Replica;
 use crate::context::Context;
 use crate::flow::{CONTENTION_DURATION, Intensity};
 use crate::message::{LogSummary, OpenMode, Revocation, SessionId, SessionReply, SessionRequest};
-use crate::target::SEQUENCE_JUMP;
 use crate::{ConnectionId, Reply, Safeguard};
 
 /// A target of release 0.2.0 drops a member whose writes are slow for 10 s without such a notice.
@@ -135,10 +134,6 @@ impl Replica {
                 }
                 let delta_start = delta_start.filter(|_| !self.is_full);
                 self.submit(context, Record::Skip { to, delta_start, lineage });
-                // The members of a salvage may have used the same stamps for different writes, so all blocks are copied.
-                if self.is_full && to.sequence.0 - committed.0 >= SEQUENCE_JUMP {
-                    self.submit(context, Record::ConvertDelta { is_backfilled: false });
-                }
                 if !context.config.has_safeguard(Safeguard::CatchUp) {
                     self.discard_gaps(context);
                 }

@@ -29,7 +29,6 @@ pub(crate) use self::env::TargetEnv;
 use self::host_io::HostQueues;
 use self::log::Log;
 use self::member::MemberState;
-pub(crate) use self::salvage::SEQUENCE_JUMP;
 use crate::flow::{Class, Direction, RateLimiter};
 use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply, Request, Safeguard};
 

@@ -3,13 +3,10 @@
 //! The new log starts far beyond every member's, so each member gets a gap. The target fills its own with
 //! whatever the others have (`catch_up::salvage`), and the others fill theirs from the target.
 
+use voldrain_storage::SEQUENCE_JUMP;
 use voldrain_types::{Member, Position, SequenceNumber};
 
 use crate::message::LogSummary;
-
-/// Exceeds the writes that a damaged log can lose. Their blocks may still be in a replica, and a copy finds
-/// only stamps up to the end of a gap.
-pub(crate) const SEQUENCE_JUMP: u64 = 1 << 32;
 
 /// Returns the position at which the new log starts, and the positions that count as committed.
 ///
