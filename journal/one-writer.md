@@ -37,3 +37,5 @@ Release 0.2.0 only reported such machines, after four evictions in a row, and bo
 **The fence takes no epoch.** A volume has one target at a time, and the newcomer reaches it only through a node that has applied the new record, ended the old association and finished its writes. A target that cannot be told is replaced by the usual failover. Admitting nobody in between keeps the two machines from writing to different volumes at once.
 
 **A fenced boot or process never returns,** because its cache and queued writes predate the newcomer's. An identifier from a file survives a reboot, so it cannot be barred.
+
+**Clones that share identifier and address** send identical Connects. A node's restart used to let either win that path. Now one node's conflict stops all nodes from giving that initiator a new association, so the clone gains none, and the incumbent loses paths instead of data. A boot identifier that the agent declares after connecting would be exact, but every reconnection would then wait for the agent. Two clones that first connect together can still split the paths.

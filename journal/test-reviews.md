@@ -50,7 +50,7 @@ The same reviewer read these later commits.
 
 - **Freed space.** The independent check requires nine tenths again, and passed 4 of 4 runs. In the engine, discarding 256 MiB that
   were written beside a busy replica returns 240, 238 and 257 MiB, for writes of 128 KiB, 256 KiB and 1 MiB. The volume stays at
-  256 MiB, and the guest's limit at 12 MiB: a container keeps up to 7.5 MiB by design.
+  256 MiB. The guest's limit is 8 MiB again: a small idle store now keeps 4.4 MiB free instead of 7.5.
 - **Pinned seeds.** Any change to the protocol moves a seed away from its scenario. One now asserts that writes are returned, and
   the others are scripts. The script of the salvage found that the fix was incomplete: a delta that existed already still ended the
   salvage in place of a full member.

@@ -34,7 +34,22 @@ a block that a later entry overwrites, so blocks in a tail are not compared. `--
 commands at random. Of its first 1,200 runs, 8 failed, all through faults of its own operator or checks. With unreadable logs
 added, 5 of 3,000 failed: one [real fault](read-errors.md), one faulty check, two with blocks that were corrupt on every replica
 after accepted losses, and one in which `delete node --force` changed an unconfirmed record, which the monitor does not follow.
-The cause of the corrupt blocks was not confirmed, and logs now fail only in runs that accept no loss.
+
+**Corrupt blocks after an accepted loss.** Logs first failed only in runs that accept no loss, which hid the cause. A script then
+confirmed it: writeback overwrites in place, so a replica that gives up its log has neither version of those blocks, and the
+operator had given up every other copy. Serving an older version or zeros was rejected, because the same salvage is also used where
+nothing may be lost. The read must fail. The simulator now finds such blocks on copies of the disks beforehand, excuses errors for
+those alone, and overwrites them before its final checks. Logs fail in all runs again.
+
+**A source that is ahead.** A scan omits blocks whose stamps lie beyond the gap, because the live log brings them. After two
+rollbacks, a stale member was ahead of the chosen log, and its later writes never came: the copy had no version of those blocks. The
+lineage missed it, since the destination had not committed the new epoch yet. Sending those blocks would spread an abandoned
+history instead. Such a source is now refused, unless no log is chosen yet and its own may be.
+
+**Deltas in a salvage.** With log failures four times and rollbacks twice as frequent, 3 of 2,500 runs ended with different
+in-sync replicas. Each had a delta that was backfilled before the salvage, and only full members got a gap from zero. The rule now
+lives in the replica's state, where it covers every kind of member.
 
 **Open.** A replica of 0.2.0, or one that has missed 32 epochs, is compared by its sequence number and by the background
 verification only. The mark of a forked replica is in memory, and the target sets it again after a restart.
+After rollbacks of several disks, a target can stop in each epoch because a member is ahead, until `recover volume`.

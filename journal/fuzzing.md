@@ -1,0 +1,14 @@
+# Fuzzing the parsers
+
+**Problem.** Only the NVMe and replication codecs and the log had mutation tests. Nearly every other format has a checksum, so
+flipped bytes never reach its parser.
+
+| Option | Result |
+|---|---|
+| cargo-fuzz | Rejected without a trial: it needs a nightly compiler, and most parsers are private |
+| Generators for each type | Rejected: a second definition of each schema, which a new field would not update |
+| Mutating fields without knowing the schema | Chosen. Tests recompute the checksum. Each accepted input is encoded again and joins the corpus, so an empty message grows to reach its fields |
+
+The property is that a parser rejects an input or returns a value that survives another encoding. The first run found three
+overflows behind valid checksums: a reversed address range in the log, an extent index in the catalog, and the highest sequence number in the store's head.
+Each is an error now. The test does not open a whole store from a catalog whose entries contradict each other.
