@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::api::{Api, get_text};
 use crate::nvme::{Host, HostConfig};
+use crate::report;
 use crate::scenario::RECOVERY_TIMEOUT;
 use crate::volume::{Device, MAX_REQUEST_BLOCK_COUNT, Volume, WriteKind, find_attachment};
 
@@ -259,6 +260,7 @@ impl Load {
     pub async fn overload_volumes(&self, host_indexes: Range<usize>, duration: Duration) -> Result<()> {
         let (deadline, mut devices) = (Instant::now() + duration, self.list_devices());
         devices.retain(|device| host_indexes.contains(&device.host.config.index));
+        let request_count = Cell::new(0);
         let streams = (0..OVERLOADED_VOLUME_COUNT * OVERLOAD_QUEUE_DEPTH).map(async |index| {
             let device = &devices[index / OVERLOAD_QUEUE_DEPTH];
             while Instant::now() < deadline {
@@ -268,12 +270,14 @@ impl Load {
                     0 => device.read_blocks(range).await,
                     _ => device.write_blocks(range, WriteKind::Data).await,
                 }
+                request_count.update(|count| count + 1);
             }
         });
-        timeout(duration + RECOVERY_TIMEOUT, join_all(streams))
-            .await
-            .context("a large request stalled")
-            .map(drop)
+        timeout(duration + RECOVERY_TIMEOUT, join_all(streams)).await.context("a large request stalled")?;
+        // By Little's law, this gives the part of a pause that the overload's own queue explains.
+        let elapsed = duration + deadline.elapsed();
+        report::log(format!("the overload completed {} requests in {elapsed:?}", request_count.get()));
+        Ok(())
     }
 
     /// The workers submit no requests until `operation` completes.

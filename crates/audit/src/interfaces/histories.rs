@@ -1,6 +1,7 @@
 //! Writes that a recovery has given up never return, and reachable ones are never given up.
 
 use anyhow::{Result, ensure};
+use serde_json::json;
 
 use super::hosts::{LOOPBACK, start_multipath_host};
 use super::local_cluster::{HOST_NQN, LocalCluster, list_field, wait_until};
@@ -21,12 +22,13 @@ async fn run_script(cluster: &LocalCluster, script: &str) -> Result<()> {
     cluster.run(&format!("{FUNCTIONS}{script}")).await.map(drop)
 }
 
-/// Starts three nodes, and returns a fully written volume.
-async fn start_with_volume(cluster: &mut LocalCluster) -> Result<Device> {
-    cluster.start_with_policy("--nodes 3", "").await?;
-    cluster.run(&format!("voldrain create volume db --size 1MiB --host {HOST_NQN}")).await?;
+/// Starts the cluster, and returns a fully written volume on its first three nodes.
+async fn start_with_volume(cluster: &mut LocalCluster, options: &str) -> Result<Device> {
+    cluster.start_with_policy(options, "").await?;
+    let nodes = ["node-0", "node-1", "node-2"];
+    let request = json!({"name": "db", "size": "1MiB", "hosts": [HOST_NQN], "replica_nodes": nodes});
+    let record = cluster.api.post("/v1/volumes", request).await?;
     let host = start_multipath_host(cluster, LOOPBACK).await?;
-    let record = cluster.api.get(VOLUME_PATH).await?;
     let device = Device::new(&Volume::new(&record, 0)?, &record, &host)?;
     device.write_all_blocks().await;
     Ok(device)
@@ -60,7 +62,7 @@ async fn expect_orphan(cluster: &LocalCluster, node: &str) -> Result<()> {
 
 /// A volume is recovered from a stale replica, and a disk with the writes that this gave up then returns.
 pub async fn check_return_of_abandoned_disk(cluster: &mut LocalCluster) -> Result<()> {
-    let device = start_with_volume(cluster).await?;
+    let device = start_with_volume(cluster, "--nodes 3").await?;
     run_script(cluster, "kill_daemons node-0").await?;
     write_abandoned_history(cluster, &device).await?;
     let recover_volume = "kill_daemons node-1 node-2; save_disks node-1; erase_disks node-1 node-2
@@ -94,7 +96,7 @@ pub async fn check_return_of_abandoned_disk(cluster: &mut LocalCluster) -> Resul
 
 /// Two of three disks go back to older copies. `recover volume` keeps the writes that the third one holds.
 pub async fn check_recovery_beside_old_disks(cluster: &mut LocalCluster) -> Result<()> {
-    let device = start_with_volume(cluster).await?;
+    let device = start_with_volume(cluster, "--nodes 3").await?;
     let copy_disks = "kill_daemons node-0 node-1 node-2; save_disks node-0 node-1
         start_daemons node-0 node-1 node-2
         voldrain wait --timeout 90s";
@@ -106,5 +108,19 @@ pub async fn check_recovery_beside_old_disks(cluster: &mut LocalCluster) -> Resu
         voldrain replace node node-1 --accept-data-loss
         voldrain wait --timeout 5s || voldrain recover volume db --from-node node-0 --accept-data-loss";
     run_script(cluster, restore_disks).await?;
+    check_all_replicas(cluster, &device).await
+}
+
+/// Nodes that lose their disks at each reboot do not retire while that would leave a write on one disk.
+pub async fn check_ephemeral_disks(cluster: &mut LocalCluster) -> Result<()> {
+    let device = start_with_volume(cluster, "--nodes 4 --node-setting ephemeral_disk=true").await?;
+    cluster.expect_exit(3, "voldrain drain node-0 node-1 --label patch --retire --timeout 3s").await?;
+    cluster.run("voldrain uncordon node-0 node-1 --label patch --wait").await?;
+    let reboot_nodes = "for node in node-0 node-1 node-2; do
+            voldrain drain $node --label patch --retire
+            kill_daemons $node; erase_disks $node; start_daemons $node
+            voldrain uncordon $node --label patch --wait
+        done";
+    run_script(cluster, reboot_nodes).await?;
     check_all_replicas(cluster, &device).await
 }

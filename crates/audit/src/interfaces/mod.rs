@@ -66,6 +66,7 @@ pub async fn check_interfaces(binary: &Path, log_directory: &Path) -> Result<()>
         blockers::check_silent_destination,
         histories::check_return_of_abandoned_disk,
         histories::check_recovery_beside_old_disks,
+        histories::check_ephemeral_disks,
         security::check_roles,
         security::check_ca_rotation,
         security::check_certificate_renewal,
