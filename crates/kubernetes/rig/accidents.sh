@@ -21,30 +21,46 @@ stop_operator() {
     kubectl wait pod "$(select_component operator)" --for delete --timeout 120s >/dev/null
 }
 
-# One pass of Karpenter's drain, which skips the pods of a Node and those that tolerate its taint. Succeeds once none is left.
-evict_as_karpenter() {
+# Karpenter skips the pods of a Node and those that tolerate its taint.
+KARPENTER_POD_FILTER='select(any(.metadata.ownerReferences[]?; .kind == "Node") | not)
+    | select(any(.spec.tolerations[]?; (.key // "karpenter.sh/disrupted") == "karpenter.sh/disrupted"
+        and (.effect // "NoSchedule") == "NoSchedule") | not)'
+# Cluster Autoscaler skips the pods of a DaemonSet that opt out.
+AUTOSCALER_POD_FILTER='select(.metadata | .ownerReferences[0].kind != "DaemonSet"
+    or .annotations["cluster-autoscaler.kubernetes.io/enable-ds-eviction"] != "false")'
+
+# Tries to evict the pods of node $1 that the jq filter $2 selects. Succeeds once none is left.
+evict_pods() {
     local pod pods
-    pods=$(kubectl get pods --field-selector "spec.nodeName=$1" -o json | jq -r '.items[]
-        | select(any(.metadata.ownerReferences[]?; .kind == "Node") | not)
-        | select(any(.spec.tolerations[]?; (.key // "karpenter.sh/disrupted") == "karpenter.sh/disrupted"
-            and (.effect // "NoSchedule") == "NoSchedule") | not) | .metadata.name') || return
+    pods=$(kubectl get pods --field-selector "spec.nodeName=$1" -o json | jq -r ".items[] | $2 | .metadata.name") || return
     for pod in $pods; do evict_pod "$pod" || true; done
     [ -z "$pods" ]
 }
 
-check_karpenter() {
-    local node=${STORAGE_NODES[-1]} pod
+# Drains a storage node as an autoscaler does, and returns it to service.
+scale_down_node() {
+    local taint=$1 pod_filter=$2 node=${STORAGE_NODES[-1]} pod
     run_voldrain create volume tenant --size 8MiB --replica-nodes "$node,${STORAGE_NODES[0]},${STORAGE_NODES[1]}" >/dev/null
     pod=$(find_pod storage "$node")
     expect_refusal 'disruption budget' evict_pod "$pod"
-    kubectl taint node "$node" karpenter.sh/disrupted:NoSchedule >/dev/null
-    wait_until evict_as_karpenter "$node"
+    kubectl taint node "$node" "$taint:NoSchedule" >/dev/null
+    wait_until evict_pods "$node" "$pod_filter"
     check_json '.[0] | .replica_count == 0 and .online' run_voldrain get nodes "$node" >/dev/null ||
         fail "the drain ended before the evacuation"
     [ "$(find_pod storage "$node")" = "$pod" ] || fail "the storage pod was evicted"
-    kubectl taint node "$node" karpenter.sh/disrupted- >/dev/null
+    kubectl taint node "$node" "$taint-" >/dev/null
     wait_until_schedulable
     run_voldrain delete volume tenant >/dev/null
+}
+
+check_karpenter() {
+    scale_down_node karpenter.sh/disrupted "$KARPENTER_POD_FILTER"
+}
+
+check_autoscaler() {
+    check_json '.items | all(.metadata.annotations["cluster-autoscaler.kubernetes.io/safe-to-evict"] == "true")' \
+        kubectl get pods "$(select_component guard)" >/dev/null || fail "a guard prevents the choice of its node"
+    scale_down_node ToBeDeletedByClusterAutoscaler "$AUTOSCALER_POD_FILTER"
 }
 
 has_backup() {
@@ -126,4 +142,24 @@ check_partition() {
     kubectl exec third -- sync /data/starts
     helm rollback voldrain "$(helm history voldrain --namespace voldrain --max 1 -o json | jq '.[0].revision')" --namespace voldrain >/dev/null
     delete_pod third
+}
+
+get_leader() {
+    run_voldrain status -o json | jq -er .leader
+}
+
+# Needs etcd. The leader's machine loses power without a drain, and a standby provisions and attaches a volume.
+check_standby() {
+    local leader node
+    leader=$(get_leader)
+    node=$(kubectl get pod "$leader" -o 'jsonpath={.spec.nodeName}')
+    power_off_machine "$node"
+    format_claim standby ext4 64Mi | kubectl apply -f - >/dev/null
+    start_pod standby guest-2 standby 'date >/data/time; sync /data/time; touch /tmp/written; sleep infinity'
+    wait_until kubectl exec standby -- test -e /tmp/written
+    log_step "a volume was mounted while $node and $leader were down"
+    delete_pod standby
+    power_on_machine "$node"
+    wait_until_schedulable
+    wait_until check_json '.status.readyReplicas == 3' kubectl get statefulset voldrain-controller
 }

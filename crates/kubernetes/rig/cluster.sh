@@ -15,6 +15,10 @@ fail() {
     exit 1
 }
 
+has_etcd() {
+    [ "${VOLDRAIN_RIG_STORE:-}" = etcd ]
+}
+
 wait_until() {
     local deadline=$((SECONDS + 300))
     until "$@" >"$RIG/wait.log" 2>&1; do
@@ -40,12 +44,10 @@ start_control_plane() {
     ip link add bridge0 type bridge
     ip address add "$API_ADDRESS/24" dev bridge0
     ip link set bridge0 address 02:00:00:00:00:01 up
-    # There is neither DNS nor a proxy for services. The pods behind them run on one machine.
-    printf '%s\n' '127.0.0.1 localhost' "192.0.2.${HOST_NUMBERS[system]} voldrain-operator.voldrain.svc \
-voldrain-controller-0.voldrain-controller.voldrain.svc" >"$RIG/share/hosts"
-    for name in 0 1 2; do
-        echo "192.0.2.${HOST_NUMBERS[storage-$((name + 1))]} voldrain-etcd-$name-0.voldrain-etcd.voldrain.svc"
-    done >>"$RIG/share/hosts"
+    # There is no proxy for services, and DNS only with etcd, so these pods run on a known machine.
+    local host_names=(voldrain-operator.voldrain.svc)
+    has_etcd || host_names+=(voldrain-controller-0.voldrain-controller.voldrain.svc)
+    printf '%s\n' '127.0.0.1 localhost' "192.0.2.${HOST_NUMBERS[system]} ${host_names[*]}" >"$RIG/share/hosts"
     openssl req -x509 -newkey rsa:2048 -nodes -keyout "$RIG/ca.key" -out "$RIG/share/api.crt" -subj /CN=rig 2>/dev/null
     openssl req -x509 -newkey rsa:2048 -nodes -keyout "$RIG/api.key" -out "$RIG/api.crt" -subj /CN=api \
         -CA "$RIG/share/api.crt" -CAkey "$RIG/ca.key" -addext basicConstraints=CA:FALSE \
@@ -66,6 +68,11 @@ voldrain-controller-0.voldrain-controller.voldrain.svc" >"$RIG/share/hosts"
     kube-controller-manager "${flags[@]}" --service-account-private-key-file "$RIG/api.key" \
         --root-ca-file "$RIG/share/api.crt" --flex-volume-plugin-dir "$RIG/flex" >"$RIG/controller-manager.log" 2>&1 &
     kube-scheduler "${flags[@]}" >"$RIG/scheduler.log" 2>&1 &
+    if has_etcd; then
+        # The lifetimes of records are those of kubeadm.
+        printf '%s\n' 'cluster.local {' "bind $API_ADDRESS" 'cache 30' 'kubernetes {' "kubeconfig $KUBECONFIG" 'ttl 30' '}' '}' >"$RIG/Corefile"
+        coredns -conf "$RIG/Corefile" >"$RIG/coredns.log" 2>&1 &
+    fi
 }
 
 # Writes the /var/lib of a new node, with the images in $@ unpacked, to $RIG/template.

@@ -28,6 +28,8 @@ address: $NODE_ADDRESS
 authentication: {anonymous: {enabled: true}, webhook: {enabled: false}}
 authorization: {mode: AlwaysAllow}
 cgroupsPerQOS: false
+clusterDNS: [192.0.2.225]
+clusterDomain: cluster.local
 enforceNodeAllocatable: []
 failSwapOn: false
 healthzPort: 0

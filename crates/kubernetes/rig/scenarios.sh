@@ -7,7 +7,7 @@ STORAGE_NODES=(storage-1 storage-2 storage-3 storage-4)
 VALUES=(--values "$SOURCE/values.yaml")
 # The machine with the embedded store has a guard too.
 OTHER_GUARD_COUNT=1
-if [ "${VOLDRAIN_RIG_STORE:-}" = etcd ]; then
+if has_etcd; then
     VALUES+=(--values "$SOURCE/values-etcd.yaml")
     OTHER_GUARD_COUNT=0
 fi
@@ -43,8 +43,17 @@ install_chart() {
  spec: {group: cluster.x-k8s.io, scope: Namespaced, names: {kind: Machine, plural: machines},
   versions: [{name: v1beta2, served: true, storage: true, schema: {openAPIV3Schema: {type: object}}}]}}
 YAML
-    upgrade_chart
+    if [ -n "$PREVIOUS_RELEASE" ]; then
+        local OTHER_GUARD_COUNT=0
+        helm install voldrain "$PREVIOUS_RELEASE/packaging/helm/voldrain" --namespace voldrain --create-namespace \
+            --values "$PREVIOUS_RELEASE/crates/kubernetes/rig/values.yaml" --set image.tag=previous >"$RIG/helm.log"
+    else
+        upgrade_chart
+    fi
     wait_until_schedulable
+    wait_until check_json '.status.numberReady == 4' kubectl get daemonset voldrain-storage
+    check_json '[.items[].status | .initContainerStatuses[], .containerStatuses[]] | all(.restartCount == 0)' \
+        kubectl get pods "$(select_component storage)" >/dev/null || fail "a container of a storage pod has exited"
     log_step "the storage nodes are online"
     wait_until check_json '[.items[].spec.drivers[]?] | length == 2' kubectl get csinodes
     log_step "the node plugins are registered"
@@ -135,7 +144,7 @@ start_postgres() {
 
 # Runs pgbench while the command $2... runs, and prints the longest gap between commits.
 run_pgbench() {
-    local name=$1 pid gap_s log=$RIG/pgbench-$1.log
+    local name=$1 pid gap_s start_time=$SECONDS log=$RIG/pgbench-$1.log
     kubectl exec postgres -- pgbench -h /tmp --no-vacuum --client 2 --rate 50 --time 3600 --log --log-prefix "/tmp/log-$name" \
         >"$RIG/pgbench.out" 2>&1 &
     pid=$!
@@ -147,6 +156,8 @@ run_pgbench() {
     kubectl exec postgres -- bash -c "cat /tmp/log-$name.*" >"$log"
     gap_s=$(awk '{ time = $5 + $6 / 1e6; if (NR > 1 && time - last > gap) gap = time - last; last = time } END { printf "%.3f", gap }' "$log")
     log_step "$name: $(wc -l <"$log") transactions, longest gap $gap_s s"
+    # A gap without a wait here is that of a guest short of CPU.
+    run_voldrain top waits --since "$((SECONDS - start_time))s" --limit 1 >&2
     awk "BEGIN { exit !($(wc -l <"$log") > 0 && $gap_s < $PAUSE_LIMIT_S) }" || fail "the gap is over $PAUSE_LIMIT_S s"
 }
 
@@ -180,6 +191,17 @@ check_patching() {
 
 check_upgrade() {
     run_under_postgres restart_node_plugins upgrade_storage_pods
+}
+
+upgrade_release() {
+    upgrade_storage_pods
+    kubectl rollout status daemonset voldrain-csi-node --timeout 300s >/dev/null
+}
+
+# Needs VOLDRAIN_PREVIOUS_RELEASE, and must be the first scenario.
+check_release() {
+    [ -n "$PREVIOUS_RELEASE" ] || fail "set VOLDRAIN_PREVIOUS_RELEASE"
+    run_under_postgres upgrade_release
 }
 
 check_fencing() {
