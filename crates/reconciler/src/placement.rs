@@ -87,7 +87,8 @@ impl Reservations {
         let [reserved_bytes, released_bytes] =
             [&self.node_bytes, &self.released_bytes].map(|bytes| *bytes.get(&node.record.id).unwrap_or(&0));
         let allocated_bytes = node.index.allocated_bytes + node.index.delta_bytes + reserved_bytes;
-        (allocated_bytes + added_bytes - released_bytes) as f64 / node.record.capacity_bytes.max(1) as f64
+        (allocated_bytes.saturating_add(added_bytes) - released_bytes) as f64
+            / node.record.capacity_bytes.max(1) as f64
     }
 
     pub fn get_target_count(&self, node: &Node) -> u64 {
@@ -178,26 +179,31 @@ pub fn find_best_node(
     ids: impl Iterator<Item = NodeId>,
 ) -> Option<(Location, usize)> {
     let peer_count = placement.peer_nodes.len();
-    let rank_node = |node: &Node| {
-        let (id, disk) = (node.record.id, reservations.choose_disk(node, placement)?);
+    let mut best = None;
+    for node in ids.filter_map(|id| cluster.nodes.get(&id)) {
+        let id = node.record.id;
+        let delta_count = if placement.is_delta { node.index.delta_count } else { 0 };
+        let cost =
+            (delta_count, reservations.get_fill(node, placement.size_bytes).to_bits(), node.index.load_iops);
+        // Most nodes would lose even without a drawback, so their disks and domains are not examined.
+        if best.is_some_and(|(best_rank, _)| best_rank <= (0, false, cost))
+            || !node.is_schedulable()
+            || placement.excluded_nodes.contains(&id)
+        {
+            continue;
+        }
+        let Some(disk) = reservations.choose_disk(node, placement) else { continue };
         let (lacks_space, is_overfull, _) = reservations.get_disk_cost(node, disk, placement);
         // Any node that has the space is better than one that lacks it.
         let penalty = count_shared_domains(cluster, &placement.peer_nodes, id)
             + peer_count * usize::from(placement.avoided_nodes.contains(&id))
             + (2 * peer_count + 1) * usize::from(lacks_space);
-        let fill = reservations.get_fill(node, placement.size_bytes);
-        let delta_count = if placement.is_delta { node.index.delta_count } else { 0 };
-        Some((
-            Location { node: id, disk },
-            penalty,
-            (is_overfull, delta_count, fill.to_bits(), node.index.load_iops),
-        ))
-    };
-    ids.filter_map(|id| cluster.nodes.get(&id))
-        .filter(|node| node.is_schedulable() && !placement.excluded_nodes.contains(&node.record.id))
-        .filter_map(rank_node)
-        .min_by_key(|&(_, penalty, cost)| (penalty, cost))
-        .map(|(location, penalty, _)| (location, penalty))
+        let rank = (penalty, is_overfull, cost);
+        if best.is_none_or(|(best_rank, _)| rank < best_rank) {
+            best = Some((rank, Location { node: id, disk }));
+        }
+    }
+    best.map(|((penalty, ..), location)| (location, penalty))
 }
 
 /// Returns the constraints on a new member of `volume` beside `members`.
