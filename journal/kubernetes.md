@@ -80,3 +80,10 @@ and waits 5 s before it registers, and removes its own at exit for the sake of a
 storage pod became ready, and one of three new ones did not start in 5 minutes, because the kubelet did not see the sidecar running. The rig
 had asked only voldrain whether its nodes were online, and passed until a rollout met that race. The container now runs
 with `--always`, beside the node instead of before it, and the rig checks readiness and restart counts.
+
+## Three controllers
+
+The rig first had no DNS, so even with etcd it ran one controller on a machine that stayed up. With CoreDNS and three
+controllers on the storage machines, `helm upgrade` restarted no storage pod while one machine was down: a rollout
+spares the other machines of the control plane. `--no-health-gate` would also have dropped the checks of latency and
+redundancy. Deleting a storage pod stops no controller, and the operator now says so with `--daemon-only`.

@@ -36,6 +36,9 @@ pub struct RolloutSettings {
     /// Node names, host names or addresses of machines that run a controller or an etcd member. Added to the
     /// stored ones, and to those in the leader's configuration.
     pub control_plane_hosts: Vec<String>,
+    /// The command restarts no controller and no etcd member, so their machines count as ordinary nodes. Applies
+    /// until the next request that starts or resumes the rollout.
+    pub daemon_only: bool,
 }
 
 impl RolloutSettings {

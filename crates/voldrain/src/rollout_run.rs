@@ -49,6 +49,9 @@ pub struct RunArgs {
     /// May be repeated
     #[arg(long = "control-plane-node", value_name = "NODE")]
     control_plane_nodes: Vec<String>,
+    /// In this run the command restarts only the node's daemon, and no controller or etcd member beside it
+    #[arg(long, conflicts_with = "control_plane_nodes")]
+    daemon_only: bool,
     #[command(flatten)]
     nodes: NodeSelection,
 
@@ -125,6 +128,7 @@ impl RunArgs {
                 max_latency_ms: convert(self.max_latency),
                 max_degraded_volumes: self.max_degraded_volumes,
                 health_gate_disabled: self.no_health_gate,
+                daemon_only: self.daemon_only,
                 control_plane_hosts: [
                     self.control_plane_nodes,
                     resolve_host_aliases(&controller_hosts).await,

@@ -116,7 +116,16 @@ async fn upgrade_storage_pods(operator: &Operator, cluster: &ClusterSettings) ->
 async fn run_rollout(release: &str, label: &str, wave_size: u32, nodes: &[String]) -> Result<()> {
     tracing::info!(label, node_count = nodes.len(), "restarting storage pods");
     let mut command = tokio::process::Command::new("voldrain");
-    command.args(["rollout", "run", "--label", label, "--wave-size", &wave_size.to_string(), "--exec"]);
+    command.args([
+        "rollout",
+        "run",
+        "--daemon-only",
+        "--label",
+        label,
+        "--wave-size",
+        &wave_size.to_string(),
+        "--exec",
+    ]);
     // The name of a release needs no quoting.
     command.arg(format!("voldrain-kubernetes restart-storage-pod --release {release} {{node}}")).args(nodes);
     let status = command.kill_on_drop(true).status().await.context("cannot run voldrain")?;

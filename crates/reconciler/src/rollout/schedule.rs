@@ -53,7 +53,10 @@ impl<'a> Availability<'a> {
         Self {
             cluster,
             measurements,
-            control_plane_nodes: measurements.find_control_plane_nodes(cluster, &hosts),
+            control_plane_nodes: match rollout.settings.daemon_only {
+                true => BTreeSet::new(),
+                false => measurements.find_control_plane_nodes(cluster, &hosts),
+            },
         }
     }
 

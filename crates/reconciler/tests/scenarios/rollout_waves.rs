@@ -194,6 +194,20 @@ fn wave_takes_one_control_plane_machine_and_none_while_the_quorum_is_at_risk() {
 }
 
 #[test]
+fn rollout_of_daemons_alone_does_not_wait_for_the_control_plane() {
+    let mut model = Model::new(9, 3);
+    model.create_fleet(45);
+    model.core.set_measurements(FleetMeasurements {
+        control_plane_hosts: get_names(&[0, 3, 6]),
+        is_store_quorum_at_risk: true,
+        ..Default::default()
+    });
+    let settings = RolloutSettings { daemon_only: true, ..Default::default() };
+    model.execute(Command::StartRollout(build_request(3, settings))).unwrap();
+    assert_eq!(Vec::from_iter(model.finish_rollout().iter().map(Vec::len)), [3, 3, 3]);
+}
+
+#[test]
 fn machine_of_the_only_controller_is_ok_to_stop_only_once_it_is_retired() {
     let mut model = Model::new(4, 4);
     model.create_fleet(20);

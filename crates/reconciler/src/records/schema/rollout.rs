@@ -44,6 +44,7 @@ define_schema! {
         10 => max_degraded_volumes: Option<u64>,
         11 => health_gate_disabled: bool,
         12 => control_plane_hosts: Vec<String>,
+        13 => daemon_only: bool,
     }
 
     message HealthBaseline for crate::HealthBaseline {
