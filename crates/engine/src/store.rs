@@ -3,13 +3,14 @@
 //! Invariant: after a failed write or flush nothing more is written, so the log and the last checkpoint
 //! stay valid.
 
+mod replica_store;
+
 use std::io;
-use std::ops::Range;
 use std::time::Duration;
 
 use voldrain_disk_io::{Completion, DirectoryLock, IoQueue, Output, Request};
-use voldrain_storage::{DiskActivity, LogIndex, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent};
-use voldrain_types::{DiskKey, ReplicaId, SequenceNumber, Timestamp, VolumeId};
+use voldrain_storage::{LogIndex, Record, ReplicaState, ReplicaStore, StoreEvent};
+use voldrain_types::{ReplicaId, SequenceNumber, Timestamp};
 
 use crate::admission::{Admission, log_action};
 use crate::cache::{Cache, PageKind};
@@ -18,7 +19,6 @@ use crate::containers;
 use crate::context::Context;
 use crate::devices::Waiter;
 use crate::disk::StoreReport;
-use crate::disk_probe::DiskProbe;
 use crate::format::messages::Summary;
 use crate::format::pages::PagePointer;
 use crate::format::{BLOCK_BYTES, GROUP_BLOCKS, REGION_BLOCKS, get_unit_blocks};
@@ -27,7 +27,7 @@ use crate::page_repair::PageRepairs;
 use crate::query::{Queries, QueryKind};
 use crate::read_retry::{IMMEDIATE_READ_ATTEMPTS, MAX_READ_ATTEMPTS};
 use crate::reclaim::Reclaimer;
-use crate::record::{Action, DataSource, align_record_data, validate_record};
+use crate::record::{Action, DataSource};
 use crate::replica::Health;
 use crate::{SpaceUsage, StoreStatistics};
 
@@ -531,130 +531,5 @@ impl Store {
 impl Drop for Store {
     fn drop(&mut self) {
         self.context.devices.io.disk.remove_store(self.report_key);
-    }
-}
-
-impl ReplicaStore for Store {
-    fn list_replicas(&self) -> Vec<ReplicaId> {
-        self.context.replicas.list_ids()
-    }
-
-    fn get_state(&self, replica: ReplicaId) -> Option<&ReplicaState> {
-        let logged_state = &self.context.replicas.get_replica(replica)?.state;
-        Some(self.admission.get_queued_state(replica).unwrap_or(logged_state))
-    }
-
-    fn is_damaged(&self, replica: ReplicaId) -> bool {
-        self.context.replicas.get_replica(replica).is_some_and(|replica| replica.health == Health::Damaged)
-    }
-
-    fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId) {
-        if self.context.replicas.get_replica(replica).is_none() {
-            let index = self.generate_index();
-            log_action(&mut self.context, replica, Some(index), &Action::Create(volume), DataSource::Logged);
-            if let Some(reason) = self.get_failure().map(str::to_owned) {
-                self.fail_replica(replica, Health::Failed, &reason);
-            }
-        }
-    }
-
-    fn delete_replica(&mut self, replica: ReplicaId) -> Option<LogIndex> {
-        self.context.replicas.get_replica(replica)?;
-        self.queries.cancel_queries(|query_replica, _| query_replica == replica);
-        self.admission.remove_queue(&mut self.context, replica);
-        let index = self.generate_index();
-        log_action(&mut self.context, replica, Some(index), &Action::Delete, DataSource::Logged);
-        self.deletion_frame_end = self.context.log.get_head().number + 1;
-        (self.get_failure().is_none() || self.unrecovered_summary.is_some()).then_some(index)
-    }
-
-    fn submit_record(&mut self, replica: ReplicaId, mut record: Record) -> LogIndex {
-        let Some(state) = self.get_state(replica).filter(|_| self.is_usable(replica)) else {
-            return self.last_index;
-        };
-        // In the log, an invalid record would make every later replay fail.
-        if let Err(reason) = validate_record(state, &record) {
-            self.fail_replica(replica, Health::Failed, &reason);
-            return self.last_index;
-        }
-        let io = &self.context.devices.io;
-        if let Record::Install { extents, progress } = &record {
-            let data_bytes = extents.iter().map(|extent| extent.get_data_length() as u64).sum();
-            io.disk.charge_optional_work(io.now, 1, data_bytes);
-            self.is_copy_paced = true;
-            // A copy into a gap has only some of the writes.
-            if progress.is_none() {
-                self.page_repairs.note_copy(replica, extents);
-            }
-        }
-        align_record_data(&mut record, &io.pool);
-        self.submit_action(replica, Action::Apply(record))
-    }
-
-    fn start_read(&mut self, tag: u64, replica: ReplicaId, blocks: Range<u64>) {
-        self.queries.submit_query(&mut self.context, &self.admission, tag, replica, blocks, QueryKind::Read);
-    }
-
-    fn start_scan(
-        &mut self,
-        tag: u64,
-        replica: ReplicaId,
-        blocks: Range<u64>,
-        mode: ScanMode,
-        max_bytes: usize,
-    ) {
-        self.has_input = true;
-        self.queries.submit_query(
-            &mut self.context,
-            &self.admission,
-            tag,
-            replica,
-            blocks,
-            QueryKind::Scan { mode, max_bytes },
-        );
-    }
-
-    fn is_congested(&self) -> bool {
-        let io = &self.context.devices.io;
-        self.get_failure().is_none()
-            && (io.disk.get_start_time(io.now) > io.now
-                || self.context.log.has_full_frame(io.now)
-                || self.admission.is_writeback_behind(&self.context))
-    }
-
-    fn get_activity(&self) -> DiskActivity {
-        self.context.devices.io.get_activity()
-    }
-
-    fn set_probe_rate(&mut self, _: DiskKey, iops: u32) {
-        let (file, size_bytes) = self.context.log.get_permanent_prefix();
-        self.context.devices.io.probe =
-            DiskProbe::new(file, size_bytes, iops).filter(|_| matches!(self.lifecycle, Lifecycle::Running));
-    }
-
-    fn is_waiting_for_space(&self, replica: ReplicaId) -> bool {
-        self.context.devices.containers.is_full() && self.admission.get_queued_state(replica).is_some()
-    }
-
-    fn has_unreadable_log(&self, _: DiskKey) -> bool {
-        self.unrecovered_summary.is_some()
-    }
-
-    fn discard_unreadable_log(&mut self, _: DiskKey) {
-        let Some(summary) = self.unrecovered_summary.take() else { return };
-        self.lifecycle = Lifecycle::Running;
-        for id in self.list_replicas() {
-            let replica = self.context.replicas.get_replica_mut(id);
-            replica.into_iter().filter(|replica| replica.health == Health::Failed).for_each(|replica| {
-                replica.health = Health::Usable;
-            });
-        }
-        if let Err(error) = self.finish_recovery(summary, true) {
-            self.fail_store(error.to_string());
-        }
-    }
-
-    fn poll_event(&mut self) -> Option<StoreEvent> {
-        self.context.events.pop_front()
     }
 }
