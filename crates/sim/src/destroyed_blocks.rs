@@ -80,15 +80,20 @@ impl World {
         self.wait_for_idle_hosts()?;
         self.attach_detached_volumes()?;
         for (uuid, block) in self.environment.monitor.destroyed_blocks.clone() {
-            let has_volume = |index: &usize| self.list_namespaces(*index).iter().any(|(_, id)| *id == uuid);
-            let Some(index) = (0..self.hosts.len()).find(has_volume) else { continue };
+            let find_namespace =
+                |index| Some((index, self.list_namespaces(index).into_iter().find(|(_, id)| *id == uuid)?));
+            let Some((index, namespace)) = (0..self.hosts.len()).find_map(find_namespace) else { continue };
             self.run_until(SETTLE_TIMEOUT, |world| {
-                let is_found = world.hosts[&index].volumes.values().any(|info| info.uuid == uuid);
+                let is_found =
+                    world.hosts[&index].volumes.values().any(|info| (info.nsid, info.uuid) == namespace);
                 (!is_found).then(|| format!("host {index} does not find volume {uuid}"))
             })?;
             let host = self.hosts.get_mut(&index).expect("the host exists");
-            let (&key, info) =
-                host.volumes.iter().rfind(|(_, info)| info.uuid == uuid).expect("it was found");
+            let (&key, info) = host
+                .volumes
+                .iter()
+                .find(|(_, info)| (info.nsid, info.uuid) == namespace)
+                .expect("it was found");
             let count = BLOCK_SIZE as u32 / info.block_size;
             host.submit_request(
                 &mut self.environment,
