@@ -18,6 +18,8 @@ const MIN_LATE_TIME_PER_REQUEST_US: f64 = 2000.0;
 /// In bytes per microsecond. Above it, load may explain the latency.
 const MAX_WORK_RATE: f64 = 1.0;
 const OUTLIER_FACTOR: f64 = 8.0;
+/// Most requests of a disk with a long latency tail are not late, so the last few say nothing about its mean.
+const REFERENCE_REQUEST_COUNT: f64 = 64.0;
 /// A slow disk may have rounds with only background requests, which are never late.
 const MAX_GAP_ROUND_COUNT: u32 = 2;
 
@@ -43,14 +45,14 @@ impl LatePeriod {
 #[derive(Default)]
 pub(super) struct LightLoadDetector {
     periods: BTreeMap<NodeId, LatePeriod>,
-    /// The late time of a request in each node's latest round with any, because quiet disks work in different rounds.
-    latest_late_times_us: BTreeMap<NodeId, f64>,
+    /// The mean late time of each node's latest requests, and their number. Quiet disks work in different rounds.
+    recent_late_times_us: BTreeMap<NodeId, (f64, f64)>,
 }
 
 impl LightLoadDetector {
     pub fn retain_nodes(&mut self, is_kept: impl Fn(NodeId) -> bool) {
         self.periods.retain(|id, _| is_kept(*id));
-        self.latest_late_times_us.retain(|id, _| is_kept(*id));
+        self.recent_late_times_us.retain(|id, _| is_kept(*id));
     }
 
     /// Returns the nodes whose disks are slow in this round.
@@ -62,10 +64,12 @@ impl LightLoadDetector {
     ) -> Vec<(NodeId, Finding)> {
         let disks = disks.iter().filter(|disk| disk.request_count > 0 || disk.late_time_us > 0);
         for disk in disks.clone() {
-            self.latest_late_times_us
-                .insert(disk.node, disk.late_time_us as f64 / disk.request_count.max(1) as f64);
+            let (mean_us, count) = self.recent_late_times_us.entry(disk.node).or_default();
+            let total_count = *count + disk.request_count.max(1) as f64;
+            *mean_us = (*mean_us * *count + disk.late_time_us as f64) / total_count;
+            *count = total_count.min(REFERENCE_REQUEST_COUNT);
         }
-        let median_us = get_median(self.latest_late_times_us.values().copied());
+        let median_us = get_median(self.recent_late_times_us.values().map(|(mean_us, _)| *mean_us));
         let mut slow_disks = Vec::new();
         for disk in disks {
             let mut period =

@@ -380,6 +380,25 @@ fn rebuild_names_the_absent_nodes_and_their_volumes_wait() {
 }
 
 #[test]
+fn empty_disk_takes_no_name_while_a_rebuild_knows_no_node() {
+    let mut model = Model::new(4, 4);
+    model.create_volume(&[0, 1, 2]);
+    kill_nodes(&mut model, 0..4);
+    model.nodes[3].inventory = Default::default();
+    model.store.clear();
+    model.restart_controller();
+    restart_nodes(&mut model, [3]);
+    model.execute(build_rebuild()).unwrap();
+    model.kill_node(3);
+    model.erase_node(2);
+    restart_nodes(&mut model, [2]);
+    assert_eq!(model.core.get_summary().node_count, 0);
+    restart_nodes(&mut model, 0..2);
+    assert_eq!(model.core.get_summary().node_count, 4);
+    assert_eq!(model.get_node(2).refused_disks.len(), 1);
+}
+
+#[test]
 fn holders_are_in_different_failure_domains_and_no_command_waits_for_a_silent_one() {
     let mut model = Model::new(9, 3);
     model.change_node(0, |node| node.is_cut_off = true);
