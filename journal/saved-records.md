@@ -25,10 +25,24 @@ empty store that has taken the cluster's identifier from the nodes.
 | A holder that sends heartbeats will confirm its save, so a command needs no deadline | A test whose nodes read nothing: `drain` waited 120 s | A holder is replaced after 500 ms, and a command waits 2 s at most |
 | A command that changes nothing needs no version | Simulator seed 84 with rebuilds: `uncordon` of a label that was not adopted yet was confirmed, and the label came back | Until all nodes report, such a command takes a version. Deleting an unknown volume is refused, and after a rebuild so is creating one |
 | A node's tombstone can be applied at once | Seed 80 of the random commands: its namesake was written before its removal | The removal follows in a later pass |
-| Every confirmed label survives | Seeds 34 and 138: the controller was cut off from all nodes, or all were down | Left, and stated in the guarantees. Refusing commands then would block the repair of such a cluster |
+| Every confirmed label survives | Seeds 34 and 138: the controller was cut off from all nodes, or all were down | Refusing commands then would block the repair of such a cluster. The change stands, but its command fails unless a node has saved it |
+| A new leader may report `retired` from its records | Seed 1010300779: after a rollback in place it did so for a node that had been uncordoned | It waits for the running nodes, as rollouts and `wait` already did |
 
-A volume that was deleted after the backup continues if all its members missed the deletion, kept running, and confirm it
-while all holders are down. Its data is intact, and its new record is newer than the tombstone.
+## Deletions
+
+If all members of a volume missed its deletion and all holders are down, the members confirm it, and its new epoch was newer
+than the tombstone.
+
+| Option | Outcome |
+|---|---|
+| Every volume waits for all nodes | Rejected: one dead node would stop every failover |
+| `delete volume` waits for a member | Rejected: a volume whose nodes are gone could never be deleted |
+| A tombstone always wins | Rejected: it would delete a volume that the operator has applied and attached since |
+| The volume keeps the version that it was confirmed from, until a command names it or all nodes have reported | **Chosen** |
+
+Tombstones stay bounded. A backup from before an expired one brings back a volume without replicas and a node that is
+offline, which serve nothing, and brought back a host with its secret. A host that a holder lacks now loses its secret. Deleting
+it instead would remove the secret of a host that the holder lacks for another reason, and so fail open.
 
 ## A spare controller
 
@@ -38,6 +52,7 @@ Copied etcd directories leave no trace in etcd, so only a controller's watermark
 - The store names a revision that is at least 5 s old. A controller that has not seen it, and finds no live leader, cannot
   vouch for the store. That is a false alarm when a controller that was down for a while is the only one to return: volumes
   then wait for their members. Without the 5 s, a standby's ordinary lag would turn a power loss into a restore.
+  The alarm stays: that controller, etcd and the restarted nodes are in the same state after either event.
 - A spare that stopped less than 5 s of changes before the copy sees exactly what it would see after a power loss. That is
   the documented rollback in place.
 
@@ -50,5 +65,5 @@ for nodes about half of the time that publishing a commit takes. A drain and a f
 
 ## Size
 
-`rollback/` did not shrink: 958 lines before and 1,036 after, with the merge rule in 150 more. It now also adopts labels,
+`rollback/` did not shrink: 958 lines before and 1,057 after, with the merge rule in 150 more. It now also adopts labels,
 rollouts, settings and deletions of nodes and hosts, and 65 lines convert the inventories of 0.2.0.

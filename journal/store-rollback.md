@@ -228,3 +228,19 @@ left no trace. "No rule can see that" was true, but no rule needs to: a leader's
 revision to which it skipped. No record is rewritten for that. It also keeps a replica's lineage from confusing two histories
 with one epoch. The cost is epochs of 16 digits. The monitor now remembers the target of every epoch, and checks the next record
 against the newest one that survived.
+
+## What the strict monitor found
+
+Without its excuses, the simulator failed 35 seeds at 9aa1b4e. With only the monitor corrected, the 11 of the first two rows still failed.
+
+| Seeds | Cause | Fix (b48b70f) |
+|---|---|---|
+| 2, P1 | `delete node --force` removed a member from an unconfirmed record. That member was all that stalled a target which the lost history had replaced. A script gets a stale read | The record's epoch goes to a run that no process has, and the target stops |
+| 9, I1 | The epoch floor began with the second skipped range. *Wrong guess:* that a cluster's first leader skips one too | The floor is the end of the last range |
+| 16, P1 | After a rollback in place, the monitor returned to the newest saved record while a newer one was on its way to the target | It follows a committed record once the acknowledging node has saved it |
+| 4, P1 | It ignored a queued drop that a recovery's first transaction committed | Every first commit of a revision is checked |
+| 1, P1 | It took a required member that was rebuilt in place for one that had logged nothing | The member keeps the position that it had at that commit |
+| 3 | It still listed a deleted volume after a second restore | It remembers deletions |
+
+For the first row, withholding the record was rejected because a snapshot would erase it from the inventory. A rule in the target,
+to stop when an unconfirmed record drops a member, misses a target that starts from that record.

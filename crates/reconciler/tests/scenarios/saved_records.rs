@@ -7,7 +7,7 @@ use voldrain_api::{self as api, ErrorKind, NodeState, RolloutAction, RolloutStat
 use voldrain_reconciler::{Command, HostRecord, Record, RecordKey};
 use voldrain_types::control::HostSecret;
 
-use crate::model::Model;
+use crate::model::{Model, build_disk};
 use crate::operator::*;
 use crate::store_rollback::{has_warning, wait_for_recovery};
 
@@ -391,6 +391,7 @@ fn empty_disk_takes_no_name_while_a_rebuild_knows_no_node() {
     model.execute(build_rebuild()).unwrap();
     model.kill_node(3);
     model.erase_node(2);
+    model.nodes[2].disk = Some(build_disk(9, None));
     restart_nodes(&mut model, [2]);
     assert_eq!(model.core.get_summary().node_count, 0);
     restart_nodes(&mut model, 0..2);
