@@ -112,12 +112,17 @@ pub enum Command {
 impl Command {
     /// Whether it fails unless a record holder saves it, because a restore would undo it unnoticed. The others take
     /// effect only on the nodes that save them, or repair a cluster whose nodes cannot connect.
-    fn needs_record_holder(&self) -> bool {
+    fn needs_record_holder(&self, cluster: &ClusterState) -> bool {
+        if let Self::SetHostSecret(request) = self {
+            // The reply for an attached host names the nodes that have yet to save and apply the change.
+            return find_host(cluster, &request.host_nqn)
+                .ok()
+                .is_none_or(|id| cluster.hosts[&id].namespaces.is_empty());
+        }
         matches!(
             self,
             Self::DeleteVolume { .. }
                 | Self::SetBackground(_)
-                | Self::SetHostSecret(_)
                 | Self::DeleteHost { .. }
                 | Self::Cordon(_)
                 | Self::Uncordon(_)
@@ -202,7 +207,7 @@ impl Reconciler {
     /// Runs `command` for the identity `actor`. Exactly one `CommandFinished` with `id` follows.
     pub fn submit_command(&mut self, now: Timestamp, id: CommandId, actor: &str, command: Command) {
         self.advance_time(now);
-        let needs_record_holder = command.needs_record_holder();
+        let needs_record_holder = command.needs_record_holder(&self.cluster);
         match self.run_command(id, actor, command) {
             Ok(Some(accepted)) => {
                 self.commands.holder_commands.extend(needs_record_holder.then_some(id));
