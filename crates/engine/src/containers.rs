@@ -21,6 +21,7 @@ use crate::format::checksum::{Integrity, check_metadata, compute_metadata_checks
 use crate::format::pages::ADDRESS_LIMIT;
 use crate::format::{Address, BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES, FORMAT_VERSION, messages};
 use crate::io::{Io, Lane, Purpose, RETRY_DELAY, is_disk_full};
+use crate::punch_pacer::PunchPacer;
 use crate::read_retry::retry_read;
 
 pub const FILE_PREFIX: &str = "container-";
@@ -30,7 +31,6 @@ const HOLES_FILE_NAME: &str = "has-holes";
 const FIRST_EXTENT_OFFSET: u64 = EXTENT_BYTES;
 /// File systems lock a file while they change its extents, so each change is small.
 const MAX_GROWTH_EXTENTS: u64 = 32;
-const MAX_PUNCH_EXTENTS: u64 = 16;
 /// Free extents are given back once they have been surplus for this long.
 const SURPLUS_PERIOD: Duration = Duration::from_secs(10);
 
@@ -109,6 +109,7 @@ pub struct Containers {
     is_punching_blocks: bool,
     has_holes_file: bool,
     punch_retry_time: Timestamp,
+    punch_pacer: PunchPacer,
 }
 
 impl Containers {
@@ -123,6 +124,7 @@ impl Containers {
             resize: None,
             max_growth_extents: MAX_GROWTH_EXTENTS,
             growth_retry_time: None,
+            punch_pacer: PunchPacer::default(),
             surplus_period: None,
             punchable_extent_count: 0,
             is_punching_blocks: false,
@@ -381,7 +383,8 @@ impl Containers {
     }
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        let deadlines = [self.growth_retry_time, self.surplus_period.map(|(end, _)| end)];
+        let pause_end = self.punch_pacer.get_pause_end().filter(|_| self.punchable_extent_count > 0);
+        let deadlines = [self.growth_retry_time, self.surplus_period.map(|(end, _)| end), pause_end];
         deadlines.into_iter().flatten().min().filter(|_| self.resize.is_none())
     }
 
@@ -415,7 +418,7 @@ impl Containers {
                 self.punchable_extent_count =
                     if is_disk_full { extent_count } else { self.punchable_extent_count.min(extent_count) };
                 if self.resize.is_none() && self.punchable_extent_count > 0 {
-                    self.start_punch(io, allocator);
+                    self.start_punch(io, allocator, is_disk_full);
                 }
                 let extent = allocator.find_emptiest_extent().filter(|(_, count)| *count <= block_count);
                 self.is_punching_blocks = extent.is_some() && (self.is_punching_blocks || is_disk_full);
@@ -448,10 +451,14 @@ impl Containers {
         self.start_step(io, Resize { extents, is_growth: true, file, steps });
     }
 
-    fn start_punch(&mut self, io: &mut Io, allocator: &mut Allocator) {
-        let Some(Range { start, end }) = allocator.get_last_free_extents() else { return };
+    fn start_punch(&mut self, io: &mut Io, allocator: &mut Allocator, is_disk_full: bool) {
+        let limit = self.punch_pacer.poll_extent_limit(io.now, !is_disk_full && io.disk.has_host_io(io.now));
+        let Some(Range { start, end }) = allocator.get_last_free_extents().filter(|_| limit > 0) else {
+            return;
+        };
+        self.punch_pacer.start_punch(io.now);
         let index = (end - 1) / self.extent_count;
-        let extent_count = self.punchable_extent_count.min(MAX_PUNCH_EXTENTS) as u32;
+        let extent_count = self.punchable_extent_count.min(limit) as u32;
         let extents = start.max(self.get_extents(index).start).max(end.saturating_sub(extent_count))..end;
         self.punchable_extent_count -= extents.len() as u64;
         allocator.set_extents(extents.clone(), ExtentState::Absent);
@@ -498,11 +505,9 @@ impl Containers {
             (ResizeStep::PunchHole, Some(file)) => Operation::PunchHole { file, range },
             (ResizeStep::Flush, Some(file)) => Operation::Flush { file },
         };
-        if !resize.is_growth {
-            // With online discard, a hole costs the device about as much as a write of a fraction of it.
-            io.disk.charge_optional_work(io.now, resize.extents.len() as u64, 0);
-        }
-        let lane = if resize.is_growth { Lane::Writeback } else { Lane::Paced };
+        // A wait for the budget would count as the duration of the punch.
+        let is_self_paced = resize.is_growth || resize.steps[0] == ResizeStep::PunchHole;
+        let lane = if is_self_paced { Lane::Writeback } else { Lane::Paced };
         io.push_operation(lane, Purpose::ContainerResize, operation);
         self.resize = Some(resize);
     }
@@ -515,6 +520,9 @@ impl Containers {
     ) -> io::Result<()> {
         let mut resize = self.resize.take().expect("a resize is in flight");
         let step = resize.steps.pop_front().expect("a step is in flight");
+        if step == ResizeStep::PunchHole {
+            self.punch_pacer.finish_punch(io.now);
+        }
         match result {
             Ok(Output::File(file)) => resize.file = Some(file),
             Ok(_) => self.has_holes_file |= step == ResizeStep::SyncHolesFile,

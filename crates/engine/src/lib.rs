@@ -28,6 +28,7 @@ pub mod migration;
 mod open;
 mod page_repair;
 mod partial_extents;
+mod punch_pacer;
 mod query;
 mod read_retry;
 mod reclaim;

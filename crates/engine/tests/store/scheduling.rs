@@ -150,3 +150,34 @@ fn scan_waits_for_the_budget_while_a_slow_host_write_is_in_flight() {
     store.run_requests();
     assert!(store.get_statistics().io.read_bytes - read_bytes <= MIB);
 }
+
+#[test]
+fn slow_punches_are_small_and_rare_only_while_hosts_use_the_disk() {
+    let mut store = create_paced_store(StoreConfig::default());
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    for index in 0..150 {
+        commit_operation(&mut store, OTHER_REPLICA, build_write(index * 256, 256, 1));
+        run_until_idle(&mut store);
+    }
+    store.delete_replica(OTHER_REPLICA);
+    let (mut now, mut punch_times) = (Timestamp::ZERO, Vec::new());
+    while punch_times.len() < 20 {
+        assert!(now < Duration::from_secs(100), "only {} punches have started", punch_times.len());
+        now += Duration::from_millis(20);
+        store.set_time(now);
+        commit_write(&mut store, REPLICA, 0, 1);
+        while let Some(request) = store.poll_request() {
+            if let DiskOperation::PunchHole { range, .. } = &request.operation {
+                assert_eq!(range.end - range.start, MIB);
+                punch_times.push(now);
+                now += Duration::from_millis(5);
+                store.set_time(now);
+            }
+            store.handle_completion(request.execute());
+        }
+    }
+    assert!(punch_times.windows(2).all(|pair| pair[1] - pair[0] >= Duration::from_millis(100)));
+    assert!(store.get_statistics().space.allocated_bytes > 100 * MIB);
+    run_for(&mut store, &mut now, Duration::from_millis(300));
+    assert!(store.get_statistics().space.allocated_bytes < 50 * MIB);
+}
