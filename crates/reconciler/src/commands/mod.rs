@@ -114,7 +114,7 @@ impl Command {
     /// effect only on the nodes that save them, or repair a cluster whose nodes cannot connect.
     fn needs_record_holder(&self, cluster: &ClusterState) -> bool {
         if let Self::SetHostSecret(request) = self {
-            // The reply for an attached host names the nodes that have yet to save and apply the change.
+            // For an attached host, the client waits until the nodes of its paths have saved the change.
             return find_host(cluster, &request.host_nqn)
                 .ok()
                 .is_none_or(|id| cluster.hosts[&id].namespaces.is_empty());

@@ -43,9 +43,11 @@ impl ClusterState {
         id: NodeId,
         get_version: impl FnOnce(&mut NodeRecord) -> &mut StoreRevision,
     ) {
-        if self.record.history.has_unheard_nodes() {
-            let mut record = self.nodes[&id].record.clone();
-            *get_version(&mut record) = self.record.revision.next();
+        let (history, mut record) = (&self.record.history, self.nodes[&id].record.clone());
+        let version = get_version(&mut record);
+        // An old disk can report a lost history even after every node has been heard.
+        if history.has_unheard_nodes() || history.is_before_recovery(*version) {
+            *version = self.record.revision.next();
             self.replace_node(record);
         }
     }

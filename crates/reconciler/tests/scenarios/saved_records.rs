@@ -212,6 +212,26 @@ fn labels_that_change_before_the_holders_report_merge_with_theirs() {
 }
 
 #[test]
+fn removal_of_an_unknown_label_overrides_an_old_disk_that_returns_after_the_recovery() {
+    let mut model = Model::new(4, 4);
+    let (backup, inventories) =
+        (model.store.clone(), Vec::from_iter(model.nodes.iter().map(|node| node.inventory.clone())));
+    model.cordon(&[3], "patch");
+    let labelled_inventory = model.nodes[0].inventory.clone();
+    kill_nodes(&mut model, 0..4);
+    model.nodes.iter_mut().zip(inventories).for_each(|(node, inventory)| node.inventory = inventory);
+    lose_store(&mut model, Some(&backup));
+    restart_nodes(&mut model, 0..4);
+    assert!(model.get_node(3).cordon_labels.is_empty());
+    model.uncordon(&[3], "patch");
+    model.kill_node(0);
+    model.nodes[0].inventory = labelled_inventory;
+    lose_store(&mut model, Some(&backup));
+    restart_nodes(&mut model, [0]);
+    assert!(model.get_node(3).cordon_labels.is_empty());
+}
+
+#[test]
 fn deleted_volume_host_and_node_stay_deleted() {
     run_with_and_without_backup(|model, backup| {
         // No member hears of the deletion.

@@ -9,7 +9,7 @@
 //! declared lost is the faulty one, like a disk that returns empty.
 
 use voldrain_storage::Operation;
-use voldrain_types::TargetPhase;
+use voldrain_types::{Member, TargetPhase};
 
 use super::log::Log;
 use super::member::{MemberState, SessionState};
@@ -17,6 +17,10 @@ use super::salvage::plan_salvage;
 use super::{Admission, Stage, Target, TargetEnv};
 use crate::flow::Class;
 use crate::message::{LogSummary, OpenMode};
+
+fn is_usable(summary: &LogSummary) -> bool {
+    !summary.has_gaps && summary.get_last_position().sequence.0 > 0
+}
 
 impl Target {
     /// Fences the members. If the local replica can be trusted, also starts the epoch on its log.
@@ -71,13 +75,13 @@ impl Target {
             return;
         }
         let answers = logs.iter().map(|(_, summary)| summary);
-        let usable_logs =
-            answers.clone().filter(|summary| !summary.has_gaps && summary.get_last_position().sequence.0 > 0);
+        let usable_logs = answers.clone().filter(|summary| is_usable(summary));
         // At most one disk is old or empty, so one of any two members has every acknowledged write.
         // Only a single-replica volume trusts a restarted replica alone.
         let is_conclusive = if have_all_answered {
             let is_comparable = candidate_count >= 2 || self.record.replica_count == 1;
             usable_logs.clone().any(|summary| is_comparable || summary.is_trusted)
+                && !self.awaits_unreadable_log(&logs)
                 || !self.record.is_initialized()
         } else {
             !self.record.requires_full_comparison()
@@ -91,6 +95,14 @@ impl Target {
         let log =
             Log::new(source.committed, source.lineage.clone(), source.tail_entries.iter().cloned().collect());
         self.adopt_log(env, log);
+    }
+
+    /// Whether a log that could not be read may hold acknowledged writes that all of `logs` lack. A full comparison
+    /// would otherwise continue from a member that is not required, and discard those writes once the disk works.
+    fn awaits_unreadable_log(&self, logs: &[(&Member, &LogSummary)]) -> bool {
+        let mut required = self.members.iter().filter(|member| member.record.role.is_required());
+        required.any(|member| member.failed_log.as_ref().is_some_and(|summary| summary.has_gaps))
+            && !logs.iter().any(|(member, summary)| member.role.is_required() && is_usable(summary))
     }
 
     fn adopt_log(&mut self, env: &mut TargetEnv, log: Log) {

@@ -53,6 +53,28 @@ fn unreadable_logs_without_another_copy_give_back_every_write_later() {
 }
 
 #[test]
+fn restored_store_does_not_continue_from_a_stale_replica_while_the_required_logs_are_unreadable() {
+    check_three_nodes(&[0, 1], |world| {
+        world.kill_node(1);
+        write_blocks(world, 0..4)?;
+        world.run_for(seconds(2))?;
+        [0, 2].into_iter().for_each(|node| drop(world.locate_block(node, 0)));
+        // Only the logs of node 0 and of the delta have this write.
+        write_block(world, 0)?;
+        world.restart_with_unreadable_log(0);
+        world.block_data_ports(2);
+        world.start_node(1);
+        world.wait_for_volume(|volume| volume.target_node == "node-1")?;
+        world.restart_with_unreadable_log(2);
+        world.heal_network();
+        world.run_for(seconds(2))?;
+        world.back_up_store();
+        world.restore_store(voldrain_sim::RestoreKind::Detected);
+        check_stall(world, 1, Operation::Read)
+    });
+}
+
+#[test]
 fn unreadable_leaf_is_repaired_while_its_replica_stays_in_sync() {
     for node in [0, 1] {
         check_three_nodes(&[0, 1, 2], |world| {
