@@ -71,3 +71,9 @@ The benchmark had used the C library's allocator and not the binary's. This tabl
 **A stall that the benchmark found.** Once a new leader waited for nine tenths of the nodes to attest its store, a cold start at 300 nodes took 11 s. Only 128 nodes could send `Hello` before a snapshot went out, and the others waited for those to time out. A node now gives its permit back while the store is not attested.
 
 **Listing.** Encoding a chunk while the next is built, and parsing a page while the next is fetched, took 45,000 volumes from 0.47 s to 0.39 and 0.42 s, and gained nothing on a loaded machine. Not kept. The 1.5 s on separate machines is unexplained. Compression is the next thing to try there.
+
+## Release 0.1.0, for comparison
+
+On an idle 32-core machine, at 300 and 1,000 nodes, a drain resumed 2.9 and 5.1 s after the leader was killed, a cold start took
+up to 1.0 and 6.1 s, and the leader peaked at 142 and 356 MiB. [Today's figures](../docs/benchmarks.md#control-plane) are from 8 cores
+with steal, so only the memory is comparable. It has grown by 35 to 45%, and the cause was not profiled.

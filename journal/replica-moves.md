@@ -11,5 +11,41 @@ Placement was decided once, so an outage left two replicas in one failure domain
   than its source was.
 
 On the reconciler's model, with 30 nodes and 900 volumes, repair takes exactly the least number of moves, and a tenth
-more nodes end within 5% of the mean. The alternatives were reasoned about, not built. The effect on host latency is
-not measured.
+more nodes end within 5% of the mean. The alternatives were reasoned about, not built.
+
+## The cost to hosts
+
+`bench patch-cycle --scenario placement` with 8 nodes on one 8-core virtual machine and one ext4 disk, at 6,700 IOPS. Each pair is
+p99.9 in milliseconds and its control's. Every run took the least number of repairs and had no wrong answer.
+
+| Machine | Data | `move_bandwidth` | Steal, and in the control | Repair | Balance | Seconds |
+|---|---|---|---|---|---|---|
+| A | 4 GiB | | 0%, 0% | 29, 4.5 | 136, 4.6 | 14 + 16 |
+| A | 4 GiB | | 16%, 23% | 1,393, 37 | 31, 35 | 21 + 18 |
+| B | 1 GiB | | 4%, 4% | 24, 3.3 | 30, 19 | 5 + 11 |
+| B | 1 GiB | 4 MiB | 10%, 21% | 4.2, 24 | 5.8, 57 | 31 + 88 |
+| B | 1 GiB | | 17%, 23% | 14, 21 | 18, 31 | 4 + 10 |
+| B | 1 GiB | 4 MiB | 12%, 40% | 27, 45 | 21, 117 | 39 + 84 |
+| C | 1 GiB | | 0%, 0% | 15, 2.2 | 4.1, 2.0 | 4 + 9 |
+| C | 1 GiB | 4 MiB | 5%, 7% | 3.0, 9.3 | 4.4, 19 | 21 + 91 |
+| C | 1 GiB | | 40%, 43% | 59, 38 | 2,146, 120 | 8 + 18 |
+| C | 1 GiB | 4 MiB | 14%, 28% | 14, 56 | 66, 64 | 28 + 92 |
+| D | 1 GiB | | 51%, 58% | 166, 140 | 217, 135 | 15 + 34 |
+
+In the run of 1,393 ms one node's shard did not run for 1.4 s, for an unknown reason. The run of 2,146 ms failed on `silent-path`
+events. A ratio below 1 only shows that the control had more steal.
+
+- **The first guess was the shared disk.** Eight budgets of at least 16 MB/s add up to about the 100 MB/s that A copied. On eight
+  machines with a disk each, the ratios were 1.36, 1.19 and 0.18 in the repair and 1.22, 3.1 and 1.47 in the balancing. That decides
+  nothing: the load's machine had 15 to 29% steal, and the controls were 59 to 186 ms. Two of those runs failed because a node was
+  degraded for its round trips, once the node that was being filled. The first failed in its rollout, through a faulty restart script.
+- **Fewer moves at a time** would not help a real node. One move of a large volume already uses the whole budget. Not built.
+- **A limit on the receiver**, for copies that restore no redundancy, in requests of 64 KiB. In its two quietest runs it lowered the
+  repair's p99.9 from 15 and 24 ms to 3 and 4, for six times the duration. It is off by default: at 4 MiB/s a node with 20 TiB would
+  fill in two months, and a drain that needs a copy would wait too.
+
+## Sparse volumes
+
+Balancing planned nothing, silently, when volumes were larger than an overcommitted disk's free space. The controller does not know a
+replica's written bytes, and reporting them would add to every report. It now bounds them by what the source's whole disk uses, which
+is enough until disks are half full, and the command names the nodes that it passed over.
