@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashSet;
-use voldrain_storage::ReplicaStore;
+use voldrain_storage::{LogIndex, ReplicaStore};
 use voldrain_types::control::{Assignment, Update};
 use voldrain_types::{Epoch, NodeId, Timestamp, VolumeId};
 
@@ -134,6 +134,8 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                 self.failed_replicas.insert(volume.replica.id);
             }
             volume.shut_down(&mut self.context, Revocation::UnknownReplica);
+            // A disk that fails or is removed reports nothing about a replica that it was deleting.
+            self.copy_scheduler.handle_durable(volume.replica.id, LogIndex(u64::MAX));
         }
     }
 }

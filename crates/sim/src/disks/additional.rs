@@ -111,7 +111,13 @@ impl World {
         )
     }
 
-    fn set_mounted(&mut self, index: usize, slot: usize, is_mounted: bool) {
+    pub fn set_additional_disk_hung(&mut self, index: usize, slot: usize, is_hung: bool) {
+        let (now, key) = (self.environment.now, self.get_disk(index).additional[slot].get_key());
+        self.nodes.entry(index).and_modify(|node| node.set_disk_hung(now, key, is_hung));
+        self.wake_machine(Machine::Node(index));
+    }
+
+    pub fn set_mounted(&mut self, index: usize, slot: usize, is_mounted: bool) {
         let mut disk = self.get_disk(index).additional[slot].clone();
         if std::mem::replace(&mut disk.is_mounted, is_mounted) != is_mounted {
             self.swap_additional_disk(index, slot, disk);
@@ -134,12 +140,7 @@ impl World {
                 disk.devices.iter().for_each(|device| device.set_next_flush_failing(true))
             }
             DiskFault::Fill => disk.devices.iter().for_each(|device| device.set_full(true)),
-            DiskFault::Hang => {
-                self.nodes
-                    .entry(index)
-                    .and_modify(|node| node.set_disk_hung(now, disk.get_key(), !is_variant));
-                self.wake_machine(Machine::Node(index));
-            }
+            DiskFault::Hang => self.set_additional_disk_hung(index, slot, !is_variant),
             DiskFault::SwapPaths if slot > 0 => {
                 let mut placeholder = self.create_additional_disk(index);
                 placeholder.is_mounted = false;

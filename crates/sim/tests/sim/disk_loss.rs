@@ -215,3 +215,30 @@ fn recovery_continues_without_a_replica_that_is_damaged_after_its_start() {
         Ok(())
     });
 }
+
+#[test]
+fn copies_that_waited_for_a_removed_disk_block_no_other_catch_up() -> Outcome {
+    (0..20).try_for_each(|seed| {
+        let mut world =
+            World::new(Settings { node_count: 3, additional_disk_count: 1, ..create_settings(seed) });
+        world.create_volumes(&[create_shape(&[0, 1, 2]), create_shape(&[0, 1, 2])])?;
+        world.kill_node(2);
+        for (volume, block) in (0..2).flat_map(|volume| (0..BLOCK_COUNT).map(move |block| (volume, block))) {
+            world.submit_request(0, volume, Operation::Write, block);
+        }
+        world.wait_for_idle_hosts()?;
+        world.start_node(2);
+        world.run_until(seconds(60), |world| {
+            (world.get_coverage().catch_up_bytes == 0).then(|| "no copy has arrived".to_owned())
+        })?;
+        world.set_additional_disk_hung(2, 0, true);
+        world.run_for(seconds(1) / 20)?;
+        world.submit_delete(seed as usize % 2);
+        world.run_for(seconds(1) / 20)?;
+        world.set_mounted(2, 0, false);
+        world.set_additional_disk_hung(2, 0, false);
+        world.run_for(seconds(1))?;
+        world.set_mounted(2, 0, true);
+        world.check_recovery()
+    })
+}
