@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -27,6 +28,9 @@ use crate::view::{Lookup, Source, View};
 /// A replica with a large share of the generation may fill it up to a fraction that rises between these
 /// two as the previous generation is written back. The rest is kept for the other replicas.
 const HEAVY_WRITER_SHARES: Range<f64> = 0.1..0.7;
+/// A replica that has got nothing for this long may use that rest for one record, because the others can fill the
+/// generation faster than the fraction rises.
+const MAX_THROTTLE_DURATION: Duration = Duration::from_millis(500);
 /// Bypassed data counts as this fraction of logged data. It needs no writeback, but the blocks that it
 /// replaces stay allocated until a checkpoint.
 const BYPASS_DISCOUNT: u64 = 8;
@@ -61,6 +65,8 @@ struct Queue {
     pins: Pins,
     /// Why the first record last had to wait.
     wait_reason: Option<WaitReason>,
+    /// When the queue was created, or a record that changes blocks last left it.
+    served_at: Timestamp,
 }
 
 struct BypassWrite {
@@ -225,6 +231,7 @@ impl Admission {
                 pending_bypass_count: 0,
                 pins: Pins::default(),
                 wait_reason: None,
+                served_at: context.devices.io.now,
             }
         });
         let mut add_change = |change| queue.changes.push_back((index, change));
@@ -299,7 +306,11 @@ impl Admission {
         let own_bytes =
             context.replicas.get_replica(id).and_then(|replica| replica.generation_bytes).unwrap_or(0);
         let cost_bytes = cost.log_bytes + cost.unlogged_bytes;
-        if (own_bytes + cost_bytes) * 2 * writer_count <= generation_bytes {
+        let is_overdue = self
+            .queues
+            .get(&id)
+            .is_some_and(|queue| context.devices.io.now >= queue.served_at + MAX_THROTTLE_DURATION);
+        if is_overdue || (own_bytes + cost_bytes) * 2 * writer_count <= generation_bytes {
             // An empty generation takes a record of any size.
             return writer_count > 0 && generation_bytes + cost_bytes > max_bytes;
         }
@@ -310,7 +321,7 @@ impl Admission {
     pub fn is_writeback_behind(&self, context: &Context) -> bool {
         let Range { start, end } = HEAVY_WRITER_SHARES;
         // The first share must last until the first requests of writeback complete.
-        let start = start * context.log.get_depth_factor(context.devices.io.now) as f64;
+        let start = start * context.log.get_depth_factor(context.devices.io.now).min(2) as f64;
         let share = start + (end - start) * self.writeback_progress.unwrap_or(1.0);
         context.get_generation_bytes() as f64 >= share * context.config.get_max_generation_bytes() as f64
     }
@@ -375,6 +386,9 @@ impl Admission {
             queue.records.pop_front().expect("a queue is not empty");
         while queue.changes.pop_front_if(|(change_index, _)| *change_index == index).is_some() {}
         queue.pins = Pins::default();
+        if get_cost(&action, false).reserved_block_count > 0 {
+            queue.served_at = context.devices.io.now;
+        }
         let wait_time = context.devices.io.now.saturating_sub(queued_at);
         if let Some(wait_reason) = queue.wait_reason.take().filter(|_| wait_time >= LONG_WAIT_THRESHOLD) {
             let (wait_ms, generation_bytes) = (wait_time.as_millis(), context.get_generation_bytes());

@@ -18,6 +18,8 @@ pub const BASE_DEPTH: Depth = Depth { request_count: 8, size_bytes: 256 << 10 };
 /// The multiple of `BASE_DEPTH` that saturates a disk whose latency is below `NOMINAL_LATENCY`.
 pub const SATURATING_MULTIPLE: u64 = 4;
 const NOMINAL_LATENCY: Duration = Duration::from_millis(20);
+/// If bandwidth is the limit, a deeper queue only multiplies the latency. The factor keeps that product below this.
+const MAX_MULTIPLIED_LATENCY: Duration = Duration::from_millis(800);
 pub const MAX_DEPTH_FACTOR: u64 = 4;
 
 impl Depth {
@@ -50,7 +52,10 @@ impl DepthFactor {
 
     /// Takes the age of the frame in flight and the data that is not durable, which show a rise before any frame does.
     pub fn compute_factor(&self, write_age: Duration, backlog_bytes: u64) -> u64 {
-        let latency_factor = self.frame_latency.max(write_age).div_duration_f64(NOMINAL_LATENCY) as u64;
+        let latency = self.frame_latency.max(write_age);
+        let latency_factor = latency
+            .div_duration_f64(NOMINAL_LATENCY)
+            .min(MAX_MULTIPLIED_LATENCY.div_duration_f64(latency)) as u64;
         let demand_factor = self.frame_bytes.max(backlog_bytes) / BASE_DEPTH.size_bytes;
         latency_factor.min(demand_factor).clamp(1, MAX_DEPTH_FACTOR)
     }

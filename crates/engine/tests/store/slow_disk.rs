@@ -1,11 +1,11 @@
-//! A disk that others saturate has a long latency and bandwidth to spare for a deeper queue.
+//! A disk that others saturate has a long latency, and may leave a store less bandwidth than its hosts need.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use voldrain_disk_io::MemoryDisk;
+use voldrain_disk_io::{MemoryDisk, Operation as DiskOperation, Request};
 use voldrain_engine::{Disk, Store, StoreConfig};
 use voldrain_storage::*;
 use voldrain_types::{ReplicaId, VolumeId};
@@ -14,15 +14,33 @@ use crate::support::*;
 
 const REPLICA_COUNT: u64 = 450;
 
-/// Writes 13 MB/s, unevenly over the replicas, for 8 s on a fast disk and for `slow_duration` on one that takes
-/// `slow_latency` for each request. Returns the longest time from a write until it was durable.
-fn measure_longest_wait(slow_latency: Duration, slow_duration: Duration) -> Duration {
+#[derive(Debug, Default)]
+struct Waits {
+    /// From a write until it is durable.
+    max_latency: Duration,
+    /// The longest time in which a replica had a write and none became durable.
+    max_pause: Duration,
+}
+
+fn count_written_bytes(request: &Request) -> usize {
+    match &request.operation {
+        DiskOperation::Write { data, .. } | DiskOperation::WriteDurably { data, .. } => {
+            data.iter().map(|part| part.len()).sum()
+        }
+        _ => 0,
+    }
+}
+
+/// Writes 13 MB/s, unevenly over the replicas, for 8 s on a fast disk. For `slow_duration` more, the disk
+/// writes `slow_bytes_per_second` in the order of submission, and adds `slow_latency` to each request.
+fn measure_waits(slow_latency: Duration, slow_bytes_per_second: f64, slow_duration: Duration) -> Waits {
     let mut store =
         Store::open_or_create(MemoryDisk::new(1).open_root(), Disk::new(), StoreConfig::default()).unwrap();
     (0..REPLICA_COUNT).for_each(|id| store.create_replica(ReplicaId(id), VolumeId(id)));
     let (mut random, slow_start) = (SmallRng::seed_from_u64(1), Duration::from_secs(8));
-    let (mut in_flight, mut writes) = (VecDeque::new(), BTreeMap::new());
-    let (mut now, mut longest_wait) = (Duration::ZERO, Duration::ZERO);
+    let (mut in_flight, mut writes, mut waits) = (VecDeque::new(), BTreeMap::new(), Waits::default());
+    let (mut now, mut busy_until) = (Duration::ZERO, Duration::ZERO);
+    let mut progress_times = [now; REPLICA_COUNT as usize];
     while now < slow_start + slow_duration || !writes.is_empty() {
         now += Duration::from_millis(1);
         store.set_time(now);
@@ -33,28 +51,45 @@ fn measure_longest_wait(slow_latency: Duration, slow_duration: Duration) -> Dura
             writes.insert((replica, commit_operation(&mut store, replica, write)), now);
         }
         while let Some((_, request)) = in_flight.pop_front_if(|(time, _)| *time <= now) {
-            store.handle_completion(voldrain_disk_io::Request::execute(request));
+            store.handle_completion(Request::execute(request));
         }
         let is_slow = (slow_start..slow_start + slow_duration).contains(&now);
         while let Some(request) = store.poll_request() {
-            in_flight.push_back((if is_slow { now + slow_latency } else { now }, request));
+            let transfer_seconds = count_written_bytes(&request) as f64 / slow_bytes_per_second;
+            busy_until =
+                if is_slow { busy_until.max(now) + Duration::from_secs_f64(transfer_seconds) } else { now };
+            in_flight.push_back((if is_slow { busy_until + slow_latency } else { now }, request));
         }
         for event in take_events(&mut store) {
-            if let StoreEvent::ReplicaDurable { replica, index, .. } = event {
-                let durable_writes =
-                    writes.extract_if((replica, LogIndex(0))..=(replica, index), |_, _| true);
-                longest_wait = durable_writes.map(|(_, start)| now - start).fold(longest_wait, Duration::max);
+            let StoreEvent::ReplicaDurable { replica, index, .. } = event else { continue };
+            for (_, start) in writes.extract_if((replica, LogIndex(0))..=(replica, index), |_, _| true) {
+                let progress_time = std::mem::replace(&mut progress_times[replica.0 as usize], now);
+                waits.max_latency = waits.max_latency.max(now - start);
+                waits.max_pause = waits.max_pause.max(now - start.max(progress_time));
             }
         }
     }
-    longest_wait
+    waits
 }
 
 #[test]
 fn write_waits_for_a_few_requests_of_a_disk_with_a_long_latency() {
     for (latency_ms, seconds) in [(120, 10), (200, 4)] {
         let latency = Duration::from_millis(latency_ms);
-        let longest_wait = measure_longest_wait(latency, Duration::from_secs(seconds));
-        assert!(longest_wait < 4 * latency, "a write waited {longest_wait:?} at a latency of {latency:?}");
+        let waits = measure_waits(latency, f64::INFINITY, Duration::from_secs(seconds));
+        assert!(waits.max_latency < 4 * latency, "{waits:?} at a latency of {latency:?}");
+    }
+}
+
+#[test]
+fn every_replica_makes_progress_on_a_disk_with_too_little_bandwidth() {
+    // The log and writeback together need about 25 MB/s.
+    for bytes_per_second in [22e6, 17e6] {
+        let waits = measure_waits(Duration::from_millis(10), bytes_per_second, Duration::from_secs(12));
+        println!("{waits:?} at {bytes_per_second} bytes a second");
+        assert!(
+            waits.max_pause < Duration::from_millis(1500),
+            "{waits:?} at {bytes_per_second} bytes a second"
+        );
     }
 }
