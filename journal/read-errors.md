@@ -16,7 +16,8 @@ Injected `EIO`s showed that the engine took a failed read for a fact about the d
 
 **Full disks.** Free extents are allocated again at start, because a checkpoint after each punch would still leave a window. Freed ranges are merged before they enter the catalog. A large discard whose blocks do not merge can still exceed the catalog's reserve.
 
-**Long campaigns** of the crash models found three faults that their first 200 seeds miss.
+**Long campaigns** of the crash models found four faults that their first 200 seeds miss.
 
 - The catalog's first frame was read twice. When the newer copy failed the second read, an older sweep in the other copy took its place (2 of 2,000 seeds). The second read now requires the frame that the first one found.
 - A failed flush dropped the data of a concurrent bypass write, which reported success (1 of 30,000), or the header that a concurrent flush was to make durable (1 of 10,000). Linux does the same with buffered files: it reports a writeback error once for each open file. A flag on the file that fails all later requests still leaves a race. Serializing the requests would delay each large write by a whole flush. So they run together, and a success counts only once the flushes that overlapped it have succeeded. The cost in latency was not measured by itself.
+- The reclaimer runs after the checkpointer. When it finished a map and no other timer was set, the freed space waited for the next request (3 of 20,000).

@@ -64,6 +64,8 @@ impl Reclaimer {
             }
             let Some((index, group)) = tree.maps[&id].get_first_group() else {
                 tree.remove_map(id);
+                // The checkpointer has run already, and must schedule the checkpoint that frees the blocks.
+                context.has_more_work = true;
                 continue;
             };
             match list_addresses(group, devices, &self.pins) {

@@ -401,3 +401,28 @@ fn discard_within_an_unwritten_mib_takes_no_leaf_and_keeps_its_stamp() {
     extents.retain(|extent| extent.content == ExtentContent::Zeros);
     assert_eq!(extents, expected);
 }
+
+#[test]
+fn space_that_is_reclaimed_after_the_last_checkpoint_needs_no_further_input() {
+    let (_disk, mut store) = create_store_with(1, StoreConfig { max_pending_regions: 0, ..build_config() });
+    // An empty store would set a timer to return its free extents.
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    commit_write(&mut store, REPLICA, 0, 7);
+    write_checkpoint(&mut store);
+    store.evict_caches();
+    store.delete_replica(REPLICA);
+    store.request_checkpoint();
+    let page_read = (0..10_000).find_map(|_| match store.poll_request()? {
+        request if matches!(request.operation, voldrain_disk_io::Operation::Read { .. }) => Some(request),
+        request => {
+            store.handle_completion(request.execute());
+            None
+        }
+    });
+    let now = &mut Timestamp::default();
+    run_for(&mut store, now, Duration::from_secs(60));
+    store.handle_completion(page_read.unwrap().execute());
+    assert!(store.poll_request().is_none() && store.get_timeout().is_some());
+    run_for(&mut store, now, Duration::from_secs(60));
+    assert_eq!(store.get_statistics().space.used_bytes, 0);
+}
