@@ -203,8 +203,12 @@ fn rollout_of_daemons_alone_does_not_wait_for_the_control_plane() {
         ..Default::default()
     });
     let settings = RolloutSettings { daemon_only: true, ..Default::default() };
-    model.execute(Command::StartRollout(build_request(3, settings))).unwrap();
-    assert_eq!(Vec::from_iter(model.finish_rollout().iter().map(Vec::len)), [3, 3, 3]);
+    let mut request = build_request(3, settings);
+    request.nodes = get_names(&[0, 3, 6]);
+    model.execute(Command::StartRollout(request)).unwrap();
+    let mut wave = model.wait_for_wave();
+    wave.sort_unstable();
+    assert_eq!(wave, [0, 3, 6]);
 }
 
 #[test]
