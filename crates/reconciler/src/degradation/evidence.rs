@@ -12,6 +12,7 @@ use crate::state::Node;
 
 const SEVERE_DISK_PERCENT: u8 = 70;
 const SEVERE_ROUND_TRIP_PERCENT: u8 = 50;
+const CRITICAL_BACKLOG_MS: u32 = 1500;
 const SEVERE_LOSS_PERCENT: u8 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +38,12 @@ impl Evidence {
             Self::LateReplies { percent } => percent >= SEVERE_ROUND_TRIP_PERCENT,
             Self::OutboundLoss { percent } | Self::InboundLoss { percent } => percent >= SEVERE_LOSS_PERCENT,
         }
+    }
+
+    /// Whether requests would soon wait for longer than the promised 5 s.
+    pub fn is_critical(self) -> bool {
+        matches!(self, Self::SlowDisk { backlog_ms, .. }
+            if backlog_ms >= Some(CRITICAL_BACKLOG_MS))
     }
 
     pub fn is_loss(self) -> bool {

@@ -191,14 +191,18 @@ fn needs_failover(evidence: Evidence) -> bool {
     evidence.is_severe() && !evidence.is_loss()
 }
 
-/// Verdicts on mild evidence must not keep a far worse node in service, so those two kinds have a cap each.
+/// Verdicts that are mild or about to end must not keep a far worse node in service, so that one may double the cap.
 fn is_below_cap(cluster: &ClusterState, evidence: Evidence) -> bool {
     let nodes = cluster.nodes.values().filter(|node| !node.is_offline() && !node.is_retiring());
-    let mut counted = Vec::from_iter(nodes.filter_map(|node| Some(node.degradation?.evidence)));
-    counted.retain(|evidence| evidence.is_statistical());
-    let (cap, failover_count) =
-        (get_verdict_cap(cluster), counted.iter().filter(|evidence| needs_failover(**evidence)).count());
-    counted.len() < cap || (needs_failover(evidence) && failover_count < cap && counted.len() < 2 * cap)
+    let verdicts =
+        nodes.filter_map(|node| node.degradation).filter(|verdict| verdict.evidence.is_statistical());
+    let is_severe = |verdict: &Degradation| {
+        needs_failover(verdict.evidence) && matches!(verdict.stage, Stage::Excluded { .. })
+    };
+    let cap = get_verdict_cap(cluster);
+    let is_worse = evidence.is_critical()
+        || (needs_failover(evidence) && verdicts.clone().filter(is_severe).count() < cap);
+    verdicts.count() < if is_worse { 2 * cap } else { cap }
 }
 
 fn get_verdict_cap(cluster: &ClusterState) -> usize {

@@ -440,7 +440,11 @@ impl SymptomDetector {
         }
         for disk in self.starvation.finish_round(&disks) {
             let percent = (disk.late_share * 100.0).min(100.0) as u8;
-            let evidence = Evidence::SlowDisk { percent, disk: disk.disk, backlog_ms: None };
+            let evidence = Evidence::SlowDisk {
+                percent,
+                disk: disk.disk,
+                backlog_ms: round.find_backlog(&round.nodes[&disk.node]),
+            };
             findings.insert(disk.node, Finding::Confirmed(evidence));
         }
         findings

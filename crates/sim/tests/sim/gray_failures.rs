@@ -148,7 +148,7 @@ fn disk_that_keeps_up_with_batched_writes_but_not_with_its_usual_rate_fails_its_
     check_fleet(NODE_COUNT, |world| {
         run_load(world, None, 10)?;
         run_load(world, Some(Fault::SlowDisk), 4)?;
-        world.set_disk_iops(FAULTY_NODE, DiskKey::DataDirectory, Some(120));
+        world.set_disk_iops(FAULTY_NODE, DiskKey::DataDirectory, Some(240));
         run_load(world, None, 25)?;
         assert_eq!(world.list_degraded_nodes(), ["node-0"]);
         world.set_disk_iops(FAULTY_NODE, DiskKey::DataDirectory, None);
@@ -329,6 +329,18 @@ fn second_slow_disk_exceeds_the_cap_but_a_hung_disk_does_not() {
         run_load(world, Some(Fault::SlowDisk), 8)?;
         assert_eq!(world.list_degraded_nodes(), ["node-0", "node-4"]);
         Ok(())
+    });
+}
+
+#[test]
+fn disk_with_a_long_backlog_is_excluded_beyond_the_cap() {
+    check_fleet(NODE_COUNT, |world| {
+        run_load(world, Some(Fault::SlowDisk), 2)?;
+        world.set_disk_iops(4, DiskKey::DataDirectory, Some(10));
+        run_load(world, Some(Fault::SlowDisk), 3)?;
+        assert_eq!(world.list_degraded_nodes(), ["node-0", "node-4"]);
+        world.set_disk_iops(4, DiskKey::DataDirectory, None);
+        run_load(world, None, 1)
     });
 }
 
