@@ -113,7 +113,7 @@ impl HostAccess {
         let host = status.host;
         if cluster.hosts.contains_key(&host) {
             for &silent_node in &status.silent_nodes {
-                record_silent_path(cluster, host, silent_node);
+                record_silent_path(cluster, host, silent_node, node);
             }
             if let Some(declared) = &status.declared_initiator {
                 record_declared_addresses(cluster, host, declared);

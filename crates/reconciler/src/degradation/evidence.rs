@@ -12,7 +12,8 @@ use crate::state::Node;
 
 const SEVERE_DISK_PERCENT: u8 = 70;
 const SEVERE_ROUND_TRIP_PERCENT: u8 = 50;
-const CRITICAL_BACKLOG_MS: u32 = 1500;
+/// Neither the cap nor a catch-up may keep a node with such a backlog in service.
+pub(super) const CRITICAL_BACKLOG_MS: u32 = 1000;
 const SEVERE_LOSS_PERCENT: u8 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use voldrain_types::control::NodeStatistics;
 use voldrain_types::{DiskKey, NodeId, Timestamp};
 
-use super::Evidence;
+use super::evidence::{CRITICAL_BACKLOG_MS, Evidence};
 use super::light_load::LightLoadDetector;
 use super::starvation::{DiskRound, StarvationDetector, get_median};
 
@@ -37,8 +37,6 @@ const OUTLIER_FACTOR: f64 = 8.0;
 const BACKLOG_OUTLIER_FACTOR: u32 = 3;
 /// It replaces `OUTLIER_FACTOR` for the disk of such a node.
 const BACKLOG_DISK_FACTOR: f64 = 2.0;
-/// No catch-up explains such a backlog.
-const EXCESSIVE_BACKLOG_MS: u32 = 1000;
 /// The fewest other nodes with work that make a comparison meaningful.
 const MIN_REFERENCE_COUNT: usize = 2;
 /// A node that does over this many times the median node's work is overloaded.
@@ -410,7 +408,7 @@ impl SymptomDetector {
             if history.symptoms.add_round(node, evidence) {
                 let (rate, usual_rate) = (history.symptoms.work.get_value(), history.usual_work_rate);
                 let is_excessive =
-                    now >= history.overloaded_until && round.find_backlog(node) >= Some(EXCESSIVE_BACKLOG_MS);
+                    now >= history.overloaded_until && round.find_backlog(node) >= Some(CRITICAL_BACKLOG_MS);
                 // A probe includes a catch-up, and would otherwise never fail.
                 let is_exempt =
                     history.is_exempt(now) && !is_excessive && !(history.is_degraded && evidence.is_severe());

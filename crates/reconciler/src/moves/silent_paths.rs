@@ -2,29 +2,59 @@
 
 use std::time::Duration;
 
-use voldrain_types::{HostId, NodeId};
+use voldrain_types::{HostId, NodeId, Timestamp};
 
 use crate::state::{ClusterState, Volume};
 
 /// For this long a reported node gets no target for that host's sake, which bounds the moves that it causes.
-const REPORT_LIFETIME: Duration = Duration::from_secs(10);
+/// By then the node itself has noticed the loss of the host, after three Keep Alive intervals.
+const REPORT_LIFETIME: Duration = Duration::from_secs(20);
 
-pub fn record_silent_path(cluster: &mut ClusterState, host: HostId, node: NodeId) {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum ReportState {
+    Active,
+    /// The host has since used that node for a report, so the silence was brief. The node may be its only path.
+    Withdrawn,
+    /// It cannot be withdrawn again, so that the bound on moves holds.
+    Repeated,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SilenceReport {
+    expires_at: Timestamp,
+    state: ReportState,
+}
+
+/// `host` has told `relay` that `node` does not answer.
+pub fn record_silent_path(cluster: &mut ClusterState, host: HostId, node: NodeId, relay: NodeId) {
+    if node != relay && find_report(cluster, host, relay) == Some(ReportState::Active) {
+        cluster
+            .observe_node(relay)
+            .silence_reports
+            .entry(host)
+            .and_modify(|report| report.state = ReportState::Withdrawn);
+        cluster.mark_path_dirty(host, relay);
+    }
     if !cluster.nodes.get(&node).is_some_and(|node| node.is_reachable()) || is_reported(cluster, host, node) {
         return;
     }
     let now = cluster.now;
+    let state = find_report(cluster, host, node).map_or(ReportState::Active, |_| ReportState::Repeated);
     let reports = &mut cluster.observe_node(node).silence_reports;
-    reports.retain(|_, reported_at| now < *reported_at + REPORT_LIFETIME);
-    reports.insert(host, now);
+    reports.retain(|_, report| now < report.expires_at);
+    reports.insert(host, SilenceReport { expires_at: now + REPORT_LIFETIME, state });
     cluster.mark_path_dirty(host, node);
     let message = format!("host {} gets no answer from it", cluster.hosts[&host].record.host_nqn);
     cluster.log_node_event("silent-path", node, message);
 }
 
+fn find_report(cluster: &ClusterState, host: HostId, node: NodeId) -> Option<ReportState> {
+    let report = cluster.nodes[&node].observed.silence_reports.get(&host)?;
+    (cluster.now < report.expires_at).then_some(report.state)
+}
+
 fn is_reported(cluster: &ClusterState, host: HostId, node: NodeId) -> bool {
-    let reported_at = cluster.nodes[&node].observed.silence_reports.get(&host);
-    reported_at.is_some_and(|time| cluster.now < *time + REPORT_LIFETIME)
+    find_report(cluster, host, node).is_some_and(|state| state != ReportState::Withdrawn)
 }
 
 /// Whether a host has reported the volume's target, whose node is otherwise healthy. Any other fails over.

@@ -336,10 +336,24 @@ fn second_slow_disk_exceeds_the_cap_but_a_hung_disk_does_not() {
 fn disk_with_a_long_backlog_is_excluded_beyond_the_cap() {
     check_fleet(NODE_COUNT, |world| {
         run_load(world, Some(Fault::SlowDisk), 2)?;
-        world.set_disk_iops(4, DiskKey::DataDirectory, Some(10));
+        world.set_disk_iops(4, DiskKey::DataDirectory, Some(60));
         run_load(world, Some(Fault::SlowDisk), 3)?;
         assert_eq!(world.list_degraded_nodes(), ["node-0", "node-4"]);
         world.set_disk_iops(4, DiskKey::DataDirectory, None);
+        run_load(world, None, 1)
+    });
+}
+
+#[test]
+fn slow_target_stays_while_its_host_cannot_reach_the_other_replica() {
+    check_fleet(NODE_COUNT, |world| {
+        retire_node(world, 2)?;
+        world.block_traffic(Machine::Node(1), Machine::Host(0));
+        world.block_traffic(Machine::Host(0), Machine::Node(1));
+        run_load(world, None, 11)?;
+        run_load(world, Some(Fault::SlowDisk), 2)?;
+        assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+        assert_eq!(world.get_volume(0).unwrap().target_node, "node-0");
         run_load(world, None, 1)
     });
 }

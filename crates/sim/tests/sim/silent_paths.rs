@@ -23,6 +23,26 @@ fn target_follows_hosts_that_report_it_silent() {
 }
 
 #[test]
+fn target_returns_to_a_node_that_was_briefly_silent_when_it_is_the_only_path() {
+    check_script(|world| {
+        retire_node(world, 2)?;
+        for node in [0, 1] {
+            let started_at = world.get_time();
+            for host in 0..2 {
+                world.block_traffic(Machine::Node(node), Machine::Host(host));
+                world.submit_request(host, 0, Operation::Write, 0);
+            }
+            world.wait_for_idle_hosts()?;
+            let pause = world.get_time() - started_at;
+            assert!(pause < Duration::from_millis(1200), "node {node}: {pause:?}");
+            world.heal_network();
+            world.run_for(seconds(2))?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn report_moves_no_target_that_another_host_uses() {
     check_script(|world| {
         world.block_traffic(Machine::Host(0), Machine::Node(0));
