@@ -51,8 +51,4 @@ only in the simulator.
 - That a probe loads a disk as hosts do. On those machines a disk at 200 IOPS passed, because its catch-up is paced, and then
   held requests for 2.1 s (51fcdc9). Lateness has counted in flight since, but the probe is unchanged.
 
-## Not built
-
-A verdict for one disk of several: it degrades the whole node. The per-volume `Slow` report remains, for nodes beyond the cap
-and for too little traffic to compare; it dropped 6 replicas in one overloaded run with 26% steal. A disk that is slow only
-for reads passes its probe.
+Later changes are in [severity, probes and the cap](verdict-severity.md).
