@@ -87,3 +87,20 @@ The rig first had no DNS, so even with etcd it ran one controller on a machine t
 controllers on the storage machines, `helm upgrade` restarted no storage pod while one machine was down: a rollout
 spares the other machines of the control plane. `--no-health-gate` would also have dropped the checks of latency and
 redundancy. Deleting a storage pod stops no controller, and the operator now says so with `--daemon-only`.
+
+## Gaps on an overloaded machine
+
+The goal is a longest gap within twice the control's. Release 0.2.0 met it with 0.11 and 0.12 s against 0.16 and 0.11 s.
+At a load average of 110 to 330 on 32 cores, the five runs of 0.3.0 gave:
+
+| Rig | Patching | Control |
+|---|---|---|
+| etcd, three rigs at once | 1.21 s | 5.91 s, which failed the scenario |
+| etcd | 1.63 s | 0.67 s |
+| Embedded store | 2.77 s | 0.77 s |
+| etcd, at nice -10 | 1.11 s | 0.53 s |
+| Embedded store, at nice -10 | 1.06 s | 0.43 s |
+
+A first upgrade from 0.2.0 failed in its control too, with 5.36 s. pgbench reached a third of its rate or less, and the
+kubelet and containerd used more of a guest than PostgreSQL. The rig therefore now prints voldrain's own longest wait.
+With etcd no request waited 100 ms. With the embedded store the longest waits, 1.2 and 0.4 s, were for the guest.

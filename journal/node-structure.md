@@ -20,7 +20,7 @@ Sockets, timers, meters, and the choice of a host's shard from its Connect comma
 
 ## Import cycles
 
-Groups of files that import each other fell from 24 to 18, not counting a module's use of its own ancestors. By that
+Groups of files that import each other fell from 24 to 17, not counting a module's use of its own ancestors. By that
 count release 0.2.0 has 19. A group marked a misplaced job where one side only wanted a type, a constant or a helper: the
 controller's `Role` in `daemon.rs`, the reading of records in `standby.rs`, the shard limit in the configuration. One
 function that names a disk, in a file of views, tied 19 files of the reconciler together. Most remaining groups are

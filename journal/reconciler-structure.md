@@ -51,6 +51,20 @@ percent are not resolved.
 Most of the CPU time added since 0.1.0 predates this change. A flat profile shows no single cause: Protocol Buffers
 encoding and one `HashMap::retain` are new, at 1.5% and 1% of the samples.
 
+The features of 0.3.0 cost time again. These are the medians and ranges of three alternating runs with two waves, on an
+idle 32-core AMD EPYC machine, in two comparisons.
+
+| Commit | Creation | Drain | Cold start | CPU time | Peak memory |
+|---|---|---|---|---|---|
+| bfadbf9, release 0.2.0 | 2.6 s (2.6 to 3.0) | 1.16 s | 0.86 s | 17.2 s | 183 MiB |
+| c35e6f6 | 4.2 s (3.6 to 4.2) | 1.17 s | 1.09 s | 20.5 s | 216 MiB |
+| bfadbf9 again | 3.2 s (2.8 to 3.3) | 1.16 s | 0.83 s | 19.7 s | 180 MiB |
+| 751b64e | 4.0 s (3.0 to 5.3) | 1.17 s | 1.22 s | 23.6 s | 213 MiB |
+
+A comparison of profiles showed no single cause. Placement by disk was a seventh of the leader's additional samples, and
+the records that members now save add copying. 2b243b2 skips the disks of nodes that cannot win, with the same choices.
+Its gain is within the variation of these runs.
+
 ## Removed switches
 
 Commit 8422b84 (release 0.1.0) has `[policy.mechanisms]`, `planner = "greedy"` and `policy.rebuild_timeout`, and so does
