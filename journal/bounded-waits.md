@@ -52,7 +52,7 @@ With a small pool, the new record of waits showed 64 KiB reads waiting 5.5 s for
 | 120 ms for 10 s | 9.6 s | 6.1 s | 0.30 s | 0.30 s |
 | 200 ms for 4 s | 4.0 s | 1.7 s | 0.74 s | 0.67 s |
 
-**Not merged, so the pause remains.** The trial multiplied both limits by the log's latency over 20 ms. Two fault tests then failed, and neither failure is explained: a request took 1.97 s in `a_disk_with_200_ms_of_latency_pauses_no_volume_for_seconds`, and `transient_and_lasting_errors_of_any_access_lose_nothing` opened a store as corrupt ("newer than both copies of the catalog"). Counting only frames of 256 KiB or more passes both and gives 1.1 s in the last row, but those tests' frames are too small to reach it, so it proves nothing. Larger frames also need a larger `MAX_HOLE_BYTES` in the replay.
+**Not merged in this form; see [saturated-disk.md](saturated-disk.md).** The trial multiplied both limits by the log's latency over 20 ms. Two fault tests then failed, and neither failure is explained: a request took 1.97 s in `a_disk_with_200_ms_of_latency_pauses_no_volume_for_seconds`, and `transient_and_lasting_errors_of_any_access_lose_nothing` opened a store as corrupt ("newer than both copies of the catalog"). Counting only frames of 256 KiB or more passes both and gives 1.1 s in the last row, but those tests' frames are too small to reach it, so it proves nothing. Larger frames also need a larger `MAX_HOLE_BYTES` in the replay.
 
 ## Naming the cause
 

@@ -1,0 +1,34 @@
+# Queue depths on a saturated disk
+
+**Problem.** With 30 nodes on one virtual disk, the patch cycle paused 75 to 8,366 ms ([bounded-waits.md](bounded-waits.md#the-pause-on-a-saturated-disk)).
+
+## Causes
+
+1. Frames, writeback and the window of a shard's own disk had fixed sizes, so throughput fell as latency rose.
+2. The budget learnt of hosts from completions in the last 100 ms. A disk with a longer latency looked idle, and copies then ran unpaced.
+3. The budget ignored frames over 128 KiB, which on a slow disk is all of them.
+4. Light replicas could fill a generation faster than the busy ones' share rose, so a busy one's wait had no bound.
+
+The second and third were found by reading, and their gains were not measured apart.
+
+**Wrong guess: the disk has latency but bandwidth to spare.** This load writes 650 MB/s. `/proc/diskstats` shows episodes of several seconds in which the disk takes only 300 to 700 MB/s, at 15 to 40 ms a request. The load is open-loop, so a backlog is then inevitable, and only its distribution can be chosen. The first version (a50777b) scaled the depths with latency alone. Alternating with bfadbf9, its worst pauses were 614, 2,125 and 36 ms, against 28, 324 and 2,703 ms.
+
+## Options
+
+`crates/engine/tests/store/slow_disk.rs` simulates one store with 13 MB/s of writes, which need about 25 MB/s of the disk. Each cell is a replica's longest pause, and then the longest latency, in seconds.
+
+| | 120 ms | 200 ms | 22 MB/s | 17 MB/s | 10 MB/s |
+|---|---|---|---|---|---|
+| Fixed depths | 1.1, 9.4 | 1.2, 3.8 | 0.5, 4.5 | 0.8, 10.7 | 1.8, 11.7 |
+| Depths and the busy replicas' first share follow the latency | 0.3, 0.3 | 0.6, 0.6 | 2.0, 3.2 | 2.9, 9.2 | 3.0, 12.1 |
+| The same, and one record after 250 ms | 0.3, 0.3 | 0.6, 0.6 | 1.4, 3.2 | 2.4, 9.2 | 3.8, 12.2 |
+| Depths only, with factor times latency at most 500 ms | 0.3, 0.6 | 0.6, 2.6 | 1.1, 4.0 | 1.2, 9.7 | 2.1, 11.4 |
+| The same, and one record after 500 ms | 0.3, 0.6 | 0.6, 2.6 | 0.9, 4.0 | 1.1, 9.7 | 1.6, 11.4 |
+| At most 650 ms, frames but not writeback | 0.8, 6.0 | 0.7, 2.0 | 0.9, 6.0 | 1.0, 9.3 | 2.1, 11.4 |
+| **At most 800 ms, twice the first share, one record after 500 ms** | Both under 0.48 | Both under 0.8 | 1.1, 3.5 | 1.2, 9.0 | Not run |
+
+No option wins everywhere. A store cannot tell its own queue from a shared disk's latency, so deeper queues cost about 0.5 s of pause when bandwidth is the limit, and save seconds of latency when it is not. After 250 ms, 450 replicas take more than writeback frees, and fill the generation. A delay that grows with the generation's fill was no better than the fixed one.
+
+## One controller
+
+The budget (`engine/src/disk.rs`) and the windows (`replication/src/flow/window.rs`) both follow latency, and were not merged. A window is at the sender and covers a link, a peer's CPU and its disk, and it limits hosts. The budget is at the disk and limits only work that can wait. The copy scheduler has no controller, and asks the budget. The engine's five separate depths are now multiples of one, in `engine/src/depth.rs`.
