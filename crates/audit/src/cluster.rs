@@ -93,7 +93,8 @@ impl Cluster {
             etcd_members: etcd_members.collect(),
         };
 
-        run_command(&["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"]).await?;
+        // It holds the ext4 images, which all fail together once it is full.
+        run_command(&["mount", "-t", "tmpfs", "-o", "size=80%", "tmpfs", "/dev/shm"]).await?;
         for daemon in cluster.list_daemons() {
             for disk in daemon.list_disks() {
                 disk.create().await?;

@@ -89,7 +89,11 @@ pub async fn check_unmounted_disk_in_rollout(fixture: &Fixture, rng: &mut StdRng
 /// and `replace node` must refuse to give up its data.
 pub async fn check_wrong_disks(fixture: &Fixture, are_swapped: bool, rng: &mut StdRng) -> Result<()> {
     let Fixture { api, cluster, load, .. } = fixture;
-    let nodes = &cluster.shuffle_nodes(rng)[..rng.random_range(2..=3)];
+    let mut nodes = cluster.shuffle_nodes(rng);
+    // During an upgrade, the older release exits on a disk of the newer one.
+    let program = nodes[0].program.clone();
+    nodes.retain(|node| !are_swapped || node.program == program);
+    let nodes = &nodes[..rng.random_range(2..=3)];
     let devices = load.create_volume(api, json!({"replica_nodes": list_names(nodes)})).await?;
     devices[0].write_all_blocks().await;
     load.start_workers(&devices);
