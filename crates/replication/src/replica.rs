@@ -1,11 +1,13 @@
 //! A replica: its condition, and the history to which its log belongs.
 
+mod recent_writes;
 mod scan;
 mod session;
 
 use voldrain_storage::{ALL_BLOCKS, Gap, LogIndex, Record, ReplicaState};
 use voldrain_types::{DiskKey, Epoch, Member, Position, ReplicaId, SequenceNumber, VolumeId, VolumeRecord};
 
+use self::recent_writes::RecentWrites;
 use self::session::{Session, SessionPhase};
 use crate::Safeguard;
 use crate::block_limit::BlockLimit;
@@ -36,6 +38,8 @@ pub(crate) struct Replica {
     /// Whether anything in its `ReplicaStatus` or its gaps may have changed.
     pub has_status_change: bool,
     pub block_limit: BlockLimit,
+    /// Exists from a gap or a copy until the end of the catch-up.
+    pub recent_writes: Option<RecentWrites>,
     /// Whether the record here makes it a full member.
     is_full: bool,
     session: Option<Session>,
@@ -67,6 +71,7 @@ impl Replica {
             },
             has_status_change: true,
             block_limit: BlockLimit::default(),
+            recent_writes: None,
             is_full: false,
             session: None,
             newest_session: Default::default(),
@@ -175,9 +180,23 @@ impl Replica {
         self.session.is_some()
     }
 
+    pub fn track_recent_writes(&mut self, context: &Context) {
+        if self.recent_writes.is_none() {
+            self.recent_writes = self.get_state(context).map(RecentWrites::new);
+        }
+    }
+
     pub fn submit(&mut self, context: &mut Context, record: Record) -> LogIndex {
         if !self.is_failed() {
             self.block_limit.include_record(&record);
+            if matches!(record, Record::Skip { .. }) && self.is_full {
+                self.track_recent_writes(context);
+            }
+            if let Some(writes) = &mut self.recent_writes
+                && let Some(state) = context.store.get_state(self.id)
+            {
+                writes.include_record(&record, state.committed.sequence);
+            }
             self.last_index = context.store.submit_record(self.id, record);
         }
         self.last_index

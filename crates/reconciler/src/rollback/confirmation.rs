@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use voldrain_types::control::Update;
 use voldrain_types::{Member, MemberKind, NodeId, ReplicaStatus, Role, VolumeId};
 
+use crate::redundancy::is_retirement_final;
 use crate::state::{ClusterState, Node, Priority, Volume};
 
 /// Whether no record or replica on the node's disk can be unknown to this leader.
@@ -96,6 +97,7 @@ fn collect_orphans(cluster: &ClusterState) -> BTreeMap<VolumeId, Vec<Member>> {
             && !cluster.has_deletion_order(kept.volume, kept.replica)
     }) {
         let (role, kind) = match orphan.delta_start {
+            None if is_retirement_final(cluster, node) => (Role::Stale, MemberKind::Full),
             None => (Role::InSync, MemberKind::Full),
             start => (Role::Stale, MemberKind::Delta { start }),
         };

@@ -278,7 +278,9 @@ impl ClusterState {
     /// Gives an unconfirmed volume an epoch above those of all lost histories. The caller starts that epoch.
     pub fn confirm_volume(&mut self, id: VolumeId) {
         if self.is_unconfirmed(id) {
-            let epoch = Epoch(self.record.history.get_counter_floor());
+            // An earlier leader of this recovery may have used its floor before a rollback in place.
+            let epoch =
+                Epoch(self.record.history.get_counter_floor().max(self.record.history.get_epoch_floor()));
             self.update_volume(id, Priority::Urgent, |record| record.epoch = epoch);
             self.set_needs_all_nodes(id, false, Priority::Urgent);
             let volume = self.get_volume_mut(id);

@@ -114,6 +114,7 @@ impl CatchUp {
         replica: &mut Replica,
         max_bytes: usize,
     ) -> Option<u64> {
+        replica.track_recent_writes(context);
         let state = replica.get_state(context)?;
         let is_salvaging =
             record.is_salvaging() && record.target_node == context.node && !state.gaps.is_empty();
@@ -234,7 +235,8 @@ impl CatchUp {
         let is_in_history = |reply: &ScanReply| {
             reply.committed.is_none_or(|committed| replica.may_copy_from(context, committed, is_required))
         };
-        let Some((result, progress)) =
+        let source_committed = reply.as_ref().and_then(|reply| reply.committed).unwrap_or_default();
+        let Some((mut result, progress)) =
             reply.filter(is_in_history).and_then(|reply| copy.accept_reply(&mut self.sources, record, reply))
         else {
             self.sources.note_failure(copy.source);
@@ -248,6 +250,16 @@ impl CatchUp {
             Task::Repair { .. } | Task::Backfill { .. } => None,
         };
         let data_bytes = result.extents.iter().map(Extent::get_data_length).sum::<usize>() as u64;
+        // The store replaces an unreadable leaf only once a repair has copied all its blocks.
+        if !matches!(copy.task, Task::Repair { .. })
+            && let Some((writes, state)) = replica.recent_writes.as_ref().zip(replica.get_state(context))
+        {
+            writes.remove_superseded_blocks(
+                &mut result.extents,
+                source_committed.sequence,
+                state.committed.sequence,
+            );
+        }
         let index = replica.submit(context, Record::Install { extents: result.extents, progress });
         match copy.task {
             Task::FillGap { .. } => context.statistics.catch_up_bytes += data_bytes,
@@ -262,6 +274,9 @@ impl CatchUp {
                     replica.finish_backfill(context);
                 }
             }
+        }
+        if !self.has_work(context, replica) && self.copies.is_empty() {
+            replica.recent_writes = None;
         }
         replica.check_completion(context);
         Some(index)

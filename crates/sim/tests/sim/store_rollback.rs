@@ -290,6 +290,28 @@ fn second_leader_reuses_no_epoch_that_a_rollback_in_place_removed_without_a_trac
 }
 
 #[test]
+fn recovery_that_is_rolled_back_in_place_reuses_no_epoch() {
+    check_script(|world| {
+        world.run_for(seconds(2))?;
+        world.back_up_store();
+        cut_power(world, 0..6);
+        world.restore_store(Detected);
+        start_nodes(world, 0..5);
+        world.run_for(seconds(10))?;
+        world.back_up_store();
+        // The volume's first epoch is committed, and no member saves it.
+        (0..5).for_each(|index| world.set_paused(Node(index), true));
+        world.start_node(5);
+        world.wait_for_volume(|volume| volume.epoch > 1)?;
+        world.run_for(seconds(1) / 10)?;
+        cut_power(world, 0..6);
+        world.erase_inventory(5);
+        world.restore_store(InPlace);
+        Ok(())
+    });
+}
+
+#[test]
 fn target_may_act_on_a_record_whose_save_ends_after_a_rollback_in_place() {
     check_script(|world| {
         world.run_for(seconds(2))?;
