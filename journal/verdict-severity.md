@@ -47,7 +47,9 @@ member 3,338 to 3,615 (three runs each). About 2 s are the election. Keeping a c
 because the leader also waits 1 s for proof of a restored store.
 
 Ten power losses among 40 nodes on those 8 cores, with ten more away, took 1,659 to 2,041 ms in four runs. Each of these runs also had false verdicts
-while its volumes were created. The one that was examined was for failed links, 1.2 s after all links began to connect. That is not fixed.
+while its volumes were created. The one that was examined was for failed links, 1.2 s after all links began to connect. The links of new
+volumes now get 3 s. In three alternating runs on an overloaded machine, that took `node-degraded` events from 11 to 14 down to 0, and failovers from 175 to 355
+down to 15 to 30. The rest came from nodes declared offline, so such links no longer count as closed either.
 
 ## Wrong guesses
 

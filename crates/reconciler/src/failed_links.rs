@@ -14,12 +14,16 @@ pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(2);
 const FAILED_LINK_LIFETIME: Duration = Duration::from_secs(5);
 /// The time that a link has to reconnect once both of its nodes are known to run.
 const RECONNECTION_TIME: Duration = Duration::from_millis(90);
+/// The same for the link of a new volume. Many of those may connect at once.
+pub(crate) const FIRST_CONNECTION_TIME: Duration = Duration::from_secs(3);
 const CUT_CONFIRMATION_TIME: Duration = Duration::from_secs(1);
 
 struct FailedLink {
     since: Timestamp,
     last_reported_at: Timestamp,
     is_closed: bool,
+    /// Only volumes that have never served have reported it.
+    is_new: bool,
     /// When both nodes had sent a later heartbeat. Until then one may simply have crashed or stalled.
     confirmed_at: Option<Timestamp>,
 }
@@ -29,9 +33,17 @@ struct FailedLink {
 pub(crate) struct FailedLinks(BTreeMap<(NodeId, NodeId), FailedLink>);
 
 impl FailedLinks {
-    pub fn record_failure(&mut self, now: Timestamp, (target, member): (NodeId, NodeId), is_closed: bool) {
-        let link = FailedLink { since: now, last_reported_at: now, is_closed, confirmed_at: None };
-        self.0.entry((member, target)).or_insert(link).is_closed |= is_closed;
+    pub fn record_failure(
+        &mut self,
+        now: Timestamp,
+        (target, member): (NodeId, NodeId),
+        is_closed: bool,
+        is_new: bool,
+    ) {
+        let link = FailedLink { since: now, last_reported_at: now, is_closed, is_new, confirmed_at: None };
+        let link = self.0.entry((member, target)).or_insert(link);
+        link.is_closed |= is_closed;
+        link.is_new &= is_new;
     }
 
     pub fn record_repetition(&mut self, now: Timestamp, (target, member): (NodeId, NodeId)) {
@@ -57,7 +69,7 @@ impl FailedLinks {
     /// Counts the nodes whose link to `member` was first reported closed after `start`.
     pub fn count_closed_links(&self, member: NodeId, start: Timestamp) -> usize {
         let links = self.0.range((member, NodeId::default())..).take_while(|((id, _), _)| *id == member);
-        links.filter(|(_, link)| link.is_closed && link.since > start).count()
+        links.filter(|(_, link)| link.is_closed && !link.is_new && link.since > start).count()
     }
 
     /// Blames each confirmed failure on one of its ends, starting with the node that explains the most.
@@ -73,8 +85,9 @@ impl FailedLinks {
         });
         let mut neighbors: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
         for (&(first, second), link) in &mut self.0 {
+            let grace = if link.is_new { FIRST_CONNECTION_TIME } else { RECONNECTION_TIME };
             if [first, second].iter().all(|id| last_heartbeats.get(id).is_some_and(|time| *time > link.since))
-                && now >= *link.confirmed_at.get_or_insert(now) + RECONNECTION_TIME
+                && now >= *link.confirmed_at.get_or_insert(now) + grace
             {
                 neighbors.entry(first).or_default().insert(second);
                 neighbors.entry(second).or_default().insert(first);

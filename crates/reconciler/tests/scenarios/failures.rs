@@ -354,6 +354,20 @@ fn returning_node_whose_links_connect_slowly_is_not_degraded() {
 }
 
 #[test]
+fn links_of_new_volumes_get_time_to_connect_before_a_verdict() {
+    for (delay_seconds, is_verdict_expected) in [(2, false), (5, true)] {
+        let mut model = Model::new(9, 9);
+        model.run_for(Duration::from_secs(3));
+        model.change_node(0, |node| node.blocks_inbound_links = true);
+        let specs = (1..4).map(|target| build_spec(&format!("volume-{target}"), &[target, 0, 8]));
+        model.apply(specs.collect()).unwrap();
+        model.run_for(Duration::from_secs(delay_seconds));
+        let has_verdict = model.events.iter().any(|event| event.kind == "node-degraded");
+        assert_eq!(has_verdict, is_verdict_expected, "after {delay_seconds} s");
+    }
+}
+
+#[test]
 fn volume_whose_nodes_are_all_out_of_contact_is_unavailable_and_not_yet_recoverable() {
     let mut model = Model::new(5, 5);
     model.create_volume(&[0, 1, 2]);
