@@ -146,6 +146,8 @@ pub fn check_schedulable(cluster: &ClusterState, id: NodeId) -> Result<(), ApiEr
         (ErrorKind::Conflict, "offline")
     } else if !node.has_working_disk() {
         (ErrorKind::Conflict, "on a hung or failed disk")
+    } else if node.is_degraded() {
+        (ErrorKind::Unavailable, "degraded")
     } else if !node.is_healthy() {
         (ErrorKind::Unavailable, "not responding")
     } else {

@@ -10,32 +10,68 @@ use voldrain_types::health::LinkSample;
 
 /// Indexes of 32-bit words in Linux's `struct tcp_info`, which only grows. glibc's definition ends before
 /// the last two.
+const UNACKED_INDEX: usize = 6;
 const LAST_ACK_RECV_INDEX: usize = 14;
 const TOTAL_RETRANS_INDEX: usize = 25;
 const DATA_SEGS_OUT_INDEX: usize = 39;
 const DSACK_DUPS_INDEX: usize = 54;
 
-/// The kernel's counters at the previous sample. They wrap around.
+/// The kernel's counters of data segments. They wrap around.
+#[derive(Clone, Copy, Default)]
+struct SegmentCounts {
+    /// Includes retransmissions.
+    sent: u32,
+    retransmitted: u32,
+    /// Reported by the peer with D-SACK.
+    duplicated: u32,
+    unacknowledged: u32,
+}
+
+/// Counts a retransmission as a loss unless the peer reports it as a duplicate. With a low retransmission
+/// timeout, most retransmissions on a network with jitter are duplicates. The report can take as long as the
+/// delay that caused it, but it precedes the acknowledgement of any later segment.
 #[derive(Default)]
 pub(crate) struct SegmentCounter {
-    sent_count: u32,
-    retransmitted_count: u32,
-    duplicate_count: u32,
+    sampled_sent_count: u32,
+    /// Its retransmissions are judged once a later segment is acknowledged.
+    checkpoint: SegmentCounts,
+    reported_loss_count: u32,
 }
 
 impl SegmentCounter {
     /// Returns the counts since the previous call.
     pub fn take_sample(&mut self, socket: BorrowedFd, peer: NodeId) -> io::Result<LinkSample> {
         let info = read_tcp_info(socket)?;
-        let advance =
-            |count: &mut u32, index: usize| info[index].wrapping_sub(std::mem::replace(count, info[index]));
+        let counts = SegmentCounts {
+            sent: info[DATA_SEGS_OUT_INDEX],
+            retransmitted: info[TOTAL_RETRANS_INDEX],
+            duplicated: info[DSACK_DUPS_INDEX],
+            unacknowledged: info[UNACKED_INDEX],
+        };
         Ok(LinkSample {
             peer,
-            segment_count: advance(&mut self.sent_count, DATA_SEGS_OUT_INDEX),
-            lost_segment_count: advance(&mut self.retransmitted_count, TOTAL_RETRANS_INDEX)
-                .saturating_sub(advance(&mut self.duplicate_count, DSACK_DUPS_INDEX)),
+            segment_count: counts
+                .sent
+                .wrapping_sub(std::mem::replace(&mut self.sampled_sent_count, counts.sent)),
+            lost_segment_count: self.count_new_losses(counts),
             ..LinkSample::default()
         })
+    }
+
+    fn count_new_losses(&mut self, counts: SegmentCounts) -> u32 {
+        let later_retransmission_count = counts.retransmitted.wrapping_sub(self.checkpoint.retransmitted);
+        let later_sent_count = counts.sent.wrapping_sub(self.checkpoint.sent);
+        if later_sent_count.saturating_sub(later_retransmission_count) <= counts.unacknowledged {
+            return 0;
+        }
+        let checkpoint = std::mem::replace(&mut self.checkpoint, counts);
+        let loss_count = checkpoint.retransmitted.wrapping_sub(counts.duplicated);
+        let increase = loss_count.wrapping_sub(self.reported_loss_count).cast_signed();
+        // Duplicates that no retransmission explains are the network's, and must not hide later losses.
+        if increase > 0 || later_retransmission_count == 0 {
+            self.reported_loss_count = loss_count;
+        }
+        increase.max(0).cast_unsigned()
     }
 }
 
@@ -71,6 +107,28 @@ mod tests {
     use std::os::fd::AsFd;
 
     use super::*;
+
+    /// Each sample is `[sent, retransmitted, duplicated, unacknowledged]`.
+    fn count_losses(samples: &[[u32; 4]]) -> u32 {
+        let mut counter = SegmentCounter::default();
+        let count_sample = |&[sent, retransmitted, duplicated, unacknowledged]: &[u32; 4]| {
+            counter.count_new_losses(SegmentCounts { sent, retransmitted, duplicated, unacknowledged })
+        };
+        samples.iter().map(count_sample).sum()
+    }
+
+    #[test]
+    fn retransmission_that_a_later_sample_reports_as_a_duplicate_is_no_loss() {
+        let delay = [[10, 0, 0, 0], [15, 2, 0, 1], [17, 3, 0, 2], [19, 3, 3, 1], [30, 3, 3, 0]];
+        assert_eq!(count_losses(&delay), 0);
+        let loss = [[10, 0, 0, 0], [15, 2, 0, 1], [17, 3, 0, 2], [19, 3, 1, 1], [30, 3, 1, 0]];
+        assert_eq!(count_losses(&loss), 2);
+    }
+
+    #[test]
+    fn duplicates_from_the_network_hide_no_later_loss() {
+        assert_eq!(count_losses(&[[10, 0, 5, 0], [20, 2, 5, 0], [30, 2, 5, 0]]), 2);
+    }
 
     #[test]
     fn each_sample_counts_the_segments_since_the_previous_one() {
