@@ -55,6 +55,9 @@ fn check_ranges(change: &CatalogChange) -> Result<(), String> {
     match change {
         AbsentExtents(span) | FreeExtents(span) | FullExtents(span) => span.check_bounds(extent_limit),
         PartialExtent(extent) => check_index(extent.index.into(), extent_limit),
+        UsedExtents(used) => {
+            Span { start: used.start.into(), end: used.end.into() }.check_bounds(extent_limit)
+        }
         ZeroGroups(zeros) => zeros.groups.check_bounds(group_limit),
         PutGroup(group) => check_index(group.index, group_limit),
         Summary(summary) => summary.unreferenced.iter().try_for_each(|run| run.check_bounds(ADDRESS_LIMIT)),
