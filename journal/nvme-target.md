@@ -39,3 +39,11 @@ Discovery is not authenticated, as on the kernel's target. The log gives address
 ## Cost of a command
 
 `cargo run --release -p voldrain-nvme --example command_cost` measures the target's protocol work alone: 0.25 to 0.36 µs for a 4 KiB read or write on an idle 8-core AMD EPYC virtual machine.
+
+## Closing a host's connection
+
+A guest test lost fio to SIGPIPE when its host was given a first secret, which closes the connections that did not
+authenticate. Linux sends a command in the submitting thread without `MSG_NOSIGNAL`. A closed socket answers further
+data with a reset, and the next send fails with `EPIPE` and signals the application. An immediate reset does not help,
+because only the first failed send reports `ECONNRESET`. The node now sends a FIN and discards its input until the host
+closes, for at most 5 s and 16 MiB. A killed node cannot do that, so the signal remains possible there.
