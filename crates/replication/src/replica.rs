@@ -40,6 +40,8 @@ pub(crate) struct Replica {
     pub block_limit: BlockLimit,
     /// Exists from a gap or a copy until the end of the catch-up.
     pub recent_writes: Option<RecentWrites>,
+    /// The furthest that a source of this run's copies had committed. It omitted the blocks that those entries overwrite.
+    pub source_committed: Option<Position>,
     /// Whether the record here makes it a full member.
     is_full: bool,
     session: Option<Session>,
@@ -72,6 +74,7 @@ impl Replica {
             has_status_change: true,
             block_limit: BlockLimit::default(),
             recent_writes: None,
+            source_committed: None,
             is_full: false,
             session: None,
             newest_session: Default::default(),
@@ -136,6 +139,34 @@ impl Replica {
             && !may_be_chosen
             && context.config.has_safeguard(Safeguard::SourceLineage);
         !may_be_abandoned && !state.lineage.excludes_position(state.committed, source)
+    }
+
+    /// Gives every block a gap if the log has continued without `source_committed`, as after an accepted loss.
+    /// Returns whether it did.
+    fn repeat_incomplete_copy(&mut self, context: &mut Context) -> bool {
+        let Some(state) = self.get_state(context).filter(|_| self.is_full) else { return false };
+        let is_abandoned = |source: &Position| {
+            let is_replaced_by =
+                |position: Position| position.epoch > source.epoch && position.sequence <= source.sequence;
+            state.tail.iter().any(|entry| is_replaced_by(entry.position))
+                || state.lineage.excludes_position(state.committed, *source)
+        };
+        let is_incomplete = self
+            .source_committed
+            .take_if(|source| source.epoch < state.fenced_epoch && is_abandoned(source))
+            .is_some()
+            && context.config.has_safeguard(Safeguard::SourceLineage);
+        self.source_committed.take_if(|source| *source <= state.committed);
+        if is_incomplete {
+            self.restart_catch_up(context);
+        }
+        is_incomplete
+    }
+
+    fn restart_catch_up(&mut self, context: &mut Context) {
+        self.submit(context, Record::ConvertDelta { is_backfilled: false });
+        self.revoke_session(context, Revocation::Superseded);
+        self.set_trusted(false);
     }
 
     pub fn is_diverged(&self) -> bool {
@@ -221,9 +252,7 @@ impl Replica {
     pub fn set_full(&mut self, context: &mut Context, is_full: bool) {
         self.is_full = is_full;
         if is_full && self.get_state(context).is_some_and(|state| state.delta_start.is_some()) {
-            self.submit(context, Record::ConvertDelta { is_backfilled: false });
-            self.revoke_session(context, Revocation::Superseded);
-            self.set_trusted(false);
+            self.restart_catch_up(context);
         }
     }
 

@@ -243,6 +243,9 @@ impl CatchUp {
             self.stride = None;
             return None;
         };
+        if matches!(copy.task, Task::FillGap { end, .. } if source_committed.sequence > end.sequence) {
+            replica.source_committed = replica.source_committed.max(Some(source_committed));
+        }
         self.sources = SourceHistory::default();
         self.backoff.reset();
         self.stride = match copy.task {

@@ -134,6 +134,33 @@ fn later_restore_neither_adopts_nor_deletes_the_orphan_of_a_rollback_in_place() 
     });
 }
 
+#[test]
+fn copy_is_repeated_if_a_rollback_removes_the_writes_for_which_its_source_omitted_blocks() {
+    check_counterexample(Safeguard::SourceLineage, |world| {
+        world.allow_data_loss();
+        world.kill_node(2);
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        world.run_for(seconds(2))?;
+        (0..2).for_each(|node| world.copy_disk(node));
+        // Node 2 gets its gap, misses the next writes, and then copies from node 1.
+        world.block_traffic(Node(2), Node(1));
+        world.start_node(2);
+        wait_for_role(world, 2, voldrain_api::Role::Syncing)?;
+        world.run_for(Duration::from_millis(30))?;
+        world.set_paused(voldrain_sim::Machine::Controller(0), true);
+        world.block_traffic(Node(0), Node(2));
+        write_blocks(world, 0..8)?;
+        world.unblock_traffic(Node(2), Node(1));
+        world.run_for(seconds(3))?;
+        for node in 0..2 {
+            world.cut_power(node);
+            world.roll_back_disk(node);
+        }
+        world.reset_connections(Node(2));
+        world.run_for(seconds(20))
+    });
+}
+
 /// A source omits the blocks that it has overwritten later, and here those writes never reach the destination.
 #[test]
 fn stale_member_that_is_ahead_of_the_chosen_log_is_no_source() {
