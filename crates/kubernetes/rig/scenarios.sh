@@ -1,6 +1,6 @@
 # shellcheck shell=bash
-# The rig's scenarios, each a function check_NAME. Any order works, but `fencing` loses guest-1 and `evacuation`
-# loses storage-4.
+# The rig's scenarios, each a function check_NAME. `guard` must precede those that leave volumes, which would block
+# its drain too. `fencing` loses guest-1, and `evacuation` loses storage-4.
 
 PAUSE_LIMIT_S=5
 STORAGE_NODES=(storage-1 storage-2 storage-3 storage-4)
