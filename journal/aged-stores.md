@@ -40,3 +40,16 @@ needs, so each MiB got a leaf.
 *Wrong guess:* its submission, which took at most 1.2 ms. A checkpoint returned 128 runs to the allocator in each call, but merged
 them first, and the allocator freed a run extent by extent. For 1 TiB of sequentially written data that took 154 ms, and now takes
 6 µs. The reported run was not available, so this is its probable cause.
+
+## A MiB that was first written in random order
+
+Its blocks lie in the order of their checkpoints, so reading it takes up to 256 requests, which run in parallel. This is not fixed.
+A volume of 512 MiB that was filled by random 4 KiB writes took 46 device reads for each MiB, and gave 385 MiB/s at depth 1 and 540 at
+depth 8. After 1 MiB overwrites it took 7, and gave 451 and 603 (one run, 8 cores). A larger volume is worse: 207 reads allow 250 to
+800 MiB/s on these disks.
+
+| Option, none built | Why not |
+|---|---|
+| Give a region an extent once it has 16 blocks | A volume that is 6% written would take its full size |
+| Rewrite a region when it becomes full | A read and a write for each block, in competition with catch-up, also if nobody reads it in order |
+| Rewrite what a large read has just fetched | It helps only the second read, and leaves single free blocks |
