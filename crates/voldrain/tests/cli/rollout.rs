@@ -146,8 +146,23 @@ async fn store_that_is_deleted_during_a_rollout_is_rebuilt_and_no_node_restarts_
     assert_eq!(select_field(&workspace.get_json("get volumes").await, "uuid"), volume_uuids);
     assert_eq!(get_rollout(&workspace).await["state"], "paused");
     let wave = list_started_nodes(&workspace).join(" ");
-    let states = select_field(&workspace.get_json(&format!("get nodes {wave}")).await, "state");
-    assert_eq!(states, json!(["retired", "retired"]));
+    let get_wave_field =
+        async |field| select_field(&workspace.get_json(&format!("get nodes {wave}")).await, field);
+    // A new leader reports them as drained until the targets have reported, and must not use them meanwhile.
+    wait_until("the wave is reported as retired", async || {
+        assert_eq!(get_wave_field("retire_labels").await, json!([["patch"], ["patch"]]));
+        let volumes = workspace.get_json("get volumes").await;
+        for replica in
+            volumes.as_array().unwrap().iter().flat_map(|volume| volume["replicas"].as_array().unwrap())
+        {
+            assert!(
+                replica["role"] == "stale" || !wave.contains(replica["node"].as_str().unwrap()),
+                "{replica}"
+            );
+        }
+        get_wave_field("state").await == json!(["retired", "retired"])
+    })
+    .await;
     remove_file(&workspace, "hold");
     wait_for_outcome(first_runner).await;
 
