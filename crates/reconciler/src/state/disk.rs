@@ -71,10 +71,23 @@ impl Node {
     }
 
     pub fn get_disk_capacity(&self, disk: DiskKey) -> u64 {
-        // Release 0.2.0 reports only the node's capacity.
-        let is_only_disk = disk == DiskKey::DataDirectory && self.record.disks.additional.is_empty();
-        let default_bytes = if is_only_disk { self.record.capacity_bytes } else { 0 };
-        self.get_disk_space(disk).map_or(default_bytes, |space| space.capacity_bytes)
+        self.get_disk_space(disk)
+            .map_or_else(|| self.estimate_disk_capacity(disk), |space| space.capacity_bytes)
+    }
+
+    /// The store holds only the node's capacity, and release 0.2.0 reports no other. Until the node reports to this
+    /// leader, its disks with replicas get equal shares of what is unallocated.
+    fn estimate_disk_capacity(&self, disk: DiskKey) -> u64 {
+        match self.index.disks.get(&disk) {
+            _ if disk == DiskKey::DataDirectory && self.record.disks.additional.is_empty() => {
+                self.record.capacity_bytes
+            }
+            Some(allocation) if self.observed.statistics.disk_space.is_none() => {
+                let free_bytes = self.record.capacity_bytes.saturating_sub(self.index.allocated_bytes);
+                allocation.allocated_bytes + free_bytes / self.iter_disks().count() as u64
+            }
+            _ => 0,
+        }
     }
 
     pub fn get_disk_allocation(&self, disk: DiskKey) -> DiskAllocation {
