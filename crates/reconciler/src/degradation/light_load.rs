@@ -22,11 +22,14 @@ const OUTLIER_FACTOR: f64 = 8.0;
 const REFERENCE_REQUEST_COUNT: f64 = 64.0;
 /// A slow disk may have rounds with only background requests, which are never late.
 const MAX_GAP_ROUND_COUNT: u32 = 2;
+/// A longer time without requests ends a period. An excluded disk would otherwise fail its probe on old evidence.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(10);
 
 /// The sums over a node's recent rounds with late requests.
 #[derive(Default)]
 struct LatePeriod {
     start: Timestamp,
+    end: Timestamp,
     round_count: u32,
     gap_round_count: u32,
     late_time_us: f64,
@@ -70,10 +73,12 @@ impl LightLoadDetector {
             *count = total_count.min(REFERENCE_REQUEST_COUNT);
         }
         let median_us = get_median(self.recent_late_times_us.values().map(|(mean_us, _)| *mean_us));
+        self.periods.retain(|_, period| now <= period.end + MAX_IDLE_DURATION);
         let mut slow_disks = Vec::new();
         for disk in disks {
             let mut period =
                 self.periods.remove(&disk.node).unwrap_or(LatePeriod { start: now, ..LatePeriod::default() });
+            period.end = now;
             let is_late = disk.late_time_us > 0;
             period.gap_round_count = if is_late { 0 } else { period.gap_round_count + 1 };
             period.round_count += u32::from(is_late);
