@@ -91,7 +91,7 @@ redundancy. Deleting a storage pod stops no controller, and the operator now say
 ## Gaps on an overloaded machine
 
 The goal is a longest gap within twice the control's. Release 0.2.0 met it with 0.11 and 0.12 s against 0.16 and 0.11 s.
-At a load average of 110 to 330 on 32 cores, the five runs of 0.3.0 gave:
+At a load average of 65 to 330 on 32 cores, the eight runs of 0.3.0 gave:
 
 | Rig | Patching | Control |
 |---|---|---|
@@ -99,8 +99,10 @@ At a load average of 110 to 330 on 32 cores, the five runs of 0.3.0 gave:
 | etcd | 1.63 s | 0.67 s |
 | Embedded store | 2.77 s | 0.77 s |
 | etcd, at nice -10 | 1.11 s | 0.53 s |
-| Embedded store, at nice -10 | 1.06 s | 0.43 s |
+| Embedded store, at nice -10 | 1.06, 0.80, 1.22, 0.38 s | 0.43, 0.31, 0.27, 0.35 s |
 
 A first upgrade from 0.2.0 failed in its control too, with 5.36 s. pgbench reached a third of its rate or less, and the
 kubelet and containerd used more of a guest than PostgreSQL. The rig therefore now prints voldrain's own longest wait.
-With etcd no request waited 100 ms. With the embedded store the longest waits, 1.2 and 0.4 s, were for the guest.
+With etcd no request waited 100 ms. With the embedded store each run had 13 to 15 writes that waited for the guest,
+for up to 0.3 to 1.2 s, and no control had them. They may be the writeback of pgbench's new tables, which always falls in
+the first run. That was not confirmed. Only the last run, on the least loaded machine, met the goal beside a usable control.
