@@ -61,7 +61,19 @@ Copied etcd directories leave no trace in etcd, so only a controller's watermark
 The simulator ran 2,100 seeds with restores and 2,100 with rebuilds, about 11,000 rollbacks, without a failure. The last
 1,200 of each also delete volumes and check labels across them. A model of 300 nodes and 45,000 volumes was rebuilt with a
 wave away: adoption took about 8 s of the leader's CPU in a development build on a machine that was compiling, and encoding
-for nodes about half of the time that publishing a commit takes. A drain and a failover were not timed against 0.2.0.
+for nodes about half of the time that publishing a commit takes.
+
+`bench patch-cycle --scenario kill-mid-wave --nodes 10 --failure-domains 5 --volumes 7500 --hosts 10 --volume-size 64KiB --iops 5000
+--away 4s --no-control --seed 1` drains 1,500 targets, and then kills a node: 937 failovers and 1,122 deltas. It ran alternately with
+bfadbf9 on an idle 32-core AMD EPYC, on ext4 with a synced write of 0.12 to 0.19 ms. The data fits in the cache. Each drain took 1.18 to 1.21 s.
+
+| Commit | Worst pause of the failover, median and range | bfadbf9 beside it | Runs |
+|---|---|---|---|
+| 78101d0 | 154 ms (137 to 156) | 125 ms (118 to 134) | 4 |
+| a7c2bf6: a save appends the updates, and no longer clones and compares the whole inventory | 130 ms (128 to 159) | 115 ms (104 to 130) | 5 |
+
+Each row also has the other changes since the one above it. *Wrong guess:* that sending each record twice was the cost. In a profile, the
+threads that save had grown 3.5 times, and the controller's 1.3 to 1.8 times.
 
 ## Size
 

@@ -105,3 +105,43 @@ state, which may be the last copy of some writes, when the file has only been mo
 ## The campaign of release 0.2.0
 
 At commit 0422dcd, 86,750 random seeds and 18,250 with `--store-rollbacks` had no lost write and no stale read. Seed 110963 failed, because a deleted volume reappeared.
+
+## Campaigns on many machines
+
+Failures at a rate of 1 in 100,000 seeds were real. A core runs about 8,500 seeds an hour, and the profile is flat: its largest
+entries are `memmove` at 9% and the allocator at 13%. [The failures at 9aa1b4e](store-rollback.md#what-the-strict-monitor-found)
+came first. Each column below has fresh seeds, and its failures in parentheses.
+
+| Scenario | About b48b70f | a7c2bf6 | About 751b64e | c6a4a2b | c0f429d | e1f5207 |
+|---|---|---|---|---|---|---|
+| Default | 19,200 | 29,400 (1) | 32,100 | 24,100 | 7,000 | 32,000 |
+| `--disk-loss` | 17,900 | 27,600 | 30,400 | 22,900 | 5,000 | 31,300 |
+| `--patch-cycle` | 5,700 | 8,760 | 9,450 | 7,260 | 2,040 | 9,660 |
+| `--recovery-commands` | 17,900 (4) | 28,500 (1) | 31,200 | 22,600 (1) | 6,400 | 31,600 (1) |
+| `--replica-moves` | 18,200 | 28,000 (8) | 30,200 | 23,000 | 5,400 | 31,200 |
+| `--several-disks` | 17,300 (4) | 27,500 (1) | 29,600 | 22,200 | 4,400 | 30,800 |
+| `--store-rollbacks --rebuilds` | 18,900 (1) | 29,600 (5) | 31,500 | 22,900 | 8,200 | 32,300 |
+| `--store-rollbacks` | 18,900 | 29,600 (1) | 31,800 (3) | 23,600 | 7,700 | 32,200 |
+| Total | 134,000 (9) | 208,960 (17) | 226,250 (3) | 168,560 (1) | 46,140 | 231,060 (1) |
+
+The two columns marked "about" ran that commit before its rebase.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1 | A full comparison chose a stale log while both required logs were unreadable. The seed never healed, and a script loses a write | It waits for them (c909f15) |
+| 1 | A copied block had lost against a live write. The log was replayed over a corrupt leaf, which has no stamps, and the old block looked intact | The replica omits such blocks from its log (c0f429d) |
+| 1 | A source omitted blocks that later writes replace, and two disks were then rolled back to before those writes | The destination copies everything again (e1f5207) |
+| 2 | The source itself was ahead of the chosen log | 6933fd9 |
+| 1 | A backup from the middle of a recovery was restored in place, and the first epoch was used again | Each leader's floor applies to it (c0f429d) |
+| 1 | An `uncordon` that changed nothing had no version, and an old disk brought the label back | It takes one after any restore (c909f15) |
+| 1 | After a rollback in place, a node was reported retired before any node had connected | 78101d0 |
+| 1 | An empty disk took a node's name while a rebuild knew no node | It is refused until one has reported |
+| 1 | Copies into a replica that was deleted on a hung disk kept their slots, so the shard never caught up again | c6a4a2b |
+| 13 | False verdicts on identical disks. The reference was each node's last round, which on a quiet disk seldom has a late request | The mean of its last 64 requests |
+| 6 | An exclusion of 320 s | a4509c9 |
+| 1 | A probe failed on late requests from before the exclusion | They expire after 10 s (37cdb8b) |
+
+For the second row, a store that never lets a copy replace an unreadable stamp was rejected: repairs and restores need that.
+The second and third fixes keep their state in memory. What they leave needs further faults: for the second, a leaf that is corrupted
+again right after its repair, or a stale source after a restart or 16,384 writes; for the third, a restart of the destination
+beside the two rollbacks. Storing the source's committed position in each copy's record would close both.
