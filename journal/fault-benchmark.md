@@ -35,3 +35,20 @@ At 0909c6d, two of two overloaded runs gave the hottest node a false verdict, wh
 | `host-cut` | 8,460, 8,669, 8,669 | 2,629, [from an idle host](silent-path-reports.md) |
 
 **Linux hosts with the agent**, in emulated guests on a machine that was compiling (`cut_path_with_the_agent_is_measured`). The worst gap of three, on 6.1 and 6.12: a cut path 743 and 992 ms; a cut and killed target 820 and 653 ms. The latter stands for a power loss, but the controller notices a kill sooner.
+
+## All runs on a busy machine
+
+e33b261 and 0.2.0 alternately, with `--iops 10000 --duration 4s --control 2s --recovery 1s`, at a load average of 17 to 132 on 32 cores. The slowest request in ms, and the control's:
+
+| `--fault` | Goal | Alone | In mid wave | 0.2.0, alone |
+|---|---|---|---|---|
+| `packet-loss` | 50 | 114 (156); 358 (332); 27 (17) | 154 (192); 290 (193); 28 (11) | 212 (103); 536 (375); 224 (10) |
+| `slow-disk` | 500 | 216 (186); 1,064 (633); 611 (10) | 310 (140); 591 (240); 201 (5) | 2,548 (273); 4,149 (1,081); 2,482 (6) |
+| `slow-cpu` | 500 | 1,151 (566); 2,879 (901); 636 (6) | 534 (342); 420 (244); 375 (11) | 748 (494); 3,165 (682); 3,371 (6) |
+| `send-loss` | 250 | 5,925 (2,451); 521 (600); 417 (226) | 9,062 (6,847); 108 (181); 570 (2,224) | 6,626 (2,180); 3,250 (110); 1,469 (329) |
+| `receive-loss` | 250 | 317 (386); 111 (331); 101 (64) | 506 (522); 150 (66); 37 (5) | 2,004 (300); 1,478 (10); 1,526 (124) |
+| `power-loss` | 400 | 944 (760); 329 (10) | 496 (197); 338 (9) | 1,916 (382); 1,624 (9) |
+| `node-cut` | 750 | 666 (578); 827 (25) | 670 (127); 719 (13) | 1,607 (329); 1,497 (21) |
+| `host-cut` | 1,200 | 1,180 (1,214); 735 (10) | 1,343 (260); 736 (7) | 4,473 (300); 4,474 (21) |
+
+With a noisy control, verdicts took up to 4.1 s instead of 0.6 to 0.8 s, and the worst run had none. Runs of 30 s at 60% of saturation on a quiet machine are still missing.
