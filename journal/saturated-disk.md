@@ -29,6 +29,8 @@ The second and third were found by reading, and their gains were not measured ap
 
 No option wins everywhere. A store cannot tell its own queue from a shared disk's latency, so deeper queues cost about 0.5 s of pause when bandwidth is the limit, and save seconds of latency when it is not. After 250 ms, 450 replicas take more than writeback frees, and fill the generation. A delay that grows with the generation's fill was no better than the fixed one.
 
+On the real disk, 48c503a paused 243, 1,614 and 22 ms, alternating with 7,605, 4,323 and 19 ms for bfadbf9. The disk's slow episodes differ from run to run, so three runs are weak evidence. The goal of 1 s is missed in one.
+
 ## One controller
 
 The budget (`engine/src/disk.rs`) and the windows (`replication/src/flow/window.rs`) both follow latency, and were not merged. A window is at the sender and covers a link, a peer's CPU and its disk, and it limits hosts. The budget is at the disk and limits only work that can wait. The copy scheduler has no controller, and asks the budget. The engine's five separate depths are now multiples of one, in `engine/src/depth.rs`.
