@@ -83,6 +83,88 @@ system. The check now requires half, and that another volume reuses nine tenths.
 Holding a node for `replace node` whenever its address changes after a crash would catch a block-level image on another
 machine. It was rejected: it would also hold every crashed node that gets a new address, and miss an image that is restored in place.
 
+## Recovery, several disks and gray failures, for 0.3.0
+
+The check gained nine faults, four procedures, five interface scenarios, a second disk for each node, and a store that is deleted
+and rebuilt. After a restore it now requires deletions and labels to survive. Four of the five new scenarios fail on bfadbf9: the
+abandoned history with wrong blocks, the ephemeral disks, the secret and the second machine. The fifth, two old disks, passes on both.
+
+| Finding | Outcome |
+|---|---|
+| A node that lost a tenth of its packets was not named in 90 s | Fixed: in a small fleet, its loss raised the reference that it was compared with |
+| `move-replica` answered 503 for as long as another replica was retired | Fixed: it answers 409 |
+| A node with two disks had no capacity for a leader that had not heard from it, so its volumes could not grow | Fixed in d52350e |
+| A discard returned 77 to 89% of a volume that was written slowly beside small writes, or the next volume took up to 15% more | **Open**, and not diagnosed. It failed 2 of 9 runs at 61093d6 |
+| A healthy disk was degraded on a machine at a load average of 130 to 200, once for over 90 s | Mild symptoms must now last longer. It did not end a run on a machine with one cluster |
+| A node exits if a file of each copy of the catalog is exchanged with the other | Open. It names the cause and the remedy |
+| 0.2.0 calls a disk of 0.3.0 corrupt, and advises replacing it | The changelog warns of it |
+| After its wall clock had jumped, a restarted controller took the store for a copy, and paused a rollout | **Open**, and not diagnosed. Seen twice with libfaketime. No data is affected |
+
+### Results
+
+No run had a lost write, a stale read, a wrong block or replicas that differed. A cluster stops at its first violation of any kind.
+The builds are release builds, and the data was in memory. The clusters ran on a 32-core machine at load averages of up to 330, and on
+virtual machines. The table counts only runs that reported.
+
+| Commit | Faults | Procedures | Store restores, and rebuilds among them | Million requests |
+|---|---|---|---|---|
+| 8f04622 | 1,195 | 178 | 9, 3 | 81 |
+| 79abf17 | 670 | 111 | 20, 8 | 48 |
+| ce64e81 | 924 | 139 | 9, 3 | 140 |
+| b8e4a18 | 543 | 86 | 11, 1 | 29 |
+| 684bd9c | 2,624 | 416 | 36, 11 | 312 |
+| 6658662 | 132 | 20 | 3, 1 | 18 |
+| cb9646e | 564 | 82 | 4, 1 | 78 |
+| **61093d6, after the last fix** | **1,500** | **216** | **35, 7** | **212** |
+
+At 61093d6, 16 three-core virtual machines ran one cluster each, two of them across the rolling upgrade from bfadbf9. All 40 interface
+scenarios and both upgrades from 0.1.0 passed. The longest request in planned work took 460 ms, and 2.9 s under overload. Five runs failed:
+
+| Seed | Cause |
+|---|---|
+| 20000, 20005 | A discard returned 89% and 88% |
+| 30021 | The exchanged catalog files |
+| 11002 | The rollout that was paused after a clock jump |
+| 1, on the shared machine | A node died 0.8 s after SIGSTOP and before SIGCONT. That takes a SIGKILL, and the check logged none. The sender is unknown |
+
+On the shared machine, at load averages of about 200, four drains under overload had a request of 5.6 to 7.8 s. The check's own thread
+was stalled for 0.4 to 1.2 s at a time in those runs. No machine with one cluster exceeded 2.9 s. One run at 684bd9c ended on a disk that
+was full two minutes after a full-disk fault and a power cut had overlapped. Whether the check's filler or the node held the space is unknown.
+
+**Power losses.** Six one-core virtual machines had ext4 on loop devices, TLS and `cache_size = 0`. Three had `buffered_log`, and three also
+ran etcd and a controller. `observe` ran on a seventh.
+
+| Commit | On one machine | On all six | Million requests | Result |
+|---|---|---|---|---|
+| 8f04622 | 51 | 23 | 5.8 | No wrong data until a `verify` timed out, so there was no final comparison |
+| 61093d6 | 91 | 47 | 4.8 | No violation. The final recovery check took 51 s |
+
+**Soaks.** Each ran for an hour on a two-core virtual machine with ext4, with `--settle-time 1s`. None had an I/O error, a violation or a
+failover, and `check-soak` passed. Memory is the median by quarter, in MiB, of the two nodes that never restart.
+
+| Run | Rollouts | Longest pause | node-6 | node-7 |
+|---|---|---|---|---|
+| 8f04622, embedded store | 500 | 370 ms | 48.9, 58.7, 61.1, 62.6 | 47.8, 54.4, 56.1, 56.9 |
+| 8f04622, etcd | 489 | 341 ms | 44.9, 51.8, 54.1, 55.3 | 42.8, 53.4, 57.5, 59.9 |
+| 684bd9c, embedded store, `cache_size = 0` | 499 | 205 ms | 14.5, 15.8, 16.0, 16.1 | 19.1, 19.3, 19.2, 19.4 |
+
+The growth is the block cache, which fills with a node's 45 MiB of replicas: without it, the last quarter gains under 1%. The steps of
+1 to 2 MiB that failed an earlier soak did not recur. A node now returns free pages periodically, which fits
+[the earlier explanation](node-memory.md) but does not prove it.
+
+### Mistakes of the check
+
+- **A wrong guess hid a finding.** The refused growth was put down to the full-disk fault and excused. The logs of those runs had no
+  full disk, so the excuse was reverted.
+- **Overload from a host that gives up after 1 s** gave pauses of 5 to 13 s, because that host reset its queue before it drained.
+  The procedure now overloads from the host with the timeout of Linux, and leaves out the latency of the 1 s host. The random fault
+  still overloads from all three.
+- **libfaketime also alters `stat`**, which seemed to explain a store that was taken for a copy. It recurred with `NO_FAKE_STAT`.
+- **A call to a machine that had lost power** lasted for curl's whole timeout. That probably ended the first run on separate
+  machines, in which one `verify` got no answer in 90 s. curl now sends keepalive probes.
+- **The tmpfs under the ext4 images filled up** on a machine with 8 GiB, which failed every disk at once.
+- **The soak measured log files that no longer exist**, so those series were always zero.
+
 ## Results up to release 0.2.0
 
 The figures are for release builds, not the `dist` profile of the packages. A request is one NVMe command.

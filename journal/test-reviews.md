@@ -46,6 +46,7 @@ The same reviewer read these later commits.
 | 8f3d62c | A rate limit yields after 5 s instead of 8 s | As strict, with exact counts. The product changed |
 | a50777b | 300 seeds instead of 200, after a coverage count fell to 4 of the required 5 | Stricter on safety, because the old seeds remain. The coverage that it requires of each seed fell by a third |
 | dd28c61, 500f720 | Where a loss is accepted, a read may fail on a block that has no intact copy | Looser, and narrow: the blocks are found beforehand on copies of the disks, and overwritten before the final checks. It also excuses a failed write to them, which it need not |
+| 4a9ff94 | After a rebuild, the test waits for the state `retired` | As strict: at every poll the label must stand, and no replica of the wave may be in use |
 
 ## Checks that were restored
 
