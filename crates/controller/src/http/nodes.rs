@@ -145,6 +145,8 @@ async fn start_rollout(
     access: LeaderAccess,
     Body(request): Body<RolloutRequest>,
 ) -> HttpResult<Box<Rollout>> {
+    // The baseline and the settle time depend on load that may have begun since the last measurement.
+    access.leader.refresh_measurements().await?;
     respond_to_command!(access, Command::StartRollout(request), Rollout)
 }
 

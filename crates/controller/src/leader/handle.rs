@@ -88,6 +88,15 @@ impl LeaderHandle {
         self.send_request(Request::Read(Box::new(|state| _ = sender.send(read(state)))), receiver).await
     }
 
+    /// Gives the reconciler the fleet's current activity, which it otherwise gets only periodically.
+    pub async fn refresh_measurements(&self) -> Result<(), ApiError> {
+        let previous = self.read_state(|state| Ok(state.reconciler.get_measurements().clone())).await?;
+        let measurements = self.get_activity().read_fleet(|fleet| fleet.add_measurements(previous)).await;
+        // If the term has ended, the caller's next request fails.
+        _ = self.requests.send(Request::Measurements(measurements)).await;
+        Ok(())
+    }
+
     /// Returns when the command is committed.
     pub async fn execute_command(&self, actor: String, command: Command) -> Result<Reply, ApiError> {
         let (reply_sender, receiver) = oneshot::channel();
