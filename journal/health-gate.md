@@ -66,3 +66,9 @@ own steps leave that time to it. The 51 s were a latency hold while the machine 
 
 In that run the gate judged latency during the settle time, and logged five holds that ended with it. It now waits
 first. It also ignores the mean of fewer than five requests, which is one wait.
+
+## A canary that returned before the first measurement
+
+The settle time applies only under load, and the reconciler learned of load once a second. In one test a rollout began
+right after the load, its canary was back within that second, and the next wave started at once. The baseline had the
+same gap. The leader now measures when a rollout starts. Always waiting would delay every wave of an idle fleet.

@@ -71,3 +71,14 @@ was dropped.
 | Judge a retransmission once a later segment is acknowledged | Chosen. The report precedes that acknowledgement, and real loss is counted one sample later |
 
 A loss of 10% in either direction still gets its verdict. The 300 machines were not run again.
+
+## 16 machines at 46,000 IOPS (7903851), against 0.2.0
+
+The table is in [the benchmarks](../docs/benchmarks.md#the-patch-cycle). Quieter machines of this size had paused for 169
+to 287 ms with 0.2.0 (control: 203 to 233 ms), and for 217 ms with 51fcdc9. Pauses of 1.0 and 1.6 s therefore looked
+like a regression. Release 0.2.0 then ran once on the same machines, with the second run's seed, and was worse in both
+its cycle and its control. The runs did not alternate, so this rules out a large regression and proves no gain.
+
+- Twelve of the 13 verdicts named one machine. In the second of each verdict, the probe showed 53% to 66% steal on the
+  machine that it named.
+- The second run's retirement took 13.5 s beside the excluded node. The cause was not examined.
