@@ -420,11 +420,14 @@ impl Containers {
                 if self.resize.is_none() && self.punchable_extent_count > 0 {
                     self.start_punch(io, allocator, is_disk_full);
                 }
+                if !self.is_punching_blocks && !is_disk_full {
+                    return;
+                }
                 let extent = allocator.find_emptiest_extent().filter(|(_, count)| *count <= block_count);
-                self.is_punching_blocks = extent.is_some() && (self.is_punching_blocks || is_disk_full);
-                if let Some((extent, _)) = extent.filter(|_| {
-                    self.is_punching_blocks && self.resize.is_none() && io.now >= self.punch_retry_time
-                }) {
+                self.is_punching_blocks = extent.is_some();
+                if let Some((extent, _)) =
+                    extent.filter(|_| self.resize.is_none() && io.now >= self.punch_retry_time)
+                {
                     self.start_block_punch(io, allocator, extent);
                 }
             }
