@@ -1,4 +1,4 @@
-//! The report of a rollout: what was done, and what each volume felt.
+//! The report of a rollout: what was done, and the impact on each volume.
 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};

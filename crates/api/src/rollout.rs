@@ -26,6 +26,12 @@ define_string_enum! {
     }
 }
 
+impl RolloutState {
+    pub fn is_finished(self) -> bool {
+        matches!(self, Self::Completed | Self::Aborted)
+    }
+}
+
 define_string_enum! {
     RolloutNodePhase {
         Pending = "pending",

@@ -168,7 +168,9 @@ fn map_in_parallel<Input: Send, Output: Send>(
             .with_context(|| format!("cannot start a thread to {verb} a store"))?;
         threads
             .into_iter()
-            .map(|thread| thread.join().ok().context("a thread that opens a store panicked")?)
+            .map(|thread| {
+                thread.join().ok().with_context(|| format!("the thread to {verb} a store panicked"))?
+            })
             .collect()
     })
 }

@@ -161,7 +161,7 @@ impl<S: ReplicaStore> ReplicaStore for StoreSet<S> {
     }
 
     fn set_probe_rate(&mut self, disk: DiskKey, iops: u32) {
-        if let Some((_, store)) = self.stores.iter_mut().find(|(key, _)| *key == disk) {
+        if let Some(store) = self.find_store_mut(disk) {
             store.set_probe_rate(disk, iops);
         }
     }

@@ -42,7 +42,7 @@ pub enum RolloutCommand {
         #[arg(long)]
         label: Option<String>,
     },
-    /// Show who did what, each node's timeline, and what each volume felt
+    /// Show who did what, each node's timeline, and the impact on each volume
     Report(crate::rollout_report::ReportArgs),
     /// Start no further command, and release the nodes that wait for theirs. `rollout run` keeps waiting
     Pause(RolloutSelection),

@@ -4,9 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde::Serialize;
-use voldrain_api::{
-    Client, NodeTimeline, ReportQuery, RolloutNodePhase, RolloutReport, RolloutState, VolumeReport,
-};
+use voldrain_api::{Client, NodeTimeline, ReportQuery, RolloutNodePhase, RolloutReport, VolumeReport};
 
 use crate::context::Context;
 use crate::describe::format_distribution;
@@ -70,7 +68,7 @@ async fn fetch_report(client: &Client, label: &str, query: &ReportQuery) -> Resu
     let deadline = Instant::now() + FINAL_TIMEOUT;
     loop {
         let report = client.get_rollout_report(label, query).await?;
-        let has_ended = matches!(report.rollout.state, RolloutState::Completed | RolloutState::Aborted);
+        let has_ended = report.rollout.state.is_finished();
         if report.is_final || !has_ended || Instant::now() >= deadline {
             return Ok(report);
         }
@@ -85,10 +83,10 @@ fn format_time_span(duration_ms: u64) -> String {
     }
 }
 
-/// Returns the time that `node` spent in the finished stays in those of its phases that `is_counted` accepts.
+/// Returns the total duration of `node`'s completed phases that `is_counted` accepts.
 fn sum_phase_times_ms(node: &NodeTimeline, is_counted: impl Fn(RolloutNodePhase) -> bool) -> u64 {
-    let stays = node.phases.windows(2).filter(|pair| pair[0].phase.parse().is_ok_and(&is_counted));
-    stays.map(|pair| pair[1].time_ms.saturating_sub(pair[0].time_ms)).sum()
+    let intervals = node.phases.windows(2).filter(|pair| pair[0].phase.parse().is_ok_and(&is_counted));
+    intervals.map(|pair| pair[1].time_ms.saturating_sub(pair[0].time_ms)).sum()
 }
 
 fn is_out_of_service(phase: RolloutNodePhase) -> bool {

@@ -32,7 +32,7 @@ impl Run<'_> {
         let mut victims = self.args.victim.clone();
         if victims.is_empty() {
             let mut candidates = rank_victims(volumes, wave);
-            // A cut between nodes that share no volume would not be felt.
+            // A cut between nodes that share no volume would affect no I/O.
             if let Some((first, others)) = candidates.split_first_mut() {
                 others.sort_by_cached_key(|node| Reverse(count_shared_volumes(volumes, [first, node])));
             }

@@ -13,7 +13,7 @@ use voldrain_types::control::HEARTBEAT_INTERVAL;
 use super::args::CycleArgs;
 use super::counters::{CounterSampler, Counts};
 use super::fault_report::FaultReport;
-use super::layout::{self};
+use super::layout;
 use super::phase::{Phase, WaveImpact};
 use super::placement::PlacementReport;
 use super::report::{Measurements, Report, Settings, Setup, WaveReport};

@@ -22,8 +22,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
 use voldrain_api::{
     ApplyRequest, BackgroundRequest, Client, ClientConfig, Condition, DeleteHostQuery, DetachRequest,
-    HostSecret, HostSecretRequest, LabelRequest, Node, NodeQuery, NodeState, RolloutAction, RolloutState,
-    Size, VolumeQuery, VolumeSpec,
+    HostSecret, HostSecretRequest, LabelRequest, Node, NodeQuery, NodeState, RolloutAction, Size,
+    VolumeQuery, VolumeSpec,
 };
 use voldrain_cluster::{ClusterSpec, LocalCluster, Settings, StoreKind, merge_settings, parse_setting};
 
@@ -355,7 +355,7 @@ impl Testbed {
         }
         let client = &self.client;
         for rollout in client.list_rollouts().await? {
-            let is_finished = matches!(rollout.state, RolloutState::Completed | RolloutState::Aborted);
+            let is_finished = rollout.state.is_finished();
             if rollout.label.starts_with(&self.prefix) && !is_finished {
                 client.update_rollout(&rollout.label, &RolloutAction::Abort).await?;
             }

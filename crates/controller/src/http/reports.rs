@@ -13,7 +13,7 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
     OpenApiRouter::new().routes(routes!(get_rollout_report))
 }
 
-/// Get what a rollout did, and what each volume felt
+/// Get what a rollout did, and the impact on each volume
 #[utoipa::path(get, path = "/v1/rollouts/{label}/report", tag = "rollouts",
     params(("label" = String, Path), ReportQuery), responses((status = OK, body = RolloutReport)))]
 async fn get_rollout_report(

@@ -97,10 +97,7 @@ async fn upgrade_storage_pods(operator: &Operator, cluster: &ClusterSettings) ->
     };
     let rollouts = operator.voldrain.list_rollouts().await?;
     let mut own_rollouts = rollouts.iter().filter(|rollout| rollout.label.starts_with(LABEL_PREFIX));
-    match own_rollouts
-        .clone()
-        .find(|rollout| !matches!(rollout.state, RolloutState::Completed | RolloutState::Aborted))
-    {
+    match own_rollouts.clone().find(|rollout| !rollout.state.is_finished()) {
         // An unfinished rollout restarts its pods with the newest template too.
         Some(rollout) if matches!(rollout.state, RolloutState::Running | RolloutState::Rebalancing) => {
             let node_names: Vec<_> = rollout.nodes.iter().map(|node| node.name.clone()).collect();

@@ -347,7 +347,7 @@ impl NvmeServer {
 }
 
 /// Returns the secrets that `entry` accepts. A malformed one is left out, so it admits nobody.
-pub(super) fn parse_secrets(entry: &HostEntry) -> Vec<Secret> {
+fn parse_secrets(entry: &HostEntry) -> Vec<Secret> {
     let parse_secret = |text: &str| {
         Secret::parse(text)
             .inspect_err(

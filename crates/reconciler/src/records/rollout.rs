@@ -97,7 +97,7 @@ impl RolloutStep {
 
 impl RolloutRecord {
     pub fn is_finished(&self) -> bool {
-        matches!(self.state, RolloutState::Completed | RolloutState::Aborted)
+        self.state.is_finished()
     }
 
     pub(crate) fn is_runner_missing(&self) -> bool {
