@@ -53,3 +53,12 @@ depth 8. After 1 MiB overwrites it took 7, and gave 451 and 603 (one run, 8 core
 | Give a region an extent once it has 16 blocks | A volume that is 6% written would take its full size |
 | Rewrite a region when it becomes full | A read and a write for each block, in competition with catch-up, also if nobody reads it in order |
 | Rewrite what a large read has just fetched | It helps only the second read, and leaves single free blocks |
+
+## A discard that returns less than nine tenths
+
+[The independent check](independent-check.md) fails this in some runs, and the cause is unknown. Two guesses were examined:
+
+| Guess | Result |
+|---|---|
+| The volume shares extents with other replicas' small writes | By the allocator's code, a 1 MiB write takes a whole extent while one is free. Not measured |
+| Space reserved for other volumes' writes in flight hides the gain | Pausing the load for 40 s shrank the files by 0 to 14 MiB on six nodes. All six had freed at least 251 of 256 MiB, so the failure did not occur |

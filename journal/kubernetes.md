@@ -106,3 +106,9 @@ kubelet and containerd used more of a guest than PostgreSQL. The rig therefore n
 With etcd no request waited 100 ms. With the embedded store each run had 13 to 15 writes that waited for the guest,
 for up to 0.3 to 1.2 s, and no control had them. They may be the writeback of pgbench's new tables, which always falls in
 the first run. That was not confirmed. Only the last run, on the least loaded machine, met the goal beside a usable control.
+
+## A rebalance before the node had returned
+
+`patching` once ended with 6, 6, 0 and 0 targets. Kubernetes had uncordoned two machines up to 46 s before their storage
+nodes started, and the operator rebalanced once, when the last drain label went. Waiting for every node would let a dead
+one prevent all rebalancing. The operator now remembers the drained nodes, and rebalances again when one of them returns.

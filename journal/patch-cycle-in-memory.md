@@ -120,3 +120,18 @@ One machine, 150 hosts, about 5,000 IOPS, group `growth`, two runs.
 | Controller memory | 24, 24 MiB | 115, 106 MiB | 295, 319 MiB |
 
 The time of each step follows the wave: at most 0.25 ms a target to retire and 0.9 ms to catch up, at 300 and at 1,000 nodes. At 1,000 nodes the pause is that of 33 nodes returning on the same 32 cores.
+
+## 13bc989 against 0.2.0
+
+The group `fleet`, in three alternating runs on an idle 32-core machine. The control is in parentheses.
+
+| | 0.2.0 | 13bc989 |
+|---|---|---|
+| Worst pause, ms | 307 (22), 82 (39), 392 (161) | 118 (12), 76 (10), 119 (20) |
+| Bystander p99, ms | 86 (4.5), 9.4 (7.7), 137 (27) | 32 (1.9), 18 (2.0), 31 (2.9) |
+| CPU time, s | 1,860, 1,346, 1,372 | 1,859, 1,719, 1,735 |
+| Time that the CPUs waited for their host, s | 422, 93, 202 | 49, 82, 86 |
+
+Both miss the goal of 50 ms. The two worse runs of 0.2.0 also had the most steal, so this shows no gain. The median CPU
+time is 27% higher, but within the range of 0.2.0. A profile of 60 nodes had no function of voldrain above 2%, and
+nothing was changed. The worst pause of 13bc989 came in the catch-up each time.

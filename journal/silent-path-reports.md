@@ -6,3 +6,9 @@
 **Abandoning the old path.** After a power loss the client waited until a command was 750 ms old, which alone misses the goal of 400 ms. Lowering `stall_timeout` to 250 ms was rejected: an overloaded old target that answers its admin queue would lose the association, and its other volumes would pause. The 250 ms apply only if the admin queue is silent too, and only on a link whose threshold is at its minimum.
 
 **A wrong guess: only late requests need a report.** The benchmark's host cut took 2,629 ms where 700 were expected. A host that was idle towards the node dropped its association at the 5 s admin timeout, without a report. Its next request had no path to be late on, and waited for the node to notice. Now that timeout also reports the node.
+
+## Open: a report outlives the node's restart
+
+In a guest test a host reported a node 160 ms before that node's new run connected. The host had a live path again 12 s
+later, but a `move` back to the node did not happen. The report lasts 20 s, whatever happens meanwhile, which is the
+likely cause. Withdrawing it when the host reconnects has not been tried.
