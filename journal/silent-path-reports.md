@@ -7,8 +7,11 @@
 
 **A wrong guess: only late requests need a report.** The benchmark's host cut took 2,629 ms where 700 were expected. A host that was idle towards the node dropped its association at the 5 s admin timeout, without a report. Its next request had no path to be late on, and waited for the node to notice. Now that timeout also reports the node.
 
-## Open: a report outlives the node's restart
+## A report outlived the node's restart
 
 In a guest test a host reported a node 160 ms before that node's new run connected. The host had a live path again 12 s
-later, but a `move` back to the node did not happen. The report lasts 20 s, whatever happens meanwhile, which is the
-likely cause. Withdrawing it when the host reconnects has not been tried.
+later, but a `move` back to the node was undone, because the report lasted 20 s whatever happened meanwhile.
+
+A restart now ends a node's reports. A reconnection withdraws the host's report, but only once: a host controls its
+reconnections, and could otherwise move its volumes without bound. A relay repeats a report for a second, which would use
+up that one withdrawal, so only a report's first appearance counts.

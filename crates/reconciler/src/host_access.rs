@@ -112,7 +112,10 @@ impl HostAccess {
     pub fn record_status(&mut self, cluster: &mut ClusterState, node: NodeId, status: HostStatus) {
         let host = status.host;
         if cluster.hosts.contains_key(&host) {
-            for &silent_node in &status.silent_nodes {
+            // A node repeats a report with each status for a second, during which the host may reconnect.
+            let previous = self.statuses.get(&host).and_then(|statuses| statuses.get(&node));
+            let is_new = |id: &&NodeId| previous.is_none_or(|previous| !previous.silent_nodes.contains(id));
+            for &silent_node in status.silent_nodes.iter().filter(is_new) {
                 record_silent_path(cluster, host, silent_node, node);
             }
             if let Some(declared) = &status.declared_initiator {

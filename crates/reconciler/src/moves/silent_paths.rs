@@ -13,7 +13,7 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(20);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ReportState {
     Active,
-    /// The host has since used that node for a report, so the silence was brief. The node may be its only path.
+    /// The host has since connected to that node or used it for a report. The node may be its only path.
     Withdrawn,
     /// It cannot be withdrawn again, so that the bound on moves holds.
     Repeated,
@@ -27,12 +27,7 @@ pub(crate) struct SilenceReport {
 
 /// `host` has told `relay` that `node` does not answer.
 pub fn record_silent_path(cluster: &mut ClusterState, host: HostId, node: NodeId, relay: NodeId) {
-    if node != relay && find_report(cluster, host, relay) == Some(ReportState::Active) {
-        cluster
-            .observe_node(relay)
-            .silence_reports
-            .entry(host)
-            .and_modify(|report| report.state = ReportState::Withdrawn);
+    if node != relay && withdraw_report(cluster, host, relay) {
         cluster.mark_path_dirty(host, relay);
     }
     if !cluster.nodes.get(&node).is_some_and(|node| node.is_reachable()) || is_reported(cluster, host, node) {
@@ -46,6 +41,16 @@ pub fn record_silent_path(cluster: &mut ClusterState, host: HostId, node: NodeId
     cluster.mark_path_dirty(host, node);
     let message = format!("host {} gets no answer from it", cluster.hosts[&host].record.host_nqn);
     cluster.log_node_event("silent-path", node, message);
+}
+
+/// `node` has heard from `host`. Returns whether that ends a report.
+pub fn withdraw_report(cluster: &mut ClusterState, host: HostId, node: NodeId) -> bool {
+    let is_active = find_report(cluster, host, node) == Some(ReportState::Active);
+    if is_active {
+        let reports = &mut cluster.observe_node(node).silence_reports;
+        reports.entry(host).and_modify(|report| report.state = ReportState::Withdrawn);
+    }
+    is_active
 }
 
 fn find_report(cluster: &ClusterState, host: HostId, node: NodeId) -> Option<ReportState> {

@@ -11,6 +11,7 @@ use super::ClusterState;
 use super::node::{Connection, FirstReport, Liveness, NodeObservation};
 use super::volume::{PlacementFailure, VolumeObservation};
 use crate::degradation::{Degradation, Symptom};
+use crate::moves::silent_paths::withdraw_report;
 use crate::{Output, StreamId};
 
 /// The time for which a new target held I/O before it served.
@@ -69,6 +70,7 @@ impl ClusterState {
         let node = self.nodes.0.get_mut(&id).expect("the caller found the node");
         node.observed.statistics = NodeStatistics::default();
         node.observed.is_shutdown_permitted = false;
+        node.observed.silence_reports.clear();
         for volume_id in &node.index.volumes {
             let volume = self.volumes.0.get_mut(volume_id).expect("indexed volumes exist");
             let replica = volume.get_record().find_member(id).map(|member| member.replica);
@@ -157,6 +159,9 @@ impl ClusterState {
         }
         for &(host, is_connected) in &report.host_connections {
             self.set_host_connection(id, host, is_connected);
+            if is_connected {
+                withdraw_report(self, host, id);
+            }
             if !is_first {
                 self.mark_path_dirty(host, id);
             }

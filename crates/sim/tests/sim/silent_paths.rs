@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use voldrain_history::Operation;
-use voldrain_sim::Machine;
+use voldrain_sim::{Failure, Machine, World};
 
 use crate::script::*;
 
@@ -38,6 +38,41 @@ fn target_returns_to_a_node_that_was_briefly_silent_when_it_is_the_only_path() {
             world.heal_network();
             world.run_for(seconds(2))?;
         }
+        Ok(())
+    });
+}
+
+/// Cuts the hosts off from node 0, which has the target, until their writes complete on another node.
+fn report_first_node(world: &mut World) -> Outcome {
+    for host in 0..2 {
+        world.block_traffic(Machine::Node(0), Machine::Host(host));
+        world.submit_request(host, 0, Operation::Write, 0);
+    }
+    world.wait_for_idle_hosts()?;
+    world.heal_network();
+    (0..2).for_each(|host| world.reset_connections(Machine::Host(host)));
+    world.run_for(seconds(2))
+}
+
+/// Moves the target to node 0, and returns whether it is still there 2 s later.
+fn try_move_to_first_node(world: &mut World) -> Result<bool, Failure> {
+    world.submit_move(0, 0);
+    world.run_for(seconds(2))?;
+    Ok(world.get_volume(0).unwrap().target_node == "node-0")
+}
+
+#[test]
+fn reconnection_ends_only_the_first_report_and_a_restart_ends_any() {
+    check_script(|world| {
+        report_first_node(world)?;
+        assert!(try_move_to_first_node(world)?, "the report outlived the reconnection");
+        report_first_node(world)?;
+        assert!(!try_move_to_first_node(world)?, "a host can move its volume with each reconnection");
+        world.kill_node(0);
+        world.start_node(0);
+        world.run_for(seconds(3))?;
+        world.wait_for_healthy_volumes()?;
+        assert!(try_move_to_first_node(world)?, "the report outlived the restart");
         Ok(())
     });
 }
