@@ -1,7 +1,7 @@
 // The grid of nodes, and the page of one node.
 
-/** @import { ClusterEvent, Drain, NodeActivity, Page, StorageNode } from "./api.js" */
-import { createBlockerTable, createDrainTable, fetchBlockers, getDrainState } from "./drains.js";
+/** @import { ClusterEvent, Drain, NodeActivity, Page, Rollout, StorageNode } from "./api.js" */
+import { createBlockerTable, createDrainTable, getDrainState, listBlockers } from "./drains.js";
 import {
   createBadge,
   createElement,
@@ -155,11 +155,12 @@ function createDiskTable(node) {
 export async function createNodePage(name) {
   /** @type {StorageNode} */
   const node = await fetchJson(`nodes/${encodeURIComponent(name)}`);
-  const allBlockers = await fetchBlockers();
-  /** @type {[NodeActivity[], Drain[], Page<ClusterEvent>, HTMLElement[]]} */
-  const [activities, allDrains, events, volumeListing] = await Promise.all([
+  /** @type {[Drain[], Rollout[]]} */
+  const [allDrains, rollouts] = await Promise.all([fetchJson("drains"), fetchJson("rollouts")]);
+  const allBlockers = listBlockers(allDrains, rollouts);
+  /** @type {[NodeActivity[], Page<ClusterEvent>, HTMLElement[]]} */
+  const [activities, events, volumeListing] = await Promise.all([
     fetchJson("top/nodes", { node: name }),
-    fetchJson("drains"),
     fetchJson("events", { node: name, has_volume: "false", last: String(EVENT_COUNT) }),
     createVolumeListing(name, allBlockers),
   ]);

@@ -1,7 +1,7 @@
 // The page of one volume.
 
-/** @import { ClusterEvent, LongWait, Page, Rollout, Volume, VolumeActivity } from "./api.js" */
-import { createBlockerTable, fetchBlockers } from "./drains.js";
+/** @import { ClusterEvent, Drain, LongWait, Page, Rollout, Volume, VolumeActivity } from "./api.js" */
+import { createBlockerTable, listBlockers } from "./drains.js";
 import {
   createBadge,
   createElement,
@@ -23,10 +23,9 @@ const MOVE_KINDS = ["switchover", "failover", "restore"];
 /**
  * The report outlasts the volume's events, which a large rollout displaces.
  * @param {string} name
+ * @param {Rollout | undefined} rollout
  */
-async function createRolloutSection(name) {
-  /** @type {Rollout | undefined} */
-  const rollout = (await fetchJson("rollouts")).at(-1);
+async function createRolloutSection(name, rollout) {
   const volume = rollout && (await fetchReport(rollout, { volume: name }))?.volumes[0];
   if (!volume) return [];
   const fields = createFields("fields", [
@@ -63,15 +62,17 @@ function createWaitTable(waits) {
 /** @param {string} name */
 export async function createVolumePage(name) {
   const path = `volumes/${encodeURIComponent(name)}`;
-  /** @type {[Volume, VolumeActivity, Page<ClusterEvent>, LongWait[]]} */
-  const [volume, activity, events, waits] = await Promise.all([
+  /** @type {[Volume, VolumeActivity, Page<ClusterEvent>, LongWait[], Drain[], Rollout[]]} */
+  const [volume, activity, events, waits, drains, rollouts] = await Promise.all([
     fetchJson(path),
     fetchJson(`${path}/activity`),
     fetchJson("events", { volume: name, last: String(EVENT_COUNT) }),
     fetchJson("top/waits", { volume: name }),
+    fetchJson("drains"),
+    fetchJson("rollouts"),
   ]);
-  const [allBlockers, rolloutSection] = await Promise.all([fetchBlockers(), createRolloutSection(name)]);
-  const blockers = allBlockers.filter((blocker) => blocker.volume === name);
+  const rolloutSection = await createRolloutSection(name, rollouts.at(-1));
+  const blockers = listBlockers(drains, rollouts).filter((blocker) => blocker.volume === name);
   const lastMove = events.items.findLast((event) => MOVE_KINDS.includes(event.kind));
   const hosts = volume.attachments.map((attachment) => createElement("div", "", attachment.host_nqn));
   const fields = createFields("fields", [

@@ -156,7 +156,9 @@ impl InventoryTracker {
         let no_changes =
             Inventory { is_outdated: self.inventory.is_outdated, ..Inventory::new(self.inventory.node) };
         outputs.push_back(Output::Save(match self.unsaved_changes.replace(no_changes) {
-            Some(changes) => Save::InventoryChanges(Box::new(changes.clone_saved_part())),
+            Some(changes) => {
+                Save::InventoryChanges(Box::new(Inventory { hosts: Default::default(), ..changes }))
+            }
             None => Save::Inventory(Box::new(self.inventory.clone_saved_part())),
         }));
     }

@@ -6,8 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use voldrain_types::{NodeId, Timestamp};
 
-use crate::degradation::Evidence;
-use crate::state::{ClusterState, Liveness, Node};
+use crate::state::{ClusterState, Evidence, Liveness, Node};
 
 /// Link failures within this time of a node's return are effects of its absence.
 pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(2);

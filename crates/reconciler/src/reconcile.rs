@@ -6,7 +6,7 @@ use voldrain_types::control::ControllerMessage;
 use voldrain_types::{Timestamp, VolumeId};
 
 use crate::commands::Accepted;
-use crate::degradation::links::{LinkEvidence, degrade_link};
+use crate::degradation::links::degrade_link;
 use crate::drain::{
     LabelKind, add_label, find_shutdown_reason, is_awaiting_shutdown, release_retirement, remove_label,
 };
@@ -14,6 +14,7 @@ use crate::failover::reconcile_target;
 use crate::failure_detector::{FailureDetector, apply_verdicts, is_leader_isolated};
 use crate::moves::rebalance::{FinishedRebalance, Requester};
 use crate::rollback::confirmation::confirm_volume_by_members;
+use crate::state::LinkEvidence;
 use crate::{Reconciler, Reply, rollout};
 
 /// After a node's failure, one call reconciles this many volumes. The store and the nodes then work on

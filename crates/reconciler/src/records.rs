@@ -283,7 +283,7 @@ impl StoredVolume {
         self.unfinished_replicas
             .retain(|&replica| find_role(replica).is_some_and(|role| role != Role::InSync));
         self.pending_size_bytes.take_if(|size_bytes| *size_bytes <= record.size_bytes);
-        let full_count = record.members.iter().filter(|member| member.is_full()).count();
+        let full_count = record.count_full_members();
         self.record = Arc::new(record);
         // The destination may have replaced another member, which was lost meanwhile.
         if self.find_moving_members().is_none() || full_count <= self.get_desired_replica_count() {

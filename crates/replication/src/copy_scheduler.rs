@@ -72,7 +72,7 @@ pub(crate) struct CopyScheduler {
 }
 
 fn count_in_sync_members(volume: &Volume) -> usize {
-    volume.record.members.iter().filter(|member| member.role == Role::InSync).count()
+    volume.record.count_in_sync_members()
 }
 
 /// Returns the limit on the volume's copies, which applies only while they restore no redundancy.

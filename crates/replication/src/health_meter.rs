@@ -85,15 +85,15 @@ impl HealthMeter {
         activities: impl Iterator<Item = (DiskKey, DiskActivity)>,
     ) -> HealthSample {
         let (mut work_bytes, mut late_time) = (take(&mut self.host_bytes), Duration::ZERO);
-        let (mut latest_disk, mut request_count, mut active_disk_count) = (DiskKey::DataDirectory, 0, 0);
+        let (mut slowest_disk, mut request_count, mut active_disk_count) = (DiskKey::DataDirectory, 0, 0);
         let previous_activities = take(&mut self.activities_at_start);
         for (disk, activity) in activities {
             self.activities_at_start.insert(disk, activity);
             let default = if disk == DiskKey::DataDirectory { DiskActivity::default() } else { activity };
             let previous = previous_activities.get(&disk).unwrap_or(&default);
             work_bytes += activity.transferred_bytes - previous.transferred_bytes;
-            (late_time, latest_disk) =
-                (late_time, latest_disk).max((activity.late_time.saturating_sub(previous.late_time), disk));
+            (late_time, slowest_disk) =
+                (late_time, slowest_disk).max((activity.late_time.saturating_sub(previous.late_time), disk));
             let count = (activity.read_count + activity.write_count)
                 .saturating_sub(previous.read_count + previous.write_count);
             request_count += count;
@@ -104,7 +104,7 @@ impl HealthMeter {
             work_bytes,
             cpu_time_us: 0,
             late_disk_time_us: late_time.as_micros() as u64,
-            latest_disk,
+            slowest_disk,
             disk_request_count: request_count / active_disk_count.max(1),
             links: take(&mut self.links).into_values().collect(),
         }

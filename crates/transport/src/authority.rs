@@ -53,7 +53,7 @@ pub struct IssuedCertificate {
 
 impl CertificateAuthority {
     /// The file names that [`Self::save`] and [`Self::load`] use.
-    pub const CERTIFICATE_FILE_NAME: &str = "ca.crt";
+    pub const CERTIFICATE_FILE_NAME: &str = crate::tls_files::CA_FILE_NAME;
     pub const KEY_FILE_NAME: &str = "ca.key";
 
     pub fn generate(validity: Duration) -> Result<Self, AuthorityError> {

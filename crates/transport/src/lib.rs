@@ -16,13 +16,14 @@ mod identity;
 mod logging;
 mod preamble;
 mod stream;
+mod tls_files;
 mod verifier;
 
 pub use authority::{
     AuthorityError, CertificateAuthority, IssuedCertificate, check_validity, write_file_atomically,
 };
 pub use config_file::{ConfigFileError, read_config_file, resolve_config_path};
-pub use credentials::{ClientAuthentication, Credentials, CredentialsError, TlsFiles, read_expiry_times};
+pub use credentials::{ClientAuthentication, Credentials, CredentialsError, read_expiry_times};
 pub use directory::{CertificateDirectory, CertificateSummary};
 pub use expiry::get_unix_time_ms;
 pub use framing::{MAX_CONTROL_MESSAGE_BYTES, MessageCodec, MessageStream, open_control_stream};
@@ -31,3 +32,4 @@ pub use identity::{Identity, IdentityError, get_peer_identity};
 pub use logging::{LogFormat, initialize_logging};
 pub use preamble::{PREAMBLE_BYTES, Preamble, PreambleError, Protocol, exchange_preamble};
 pub use stream::{HANDSHAKE_TIMEOUT, Stream, UnprotectedListener, accept, check_listen_address, connect};
+pub use tls_files::TlsFiles;

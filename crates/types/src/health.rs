@@ -35,10 +35,10 @@ pub struct HealthSample {
     pub work_bytes: u64,
     /// How long the shard's thread ran.
     pub cpu_time_us: u64,
-    /// The time during which at least one request on `latest_disk` was late.
+    /// The time during which at least one request on `slowest_disk` was late.
     pub late_disk_time_us: u64,
     /// The disk whose requests were late the longest.
-    pub latest_disk: DiskKey,
+    pub slowest_disk: DiskKey,
     /// The mean over the disks that finished any request.
     pub disk_request_count: u64,
     pub links: Vec<LinkSample>,

@@ -164,6 +164,14 @@ impl VolumeRecord {
         last_epoch.is_none_or(|last_epoch| last_epoch >= self.epoch || is_quarantined)
     }
 
+    pub fn count_in_sync_members(&self) -> usize {
+        self.members.iter().filter(|member| member.role == Role::InSync).count()
+    }
+
+    pub fn count_full_members(&self) -> usize {
+        self.members.iter().filter(|member| member.is_full()).count()
+    }
+
     pub fn find_member(&self, node: NodeId) -> Option<&Member> {
         self.members.iter().find(|member| member.node == node)
     }

@@ -9,6 +9,7 @@ mod html;
 mod layout;
 mod phase;
 mod placement;
+mod placement_report;
 mod report;
 mod report_files;
 mod rollout;

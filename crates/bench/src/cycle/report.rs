@@ -12,7 +12,7 @@ use super::counters::Counts;
 use super::fault_report::FaultReport;
 use super::layout::{Group, count_overlap};
 use super::phase::Phase;
-use super::placement::PlacementReport;
+use super::placement_report::PlacementReport;
 use super::slow_volumes::SlowVolume;
 use crate::load::{Mix, PhaseResult, Quantiles};
 use crate::machine::Machine;

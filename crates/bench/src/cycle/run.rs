@@ -15,7 +15,7 @@ use super::counters::{CounterSampler, Counts};
 use super::fault_report::FaultReport;
 use super::layout;
 use super::phase::{Phase, WaveImpact};
-use super::placement::PlacementReport;
+use super::placement_report::PlacementReport;
 use super::report::{Measurements, Report, Settings, Setup, WaveReport};
 use super::slow_volumes::add_waits;
 use super::statistics::summarize_phases;

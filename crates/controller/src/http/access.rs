@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use voldrain_api::{ApiError, ErrorKind};
 use voldrain_transport::Identity;
 
-use super::extract::HttpError;
+use super::error::HttpError;
 
 const RESPONSE_HEADERS: [(HeaderName, &str); 4] = [
     (

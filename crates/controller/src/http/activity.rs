@@ -6,7 +6,8 @@ use utoipa_axum::routes;
 use voldrain_api::*;
 
 use super::ServerState;
-use super::extract::{HttpResult, LeaderAccess, Name, Parameters};
+use super::error::HttpResult;
+use super::extract::{LeaderAccess, Name, Parameters};
 use super::paging::validate_page_size;
 use crate::activity::FleetActivity;
 

@@ -15,7 +15,8 @@ use voldrain_api::*;
 use voldrain_reconciler::Command;
 
 use super::ServerState;
-use super::extract::{Body, HttpError, HttpResult, LeaderAccess, Parameters};
+use super::error::{HttpError, HttpResult};
+use super::extract::{Body, LeaderAccess, Parameters};
 use super::paging::{build_page, validate_page_size};
 use crate::leader::{EXPIRED_LEASE_MESSAGE, LeaderHandle, SOFTWARE_VERSION};
 use crate::role::Role;

@@ -1,4 +1,4 @@
-//! Extractors and the error response. Every refusal is an `ApiError` in JSON.
+//! Extractors for a request's body, parameters and access to the leader.
 
 use std::time::Duration;
 
@@ -6,7 +6,6 @@ use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 use voldrain_api::limits::check_limit;
@@ -20,32 +19,6 @@ use crate::role::Role;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
-
-pub type HttpResult<T> = Result<Json<T>, HttpError>;
-
-pub struct HttpError(pub ApiError);
-
-impl From<ApiError> for HttpError {
-    fn from(error: ApiError) -> Self {
-        Self(error)
-    }
-}
-
-impl IntoResponse for HttpError {
-    fn into_response(self) -> Response {
-        let status = match self.0.kind {
-            ErrorKind::InvalidArgument => StatusCode::BAD_REQUEST,
-            ErrorKind::LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
-            ErrorKind::NotFound => StatusCode::NOT_FOUND,
-            ErrorKind::Conflict | ErrorKind::InsufficientCapacity | ErrorKind::Unsafe => StatusCode::CONFLICT,
-            ErrorKind::PermissionDenied => StatusCode::FORBIDDEN,
-            ErrorKind::NotLeader | ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-            ErrorKind::Timeout => StatusCode::GATEWAY_TIMEOUT,
-            ErrorKind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
-        };
-        (status, Json(self.0)).into_response()
-    }
-}
 
 fn build_invalid_error(message: String) -> HttpError {
     HttpError(ApiError::new(ErrorKind::InvalidArgument, message))
@@ -156,11 +129,12 @@ macro_rules! respond_to_command {
     ($access:expr, $command:expr, $variant:ident) => {
         match $access.execute_command($command).await? {
             voldrain_reconciler::Reply::$variant(value) => Ok(axum::Json(value)),
-            _ => Err($crate::http::extract::HttpError(voldrain_api::ApiError::new(
+            _ => Err($crate::http::error::HttpError(voldrain_api::ApiError::new(
                 voldrain_api::ErrorKind::Internal,
                 concat!("expected the reply ", stringify!($variant)),
             ))),
         }
     };
 }
+use super::error::{HttpError, HttpResult};
 pub(super) use respond_to_command;

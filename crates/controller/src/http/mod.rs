@@ -4,6 +4,7 @@ mod access;
 mod activity;
 mod cluster;
 mod disks;
+mod error;
 mod extract;
 mod metrics;
 mod nodes;
@@ -36,7 +37,7 @@ use voldrain_api::{ActivityOrder, ApiError, ErrorKind, NodeState, VolumeHealth, 
 use voldrain_transport::{ClientAuthentication, Credentials, HANDSHAKE_TIMEOUT, get_peer_identity};
 
 use self::access::Caller;
-use self::extract::HttpError;
+use self::error::HttpError;
 use crate::certificates::OwnCertificates;
 use crate::listener::accept_connections;
 use crate::role::Role;

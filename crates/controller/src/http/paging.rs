@@ -6,7 +6,8 @@ use axum::Json;
 use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ErrorKind, Page, limits};
 
-use super::extract::{HttpResult, LeaderAccess};
+use super::error::HttpResult;
+use super::extract::LeaderAccess;
 use crate::leader::LeaderState;
 
 const ITEMS_PER_READ: usize = 250;

@@ -7,7 +7,8 @@ use utoipa_axum::routes;
 use voldrain_api::{ReportQuery, RolloutReport};
 
 use super::ServerState;
-use super::extract::{HttpError, LeaderAccess, Name, Parameters};
+use super::error::HttpError;
+use super::extract::{LeaderAccess, Name, Parameters};
 
 pub fn build_router() -> OpenApiRouter<ServerState> {
     OpenApiRouter::new().routes(routes!(get_rollout_report))

@@ -6,7 +6,8 @@ use voldrain_api::*;
 use voldrain_reconciler::Command;
 
 use super::ServerState;
-use super::extract::{Body, HttpResult, LeaderAccess, Name, Parameters, respond_to_command};
+use super::error::HttpResult;
+use super::extract::{Body, LeaderAccess, Name, Parameters, respond_to_command};
 use super::paging::build_page;
 
 pub fn build_router() -> OpenApiRouter<ServerState> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use voldrain_api::{Event, PhaseChange, ROLLOUT_ACTOR, ReportPeriod, ReportSample, RolloutNodePhase};
 use voldrain_reconciler::{Pause, RolloutRecord};
-use voldrain_types::{NodeId, Role, VolumeId, VolumeRecord};
+use voldrain_types::{NodeId, VolumeId, VolumeRecord};
 
 use super::catalog::Catalog;
 use super::rows::{Header, MoveRow, VolumeRow, Wait};
@@ -140,7 +140,7 @@ impl OpenReport {
     }
 
     pub fn observe_redundancy(&mut self, now_ms: u64, record: &VolumeRecord) {
-        let in_sync_count = record.members.iter().filter(|member| member.role == Role::InSync).count() as u8;
+        let in_sync_count = record.count_in_sync_members() as u8;
         let is_reduced = in_sync_count < record.replica_count;
         let volumes = &mut self.tables.volumes;
         if volumes.rows.get_row(record.id.0).is_none() {

@@ -19,15 +19,22 @@ use crate::data_directory::SavedInventory;
 const FALLBACK_DELAY: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Saves the core's inventory. `changes` is what that has gained since the previous save, if it has lost nothing.
-pub(super) async fn save_inventory(node: &Node, changes: Option<Inventory>) -> Result<(), String> {
+pub(super) enum InventorySave {
+    Complete(Inventory),
+    /// What the inventory has gained since the previous save.
+    Changes(Inventory),
+}
+
+pub(super) async fn save_inventory(node: &Node, save: InventorySave) -> Result<(), String> {
     node.inventory_save_count.update(|count| count + 1);
     let (writer, save_count) = (node.inventory_writer.clone(), node.inventory_save_count.get());
+    let (inventory, changes) = match save {
+        InventorySave::Complete(inventory) => (Some(inventory), None),
+        InventorySave::Changes(changes) => (None, Some(changes)),
+    };
     let complete = LazyCell::new(|| {
-        Arc::new(SavedInventory {
-            inventory: node.core.borrow().get_inventory().clone_saved_part(),
-            save_count,
-        })
+        let inventory = inventory.unwrap_or_else(|| node.core.borrow().get_inventory().clone_saved_part());
+        Arc::new(SavedInventory { inventory, save_count })
     });
     node.missed_inventory.take();
     let first_save = match changes.filter(|_| writer.has_saved(save_count - 1)) {

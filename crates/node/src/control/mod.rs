@@ -31,6 +31,7 @@ use voldrain_transport::Credentials;
 use voldrain_types::control::{HEARTBEAT_INTERVAL, Peer, Update};
 use voldrain_types::{HostId, NodeId, RunId, Timestamp};
 
+use self::inventory::{InventorySave, save_inventory};
 pub(crate) use self::listeners::Listeners;
 use self::listeners::accept_connections;
 use self::stream::StreamTask;
@@ -238,9 +239,11 @@ async fn report_credentials(node: Rc<Node>) {
 
 async fn run_save(node: Rc<Node>, mut save: Save) {
     let result = match &mut save {
-        Save::Inventory(_) => inventory::save_inventory(&node, None).await,
+        Save::Inventory(inventory) => {
+            save_inventory(&node, InventorySave::Complete(std::mem::take(inventory))).await
+        }
         Save::InventoryChanges(changes) => {
-            inventory::save_inventory(&node, Some(std::mem::take(changes))).await
+            save_inventory(&node, InventorySave::Changes(std::mem::take(changes))).await
         }
         Save::Identity(claims) => {
             let (directory, claims) = (node.directory.clone(), claims.clone());

@@ -17,10 +17,9 @@ use super::replicas::{DEFAULT_MIN_COPIES, validate_redundancy};
 use super::writers::{check_writers, list_attached_nqns, set_shared};
 use super::{Accepted, PendingReply, Reply};
 use crate::RecordKey;
-use crate::disks::names::describe_disk;
 use crate::placement::{Location, Placement, Reservations, choose_node};
 use crate::replica_moves::{build_move_placement, list_nodes_without_space};
-use crate::state::{ClusterState, MAX_VOLUMES_PER_HOST, Priority, generate_uuid};
+use crate::state::{ClusterState, MAX_VOLUMES_PER_HOST, Priority, describe_disk, generate_uuid};
 use crate::validation::{
     check_nodes_decided, check_schedulable, find_node, reject_argument, validate_host_nqn, validate_name,
     validate_size,

@@ -374,18 +374,20 @@ impl Reconciler {
 
     pub(crate) fn finish_saved_commands(&mut self) {
         let (cluster, PendingCommands { unsaved, holder_commands, .. }) = (&self.cluster, &mut self.commands);
-        unsaved.retain(|(id, revision, deadline, result)| {
-            let is_unprotected = holder_commands.contains(id) && is_only_in_store(cluster, *revision);
-            if cluster.now < *deadline && (is_unprotected || !are_records_saved(cluster, *revision)) {
-                return true;
+        for (id, revision, deadline, mut result) in std::mem::take(unsaved) {
+            let is_unprotected = holder_commands.contains(&id) && is_only_in_store(cluster, revision);
+            if cluster.now < deadline && (is_unprotected || !are_records_saved(cluster, revision)) {
+                unsaved.push((id, revision, deadline, result));
+                continue;
             }
-            let message = "the change is committed, but no node has saved it, so a restore of the control store \
-                           would undo it; start a node, and repeat the command";
-            let result = if is_unprotected { Err(ApiError::new(ErrorKind::Unavailable, message)) } else { result.clone() };
-            holder_commands.remove(id);
-            self.outputs.push_back(Output::CommandFinished { id: *id, result });
-            false
-        });
+            if is_unprotected {
+                let message = "the change is committed, but no node has saved it, so a restore of the control \
+                               store would undo it; start a node, and repeat the command";
+                result = Err(ApiError::new(ErrorKind::Unavailable, message));
+            }
+            holder_commands.remove(&id);
+            self.outputs.push_back(Output::CommandFinished { id, result });
+        }
     }
 
     fn build_reply(&self, reply: PendingReply) -> Result<Reply, ApiError> {

@@ -6,9 +6,9 @@ use std::time::Duration;
 use voldrain_types::health::LATE_DISK_LATENCY;
 use voldrain_types::{NodeId, Timestamp};
 
-use super::Evidence;
+use super::Finding;
 use super::starvation::{DiskRound, get_median};
-use super::symptoms::Finding;
+use crate::state::Evidence;
 
 /// Shorter than a rollout's settle time, so that a restarted node is judged before the next wave.
 const MIN_DURATION: Duration = Duration::from_secs(4);

@@ -3,51 +3,14 @@
 //! Targets at either end switch over to a third replica, which keeps every copy. Nothing moves back when the verdict
 //! expires, so it needs no probe.
 
-use std::collections::BTreeMap;
-use std::fmt;
 use std::time::Duration;
 
-use voldrain_types::{NodeId, Timestamp};
+use voldrain_types::NodeId;
 
-use crate::state::{ClusterState, Volume};
+use crate::state::{ClusterState, LinkEvidence, sort_ends};
 
 /// A verdict ends this long after its last evidence.
 const VERDICT_LIFETIME: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum LinkEvidence {
-    Cut,
-    Loss { percent: u8 },
-}
-
-impl fmt::Display for LinkEvidence {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        match self {
-            Self::Cut => write!(formatter, "it delivered nothing"),
-            Self::Loss { percent } => write!(formatter, "{percent}% of its packets were lost"),
-        }
-    }
-}
-
-/// The evidence and the expiry time, by the ends of each link in ascending order.
-#[derive(Default)]
-pub(crate) struct DegradedLinks(BTreeMap<[NodeId; 2], (LinkEvidence, Timestamp)>);
-
-fn sort_ends([first, second]: [NodeId; 2]) -> [NodeId; 2] {
-    [first.min(second), first.max(second)]
-}
-
-impl DegradedLinks {
-    /// Whether a target of `volume` on `node` would use a degraded link.
-    pub fn affects_target(&self, volume: &Volume, node: NodeId) -> bool {
-        !self.0.is_empty()
-            && volume
-                .get_record()
-                .members
-                .iter()
-                .any(|member| self.0.contains_key(&sort_ends([node, member.node])))
-    }
-}
 
 fn describe_link(cluster: &ClusterState, ends: [NodeId; 2], evidence: LinkEvidence) -> String {
     let [first, second] = ends.map(|id| cluster.get_node_name(id));

@@ -4,7 +4,6 @@
 //! `min_copies` allows (`membership/decision.rs`). Those are ordinary changes of records, so a wrong verdict costs
 //! a catch-up and never data. Verdicts are not stored: a new leader finds the fault again.
 
-mod evidence;
 mod light_load;
 pub(crate) mod links;
 mod starvation;
@@ -17,12 +16,11 @@ use voldrain_api::DiskFault;
 use voldrain_types::control::NodeStatistics;
 use voldrain_types::{DiskKey, Member, NodeId, Timestamp};
 
-use self::evidence::Stage;
-pub(crate) use self::evidence::{Degradation, Evidence, Symptom};
-use self::links::{LinkEvidence, degrade_link, expire_link_verdicts};
-use self::symptoms::{Finding, SymptomDetector};
-use crate::disks::names::describe_disk;
-use crate::state::{ClusterState, Liveness, Node, Volume};
+use self::links::{degrade_link, expire_link_verdicts};
+use self::symptoms::SymptomDetector;
+use crate::state::{
+    ClusterState, Degradation, Evidence, LinkEvidence, Liveness, Node, Stage, Symptom, Volume, describe_disk,
+};
 
 /// Longer than the heartbeat interval, so that each round has samples of every node.
 const ROUND_DURATION: Duration = Duration::from_millis(190);
@@ -50,6 +48,15 @@ const MAX_NAMED_VOLUME_COUNT: usize = 5;
 struct Exclusion {
     duration: Duration,
     until: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Finding {
+    /// A symptom that is too recent, or that has another explanation.
+    Inconclusive,
+    /// A symptom whose confirmation takes seconds, during which no wave should start.
+    Suspected(Evidence),
+    Confirmed(Evidence),
 }
 
 #[derive(Default)]
@@ -165,6 +172,8 @@ impl DegradationMonitor {
             *disk != DiskKey::DataDirectory
                 && previous.is_none_or(|previous| previous.single_disk == Some(*disk))
         });
+        // The time for which one disk was degraded must not start the rebuild of its whole node.
+        let previous = previous.filter(|previous| previous.single_disk == single_disk);
         let degradation = Degradation {
             evidence,
             stage: Stage::Excluded { until },
@@ -173,11 +182,6 @@ impl DegradationMonitor {
             single_disk,
             switchover_deadline: (!needs_failover(evidence)).then_some(cluster.now + SWITCHOVER_PERIOD),
             probe_iops: self.symptoms.get_needed_iops(id),
-        };
-        // The time for which one disk was degraded must not start the rebuild of its whole node.
-        let degradation = match previous.is_some_and(|previous| previous.single_disk != single_disk) {
-            true => Degradation { since: cluster.now, is_rebuild_due: false, ..degradation },
-            false => degradation,
         };
         cluster.set_degradation(id, Some(degradation));
         let scope = single_disk.map(|disk| format!("only {}: ", describe_disk(&cluster.nodes[&id], disk)));

@@ -12,9 +12,10 @@ use rustc_hash::FxHashMap;
 use voldrain_types::control::NodeStatistics;
 use voldrain_types::{DiskKey, NodeId, Timestamp};
 
-use super::evidence::{CRITICAL_BACKLOG_MS, Evidence};
+use super::Finding;
 use super::light_load::LightLoadDetector;
 use super::starvation::{DiskRound, StarvationDetector, get_median};
+use crate::state::{CRITICAL_BACKLOG_MS, Evidence};
 
 /// All but the first, which the fault may cover only in part, must be severe.
 const SEVERE_ROUND_COUNT: u32 = 3;
@@ -119,7 +120,7 @@ struct NodeRound {
     cpu_share: f64,
     late_disk_time: Ratio,
     /// The most late time in one sample, and its disk.
-    latest_disk: (u64, DiskKey),
+    slowest_disk: (u64, DiskKey),
     /// The requests of one shard to one disk, per microsecond.
     disk_requests: Ratio,
     /// The oldest backlog that waited for it.
@@ -152,7 +153,7 @@ struct Round {
     round_trips: Ratio,
     segments: Ratio,
     /// The two nodes with the most late time, in a fleet that can spare one from a comparison.
-    latest_disks: Vec<(NodeId, Ratio)>,
+    slowest_disks: Vec<(NodeId, Ratio)>,
     /// The third oldest of the nodes' backlogs, so that one faulty node does not hide a second.
     reference_backlog_ms: u32,
 }
@@ -162,7 +163,7 @@ impl Round {
         let working_nodes = self.nodes.iter().filter(|(_, node)| node.late_disk_time.total > 0);
         Vec::from_iter(working_nodes.map(|(&id, node)| DiskRound {
             node: id,
-            disk: node.latest_disk.1,
+            disk: node.slowest_disk.1,
             late_share: node.late_disk_time.get_value(),
             work_rate: node.work.get_value(),
             late_time_us: node.late_disk_time.part,
@@ -170,17 +171,17 @@ impl Round {
         }))
     }
 
-    fn find_latest_disks(&mut self) {
+    fn find_slowest_disks(&mut self) {
         let mut disks = Vec::from_iter(self.nodes.iter().map(|(id, node)| (*id, node.late_disk_time)));
         disks.retain(|(_, time)| time.total > 0);
         disks.sort_by_key(|(id, time)| (Reverse(time.part), *id));
         disks.truncate(if disks.len() > 2 * MIN_REFERENCE_COUNT + 1 { 2 } else { 0 });
-        self.latest_disks = disks;
+        self.slowest_disks = disks;
     }
 
     /// Leaves out the worst disk other than that of `id`, so that one faulty disk does not hide a second.
     fn get_disk_reference(&self, id: NodeId) -> Ratio {
-        let worst = self.latest_disks.iter().find(|(other, _)| *other != id);
+        let worst = self.slowest_disks.iter().find(|(other, _)| *other != id);
         worst.map_or(self.late_disk_time, |(_, time)| self.late_disk_time.subtract(*time))
     }
 
@@ -210,7 +211,7 @@ impl Round {
             let (reference, backlog_ms) = (self.get_disk_reference(id), self.find_backlog(node));
             let factor = if backlog_ms.is_some() { BACKLOG_DISK_FACTOR } else { OUTLIER_FACTOR };
             let percent = node.late_disk_time.find_multiple(reference, MIN_LATE_DISK_SHARE, factor)?;
-            Some(Evidence::SlowDisk { percent, disk: node.latest_disk.1, backlog_ms })
+            Some(Evidence::SlowDisk { percent, disk: node.slowest_disk.1, backlog_ms })
         }
     }
 }
@@ -271,15 +272,6 @@ struct WatchedLink {
     lossy_round_count: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Finding {
-    /// A symptom that is too recent, or that has another explanation.
-    Inconclusive,
-    /// A symptom whose confirmation takes seconds, during which no wave should start.
-    Suspected(Evidence),
-    Confirmed(Evidence),
-}
-
 #[derive(Default)]
 pub(super) struct SymptomDetector {
     round: Round,
@@ -310,7 +302,7 @@ impl SymptomDetector {
             let node = round.nodes.entry(id).or_default();
             node.work.add(sample.work_bytes, sample.duration_us);
             node.disk_requests.add(sample.disk_request_count, sample.duration_us);
-            node.latest_disk = node.latest_disk.max((sample.late_disk_time_us, sample.latest_disk));
+            node.slowest_disk = node.slowest_disk.max((sample.late_disk_time_us, sample.slowest_disk));
             node.cpu_share = node.cpu_share.max(sample.cpu_time_us as f64 / sample.duration_us.max(1) as f64);
             if sample.work_bytes > 0 || sample.late_disk_time_us > 0 {
                 node.late_disk_time.add(sample.late_disk_time_us, sample.duration_us);
@@ -367,7 +359,7 @@ impl SymptomDetector {
     ) -> BTreeMap<NodeId, Finding> {
         let mut round = std::mem::take(&mut self.round);
         round.nodes.retain(|id, _| is_reachable(*id));
-        round.find_latest_disks();
+        round.find_slowest_disks();
         let mut backlogs_ms = Vec::from_iter(round.nodes.values().map(|node| node.backlog_ms));
         backlogs_ms.sort_unstable_by_key(|age_ms| Reverse(*age_ms));
         round.reference_backlog_ms = backlogs_ms.get(2).copied().unwrap_or_default();

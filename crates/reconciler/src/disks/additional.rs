@@ -13,7 +13,7 @@ use voldrain_types::{
 
 use super::claims::Mismatch;
 use super::validate_claims;
-use crate::state::{ClusterState, DiskCondition, FaultStage, Node};
+use crate::state::{ClusterState, DiskCondition, FaultStage, Node, get_disk_name};
 
 /// How long a disk hangs before its targets leave, and is not open before that is logged.
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
@@ -240,7 +240,7 @@ fn update_condition(cluster: &mut ClusterState, id: NodeId, disk: DiskKey, free_
         }
         _ => None,
     };
-    let path = super::names::get_disk_name(node, disk);
+    let path = get_disk_name(node, disk);
     if has_changed || event.is_some() {
         cluster.observe_node(id).disk_conditions.insert(disk, condition);
         cluster.mark_node_dirty(id);

@@ -10,7 +10,6 @@ pub(crate) mod additional;
 mod claims;
 mod commands;
 pub(crate) mod evacuation;
-pub(crate) mod names;
 pub(crate) mod replacement;
 pub(crate) mod views;
 

@@ -7,10 +7,9 @@ use voldrain_types::{AdditionalDisk, DiskKey, FoundDisk, MAX_ADDITIONAL_DISK_COU
 use super::additional::{check_found_disk, find_admitted_path, find_outdated_node, is_displaced};
 use super::claims::Mismatch;
 use super::evacuation::{find_other_disk, has_spare_copy};
-use super::names::get_disk_name;
 use crate::placement::{Reservations, find_best_node, get_placeable_disk_bytes};
 use crate::replica_moves::build_move_placement;
-use crate::state::{ClusterState, Node};
+use crate::state::{ClusterState, Node, get_disk_name};
 
 const HUNG_MESSAGE: &str = "hangs, so it gets no new work";
 

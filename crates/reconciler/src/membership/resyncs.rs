@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use voldrain_types::{NodeId, Role, Timestamp, VolumeId};
+use voldrain_types::{NodeId, Timestamp, VolumeId};
 
 use crate::state::{ClusterState, Volume};
 
@@ -29,7 +29,7 @@ impl ResyncScheduler {
         self.waiting
             .entry(node)
             .or_default()
-            .insert((volume.count_members(Role::InSync), volume.get_record().id));
+            .insert((volume.get_record().count_in_sync_members(), volume.get_record().id));
     }
 
     pub fn release_slot(&mut self, node: NodeId, volume: VolumeId) {

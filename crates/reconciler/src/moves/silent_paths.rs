@@ -2,39 +2,27 @@
 
 use std::time::Duration;
 
-use voldrain_types::{HostId, NodeId, Timestamp};
+use voldrain_types::{HostId, NodeId};
 
-use crate::state::{ClusterState, Volume};
+use crate::state::{
+    ClusterState, ReportState, SilenceReport, Volume, find_silence_report, withdraw_silence_report,
+};
 
 /// For this long a reported node gets no target for that host's sake, which bounds the moves that it causes.
 /// By then the node itself has noticed the loss of the host, after three Keep Alive intervals.
 const REPORT_LIFETIME: Duration = Duration::from_secs(20);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum ReportState {
-    Active,
-    /// The host has since connected to that node or used it for a report. The node may be its only path.
-    Withdrawn,
-    /// It cannot be withdrawn again, so that the bound on moves holds.
-    Repeated,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct SilenceReport {
-    expires_at: Timestamp,
-    state: ReportState,
-}
-
 /// `host` has told `relay` that `node` does not answer.
 pub fn record_silent_path(cluster: &mut ClusterState, host: HostId, node: NodeId, relay: NodeId) {
-    if node != relay && withdraw_report(cluster, host, relay) {
+    if node != relay && withdraw_silence_report(cluster, host, relay) {
         cluster.mark_path_dirty(host, relay);
     }
     if !cluster.nodes.get(&node).is_some_and(|node| node.is_reachable()) || is_reported(cluster, host, node) {
         return;
     }
     let now = cluster.now;
-    let state = find_report(cluster, host, node).map_or(ReportState::Active, |_| ReportState::Repeated);
+    let state =
+        find_silence_report(cluster, host, node).map_or(ReportState::Active, |_| ReportState::Repeated);
     let reports = &mut cluster.observe_node(node).silence_reports;
     reports.retain(|_, report| now < report.expires_at);
     reports.insert(host, SilenceReport { expires_at: now + REPORT_LIFETIME, state });
@@ -43,23 +31,8 @@ pub fn record_silent_path(cluster: &mut ClusterState, host: HostId, node: NodeId
     cluster.log_node_event("silent-path", node, message);
 }
 
-/// `node` has heard from `host`. Returns whether that ends a report.
-pub fn withdraw_report(cluster: &mut ClusterState, host: HostId, node: NodeId) -> bool {
-    let is_active = find_report(cluster, host, node) == Some(ReportState::Active);
-    if is_active {
-        let reports = &mut cluster.observe_node(node).silence_reports;
-        reports.entry(host).and_modify(|report| report.state = ReportState::Withdrawn);
-    }
-    is_active
-}
-
-fn find_report(cluster: &ClusterState, host: HostId, node: NodeId) -> Option<ReportState> {
-    let report = cluster.nodes[&node].observed.silence_reports.get(&host)?;
-    (cluster.now < report.expires_at).then_some(report.state)
-}
-
 fn is_reported(cluster: &ClusterState, host: HostId, node: NodeId) -> bool {
-    find_report(cluster, host, node).is_some_and(|state| state != ReportState::Withdrawn)
+    find_silence_report(cluster, host, node).is_some_and(|state| state != ReportState::Withdrawn)
 }
 
 /// Whether a host has reported the volume's target, whose node is otherwise healthy. Any other fails over.

@@ -75,7 +75,7 @@ fn count_volume(
     adjust(&mut counts.total, 1);
     adjust(get_health_counter(counts, health), 1);
     adjust(&mut counts.with_delta, u64::from(record.members.iter().any(|member| !member.is_full())));
-    let in_sync_count = record.members.iter().filter(|member| member.role == Role::InSync).count();
+    let in_sync_count = record.count_in_sync_members();
     let counts = &mut counts.by_in_sync_count;
     adjust(&mut counts[in_sync_count.min(counts.len() - 1)], 1);
 }
@@ -237,7 +237,7 @@ impl ClusterState {
             .any(|member| volume.is_member_faulty(member) || self.nodes[&member.node].is_offline());
         if !is_serving || is_stalled {
             VolumeHealth::Unavailable
-        } else if volume.count_members(Role::InSync) < usize::from(record.replica_count)
+        } else if record.count_in_sync_members() < usize::from(record.replica_count)
             || volume.stored.mismatched_block_count > 0
         {
             VolumeHealth::Degraded

@@ -8,10 +8,10 @@ use voldrain_types::control::{CredentialStatus, DeletionOrder, DiskHealth, NodeS
 use voldrain_types::{DiskKey, HostId, NodeId, ReplicaStatus, TargetPhase, TargetStatus, VolumeId};
 
 use super::ClusterState;
+use super::degradation::{Degradation, Symptom};
+use super::links::withdraw_silence_report;
 use super::node::{Connection, FirstReport, Liveness, NodeObservation};
 use super::volume::{PlacementFailure, VolumeObservation};
-use crate::degradation::{Degradation, Symptom};
-use crate::moves::silent_paths::withdraw_report;
 use crate::{Output, StreamId};
 
 /// The time for which a new target held I/O before it served.
@@ -160,7 +160,7 @@ impl ClusterState {
         for &(host, is_connected) in &report.host_connections {
             self.set_host_connection(id, host, is_connected);
             if is_connected {
-                withdraw_report(self, host, id);
+                withdraw_silence_report(self, host, id);
             }
             if !is_first {
                 self.mark_path_dirty(host, id);

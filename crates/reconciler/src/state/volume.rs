@@ -221,10 +221,6 @@ impl Volume {
         record.find_member(record.target_node).expect("the target node is a member")
     }
 
-    pub fn count_members(&self, role: Role) -> usize {
-        self.get_record().members.iter().filter(|member| member.role == role).count()
-    }
-
     pub fn get_stale_version(&self, member: &Member) -> Option<MembershipVersion> {
         let mut entries = self.stored.stale_since.iter();
         entries.find(|(replica, _)| *replica == member.replica).map(|&(_, version)| version)

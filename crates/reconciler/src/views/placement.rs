@@ -7,11 +7,10 @@ use voldrain_api as api;
 use voldrain_types::{DiskKey, NodeId, VolumeId};
 
 use crate::Reconciler;
-use crate::disks::names::{describe_disk, get_disk_name};
 use crate::disks::views::list_disk_statuses;
 use crate::placement::{get_placeable_bytes, get_placeable_disk_bytes};
 use crate::replica_moves::background::is_background_work_suspended;
-use crate::state::{ClusterState, Node, Volume};
+use crate::state::{ClusterState, Node, Volume, describe_disk, get_disk_name};
 
 const SPACE_WARNING_PERCENT: u128 = 85;
 const MAX_NAMED_VOLUMES: usize = 5;
@@ -156,7 +155,7 @@ pub fn describe_replica_change(cluster: &ClusterState, volume: &Volume) -> Optio
         let cause =
             if volume.placement_failure.for_replica { ", and no node is eligible for one" } else { "" };
         format!("it waits until {} replicas are in sync{cause}", pending.replica_count)
-    } else if record.members.iter().filter(|member| member.is_full()).count() > record.replica_count.into() {
+    } else if record.count_full_members() > record.replica_count.into() {
         "a surplus replica is removed once no host depends on its path".to_owned()
     } else {
         return None;

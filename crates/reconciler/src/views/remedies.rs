@@ -5,10 +5,9 @@ use voldrain_types::{Member, MemberHealth, NodeId, Role, TargetPhase};
 
 use crate::certificates::describe_expired_nodes;
 use crate::disks::DiskAdmission;
-use crate::disks::names::get_disk_name;
 use crate::rollback::RollbackRecovery;
 use crate::rollback::confirmation::{is_disk_known, iter_missing_members};
-use crate::state::{ClusterState, Volume};
+use crate::state::{ClusterState, Volume, get_disk_name};
 
 /// Returns the role to list. A volume that waits cannot drop a required member, whatever became of its data.
 pub fn get_listed_role(

@@ -19,7 +19,7 @@ const CONTROL_PLANE_NODES: [usize; 3] = [0, 1, 2];
 const DISTURBED_STEP_COUNT: usize = 150;
 const MAX_STEP_COUNT: usize = 1000;
 
-struct Night {
+struct RandomRollout {
     model: Model,
     rng: StdRng,
     settings: RolloutSettings,
@@ -27,7 +27,7 @@ struct Night {
     started_nodes: BTreeSet<usize>,
 }
 
-impl Night {
+impl RandomRollout {
     fn start_runner(&mut self, step: usize) {
         let id = format!("runner-{step}");
         let window_ms = (step < DISTURBED_STEP_COUNT).then(|| self.rng.random_range(500..20_000));
@@ -40,7 +40,7 @@ impl Night {
         self.runner = result.is_ok().then_some(id);
     }
 
-    fn disturb(&mut self) {
+    fn inject_fault(&mut self) {
         let (model, index) = (&mut self.model, self.rng.random_range(0..NODE_COUNT));
         match self.rng.random_range(0..24) {
             0 => self.runner = None,
@@ -106,32 +106,36 @@ fn disturbed_rollout_restarts_each_node_once_and_fails_no_target_over() {
             control_plane_hosts: get_names(&CONTROL_PLANE_NODES),
             ..Default::default()
         };
-        let mut night = Night { model, rng, settings, runner: None, started_nodes: BTreeSet::new() };
-        night.start_runner(0);
+        let mut rollout =
+            RandomRollout { model, rng, settings, runner: None, started_nodes: BTreeSet::new() };
+        rollout.start_runner(0);
         for step in 1.. {
-            if night.model.get_rollout().state == RolloutState::Completed {
+            if rollout.model.get_rollout().state == RolloutState::Completed {
                 break;
             }
-            assert!(step < MAX_STEP_COUNT, "{:#?}", night.model.get_rollout());
+            assert!(step < MAX_STEP_COUNT, "{:#?}", rollout.model.get_rollout());
             if step < DISTURBED_STEP_COUNT {
-                night.disturb();
+                rollout.inject_fault();
             } else if step == DISTURBED_STEP_COUNT {
-                night.model.uncordon(&Vec::from_iter(0..NODE_COUNT), "firmware");
-                _ = night.model.update_rollout(RolloutAction::Resume);
+                rollout.model.uncordon(&Vec::from_iter(0..NODE_COUNT), "firmware");
+                _ = rollout.model.update_rollout(RolloutAction::Resume);
             }
-            match night.runner.clone() {
-                Some(runner) => night.run_commands(runner),
-                None if night.rng.random_bool(0.3) => night.start_runner(step),
+            match rollout.runner.clone() {
+                Some(runner) => rollout.run_commands(runner),
+                None if rollout.rng.random_bool(0.3) => rollout.start_runner(step),
                 None => {}
             }
-            night.model.run_for(Duration::from_millis(night.rng.random_range(10..600)));
-            night.check_invariants();
+            rollout.model.run_for(Duration::from_millis(rollout.rng.random_range(10..600)));
+            rollout.check_invariants();
             for index in 0..NODE_COUNT {
-                if !night.model.nodes[index].is_running && night.rng.random_bool(0.2) {
-                    night.model.start_node(index);
+                if !rollout.model.nodes[index].is_running && rollout.rng.random_bool(0.2) {
+                    rollout.model.start_node(index);
                 }
             }
         }
-        assert_eq!((night.started_nodes.len(), night.model.get_counters().failover_count), (NODE_COUNT, 0));
+        assert_eq!(
+            (rollout.started_nodes.len(), rollout.model.get_counters().failover_count),
+            (NODE_COUNT, 0)
+        );
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use voldrain_schema::{DecodeError, Schema, define_schema};
 
 use super::host::HostEntry;
-use super::node::Peer;
+use super::peer::Peer;
 use super::volume::VolumeRecord;
 use crate::{HostId, NodeId, StoreRevision, VolumeId, control};
 

@@ -6,6 +6,7 @@ mod disk;
 mod host;
 mod inventory;
 mod node;
+mod peer;
 mod status;
 mod update;
 mod volume;

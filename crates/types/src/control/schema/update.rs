@@ -5,7 +5,7 @@ use voldrain_schema::define_schema;
 use super::disk::DeletionOrder;
 use super::host::HostEntry;
 use super::inventory::{SavedKey, SavedRecord};
-use super::node::Peer;
+use super::peer::Peer;
 use super::volume::VolumeRecord;
 use crate::control;
 

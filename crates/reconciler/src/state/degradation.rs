@@ -7,13 +7,12 @@ use voldrain_types::control::DiskHealth;
 use voldrain_types::health::{LATE_DISK_LATENCY, LATE_ROUND_TRIP_TIME, PeerDegradation};
 use voldrain_types::{DiskKey, Timestamp};
 
-use crate::disks::names::describe_disk;
-use crate::state::Node;
+use super::{Node, describe_disk};
 
 const SEVERE_DISK_PERCENT: u8 = 70;
 const SEVERE_ROUND_TRIP_PERCENT: u8 = 50;
 /// Neither the cap nor a catch-up may keep a node with such a backlog in service.
-pub(super) const CRITICAL_BACKLOG_MS: u32 = 1000;
+pub(crate) const CRITICAL_BACKLOG_MS: u32 = 1000;
 const SEVERE_LOSS_PERCENT: u8 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
