@@ -203,10 +203,11 @@ impl Catalog {
     /// Reads and repairs the catalog. Returns `None` if it has no frame.
     pub fn load_contents(&mut self, pool: &BufferPool) -> Result<Option<Contents>, StoreError> {
         let mut newest_numbers = [None; 2];
-        for (files, newest_number) in self.files.iter().zip(&mut newest_numbers) {
-            let copies =
-                read_copies(&mut create_readers(files)?, 0, |header| header.store_id == self.store_id)?;
-            *newest_number = copies.iter().flatten().map(|frame| frame.header.number).max();
+        for (parity, files) in self.files.iter().enumerate() {
+            let is_expected =
+                |header: &FrameHeader| (header.store_id, header.generation % 2) == (self.store_id, parity as u64);
+            let copies = read_copies(&mut create_readers(files)?, 0, is_expected)?;
+            newest_numbers[parity] = copies.iter().flatten().map(|frame| frame.header.number).max();
         }
         let newer_index = usize::from(newest_numbers[1] > newest_numbers[0]);
         let read_sweep_at = |index: usize| {

@@ -30,6 +30,22 @@ use crate::replica::{Health, Replica, Replicas};
 use crate::tree::Tree;
 use crate::{Disk, Store, StoreConfig, StoreError};
 
+/// The kind of a file's frames, and the parity of their generations.
+type FileRole = (FrameKind, u64);
+
+const FILE_ROLES: [FileRole; 6] = {
+    use FrameKind::{Catalog, Log};
+    [(Log, 0), (Log, 1), (Catalog, 0), (Catalog, 0), (Catalog, 1), (Catalog, 1)]
+};
+
+/// A read error is left to the recovery of the log or the catalog, which reads the same header.
+fn read_role(file: &FileHandle, store_id: u64) -> Option<FileRole> {
+    [FrameKind::Log, FrameKind::Catalog].into_iter().find_map(|kind| {
+        let header = FrameReader::new(file.clone(), kind).ok()?.read_header(0).ok()??.header;
+        (header.store_id == store_id).then_some((kind, header.generation % 2))
+    })
+}
+
 struct Files {
     log: [FileHandle; 2],
     catalog: [[FileHandle; 2]; 2],
@@ -72,6 +88,23 @@ impl Files {
             return Err(StoreError::Unreadable(error));
         }
         Ok(votes.into_iter().max_by_key(|(_, count)| *count).map(|(id, _)| id))
+    }
+
+    /// Gives each file the role that its first frame names, so that files with exchanged names lose nothing.
+    /// A file without such a frame takes a role that is left.
+    fn assign_roles(self, store_id: u64) -> Self {
+        let Self { log: [log_0, log_1], catalog: [[a_0, b_0], [a_1, b_1]] } = self;
+        let mut files = [log_0, log_1, a_0, b_0, a_1, b_1].map(|file| (read_role(&file, store_id), file));
+        for (index, role) in FILE_ROLES.into_iter().enumerate() {
+            let is_misnamed = |other: &usize| files[*other].0 == Some(role) && FILE_ROLES[*other] != role;
+            if files[index].0 != Some(role)
+                && let Some(other) = (0..files.len()).find(is_misnamed)
+            {
+                files.swap(index, other);
+            }
+        }
+        let [log_0, log_1, a_0, b_0, a_1, b_1] = files.map(|(_, file)| file);
+        Self { log: [log_0, log_1], catalog: [[a_0, b_0], [a_1, b_1]] }
     }
 
     /// Writes an empty store. It exists once either copy of the catalog has its first frame.
@@ -158,6 +191,7 @@ impl Store {
                 store_id
             }
         };
+        let files = files.assign_roles(store_id);
         let mut catalog = Catalog::new(store_id, files.catalog);
         let Contents { maps, mut allocator, summary, mut damage, write_error } =
             catalog.load_contents(&io.pool)?.ok_or_else(new_lost_catalog_error)?;

@@ -444,3 +444,51 @@ fn fuzzed_log_is_replayed_without_a_wrong_block_or_marks_the_replica() {
     }
     assert!(marked_count > 100 && replayed_count > 100);
 }
+
+#[test]
+fn exchange_of_any_two_files_of_the_catalog_and_the_log_loses_no_write() {
+    let names = [&CATALOG_FILES[..], &["journal-0", "journal-1"]].concat();
+    let write_blocks = |store: &mut Store, blocks: std::ops::Range<u64>| {
+        for block in blocks {
+            if block % 2 == 1 {
+                write_checkpoint(store);
+            }
+            commit_write(store, REPLICA, block, block + 1);
+            store.submit_record(REPLICA, Record::Commit(SequenceNumber(0)));
+            store.run_requests();
+        }
+    };
+    for block_count in 1..8 {
+        let (intact_disk, mut store) = create_store(block_count);
+        write_blocks(&mut store, 0..block_count);
+        drop(store);
+        for (first, second) in (0..names.len()).flat_map(|first| (0..first).map(move |second| (first, second))) {
+            println!("{block_count} blocks, {} and {}", names[first], names[second]);
+            let disk = intact_disk.clone_disk();
+            copy_file(&intact_disk, names[first], &disk, names[second]);
+            copy_file(&intact_disk, names[second], &disk, names[first]);
+            let mut store = open_store(&disk);
+            // The files keep their exchanged names through later checkpoints and starts.
+            for block in block_count..block_count + 6 {
+                check_complete_replay(&mut store, block);
+                write_blocks(&mut store, block..block + 1);
+                store = reopen_after_power_loss(&disk, store);
+            }
+        }
+    }
+}
+
+#[test]
+fn catalog_file_that_is_overwritten_by_another_loses_no_write() {
+    for checkpoint_count in 0..4 {
+        let intact_disk = create_logged_disk(1, 3);
+        let mut store = open_store(&intact_disk);
+        (0..checkpoint_count).for_each(|_| drop(write_checkpoint(&mut store)));
+        drop(reopen_after_power_loss(&intact_disk, store));
+        for (source, destination) in CATALOG_FILES.iter().flat_map(|source| CATALOG_FILES.map(|name| (source, name))) {
+            let disk = intact_disk.clone_disk();
+            copy_file(&intact_disk, source, &disk, destination);
+            check_complete_replay(&mut open_store(&disk), 3);
+        }
+    }
+}
