@@ -204,8 +204,9 @@ impl Catalog {
     pub fn load_contents(&mut self, pool: &BufferPool) -> Result<Option<Contents>, StoreError> {
         let mut newest_numbers = [None; 2];
         for (parity, files) in self.files.iter().enumerate() {
-            let is_expected =
-                |header: &FrameHeader| (header.store_id, header.generation % 2) == (self.store_id, parity as u64);
+            let is_expected = |header: &FrameHeader| {
+                (header.store_id, header.generation % 2) == (self.store_id, parity as u64)
+            };
             let copies = read_copies(&mut create_readers(files)?, 0, is_expected)?;
             newest_numbers[parity] = copies.iter().flatten().map(|frame| frame.header.number).max();
         }

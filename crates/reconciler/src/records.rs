@@ -87,6 +87,8 @@ pub struct NodeRecord {
     pub has_ephemeral_disks: bool,
     /// The version of each label, also of the latest ones that were removed.
     pub label_revisions: BTreeMap<String, StoreRevision>,
+    /// The version of the removal of every label that the record does not mention.
+    pub label_floor: StoreRevision,
     /// The version of `is_evacuating`.
     pub evacuation_revision: StoreRevision,
     /// The version of the other fields.
@@ -332,11 +334,19 @@ impl DeletedId {
     }
 }
 
-/// The version of a deletion. It overrides every record of `id` that is not newer.
+/// The version of a deletion. It overrides every record in its range of identifiers that is not newer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tombstone {
     pub id: DeletedId,
+    /// How many identifiers below `id` the range includes.
+    pub preceding_count: u64,
     pub revision: StoreRevision,
+}
+
+impl Tombstone {
+    pub fn new(id: DeletedId, revision: StoreRevision) -> Self {
+        Self { id, preceding_count: 0, revision }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -462,7 +462,9 @@ fn exchange_of_any_two_files_of_the_catalog_and_the_log_loses_no_write() {
         let (intact_disk, mut store) = create_store(block_count);
         write_blocks(&mut store, 0..block_count);
         drop(store);
-        for (first, second) in (0..names.len()).flat_map(|first| (0..first).map(move |second| (first, second))) {
+        for (first, second) in
+            (0..names.len()).flat_map(|first| (0..first).map(move |second| (first, second)))
+        {
             println!("{block_count} blocks, {} and {}", names[first], names[second]);
             let disk = intact_disk.clone_disk();
             copy_file(&intact_disk, names[first], &disk, names[second]);
@@ -485,7 +487,9 @@ fn catalog_file_that_is_overwritten_by_another_loses_no_write() {
         let mut store = open_store(&intact_disk);
         (0..checkpoint_count).for_each(|_| drop(write_checkpoint(&mut store)));
         drop(reopen_after_power_loss(&intact_disk, store));
-        for (source, destination) in CATALOG_FILES.iter().flat_map(|source| CATALOG_FILES.map(|name| (source, name))) {
+        for (source, destination) in
+            CATALOG_FILES.iter().flat_map(|source| CATALOG_FILES.map(|name| (source, name)))
+        {
             let disk = intact_disk.clone_disk();
             copy_file(&intact_disk, source, &disk, destination);
             check_complete_replay(&mut open_store(&disk), 3);

@@ -18,7 +18,7 @@ use voldrain_types::StoreRevision;
 
 use super::{ClusterRecord, DrainLabel, HostRecord, LabelDetails, NodeRecord};
 
-/// Bounds a node's record. A backup that predates more removals keeps its labels.
+/// Bounds a node's record. `label_floor` stands for the older removals.
 const MAX_REMOVED_LABEL_COUNT: usize = 16;
 
 /// Everything that a node's record says about one label.
@@ -53,6 +53,7 @@ impl NodeRecord {
             drain_labels: Default::default(),
             label_details: Default::default(),
             label_revisions: Default::default(),
+            label_floor: Default::default(),
             is_evacuating: false,
             evacuation_revision: Default::default(),
             ..self.clone()
@@ -63,8 +64,9 @@ impl NodeRecord {
         let labels = self.list_labels();
         let removed = self.label_revisions.iter().filter(|(name, _)| !labels.contains(name));
         let removed = BTreeSet::from_iter(removed.map(|(name, revision)| (*revision, name.clone())));
-        for (_, name) in removed.into_iter().rev().skip(MAX_REMOVED_LABEL_COUNT) {
+        for (revision, name) in removed.into_iter().rev().skip(MAX_REMOVED_LABEL_COUNT) {
             self.label_revisions.remove(&name);
+            self.label_floor = self.label_floor.max(revision);
         }
     }
 
@@ -94,6 +96,7 @@ impl NodeRecord {
             name: self.name.clone(),
             is_evacuating: evacuation.is_evacuating,
             evacuation_revision: evacuation.evacuation_revision,
+            label_floor: self.label_floor.max(reported.label_floor),
             disks: disks.disks.clone(),
             shard_count: disks.shard_count,
             has_unverified_disk: if is_replaced { disks } else { newest }.has_unverified_disk,
@@ -102,7 +105,9 @@ impl NodeRecord {
         for node in [self, reported] {
             for name in node.list_labels().into_iter().chain(node.label_revisions.keys()) {
                 let source = choose_newest(self, reported, |node| {
-                    (node.label_revisions.get(name).copied(), node.get_label(name) != Label::default())
+                    let is_present = node.get_label(name) != Label::default();
+                    let floor = if is_present { StoreRevision::default() } else { node.label_floor };
+                    (node.label_revisions.get(name).copied().unwrap_or(floor), is_present)
                 });
                 let Label { is_cordon, drain, details } = source.get_label(name);
                 merged.cordon_labels.extend(is_cordon.then(|| name.clone()));

@@ -11,7 +11,7 @@ use super::{pause_rollout, skip_host_ids, skip_namespace_ids, skip_node_ids};
 use crate::state::{ClusterState, Priority};
 use crate::{DeletedId, HostRecord, NodeRecord, Record, RecordKey, StoredVolume, Tombstone};
 
-pub fn is_from_lost_history(cluster: &ClusterState, revision: StoreRevision) -> bool {
+fn is_from_lost_history(cluster: &ClusterState, revision: StoreRevision) -> bool {
     // Release 0.1.0 gave a volume no revision, which only a rebuild has lost.
     cluster.record.history.find_skipped_range(revision.max(StoreRevision(1))).is_some()
 }
@@ -23,17 +23,20 @@ pub(super) fn adopt_inventory(cluster: &mut ClusterState, inventory: &Inventory)
     if !is_from_lost_history(cluster, inventory.revision) {
         records.retain(|record| matches!(record, Record::Volume(_)));
     }
-    for &(id, revision) in &inventory.deleted_volumes {
-        cluster.reported_deletions.insert(id, revision);
-        if cluster.volumes.contains_key(&id) {
-            adopt_tombstone(cluster, Tombstone { id: DeletedId::Volume(id), revision });
-        }
-    }
+    cluster.reported_deletions.extend(inventory.deleted_volumes.iter().copied());
+    let deletions = inventory.deleted_volumes.iter().filter(|(id, _)| cluster.volumes.contains_key(id));
+    let deletions = deletions.map(|&(id, revision)| Tombstone::new(DeletedId::Volume(id), revision));
+    records.extend(deletions.map(Record::Tombstone));
     for record in &records {
-        if let Record::Tombstone(tombstone) = record {
-            adopt_tombstone(cluster, *tombstone);
+        if let Record::Tombstone(tombstone) = record
+            && is_from_lost_history(cluster, tombstone.revision)
+            && !cluster.tombstones.is_covered(tombstone)
+        {
+            cluster.adopt_tombstone(*tombstone);
         }
     }
+    // The removal of a node must not be overtaken by the adoption of its namesake.
+    remove_deleted_records(cluster, |id| !matches!(id, DeletedId::Node(_)));
     let mut superseded_nodes = Vec::new();
     for record in records {
         let key = record.get_key();
@@ -47,7 +50,7 @@ pub(super) fn adopt_inventory(cluster: &mut ClusterState, inventory: &Inventory)
                     pause_rollout(cluster, reported);
                 }
             }
-            Record::Deletion(_) | Record::Tombstone(_) => continue,
+            Record::Deletion(_) | Record::Tombstone(_) => {}
         }
         cluster.writes.hold_snapshots_for(key);
     }
@@ -65,55 +68,36 @@ pub fn accept_inventory(cluster: &mut ClusterState, node: NodeId, inventory: Opt
         records.filter_map(|record| Some(record.find_member(node)?.replica)).collect();
 }
 
-fn adopt_tombstone(cluster: &mut ClusterState, tombstone: Tombstone) {
-    let Tombstone { id, revision } = tombstone;
-    if is_from_lost_history(cluster, revision)
-        && !cluster.is_deleted(id, revision)
-        && cluster.find_latest_revision(id).is_none_or(|known| known <= revision)
-    {
-        cluster.put_tombstone(tombstone, Priority::Command);
-        cluster.writes.hold_snapshots_for(RecordKey::Tombstone(id));
-        // The removal of a node must not be overtaken by the adoption of its namesake.
-        if !matches!(id, DeletedId::Node(_)) {
-            apply_tombstone(cluster, id);
-        }
-    }
-}
-
-/// Removes a record that was deleted after the backup, once no other refers to it. Replicas become orphans.
-pub(super) fn apply_tombstone(cluster: &mut ClusterState, id: DeletedId) {
-    let known = cluster.find_latest_revision(id).filter(|known| cluster.is_deleted(id, *known));
-    let Some(revision) = known.and(cluster.tombstones.get_revision(id)) else {
-        cluster.tombstones.unapplied.remove(&id);
-        return;
-    };
+/// Removes each record that was deleted after the backup, once no other refers to it. Replicas become orphans.
+pub(super) fn remove_deleted_records(cluster: &mut ClusterState, is_selected: fn(&DeletedId) -> bool) {
     let message = |name: &str| format!("{name} was deleted after the backup");
-    match id {
-        DeletedId::Volume(id) => {
-            cluster.log_event("delete", None, None, Some(id), message("it"));
-            cluster.forget_volume(id);
-            // No priority is higher, so the store never holds it beside an adopted volume with its name.
-            cluster.writes.raise_priority(RecordKey::Volume(id), Priority::Metadata);
+    for id in cluster.list_overridden_records().into_iter().filter(is_selected) {
+        match id {
+            DeletedId::Volume(id) => {
+                cluster.log_event("delete", None, None, Some(id), message("it"));
+                cluster.forget_volume(id);
+                // No priority is higher, so the store never holds it beside an adopted volume with its name.
+                cluster.writes.raise_priority(RecordKey::Volume(id), Priority::Metadata);
+            }
+            DeletedId::Host(id)
+                if cluster.hosts[&id].namespaces.is_empty() && !cluster.is_host_referenced_in_store(id) =>
+            {
+                let message = message(&cluster.hosts[&id].record.host_nqn);
+                cluster.log_event("delete-host", None, None, None, message);
+                cluster.remove_host(id);
+            }
+            // Until its removal is written, no node is adopted. A pending change may free its name.
+            DeletedId::Node(id)
+                if cluster.nodes[&id].index.volumes.is_empty()
+                    && cluster.nodes[&id].observed.connection.get_stream().is_none()
+                    && !cluster.writes.is_pending(RecordKey::Node(id)) =>
+            {
+                cluster.log_event("remove-node", None, Some(id), None, message("it"));
+                cluster.remove_node(id);
+            }
+            DeletedId::Host(_) | DeletedId::Node(_) => {}
         }
-        DeletedId::Host(id)
-            if cluster.hosts[&id].namespaces.is_empty() && !cluster.is_host_referenced_in_store(id) =>
-        {
-            cluster.log_event("delete-host", None, None, None, message(&cluster.hosts[&id].record.host_nqn));
-            cluster.remove_host(id);
-        }
-        // Until its removal is written, no node is adopted. A pending change may free its name.
-        DeletedId::Node(id)
-            if cluster.nodes[&id].index.volumes.is_empty()
-                && cluster.nodes[&id].observed.connection.get_stream().is_none()
-                && !cluster.writes.is_pending(RecordKey::Node(id)) =>
-        {
-            cluster.log_event("remove-node", None, Some(id), None, message("it"));
-            cluster.remove_node(id);
-        }
-        DeletedId::Host(_) | DeletedId::Node(_) => return,
     }
-    cluster.tombstones.unapplied.remove(&id);
-    cluster.put_tombstone(Tombstone { id, revision }, Priority::Planned);
 }
 
 /// Of two records with one name, the older was deleted, and takes this name until its tombstone is known.

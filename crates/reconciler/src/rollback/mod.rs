@@ -31,7 +31,7 @@ use voldrain_nvme::server::MAX_CONTROLLER_ID;
 use voldrain_types::control::Hello;
 use voldrain_types::{Epoch, HostId, Member, NodeId, Role, StoreRevision, Timestamp, VolumeId};
 
-use self::adoption::{adopt_inventory, apply_tombstone};
+use self::adoption::{adopt_inventory, remove_deleted_records};
 use self::confirmation::{confirm_volumes_by_all_nodes, is_disk_known};
 use self::connection_wait::{CONNECTION_TIMEOUT, ConnectionWait};
 use crate::state::{ClusterState, FirstReport, MAX_NSID, Node, Priority, Volume};
@@ -235,7 +235,7 @@ impl RollbackRecovery {
             }
             Phase::Collecting(wait) if wait.has_expired(cluster.now) => return true,
             Phase::Running => {
-                cluster.tombstones.unapplied.clone().into_iter().for_each(|id| apply_tombstone(cluster, id));
+                remove_deleted_records(cluster, |_| true);
                 confirm_volumes_by_all_nodes(cluster);
                 // A rebuild has no node until the first one reports.
                 let is_complete = !cluster.nodes.is_empty() && cluster.nodes.values().all(is_disk_known);

@@ -16,7 +16,7 @@ pub(super) fn list_reported_records(cluster: &ClusterState, inventory: &Inventor
     records
         .extend(inventory.hosts.values().map(|entry| Record::Host(convert_host(cluster, inventory, entry))));
     let is_saved = |key: RecordKey| inventory.records.contains_key(&key.get_saved_key());
-    // A host that a holder lacks was deleted. Its tombstone may have expired, and its secret must admit nobody.
+    // A host that a holder lacks was deleted. Release 0.2.0 left no tombstone, and its secret must admit nobody.
     let hosts = inventory.is_record_holder().then(|| cluster.hosts.values().map(|host| &host.record));
     let revoked_secrets = (hosts.into_iter().flatten())
         .filter(|host| host.secret.is_some() && !host.is_secret_lost && !is_saved(RecordKey::Host(host.id)))

@@ -90,11 +90,11 @@ impl ClusterState {
         for volume in Vec::from_iter(self.deletion_orders.keys().copied()) {
             self.remove_deletion_orders(volume, |_, node| node == id);
         }
+        self.record_deletion(DeletedId::Node(id));
         let node = self.nodes.0.remove(&id).expect("checked above");
         self.index.0.node_ids.retain(|&other| other != id);
         self.index.0.node_names.remove(&node.record.name);
         self.writes.enqueue_last(RecordKey::Node(id), Priority::Command);
-        self.record_deletion(DeletedId::Node(id));
     }
 
     pub fn insert_host(&mut self, record: HostRecord, priority: Priority) {
@@ -131,6 +131,7 @@ impl ClusterState {
     }
 
     pub fn remove_host(&mut self, id: HostId) {
+        self.record_deletion(DeletedId::Host(id));
         let host = self.hosts.0.remove(&id).expect("the caller found the host");
         assert!(host.namespaces.is_empty(), "host {id} is removed while a volume is attached to it");
         self.index.0.host_names.remove(&host.record.host_nqn);
@@ -139,7 +140,6 @@ impl ClusterState {
         self.work.changed_hosts.remove(&id);
         // No priority is higher, so the store never holds this record beside a later one with its NQN.
         self.writes.enqueue(RecordKey::Host(id), Priority::Metadata);
-        self.record_deletion(DeletedId::Host(id));
     }
 
     pub fn insert_volume(&mut self, record: VolumeRecord, priority: Priority) {
@@ -157,6 +157,7 @@ impl ClusterState {
     /// Leaves the volume's replicas on their nodes, as orphans.
     pub fn forget_volume(&mut self, id: VolumeId) {
         self.cancel_move(id);
+        self.record_deletion(DeletedId::Volume(id));
         let volume = self.volumes.0.remove(&id).expect("the caller found the volume");
         self.unindex_volume(&volume);
         for member in &volume.get_record().members {
@@ -166,7 +167,6 @@ impl ClusterState {
             }
         }
         self.writes.enqueue(RecordKey::Volume(id), Priority::Command);
-        self.record_deletion(DeletedId::Volume(id));
         // Lets the components discard what they keep about it.
         self.work.mark_dirty(id);
     }

@@ -13,7 +13,7 @@ use voldrain_api::{self as api, limits};
 use voldrain_types::{HostId, NodeId, StoreRevision, Timestamp, VolumeId};
 
 use super::ClusterState;
-use crate::{ClusterRecord, DeletedId, DeletionRecord, Record, RecordKey, Tombstone};
+use crate::{ClusterRecord, DeletedId, DeletionRecord, Record, RecordKey};
 
 /// Only writes that I/O waits for fill a transaction to this size.
 pub const MAX_TRANSACTION_OPERATIONS: usize = 4096;
@@ -362,9 +362,7 @@ impl ClusterState {
                 replicas: self.deletion_orders.get(&id)?.clone(),
             }),
             RecordKey::Rollout(id) => Record::Rollout(self.rollouts.get(&id)?.clone()),
-            RecordKey::Tombstone(id) => {
-                Record::Tombstone(Tombstone { id, revision: self.tombstones.get_revision(id)? })
-            }
+            RecordKey::Tombstone(id) => Record::Tombstone(*self.tombstones.records.get(&id)?),
             RecordKey::Volume(id) => {
                 self.stamp_revision(id);
                 let volume = self.volumes.0.get_mut(&id)?;

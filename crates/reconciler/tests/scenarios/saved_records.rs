@@ -436,15 +436,15 @@ fn holders_are_in_different_failure_domains_and_no_command_waits_for_a_silent_on
     assert!(domains == [0, 1, 2] && !list_holders(&model).contains(&1), "{:?}", list_holders(&model));
 }
 
-#[test]
-fn oldest_tombstones_expire_and_a_backup_from_before_them_revives_no_secret() {
-    let mut model = Model::new(3, 3);
-    set_secret(&mut model, 0);
-    set_secret(&mut model, 99_999);
-    let backup = model.store.clone();
-    for batch in 0..18 {
-        let nqns = Vec::from_iter((0..1000).map(|index| get_host_nqn(batch * 1000 + index)));
-        for host_nqn in nqns.clone() {
+fn delete_host(model: &mut Model, index: usize) {
+    model.submit(Command::DeleteHost { host_nqn: get_host_nqn(index), force: true });
+}
+
+/// Creates and deletes enough hosts for all earlier tombstones to be merged.
+fn delete_many_hosts(model: &mut Model) {
+    for batch in 1..=18 {
+        let indexes = batch * 1000..(batch + 1) * 1000;
+        for host_nqn in indexes.clone().map(get_host_nqn) {
             let secret = Some(HostSecret(SECRET.to_owned()));
             model.submit(Command::SetHostSecret(api::HostSecretRequest {
                 host_nqn,
@@ -453,16 +453,82 @@ fn oldest_tombstones_expire_and_a_backup_from_before_them_revives_no_secret() {
             }));
         }
         model.run_for(Duration::from_secs(1));
-        nqns.into_iter().for_each(|host_nqn| _ = model.submit(Command::DeleteHost { host_nqn, force: true }));
+        indexes.for_each(|index| delete_host(model, index));
         model.run_for(Duration::from_secs(1));
     }
     model.run_for(SETTLE_TIME);
-    let tombstones = Vec::from_iter(model.store.keys().filter(|key| matches!(key, RecordKey::Tombstone(_))));
-    assert_eq!(tombstones.len(), 16_384);
-    assert_eq!(tombstones.last().unwrap().to_string(), "tombstone/host/0000018001");
-    assert_eq!(model.nodes[0].inventory.records.len(), model.store.len());
+}
+
+#[test]
+fn no_deleted_record_returns_however_many_deletions_follow() {
+    run_with_and_without_backup(|model, backup| {
+        let names = ["deleted-0", "deleted-1", "kept", "deleted-2", "deleted-3"];
+        for name in names {
+            model.create_volumes(vec![build_spec(name, &[3, 4, 5])]);
+            // Each leader skips identifiers.
+            model.restart_controller();
+            model.run_for(SETTLE_TIME);
+        }
+        (0..4).for_each(|host| set_secret(model, host));
+        let backup = backup.map(|_| model.store.clone());
+        // This node keeps the records of the volumes, and of the attachment and its host.
+        kill_nodes(model, [5, 6]);
+        model.run_for(SETTLE_TIME);
+        for name in names.into_iter().filter(|name| *name != "kept") {
+            model.execute(Command::DeleteVolume { volume: name.into(), force: true }).unwrap();
+        }
+        detach_host(model);
+        [1, 2].into_iter().for_each(|host| delete_host(model, host));
+        model.execute(Command::RemoveNode { node: get_name(6), force: true }).unwrap();
+        delete_many_hosts(model);
+        let tombstone_count = model.store.keys().filter(|key| matches!(key, RecordKey::Tombstone(_))).count();
+        assert_eq!(tombstone_count, 16_384 + 5, "two ranges of volumes, two of hosts, and the node");
+        assert_eq!(
+            model.nodes[0].inventory.records.keys().filter(|key| key.kind >= 6).count(),
+            tombstone_count
+        );
+        model.nodes.iter_mut().for_each(|node| node.inventory.deleted_volumes.clear());
+
+        // The node with the old records reports before the holders.
+        kill_nodes(model, 0..3);
+        model.start_node(5);
+        lose_store(model, backup.as_ref());
+        assert_eq!(model.list_volumes().len(), 6);
+        restart_nodes(model, 0..3);
+        model.wait_until_healthy();
+        let volumes = model.list_volumes().into_iter().map(|volume| (volume.name, volume.attachments.len()));
+        assert_eq!(Vec::from_iter(volumes), [("kept".to_owned(), 1), ("volume".to_owned(), 0)]);
+        assert_eq!([0, 1, 2, 3].map(|index| find_host(model, index).is_some()), [true, false, false, true]);
+        assert_eq!(model.core.get_summary().node_count, 6);
+    });
+}
+
+#[test]
+fn host_that_was_deleted_without_a_tombstone_returns_without_its_secret() {
+    let mut model = Model::new(3, 3);
+    (0..2).for_each(|host| set_secret(&mut model, host));
+    let backup = model.store.clone();
+    delete_host(&mut model, 0);
+    model.run_for(SETTLE_TIME);
+    model.store.retain(|key, _| !matches!(key, RecordKey::Tombstone(_)));
+    model.restart_controller();
+    model.run_for(SETTLE_TIME);
     lose_store(&mut model, Some(&backup));
-    assert_eq!([0, 99_999].map(|index| find_host(&model, index).unwrap().is_secret_lost), [true, false]);
+    assert_eq!([0, 1].map(|index| find_host(&model, index).unwrap().is_secret_lost), [true, false]);
+}
+
+#[test]
+fn no_removed_label_returns_however_many_removals_follow() {
+    let mut model = Model::new(3, 3);
+    ["kept", "removed"].into_iter().for_each(|label| model.cordon(&[0], label));
+    let backup = model.store.clone();
+    model.uncordon(&[0], "removed");
+    for label in (0..20).map(|index| format!("patch-{index}")) {
+        model.cordon(&[0], &label);
+        model.uncordon(&[0], &label);
+    }
+    lose_store(&mut model, Some(&backup));
+    assert_eq!(model.get_node(0).cordon_labels, ["kept"]);
 }
 
 #[test]

@@ -123,6 +123,7 @@ fn convert_node(node: v1::NodeRecord) -> NodeRecord {
         software_version: node.software_version,
         feature_level: 0,
         label_revisions: Default::default(),
+        label_floor: Default::default(),
         evacuation_revision: Default::default(),
         revision: Default::default(),
         cordon_labels: node.cordon_labels,

@@ -20,6 +20,7 @@ define_schema! {
     message Tombstone for crate::Tombstone {
         1 => id: DeletedId,
         2 => revision: u64,
+        3 => preceding_count: u64,
     }
 
     oneof DeletedId for crate::DeletedId {

@@ -29,6 +29,7 @@ define_schema! {
         51 => revision: u64,
         52 => label_revisions: Vec<LabelRevision>,
         53 => evacuation_revision: u64,
+        54 => label_floor: u64,
     }
 
     entry LabelRevision for (String, voldrain_types::StoreRevision) {
