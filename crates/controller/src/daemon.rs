@@ -238,7 +238,7 @@ impl Supervisor {
                 Ok(Election::Won(leadership, records)) => return Ok((leadership, records)),
                 Ok(Election::Following { leader_name }) => {
                     if let Some(records) = standby.get_records().filter(|_| standby.has_seen_live_leader()) {
-                        standby.should_depose_leader = !self.detector.accept_records(records);
+                        standby.should_depose_leader |= self.detector.follow_records(records);
                     }
                     let leader_url =
                         standby.get_records().and_then(|records| find_leader_url(records, &leader_name));

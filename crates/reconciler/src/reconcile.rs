@@ -117,10 +117,13 @@ impl Reconciler {
     }
 
     fn run_periodic_checks(&mut self) {
-        if self.recovery.end_listening(&self.cluster) {
+        let (had_delayed_snapshots, was_collecting) =
+            (self.has_delayed_snapshots(), self.recovery.is_collecting());
+        self.recovery.advance(&mut self.cluster);
+        if had_delayed_snapshots {
             self.admit_joining_nodes();
         }
-        if self.recovery.advance(&mut self.cluster) {
+        if was_collecting && !self.recovery.is_collecting() {
             // The collection refused every node, which is no evidence of a failure.
             self.detector.restart(&self.cluster);
         }

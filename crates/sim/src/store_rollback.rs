@@ -18,6 +18,8 @@ use crate::{Failure, Machine, World};
 pub enum RestoreKind {
     /// An etcd snapshot, copied files or voldrain's own backup. The controller daemon detects them all.
     Detected,
+    /// Copied files beside a controller that cannot vouch for the store, and leaves the verdict to the nodes.
+    Suspected,
     /// A snapshot of the machines that hold the store. Only nodes can reveal it.
     InPlace,
     /// There is no backup: the store is deleted, and rebuilt from the nodes.
@@ -47,12 +49,15 @@ impl World {
             RestoreKind::Rebuild => Default::default(),
             _ => self.store_backup.clone().expect("the store was backed up"),
         };
-        if kind == RestoreKind::Detected
+        if matches!(kind, RestoreKind::Detected | RestoreKind::Suspected)
             && settings.removed_rollback_safeguard != Some(RollbackSafeguard::RestoreDetection)
             && let Some(bytes) = records.get_mut(&RecordKey::Cluster)
             && let Ok(Record::Cluster(mut cluster)) = Record::decode(bytes)
         {
-            cluster.history.is_restored = true;
+            match kind {
+                RestoreKind::Suspected => cluster.history.mark_suspected(),
+                _ => cluster.history.mark_restored(),
+            }
             *bytes = Record::Cluster(cluster).encode();
         }
         let monitor = &mut self.environment.monitor;
@@ -186,7 +191,7 @@ impl World {
         });
         // An undetected rollback is safe only while the members that know better are not down.
         let present_count = match kind {
-            RestoreKind::Detected | RestoreKind::Rebuild => {
+            RestoreKind::Detected | RestoreKind::Suspected | RestoreKind::Rebuild => {
                 self.environment.random.random_range(1..=nodes.len())
             }
             RestoreKind::InPlace => nodes.len(),
@@ -203,6 +208,8 @@ impl World {
         }
         if kind == RestoreKind::Detected && self.environment.settings.rebuilds_store {
             self.rebuild_store(&nodes[..present_count])?;
+        } else if kind == RestoreKind::Detected && away_duration.as_millis().is_multiple_of(3) {
+            self.restore_store(RestoreKind::Suspected);
         } else {
             self.restore_store(kind);
         }

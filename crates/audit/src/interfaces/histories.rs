@@ -82,7 +82,7 @@ pub async fn check_return_of_abandoned_disk(cluster: &mut LocalCluster) -> Resul
 
     // Neither a suspected restore nor a rebuilt store may adopt or delete the orphan.
     let suspect_restore = "kill_daemons controller-0
-        chmod 640 cluster/controller-0/data/store-watermark
+        chmod 640 cluster/controller-0/data/store-*
         start_daemons controller-0";
     let rebuild_store = "kill_daemons controller-0; erase_disks controller-0; start_daemons controller-0
         until voldrain recover store --from-nodes; do sleep 0.2; done";

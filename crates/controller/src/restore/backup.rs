@@ -56,7 +56,7 @@ pub(super) fn summarize_records(records: &Records) -> Result<Option<BackupSummar
 
 pub(crate) fn encode_backup(mut records: Records) -> Result<Vec<u8>> {
     let mut cluster = decode_cluster(&records)?.context("the store is empty")?;
-    cluster.history.is_restored = true;
+    cluster.history.mark_restored();
     records.insert(RecordKey::Cluster.to_string(), Record::Cluster(cluster).encode().into());
     let mut bytes = HEADER.to_vec();
     Contents { records }.encode(&mut bytes)?;

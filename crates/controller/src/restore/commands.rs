@@ -24,7 +24,7 @@ pub fn mark_store_restored(arguments: RunArgs) -> Result<()> {
     run_as_leader(arguments, async |leadership, records| {
         let mut cluster = decode_cluster(&records)?
             .context("the store is empty; restore the backup first, and check data_dir or etcd_prefix")?;
-        cluster.history.is_restored = true;
+        cluster.history.mark_restored();
         let value = Some(Record::Cluster(cluster).encode().into());
         Ok(leadership.commit_writes(vec![Write { key: RecordKey::Cluster.to_string(), value }]).await?)
     })

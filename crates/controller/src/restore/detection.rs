@@ -1,18 +1,20 @@
 //! Tells a restored store from the current one, without any node.
 //!
-//! | Restore | Evidence |
-//! |---|---|
-//! | `controller restore`, `controller mark-restored` | The command has set `is_restored` |
-//! | The embedded store's file, or etcd's data directories | The store is behind the watermark |
-//! | Either, with a copy of `data_dir` or on a new machine | The watermark is a copy, or is missing |
-//! | etcd's data directories, and a spare controller | The watermark is behind the store's settled revision |
-//! | An etcd snapshot | Raft restarts at index 1, so the index has fallen behind the revision |
+//! | Restore | Evidence | Verdict |
+//! |---|---|---|
+//! | `controller restore`, `controller mark-restored` | The command has marked the store | Restored |
+//! | The embedded store's file, or etcd's data directories | The store is behind the watermark | Restored |
+//! | An etcd snapshot | Raft restarts at index 1, so the index has fallen behind the revision | Restored |
+//! | Files, with a copy of `data_dir` or on a new machine | The watermark is a copy, or is missing | Suspected |
+//! | etcd's data directories, and a spare controller | The watermark is behind the store's settled revision | Suspected |
 //!
-//! The verdict is committed with the leader's first transaction, and the evidence lasts until then. A false
-//! alarm costs each volume one short pause, and makes it wait for members that are missing.
+//! A new controller, or one that was stopped before a power loss, sees the last two without a restore, so the nodes
+//! decide those. The verdict is committed with the leader's first transaction, and the evidence lasts until then.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::Context;
 use tokio::sync::{Notify, watch};
@@ -23,44 +25,61 @@ use super::decode_cluster;
 use super::watermark::{SavedWatermark, Watermark, WatermarkFile};
 use crate::store::{LogPosition, Records};
 
+/// Limits the flushes that compete with the store's commits.
+const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(50);
+
 pub struct RestoreDetector {
     file: Option<(PathBuf, Arc<WatermarkFile>)>,
     watermark: watch::Sender<SavedWatermark>,
+    /// The store's revision when this controller last decided to depose a leader.
+    disputed_revision: AtomicU64,
 }
 
 impl RestoreDetector {
     /// Without a `directory`, the watermark lasts only as long as the process.
     pub fn open(directory: Option<&Path>) -> anyhow::Result<Self> {
+        let disputed_revision = AtomicU64::default();
         let Some(directory) = directory else {
             tracing::warn!("without data_dir, etcd's data directories can be put back from a copy unnoticed");
-            return Ok(Self { file: None, watermark: watch::Sender::new(SavedWatermark::Missing) });
+            return Ok(Self {
+                file: None,
+                watermark: watch::Sender::new(SavedWatermark::Missing),
+                disputed_revision,
+            });
         };
         let file = WatermarkFile::open(directory)
             .with_context(|| format!("cannot write to data_dir {}", directory.display()))?;
         let watermark = watch::Sender::new(SavedWatermark::load(directory));
-        Ok(Self { file: Some((directory.to_owned(), Arc::new(file))), watermark })
+        Ok(Self { file: Some((directory.to_owned(), Arc::new(file))), watermark, disputed_revision })
     }
 
     /// Puts the verdict and the store's origin into the cluster's record, before a new leader loads it.
     pub fn examine_store(&self, cluster: &mut ClusterRecord, position: LogPosition) {
         let saved = *self.watermark.borrow();
-        if let Some(evidence) = find_evidence(cluster, saved, self.file.is_some(), position) {
+        if let Some(evidence) = find_evidence(cluster, saved, position) {
             tracing::warn!("the control store was restored or copied: {evidence}");
-            cluster.history.is_restored = true;
+            cluster.history.mark_restored();
+        } else if let Some(reason) = find_suspicion(cluster, saved, self.file.is_some(), position) {
+            tracing::warn!("the nodes must show that the control store is current: {reason}");
+            cluster.history.mark_suspected();
         }
         cluster.history.origin = Some(convert_position(position));
     }
 
     /// Notes a revision that a standby has read beside a live leader, which has examined the store. Returns
-    /// false, and keeps the watermark, if that proves a restore which the leader has missed.
-    pub fn accept_records(&self, records: &Records) -> bool {
-        let Ok(Some(cluster)) = decode_cluster(records) else { return true };
+    /// whether to depose that leader, because the watermark proves a restore which it has missed.
+    pub fn follow_records(&self, records: &Records) -> bool {
+        let Ok(Some(cluster)) = decode_cluster(records) else { return false };
         let watermark = self.watermark.borrow().get_watermark().filter(|mark| mark.cluster == cluster.id);
-        if watermark.is_some_and(|watermark| cluster.history.is_rollback_proven_by(watermark.revision)) {
-            return false;
+        // Until its first commit skips the revision, the leader's verdict is unknown.
+        if watermark.is_some_and(|mark| {
+            mark.revision < cluster.revision && cluster.is_rollback_proven_by(mark.revision)
+        }) {
+            // Two standbys with a proof would otherwise depose each other before either commits.
+            return self.disputed_revision.swap(cluster.revision.0, Ordering::Relaxed) != cluster.revision.0;
         }
         self.raise_watermark(Watermark { cluster: cluster.id, revision: cluster.revision });
-        true
+        false
     }
 
     /// Notes a committed revision.
@@ -102,6 +121,7 @@ impl RestoreDetector {
                     is_written.notified().await;
                     let file = file.clone();
                     log_error(spawn_blocking(move || file.sync()).await);
+                    tokio::time::sleep(MIN_SYNC_INTERVAL).await;
                 }
             };
             tokio::join!(write_changes, sync_changes);
@@ -119,32 +139,17 @@ fn convert_position(position: LogPosition) -> StoreOrigin {
     }
 }
 
-fn find_evidence(
-    cluster: &ClusterRecord,
-    saved: SavedWatermark,
-    has_file: bool,
-    position: LogPosition,
-) -> Option<String> {
-    let watermark = saved.get_watermark().filter(|watermark| watermark.cluster == cluster.id);
-    if let Some(Watermark { revision, .. }) = watermark.filter(|mark| {
-        mark.revision > cluster.revision || cluster.history.is_rollback_proven_by(mark.revision)
-    }) {
+fn find_evidence(cluster: &ClusterRecord, saved: SavedWatermark, position: LogPosition) -> Option<String> {
+    let is_proof =
+        |mark: &Watermark| mark.cluster == cluster.id && cluster.is_rollback_proven_by(mark.revision);
+    if let Some(Watermark { revision, .. }) = saved.get_watermark().filter(is_proof) {
         return Some(format!(
             "it has revision {}, and this controller has seen {revision}",
             cluster.revision
         ));
     }
     // A new store, or one of format 1, has no origin.
-    let origin = cluster.history.origin?;
-    if has_file && watermark.map(SavedWatermark::Original) != Some(saved) {
-        return Some("the file store-watermark is missing or is a copy".to_owned());
-    }
-    if watermark.is_some_and(|watermark| watermark.revision < cluster.history.settled_revision) {
-        return Some(
-            "it has changed while this controller was away, and no leader vouches for it".to_owned(),
-        );
-    }
-    match (origin, position) {
+    match (cluster.history.origin?, position) {
         (StoreOrigin::Embedded, LogPosition::Local) => None,
         (StoreOrigin::Embedded, _) | (_, LogPosition::Local) => Some("it was in another database".to_owned()),
         // Every revision takes a Raft entry, so the index never grows by less than the revision.
@@ -156,8 +161,27 @@ fn find_evidence(
                 )
             })
         }
-        _ => watermark
-            .is_none()
-            .then(|| "etcd withheld its Raft index, and this controller has not seen the store before".to_owned()),
+        _ => None,
+    }
+}
+
+/// Returns why this controller cannot rule out a restore.
+fn find_suspicion(
+    cluster: &ClusterRecord,
+    saved: SavedWatermark,
+    has_file: bool,
+    position: LogPosition,
+) -> Option<&'static str> {
+    let is_index_unknown =
+        cluster.history.origin? == StoreOrigin::RestrictedEtcd || position == LogPosition::Forbidden;
+    let watermark = saved.get_watermark().filter(|watermark| watermark.cluster == cluster.id);
+    if has_file && watermark.map(SavedWatermark::Original) != Some(saved) {
+        Some("the file store-watermark is missing or is a copy")
+    } else if let Some(watermark) = watermark {
+        (watermark.revision < cluster.history.settled_revision)
+            .then_some("it has changed while this controller was away, and no leader vouches for it")
+    } else {
+        is_index_unknown
+            .then_some("etcd withheld its Raft index, and this controller has not seen the store before")
     }
 }

@@ -100,10 +100,10 @@ impl Standby {
         };
         if let Ok(Some((leadership, records))) = takeover {
             self.is_first_observation = false;
+            let is_leader_live = std::mem::take(&mut self.should_depose_leader);
             if !is_leader_gone {
-                self.wait_for_previous_lease(&observation, &leadership).await?;
+                self.wait_for_previous_lease(&observation, &leadership, is_leader_live).await?;
             }
-            self.should_depose_leader = false;
             return Ok(Election::Won(Arc::new(leadership), records));
         }
         // A full store keeps failing the takeover, so that this controller never passes for a standby.
@@ -121,9 +121,10 @@ impl Standby {
         &self,
         observation: &Observation,
         leadership: &Leadership,
+        is_leader_live: bool,
     ) -> Result<(), StoreError> {
         let wait = async {
-            if self.should_depose_leader
+            if is_leader_live
                 || self.read_heartbeat(observation.leader.as_deref()).await.ok()
                     != Some(observation.heartbeat)
             {

@@ -8,7 +8,7 @@ use super::{Accepted, Command, accept_volume};
 use crate::ClusterRecord;
 use crate::disks::DiskAdmission;
 use crate::redundancy::is_retirement_final;
-use crate::rollback::confirmation::{adopt_known_orphans, assume_store_current};
+use crate::rollback::confirmation::{adopt_orphans, assume_store_current, collect_orphans};
 use crate::rollback::{Rollback, RollbackRecovery, describe_unheard_nodes};
 use crate::state::{ClusterState, Priority, Volume};
 use crate::validation::{find_node, find_volume, reject_argument};
@@ -24,8 +24,9 @@ pub fn recover_volume(
     request: &api::RecoverRequest,
 ) -> Result<Accepted, ApiError> {
     let (id, source) = (find_volume(cluster, &name)?, find_node(cluster, &request.from_node)?);
-    if request.accept_data_loss {
-        adopt_known_orphans(cluster, id);
+    let orphans = collect_orphans(cluster);
+    if request.accept_data_loss && orphans.contains_key(&id) {
+        adopt_orphans(cluster, id, &orphans);
     }
     let volume = &cluster.volumes[&id];
     let record = volume.stored.record.clone();
@@ -150,7 +151,8 @@ pub fn recover_store(
         return start_rebuild(cluster, disks, actor);
     }
     if request.accept_rollback {
-        let is_new = recovery.get_evidence().is_none() && cluster.index.unconfirmed_volumes.is_empty();
+        let is_new = cluster.record.history.is_suspected
+            || recovery.evidence.is_none() && cluster.index.unconfirmed_volumes.is_empty();
         return Ok(is_new.then(|| Rollback {
             evidence: format!("{actor} has declared it a backup"),
             highest_seen: None,

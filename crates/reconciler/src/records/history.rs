@@ -8,13 +8,18 @@
 
 use voldrain_types::{HostId, NodeId, StoreRevision};
 
+use super::ClusterRecord;
+
 /// Bounds the size of the cluster's record, which is part of every transaction.
 const MAX_SKIPPED_RANGES: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StoreHistory {
-    /// The store is known to be a backup, and no leader has started its recovery yet.
+    /// The store needs a recovery, and no leader has started it yet.
     pub is_restored: bool,
+    /// Nothing shows a restore, but a leader could not rule one out. The recovery waits for the nodes as any other does,
+    /// and pauses no rollout unless one of them proves the restore.
+    pub is_suspected: bool,
     /// What the last leader knew of the database that held the store. `None` in a store of format 1.
     pub origin: Option<StoreOrigin>,
     /// In ascending order.
@@ -63,6 +68,18 @@ pub struct StoreRecovery {
     pub has_unheard_nodes: bool,
 }
 
+impl ClusterRecord {
+    pub(crate) fn lacks_revision(&self, revision: StoreRevision) -> bool {
+        revision > self.revision || self.history.find_skipped_range(revision).is_some()
+    }
+
+    /// Whether whoever has seen `revision` proves a rollback that no recovery has handled.
+    pub fn is_rollback_proven_by(&self, revision: StoreRevision) -> bool {
+        self.lacks_revision(revision)
+            && (self.history.is_suspected || !self.history.is_before_recovery(revision))
+    }
+}
+
 impl StoreHistory {
     pub(crate) fn find_skipped_range(&self, revision: StoreRevision) -> Option<SkippedRange> {
         self.skipped_ranges.iter().copied().find(|range| (range.first..=range.last).contains(&revision))
@@ -73,9 +90,21 @@ impl StoreHistory {
         self.recovery.is_some_and(|recovery| revision < recovery.first_revision)
     }
 
-    /// Whether whoever has seen `revision` proves a rollback that no recovery has handled.
-    pub fn is_rollback_proven_by(&self, revision: StoreRevision) -> bool {
-        self.find_skipped_range(revision).is_some() && !self.is_before_recovery(revision)
+    pub fn mark_restored(&mut self) {
+        (self.is_restored, self.is_suspected) = (true, false);
+    }
+
+    /// A known restore whose recovery has not ended remains one.
+    pub fn mark_suspected(&mut self) {
+        self.is_suspected |= !self.is_restored && !self.has_unheard_nodes();
+        self.is_restored = true;
+    }
+
+    pub(crate) fn describe_rollback(&self) -> &'static str {
+        match self.is_suspected {
+            true => "the leader cannot tell whether the control store is current",
+            false => "the control store was rolled back",
+        }
     }
 
     /// Whether a node that has not reported since a rollback may know a newer version of any record.

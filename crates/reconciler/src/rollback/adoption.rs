@@ -7,7 +7,7 @@ use voldrain_types::control::Inventory;
 use voldrain_types::{MAX_NAME_BYTES, NodeId, Role, StoreRevision, VolumeRecord};
 
 use super::reported::list_reported_records;
-use super::{pause_rollout, skip_host_ids, skip_namespace_ids, skip_node_ids};
+use super::{HOST_MARGIN, MAX_CONTROLLER_ID, NODE_MARGIN, pause_rollout, skip_namespace_ids};
 use crate::state::{ClusterState, Priority};
 use crate::{DeletedId, HostRecord, NodeRecord, Record, RecordKey, StoredVolume, Tombstone};
 
@@ -128,7 +128,10 @@ fn adopt_node(cluster: &mut ClusterState, mut reported: NodeRecord) -> Option<No
             Some(_) => reported.name = build_deleted_name(&reported.name, id, MAX_NAME_BYTES),
             None => {}
         }
-        skip_node_ids(cluster, id);
+        // Keeps the margin above the node's identifier, in the NVMe controller identifier too.
+        let [last, min] = [cluster.record.last_node.0, id.0 + NODE_MARGIN];
+        cluster.record.last_node.0 = last.max(min) / MAX_CONTROLLER_ID * MAX_CONTROLLER_ID
+            + (last % MAX_CONTROLLER_ID).max(min % MAX_CONTROLLER_ID);
         cluster.insert_node(reported);
         cluster.observe_node(id).is_retirement_deferred = recovery.has_unheard_nodes;
     }
@@ -155,7 +158,7 @@ fn adopt_host(cluster: &mut ClusterState, mut reported: HostRecord) {
             Some(_) => reported.host_nqn = build_deleted_name(&reported.host_nqn, id, MAX_NQN_BYTES),
             None => {}
         }
-        skip_host_ids(cluster, id);
+        cluster.record.last_host.0 = cluster.record.last_host.0.max(id.0 + HOST_MARGIN);
         cluster.insert_host(reported, Priority::Urgent);
         skip_namespace_ids(cluster, id);
     }
@@ -170,22 +173,21 @@ fn adopt_volume(cluster: &mut ClusterState, node: NodeId, saved: StoredVolume) {
     let has_diverged = |known: &VolumeRecord| {
         lost_range.is_some_and(|range| range.may_diverge && known.revision > range.last)
     };
+    // Unless the record is from a lost history, this one has had it, and so has deleted the volume.
+    let is_deleted = !is_from_lost_history(cluster, reported.revision)
+        || cluster.is_deleted(DeletedId::Volume(id), cluster.get_existence_revision(&saved))
+        || cluster.reported_deletions.get(&id).is_some_and(|deletion| *deletion > reported.revision)
+        || reported.members.iter().any(|member| cluster.has_deletion_order(id, member.replica));
     match cluster.volumes.get(&id).map(|volume| volume.get_record()) {
         Some(known) if has_diverged(known) => isolate_diverged_replica(cluster, node, reported),
         // A record of the same version may have lacked fields or hosts.
         Some(known) if get_version(known) > get_version(reported) || known == reported => {}
-        Some(_) if !cluster.is_unconfirmed(id) => {}
-        // This history has had the record, so it has deleted the volume.
-        None if !is_from_lost_history(cluster, reported.revision) => {}
-        None if cluster.is_deleted(DeletedId::Volume(id), cluster.get_existence_revision(&saved)) => {}
-        None if cluster.reported_deletions.get(&id).is_some_and(|deletion| *deletion > reported.revision) => {
+        Some(known) if cluster.is_unconfirmed(id) => {
+            let is_same_version = get_version(known) == get_version(reported);
+            replace_volume(cluster, saved, is_same_version && cluster.volumes[&id].stored.needs_all_nodes)
         }
-        None if reported.members.iter().any(|member| cluster.has_deletion_order(id, member.replica)) => {}
-        known => {
-            let is_same_version = known.is_some_and(|known| get_version(known) == get_version(reported));
-            let needs_all_nodes = is_same_version && cluster.volumes[&id].stored.needs_all_nodes;
-            replace_volume(cluster, saved, needs_all_nodes)
-        }
+        None if !is_deleted => replace_volume(cluster, saved, false),
+        _ => {}
     }
 }
 

@@ -11,6 +11,8 @@ use voldrain_types::{Member, MemberKind, NodeId, ReplicaStatus, Role, VolumeId};
 use crate::redundancy::is_retirement_final;
 use crate::state::{ClusterState, Node, Priority, Volume};
 
+type Orphans = BTreeMap<VolumeId, Vec<Member>>;
+
 /// Whether no record or replica on the node's disk can be unknown to this leader.
 pub fn is_disk_known(node: &Node) -> bool {
     let is_open = |disk| node.get_disk_health(disk).is_some();
@@ -41,12 +43,24 @@ pub fn confirm_volume_by_members(cluster: &mut ClusterState, id: VolumeId) {
 
 /// Once every node has reported, continues the volumes whose newest record may be lost.
 pub fn confirm_volumes_by_all_nodes(cluster: &mut ClusterState) {
-    if cluster.index.unconfirmed_volumes.is_empty() || !cluster.nodes.values().all(is_disk_known) {
+    if cluster.index.unconfirmed_volumes.is_empty() {
         return;
     }
     let orphans = collect_orphans(cluster);
     for id in cluster.index.unconfirmed_volumes.clone() {
-        confirm_volume_by_all_nodes(cluster, id, orphans.get(&id).map_or(&[], Vec::as_slice));
+        if adopt_orphans(cluster, id, &orphans) {
+            // An uninitialized record would make the target trust a replica that has gaps.
+            let volume = &cluster.volumes[&id];
+            let may_have_gaps = orphans.contains_key(&id)
+                || may_lack_acknowledged_writes(&volume.observed.replicas, volume.get_record().min_copies);
+            cluster.update_volume(id, Priority::Urgent, |record| {
+                if may_have_gaps {
+                    record.lifecycle.initialize();
+                }
+                record.lifecycle.start_comparison(Vec::new());
+            });
+            start_first_epoch(cluster, id);
+        }
     }
 }
 
@@ -59,23 +73,6 @@ fn may_lack_acknowledged_writes(replicas: &[ReplicaStatus], min_copies: u8) -> b
     !is_unwritten && replicas.iter().any(ReplicaStatus::is_incomplete)
 }
 
-fn confirm_volume_by_all_nodes(cluster: &mut ClusterState, id: VolumeId, orphans: &[Member]) {
-    if !adopt_orphans(cluster, id, orphans) {
-        return;
-    }
-    // An uninitialized record would make the target trust a replica that has gaps.
-    let volume = &cluster.volumes[&id];
-    let may_have_gaps = !orphans.is_empty()
-        || may_lack_acknowledged_writes(&volume.observed.replicas, volume.get_record().min_copies);
-    cluster.update_volume(id, Priority::Urgent, |record| {
-        if may_have_gaps {
-            record.lifecycle.initialize();
-        }
-        record.lifecycle.start_comparison(Vec::new());
-    });
-    start_first_epoch(cluster, id);
-}
-
 fn start_first_epoch(cluster: &mut ClusterState, id: VolumeId) {
     cluster.confirm_volume(id);
     cluster.start_epoch(id, cluster.volumes[&id].get_record().target_node, None, Priority::Urgent);
@@ -83,49 +80,34 @@ fn start_first_epoch(cluster: &mut ClusterState, id: VolumeId) {
 }
 
 /// Returns the replicas of unconfirmed volumes that hold data and that no snapshot has assigned.
-fn collect_orphans(cluster: &ClusterState) -> BTreeMap<VolumeId, Vec<Member>> {
-    let mut orphans = BTreeMap::<_, Vec<_>>::new();
-    let mut nodes = Vec::from_iter(cluster.nodes.values());
-    nodes.sort_by_key(|node| node.record.id);
-    let unassigned = nodes
-        .iter()
-        .flat_map(|node| node.observed.unassigned_replicas.values().map(|replica| (node.record.id, replica)));
-    for (node, orphan) in unassigned.filter(|(_, kept)| {
-        kept.has_data
-            && cluster.is_unconfirmed(kept.volume)
-            && cluster.volumes[&kept.volume].get_record().may_adopt(kept.last_epoch)
-            && !cluster.has_deletion_order(kept.volume, kept.replica)
-    }) {
-        let (role, kind) = match orphan.delta_start {
-            None if is_retirement_final(cluster, node) => (Role::Stale, MemberKind::Full),
-            None => (Role::InSync, MemberKind::Full),
-            start => (Role::Stale, MemberKind::Delta { start }),
-        };
-        orphans.entry(orphan.volume).or_default().push(Member {
-            replica: orphan.replica,
-            node,
-            disk: orphan.disk,
-            role,
-            kind,
-        });
+pub fn collect_orphans(cluster: &ClusterState) -> Orphans {
+    let mut orphans = Orphans::new();
+    for &node in &cluster.index.node_ids {
+        for orphan in cluster.nodes[&node].observed.unassigned_replicas.values().filter(|kept| {
+            kept.has_data
+                && cluster.is_unconfirmed(kept.volume)
+                && cluster.volumes[&kept.volume].get_record().may_adopt(kept.last_epoch)
+                && !cluster.has_deletion_order(kept.volume, kept.replica)
+        }) {
+            let (role, kind) = match orphan.delta_start {
+                None if is_retirement_final(cluster, node) => (Role::Stale, MemberKind::Full),
+                None => (Role::InSync, MemberKind::Full),
+                start => (Role::Stale, MemberKind::Delta { start }),
+            };
+            let member = Member { replica: orphan.replica, node, disk: orphan.disk, role, kind };
+            orphans.entry(orphan.volume).or_default().push(member);
+        }
     }
     orphans
 }
 
-/// Lets an operator's override continue an unconfirmed volume from replicas that no record lists.
-pub fn adopt_known_orphans(cluster: &mut ClusterState, id: VolumeId) {
-    if let Some(orphans) = collect_orphans(cluster).get(&id) {
-        adopt_orphans(cluster, id, orphans);
-    }
-}
-
-/// Makes `orphans` members. Returns false if that would leave no full member.
-fn adopt_orphans(cluster: &mut ClusterState, id: VolumeId, orphans: &[Member]) -> bool {
-    let record = cluster.volumes[&id].get_record();
+/// Makes the volume's `orphans` members. Returns false if that would leave no full member.
+pub fn adopt_orphans(cluster: &mut ClusterState, id: VolumeId, orphans: &Orphans) -> bool {
+    let (record, orphans) = (cluster.volumes[&id].get_record(), orphans.get(&id).into_iter().flatten());
     let mut members = record.members.clone();
     // A replica that is older than every member was removed before this record.
     let oldest_replica = members.iter().map(|member| member.replica).min();
-    for orphan in orphans.iter().copied().filter(|orphan| Some(orphan.replica) > oldest_replica) {
+    for orphan in orphans.copied().filter(|orphan| Some(orphan.replica) > oldest_replica) {
         // A node holds one member of a volume, so the higher identifier has replaced the lower.
         match members.iter_mut().find(|member| member.node == orphan.node) {
             Some(member) if member.replica < orphan.replica => {
@@ -170,14 +152,12 @@ pub fn assume_store_current(cluster: &mut ClusterState, actor: &str) {
     let message = format!("{} volumes continue without the confirmation of their members", volumes.len());
     cluster.log_event("store-assumed-current", Some(actor), None, None, message);
     volumes.into_iter().for_each(|id| start_first_epoch(cluster, id));
-    super::resume_retirements(cluster);
+    super::end_recovery(cluster);
 }
 
 fn has_record(cluster: &ClusterState, member: &Member) -> bool {
-    cluster
-        .nodes
-        .get(&member.node)
-        .is_some_and(|node| node.observed.recorded_replicas.contains(&member.replica))
+    let node = cluster.nodes.get(&member.node);
+    node.is_some_and(|node| node.observed.recorded_replicas.contains(&member.replica))
 }
 
 /// Marks the unconfirmed records in `update`, and removes those that `node` must not receive.
@@ -219,7 +199,6 @@ pub fn iter_missing_members<'a>(
     volume: &'a Volume,
 ) -> impl Iterator<Item = &'a Member> {
     let record = volume.get_record();
-
     record.members.iter().filter(move |member| {
         let is_needed = member.role != Role::Stale || member.is_full() || record.is_compared(member);
         is_needed && !has_confirmed(cluster, volume, member)

@@ -14,8 +14,6 @@ const MAX_WAIT_DURATION: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct ConnectionWait {
     pub names: BTreeSet<String>,
-    /// Those of `names` that have restarted. They get no snapshot while a running node may still connect.
-    pub restarted_names: BTreeSet<String>,
     /// When the first node connected, and when the latest did.
     connection_times: Option<(Timestamp, Timestamp)>,
 }

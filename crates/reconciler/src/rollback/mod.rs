@@ -52,24 +52,13 @@ pub(crate) struct Rollback {
     pub highest_seen: Option<u64>,
 }
 
-impl std::fmt::Display for Rollback {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "the control store was rolled back: {}", self.evidence)
-    }
-}
-
 enum Phase {
     /// After an election: no node is retired, and a volume with a silent member is left alone, because that member
-    /// may be about to prove a rollback. A node that has restarted stays silent meanwhile: if its disk was rolled
-    /// back with the store, any other node may hold the proof.
-    Listening {
-        wait: ConnectionWait,
-        earliest_end: Timestamp,
-    },
-    /// The same, until the restarted nodes have reported their replicas, whose fences are evidence too.
-    Admitting {
-        deadline: Timestamp,
-    },
+    /// may be about to prove a rollback. A node that has restarted gets no snapshot meanwhile: if its disk was rolled
+    /// back with the store, any other node may hold the proof. Unless all nodes connect, it lasts until that time.
+    Listening(ConnectionWait, Timestamp),
+    /// The same, until that time or until the restarted nodes report their replicas, whose fences are evidence too.
+    Admitting(Timestamp),
     /// After a detection: every node is refused once its inventory is adopted, so that no superseded disk or
     /// old host secret is used even briefly.
     Collecting(ConnectionWait),
@@ -79,7 +68,7 @@ enum Phase {
 pub(crate) struct RollbackRecovery {
     phase: Phase,
     /// Set if this leader has started a recovery.
-    evidence: Option<String>,
+    pub evidence: Option<String>,
     /// A revision, and a time at which it was committed already.
     settling: (StoreRevision, Timestamp),
 }
@@ -87,49 +76,50 @@ pub(crate) struct RollbackRecovery {
 impl RollbackRecovery {
     /// Separates this leader's revisions from those of any lost history.
     pub fn start_term(cluster: &mut ClusterState) -> Self {
-        let mut recovery =
-            Self { phase: Phase::Running, evidence: None, settling: (cluster.record.revision, cluster.now) };
-        if cluster.record.revision == StoreRevision::default() && !cluster.record.history.is_restored {
-            return recovery;
+        let (revision, is_restored) = (cluster.record.revision, cluster.record.history.is_restored);
+        let mut recovery = Self { phase: Phase::Running, evidence: None, settling: (revision, cluster.now) };
+        if is_restored || revision != StoreRevision::default() {
+            skip_counters(cluster, revision.0 + ELECTION_MARGIN);
         }
-        skip_counters(cluster, cluster.record.revision.0 + ELECTION_MARGIN);
-        if cluster.record.history.has_unheard_nodes() {
-            await_all_reports(cluster);
-        }
-        if cluster.record.history.is_restored {
+        if is_restored {
             recovery.start(
                 cluster,
-                Rollback { evidence: "it is a backup or a copy".to_owned(), highest_seen: None },
+                Rollback {
+                    evidence: "it differs from what this controller last saw".to_owned(),
+                    highest_seen: None,
+                },
             );
         } else if !cluster.volumes.is_empty() {
-            set_retirements_deferred(cluster, true);
-            recovery.phase = Phase::Listening {
-                wait: ConnectionWait::default(),
-                earliest_end: cluster.now + cluster.config.remaining_reconnection_delay,
-            };
+            let earliest_end = cluster.now + cluster.config.remaining_reconnection_delay;
+            recovery.phase = Phase::Listening(ConnectionWait::default(), earliest_end);
         }
+        defer_retirements(cluster, recovery.is_listening());
         recovery
     }
 
     pub fn start(&mut self, cluster: &mut ClusterState, rollback: Rollback) {
-        tracing::warn!("{rollback}");
         // An unconfirmed record keeps its revision when it is committed, so queued changes get theirs now.
         cluster.stamp_queued_volumes();
         record_recovery(cluster, rollback.highest_seen);
-        await_all_reports(cluster);
+        defer_retirements(cluster, false);
+        for id in cluster.index.node_ids.clone() {
+            let observed = cluster.observe_node(id);
+            (observed.first_report, observed.recorded_replicas) = (FirstReport::Missing, Default::default());
+        }
         cluster.unconfirm_volumes();
-        let running = cluster.rollouts.values().filter(|rollout| rollout.state == RolloutState::Running);
-        Vec::from_iter(running.cloned()).into_iter().for_each(|rollout| pause_rollout(cluster, rollout));
+        if !cluster.record.history.is_suspected {
+            let running = cluster.rollouts.values().filter(|rollout| rollout.state == RolloutState::Running);
+            Vec::from_iter(running.cloned()).into_iter().for_each(|rollout| pause_rollout(cluster, rollout));
+        }
+        let kind = if cluster.record.history.is_suspected { "store-unverified" } else { "store-rollback" };
+        let message = format!("{}: {}", cluster.record.history.describe_rollback(), rollback.evidence);
+        tracing::warn!("{message}");
+        cluster.log_event(kind, None, None, None, message);
         cluster.writes.request_confirmation();
-        cluster.log_event("store-rollback", None, None, None, rollback.to_string());
         if !self.is_collecting() {
             self.phase = Phase::Collecting(ConnectionWait::default());
         }
         self.evidence = Some(rollback.evidence);
-    }
-
-    pub fn get_evidence(&self) -> Option<&str> {
-        self.evidence.as_deref()
     }
 
     /// Whether any record may be outdated, including those of nodes, hosts and unknown volumes.
@@ -138,72 +128,39 @@ impl RollbackRecovery {
     }
 
     pub fn is_listening(&self) -> bool {
-        matches!(self.phase, Phase::Listening { .. } | Phase::Admitting { .. })
+        matches!(self.phase, Phase::Listening(..) | Phase::Admitting(_))
     }
 
-    pub fn has_delayed_snapshots(&self) -> bool {
-        matches!(&self.phase, Phase::Listening { wait, .. } if !wait.restarted_names.is_empty())
+    /// Whether the nodes that have restarted must wait for their snapshots.
+    pub fn delays_snapshots(&self) -> bool {
+        matches!(self.phase, Phase::Listening(..))
     }
 
-    pub fn is_snapshot_delayed(&self, node_name: &str) -> bool {
-        matches!(&self.phase, Phase::Listening { wait, .. } if wait.restarted_names.contains(node_name))
-    }
-
-    /// Returns `None` unless it is collecting.
-    pub fn count_collected_inventories(&self) -> Option<usize> {
-        if let Phase::Collecting(wait) = &self.phase { Some(wait.names.len()) } else { None }
-    }
-
-    /// Adopts the records that a node knows from a lost history. Returns the nodes whose disks that supersedes,
-    /// or why the node must connect again.
-    pub fn handle_hello(
-        &mut self,
-        cluster: &mut ClusterState,
-        hello: &Hello,
-        has_seen_lost_revision: bool,
-    ) -> Result<Vec<NodeId>, String> {
-        if is_foreign(cluster, hello) {
-            return Ok(Vec::new());
-        }
+    /// Adopts the records that a node of this cluster knows from a lost history. Returns the nodes whose disks that
+    /// supersedes, or why the node must connect again.
+    pub fn handle_hello(&mut self, cluster: &mut ClusterState, hello: &Hello) -> Result<Vec<NodeId>, String> {
+        let has_seen_lost_revision = cluster.record.lacks_revision(hello.seen_revision);
         if let Some(recovery) = &mut cluster.record.history.recovery {
             recovery.is_proven |= has_seen_lost_revision;
         }
-        let inventory = hello.inventory.as_deref();
         let needs_inventory = has_seen_lost_revision
             || cluster.record.history.has_unheard_nodes()
             || !cluster.index.unconfirmed_volumes.is_empty();
-        if needs_inventory && inventory.is_none() {
-            return Err("the control store was restored, and the controller needs the inventory".to_owned());
-        }
         let is_repeated = matches!(&self.phase, Phase::Collecting(wait) if wait.names.contains(&hello.name));
         let mut superseded_nodes = Vec::new();
-        if let Some(inventory) = inventory.filter(|_| needs_inventory && !is_repeated) {
+        if needs_inventory && !is_repeated {
+            let inventory = hello.inventory.as_deref().ok_or("the controller needs the node's inventory")?;
             cluster.check_node_removals_written()?;
             superseded_nodes = adopt_inventory(cluster, inventory);
         }
-        match &mut self.phase {
-            Phase::Collecting(wait) => {
-                wait.record_node(&hello.name, cluster.now);
-                return Err("the control store was restored, and other nodes are still reporting".to_owned());
-            }
-            Phase::Listening { wait, .. } => {
-                wait.record_node(&hello.name, cluster.now);
-                wait.restarted_names.extend((!hello.has_snapshot).then(|| hello.name.clone()));
-            }
-            Phase::Admitting { .. } | Phase::Running => {}
+        if let Phase::Listening(wait, _) | Phase::Collecting(wait) = &mut self.phase {
+            wait.record_node(&hello.name, cluster.now);
         }
-        Ok(superseded_nodes)
-    }
-
-    /// Returns whether the delayed snapshots are due now. The caller sends them before it calls `advance`.
-    pub fn end_listening(&mut self, cluster: &ClusterState) -> bool {
-        let Phase::Listening { wait, earliest_end } = &self.phase else { return false };
-        let has_ended = wait.has_expired(cluster.now) && cluster.now >= *earliest_end
-            || cluster.nodes.values().all(|node| wait.names.contains(&node.record.name));
-        if has_ended {
-            self.phase = Phase::Admitting { deadline: cluster.now + CONNECTION_TIMEOUT };
+        if self.is_collecting() {
+            Err("other nodes are still reporting".into())
+        } else {
+            Ok(superseded_nodes)
         }
-        has_ended
     }
 
     /// Lets a controller tell that it has missed changes, and so cannot vouch for a shared store.
@@ -219,33 +176,35 @@ impl RollbackRecovery {
         }
     }
 
-    /// Ends the other waits for nodes, and continues the volumes that needed every node. Returns whether the
-    /// collection has just ended.
-    pub fn advance(&mut self, cluster: &mut ClusterState) -> bool {
+    /// Ends the waits for nodes, and continues the volumes that needed every node.
+    pub fn advance(&mut self, cluster: &mut ClusterState) {
+        if let Phase::Listening(wait, earliest_end) = &self.phase
+            && (wait.has_expired(cluster.now) && cluster.now >= *earliest_end
+                || cluster.nodes.values().all(|node| wait.names.contains(&node.record.name)))
+        {
+            self.phase = Phase::Admitting(cluster.now + CONNECTION_TIMEOUT);
+        }
+        let list_silent_nodes = || cluster.iter_nodes().filter(|node| !node.has_reported());
         let is_report_due =
-            |node: &Node| !node.has_reported() && node.observed.connection.get_stream().is_some();
-        match std::mem::replace(&mut self.phase, Phase::Running) {
-            Phase::Admitting { deadline }
-                if cluster.now >= deadline || !cluster.nodes.values().any(is_report_due) =>
-            {
-                let silent_nodes =
-                    cluster.index.node_ids.iter().copied().filter(|id| !cluster.nodes[id].has_reported());
-                Vec::from_iter(silent_nodes).into_iter().for_each(|id| cluster.mark_node_dirty(id));
-                set_retirements_deferred(cluster, cluster.record.history.has_unheard_nodes());
+            || list_silent_nodes().any(|node| node.observed.connection.get_stream().is_some());
+        match &self.phase {
+            Phase::Admitting(deadline) if cluster.now >= *deadline || !is_report_due() => {
+                let ids = Vec::from_iter(list_silent_nodes().map(|node| node.record.id));
+                ids.into_iter().for_each(|id| cluster.mark_node_dirty(id));
+                defer_retirements(cluster, false);
+                self.phase = Phase::Running;
             }
-            Phase::Collecting(wait) if wait.has_expired(cluster.now) => return true,
+            Phase::Collecting(wait) if wait.has_expired(cluster.now) => self.phase = Phase::Running,
             Phase::Running => {
                 remove_deleted_records(cluster, |_| true);
-                confirm_volumes_by_all_nodes(cluster);
                 // A rebuild has no node until the first one reports.
-                let is_complete = !cluster.nodes.is_empty() && cluster.nodes.values().all(is_disk_known);
-                if is_complete && cluster.record.history.has_unheard_nodes() {
-                    resume_retirements(cluster);
+                if !cluster.nodes.is_empty() && cluster.nodes.values().all(is_disk_known) {
+                    confirm_volumes_by_all_nodes(cluster);
+                    end_recovery(cluster);
                 }
             }
-            phase => self.phase = phase,
+            _ => {}
         }
-        false
     }
 
     /// Whether the leader must leave the volume's record as it is.
@@ -266,24 +225,12 @@ impl RollbackRecovery {
     }
 }
 
-fn is_foreign(cluster: &ClusterState, hello: &Hello) -> bool {
-    hello.cluster.is_some_and(|id| id != cluster.record.id)
-}
-
-pub fn has_seen_lost_revision(cluster: &ClusterState, hello: &Hello) -> bool {
-    let (record, revision) = (&cluster.record, hello.seen_revision);
-    !is_foreign(cluster, hello)
-        && (revision > record.revision || record.history.find_skipped_range(revision).is_some())
-}
-
-/// Detects a rollback that no recovery has handled yet from the revision that a node has seen.
+/// Detects a rollback that no recovery has handled yet from the revision that a node of this cluster has seen.
 pub fn detect_by_revision(cluster: &ClusterState, hello: &Hello) -> Option<Rollback> {
-    let Hello { name, seen_revision, .. } = hello;
-    (has_seen_lost_revision(cluster, hello) && !cluster.record.history.is_before_recovery(*seen_revision))
-        .then(|| Rollback {
-            evidence: format!("{name} has seen revision {seen_revision}, which it lacks"),
-            highest_seen: Some(seen_revision.0),
-        })
+    cluster.record.is_rollback_proven_by(hello.seen_revision).then(|| Rollback {
+        evidence: format!("{} has seen revision {}, which it lacks", hello.name, hello.seen_revision),
+        highest_seen: Some(hello.seen_revision.0),
+    })
 }
 
 /// Detects a rollback from the `epoch` that a replica or a target reports.
@@ -295,13 +242,9 @@ pub fn detect_by_epoch(
 ) -> Option<Rollback> {
     let record = cluster.volumes.get(&volume)?.get_record();
     let is_expected = cluster.is_unconfirmed(volume) && epoch.0 <= cluster.record.history.get_counter_floor();
+    let (node, name) = (cluster.get_node_name(node), &record.name);
     (epoch > record.epoch && !is_expected).then(|| Rollback {
-        evidence: format!(
-            "{} has seen epoch {epoch} of volume {}, and it has epoch {}",
-            cluster.get_node_name(node),
-            record.name,
-            record.epoch
-        ),
+        evidence: format!("{node} has seen epoch {epoch} of volume {name}, which it lacks"),
         highest_seen: Some(epoch.0),
     })
 }
@@ -316,20 +259,25 @@ pub fn describe_unheard_nodes(cluster: &ClusterState) -> Option<String> {
     let names = cluster.abbreviate_node_names(iter_unheard_nodes(cluster));
     (!names.is_empty()).then(|| {
         format!(
-            "no node is retired and some commands are refused, because records that the restored store lacks may be \
+            "no node is retired and some commands are refused, because records that the control store lacks may be \
              known to {names}; start each, or run `voldrain replace node` or `voldrain delete node --force` for a \
              disk that is lost"
         )
     })
 }
 
-fn resume_retirements(cluster: &mut ClusterState) {
-    cluster.record.history.recovery.iter_mut().for_each(|recovery| recovery.has_unheard_nodes = false);
-    cluster.writes.request_confirmation();
-    set_retirements_deferred(cluster, false);
+fn end_recovery(cluster: &mut ClusterState) {
+    let history = &mut cluster.record.history;
+    if let Some(recovery) = history.recovery.as_mut().filter(|recovery| recovery.has_unheard_nodes) {
+        (recovery.has_unheard_nodes, history.is_suspected) = (false, false);
+        cluster.writes.request_confirmation();
+        defer_retirements(cluster, false);
+    }
 }
 
-fn set_retirements_deferred(cluster: &mut ClusterState, is_deferred: bool) {
+/// Defers every retirement if the leader `is_listening` or a node is unheard, and otherwise none.
+fn defer_retirements(cluster: &mut ClusterState, is_listening: bool) {
+    let is_deferred = is_listening || cluster.record.history.has_unheard_nodes();
     for id in cluster.index.node_ids.clone() {
         cluster.observe_node(id).is_retirement_deferred = is_deferred;
         cluster.work.changed_nodes.insert(id);
@@ -343,15 +291,6 @@ fn pause_rollout(cluster: &mut ClusterState, mut rollout: RolloutRecord) {
         rollout.message = Some("the control store was restored; check its nodes, and resume it".to_owned());
     }
     cluster.replace_rollout(rollout);
-}
-
-fn await_all_reports(cluster: &mut ClusterState) {
-    set_retirements_deferred(cluster, true);
-    for id in cluster.index.node_ids.clone() {
-        let observed = cluster.observe_node(id);
-        observed.first_report = FirstReport::Missing;
-        observed.recorded_replicas.clear();
-    }
 }
 
 /// Advances the counters to the time in microseconds. No leader allocates that fast, so no lost history has
@@ -375,7 +314,7 @@ fn record_recovery(cluster: &mut ClusterState, highest_seen: Option<u64>) {
         range.may_diverge &= latest_change.is_some_and(|revision| revision > range.last);
     }
     let previous = record.history.recovery;
-    record.history.is_restored = false;
+    record.history.is_suspected &= std::mem::take(&mut record.history.is_restored);
     record.history.recovery = Some(StoreRecovery {
         first_revision: record.revision,
         last_node: previous.map_or(record.last_node, |recovery| recovery.last_node),
@@ -388,17 +327,6 @@ fn record_recovery(cluster: &mut ClusterState, highest_seen: Option<u64>) {
     record.last_node.0 += NODE_MARGIN + MAX_CONTROLLER_ID * cluster.rng.random_range(0..256);
     record.last_host.0 += cluster.rng.random_range(HOST_MARGIN..16 * HOST_MARGIN);
     Vec::from_iter(cluster.hosts.keys().copied()).into_iter().for_each(|id| skip_namespace_ids(cluster, id));
-}
-
-/// Keeps the margin above the identifier of an adopted node, in the NVMe controller identifier too.
-fn skip_node_ids(cluster: &mut ClusterState, id: NodeId) {
-    let [last, min] = [cluster.record.last_node.0, id.0 + NODE_MARGIN];
-    cluster.record.last_node.0 = last.max(min) / MAX_CONTROLLER_ID * MAX_CONTROLLER_ID
-        + (last % MAX_CONTROLLER_ID).max(min % MAX_CONTROLLER_ID);
-}
-
-fn skip_host_ids(cluster: &mut ClusterState, id: HostId) {
-    cluster.record.last_host.0 = cluster.record.last_host.0.max(id.0 + HOST_MARGIN);
 }
 
 /// A host may still hold a namespace identifier of the lost history. They are allocated in a cycle.

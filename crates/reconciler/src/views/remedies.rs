@@ -149,7 +149,11 @@ pub fn describe_last_resort(cluster: &ClusterState, volume: &Volume) -> String {
 }
 
 pub fn describe_unconfirmed_volume(cluster: &ClusterState, volume: &Volume) -> String {
-    format!("the control store was rolled back, and {}", describe_missing_confirmation(cluster, volume))
+    format!(
+        "{}, and {}",
+        cluster.record.history.describe_rollback(),
+        describe_missing_confirmation(cluster, volume)
+    )
 }
 
 pub fn describe_missing_confirmation(cluster: &ClusterState, volume: &Volume) -> String {
@@ -182,10 +186,10 @@ pub fn describe_missing_confirmation(cluster: &ClusterState, volume: &Volume) ->
 
 /// Returns what the recovery from a rollback still waits for.
 pub fn describe_rollback(cluster: &ClusterState, recovery: &RollbackRecovery) -> Option<String> {
-    let cause = recovery.get_evidence().map(|evidence| format!(" ({evidence})"));
-    let prefix = format!("the control store was rolled back{}", cause.unwrap_or_default());
-    if let Some(count) = recovery.count_collected_inventories() {
-        return Some(format!("{prefix}, and {count} nodes have reported their volumes"));
+    let cause = recovery.evidence.as_ref().map(|evidence| format!(" ({evidence})"));
+    let prefix = format!("{}{}", cluster.record.history.describe_rollback(), cause.unwrap_or_default());
+    if recovery.is_collecting() {
+        return Some(format!("{prefix}, and the nodes are reporting their volumes"));
     }
     let unconfirmed_volumes = &cluster.index.unconfirmed_volumes;
     let volume = &cluster.volumes[unconfirmed_volumes.first()?];

@@ -70,7 +70,7 @@ pub struct ModelNode {
     pub hosts: BTreeSet<HostId>,
     reported: BTreeMap<VolumeId, TargetStatus>,
     dirty_volumes: BTreeSet<VolumeId>,
-    report: Option<Report>,
+    pub report: Option<Report>,
 }
 
 /// Returns the usual disk of node `index`. It keeps its token, so every start has the same generation.
@@ -229,9 +229,13 @@ impl Model {
     /// Replaces the leader by one that has found its store to be `backup`.
     pub fn restore_store(&mut self, backup: &BTreeMap<RecordKey, Vec<u8>>) {
         self.store = backup.clone();
+        self.restart_with_verdict(voldrain_reconciler::StoreHistory::mark_restored);
+    }
+
+    pub fn restart_with_verdict(&mut self, mark_history: fn(&mut voldrain_reconciler::StoreHistory)) {
         let bytes = self.store.get_mut(&RecordKey::Cluster).unwrap();
         let Record::Cluster(mut cluster) = Record::decode(bytes).unwrap() else { unreachable!() };
-        cluster.history.is_restored = true;
+        mark_history(&mut cluster.history);
         *bytes = Record::Cluster(cluster).encode();
         self.restart_controller();
     }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use voldrain_api::{self as api, ErrorKind, NodeState, RolloutAction, RolloutState};
-use voldrain_reconciler::{Command, HostRecord, Record, RecordKey};
-use voldrain_types::control::HostSecret;
+use voldrain_reconciler::{Command, HostRecord, Record, RecordKey, StoreHistory};
+use voldrain_types::control::{HostSecret, UnassignedReplica};
+use voldrain_types::{ReplicaId, Role};
 
 use crate::model::{Model, build_disk};
 use crate::operator::*;
@@ -366,6 +367,80 @@ fn rollout_is_paused_until_the_holders_report_and_restarts_no_node_twice() {
             model.core.get_rollout("patch").unwrap().state == RolloutState::Completed
         });
     });
+}
+
+#[test]
+fn suspected_restore_pauses_the_rollout_only_if_a_node_proves_it() {
+    for is_restored in [false, true] {
+        let model = &mut Model::new(7, 7);
+        model.create_volume(&[3, 4, 5]);
+        let request = api::RolloutRequest {
+            label: "patch".into(),
+            wave_size: 1,
+            nodes: get_names(&[3]),
+            ..Default::default()
+        };
+        model.execute(Command::StartRollout(request)).unwrap();
+        let get_rollout = |model: &Model| model.core.get_rollout("patch").unwrap();
+        model.wait_until("the node is ready", |model| {
+            get_rollout(model).nodes[0].phase == api::RolloutNodePhase::Ready
+        });
+        let update = |action| Command::UpdateRollout { label: "patch".into(), action };
+        let build_start = || update(RolloutAction::CommandStarted { node: get_name(3), runner: None });
+        model.run_for(Duration::from_secs(1));
+        let backup = model.store.clone();
+        if is_restored {
+            (1..7).for_each(|index| model.change_node(index, |node| node.is_cut_off = true));
+            model.execute(build_start()).unwrap();
+        }
+        kill_nodes(model, 0..7);
+        (1..7).for_each(|index| model.nodes[index].is_cut_off = false);
+        model.store = backup;
+        model.restart_with_verdict(StoreHistory::mark_suspected);
+        restart_nodes(model, 1..7);
+        model.restart_controller();
+        model.run_for(SETTLE_TIME);
+        assert_eq!(model.core.get_summary().unreported_nodes, get_names(&[0]));
+        model.execute(build_start()).unwrap_err();
+        restart_nodes(model, [0]);
+        assert_eq!((model.core.get_summary().store_rollback, model.count_unavailable()), (None, 0));
+        if is_restored {
+            assert_eq!(get_rollout(model).state, RolloutState::Paused);
+            model.execute(update(RolloutAction::Resume)).unwrap();
+        }
+        assert_eq!(model.execute(build_start()).is_err(), is_restored);
+        model.execute(update(RolloutAction::CommandSucceeded { node: get_name(3), runner: None })).unwrap();
+        restart_nodes(model, [3]);
+        model
+            .wait_until("the rollout completes", |model| get_rollout(model).state == RolloutState::Completed);
+    }
+}
+
+#[test]
+fn orphan_on_a_retired_node_is_adopted_as_stale() {
+    let mut model = Model::new(5, 5);
+    model.create_volume(&[0, 1, 2]);
+    model.drain(&[3], "patch", true);
+    model.wait_for_state(&[3], NodeState::Retired);
+    let volume = *model.nodes[0].inventory.volumes.keys().next().unwrap();
+    kill_nodes(&mut model, [2, 4]);
+    let backup = model.store.clone();
+    lose_store(&mut model, Some(&backup));
+    // Without this member the volume waits for every node, and then adopts the orphans.
+    model.execute(Command::RemoveNode { node: get_name(2), force: true }).unwrap();
+    let orphan = UnassignedReplica {
+        disk: Default::default(),
+        volume,
+        replica: ReplicaId(1000),
+        delta_start: None,
+        has_data: true,
+        last_epoch: None,
+    };
+    model.nodes[3].report.get_or_insert_default().unassigned_replicas.push(orphan);
+    model.run_for(Duration::from_secs(1));
+    model.start_node(4);
+    model.wait_until("the orphan is adopted", |model| model.get_role(3).is_some());
+    assert_eq!(model.get_role(3), Some(Role::Stale));
 }
 
 #[test]

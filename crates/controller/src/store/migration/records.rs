@@ -67,6 +67,7 @@ fn convert_history(cluster: &v1::ClusterRecord) -> StoreHistory {
     StoreHistory {
         is_restored: !recovery.is_complete,
         origin: None,
+        is_suspected: false,
         settled_revision: Default::default(),
         skipped_ranges: Vec::from_iter(has_started.then_some(range)),
         recovery: has_started.then_some(StoreRecovery {

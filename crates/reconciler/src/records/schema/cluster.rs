@@ -35,6 +35,7 @@ define_schema! {
         3 => skipped_ranges: Vec<SkippedRange>,
         4 => recovery: Option<StoreRecovery>,
         5 => settled_revision: u64,
+        6 => is_suspected: bool,
     }
 
     oneof StoreOrigin for crate::StoreOrigin {

@@ -269,10 +269,8 @@ async fn volume_serves_after_a_power_loss_of_etcd_whichever_other_nodes_are_miss
     check_power_loss("etcd").await;
 }
 
-/// Copies etcd's directories while `controller-1` is stopped, and puts them back after a write that `node-0` and
-/// `node-1` miss. `controller-1` then leads.
-async fn lead_restored_store_by_spare(has_missed_changes: bool) -> Fixture {
-    let mut fixture = Fixture::new("--nodes 5 --store etcd --controllers 2").await;
+async fn stop_spare_controller(has_missed_changes: bool) -> Fixture {
+    let fixture = Fixture::new("--nodes 5 --store etcd --controllers 3").await;
     fixture.control("kill", "controller-1").await;
     if has_missed_changes {
         fixture.workspace.run_ok("cordon node-4 --label unseen").await;
@@ -280,10 +278,17 @@ async fn lead_restored_store_by_spare(has_missed_changes: bool) -> Fixture {
         // Two of the leader's periods of 5 s, after which a running standby would have seen that.
         tokio::time::sleep(Duration::from_secs(11)).await;
     }
+    fixture
+}
+
+/// Copies etcd's directories while `controller-1` is stopped, and puts them back after a write that `node-0` and
+/// `node-1` miss. `controller-1` then leads.
+async fn lead_restored_store_by_spare(has_missed_changes: bool) -> Fixture {
+    let mut fixture = stop_spare_controller(has_missed_changes).await;
     Method::EtcdDirectories.back_up_store(&fixture).await;
     fixture.control("freeze", "node-0 node-1").await;
     fixture.host.write(0..100).await;
-    fixture.control("kill", "controller-0 node-2 node-3 node-4").await;
+    fixture.control("kill", "controller-0 controller-2 node-2 node-3 node-4").await;
     Method::EtcdDirectories.restore_store(&fixture).await;
     fixture.control("start", "controller-1").await;
     fixture.workspace.run_ok("status").await;
@@ -298,13 +303,38 @@ async fn spare_controller_serves_no_old_data_from_copied_etcd_directories() {
         if !has_missed_changes {
             spawn_daemons(&fixture, CONTROLLER);
         }
-        wait_for_message(&fixture, "was rolled back").await;
+        wait_for_message(
+            &fixture,
+            if has_missed_changes { "cannot tell whether" } else { "was rolled back" },
+        )
+        .await;
         fixture.control("thaw", "node-0 node-1").await;
         wait_for_message(&fixture, "may be on node-2").await;
         fixture.host.check_stall().await;
         spawn_daemons(&fixture, "node-2 node-3 node-4");
         fixture.check_recovery().await;
+        assert!(fixture.workspace.run_ok("get events").await.stdout.contains("store-rollback"));
     }
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn two_standbys_that_prove_a_restore_elect_a_leader() {
+    let fixture = lead_restored_store_by_spare(false).await;
+    spawn_daemons(&fixture, "controller-0 controller-2");
+    wait_for_message(&fixture, "was rolled back").await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn spare_controller_that_returns_alone_after_a_power_loss_reports_no_rollback() {
+    let fixture = stop_spare_controller(true).await;
+    let daemons = format!("{} node-0 node-1 node-2 node-3 node-4", list_etcd_members(&fixture).join(" "));
+    fixture.control("kill", &format!("controller-0 controller-2 {daemons}")).await;
+    spawn_daemons(&fixture, &format!("controller-1 {daemons}"));
+    fixture.host.check_contents().await;
+    let events = fixture.workspace.run_ok("get events").await.stdout;
+    assert!(events.contains("store-unverified") && !events.contains("store-rollback"), "{events}");
 }
 
 #[tokio::test]
