@@ -237,8 +237,8 @@ impl Admission {
         let mut add_change = |change| queue.changes.push_back((index, change));
         match &action {
             Action::Apply(record) => {
-                if let Record::Install { extents, .. } = record {
-                    DataSource::Logged.list_install_changes(extents, &mut add_change);
+                if let Record::Install { extents, source, .. } = record {
+                    DataSource::Logged.list_install_changes(extents, source.as_ref(), &mut add_change);
                 }
                 queue
                     .state

@@ -30,6 +30,8 @@ pub struct Change {
     pub content: Content,
     /// Whether the change skips blocks that have a higher stamp.
     pub is_conditional: bool,
+    /// The blocks have no later write up to this number.
+    pub covered_through: SequenceNumber,
 }
 
 pub fn get_checksum(checksums: &[u8], index: u64) -> u32 {
@@ -41,6 +43,11 @@ impl Change {
     /// the same write.
     pub fn replaces_stamp(&self, stamp: SequenceNumber) -> bool {
         !self.is_conditional || stamp <= self.get_max_replaced_stamp()
+    }
+
+    /// Whether the change replaces a block whose stamp is lost, and was at most `max_stamp`.
+    pub fn replaces_lost_stamp(&self, max_stamp: SequenceNumber) -> bool {
+        max_stamp <= self.covered_through
     }
 
     pub fn get_max_replaced_stamp(&self) -> SequenceNumber {
@@ -149,7 +156,11 @@ impl ChangeMap {
             }
             let part = change.slice_blocks(existing.blocks.clone());
             if change.replaces_stamp(existing.stamp) {
-                parts.push(Change { is_conditional: existing.is_conditional, ..part });
+                parts.push(Change {
+                    is_conditional: existing.is_conditional,
+                    covered_through: part.covered_through.max(existing.covered_through),
+                    ..part
+                });
             } else {
                 part.discard(freed);
             }

@@ -134,6 +134,8 @@ pub struct BlockMap {
     pub containers: BTreeSet<u32>,
     /// The changes that the running checkpoint has yet to apply to this map.
     pub frozen_changes: ChangeMap,
+    /// The replica's committed sequence number when changes were last frozen in this run.
+    pub frozen_committed: SequenceNumber,
     block_count: u64,
     change_count: u64,
 }
@@ -157,6 +159,14 @@ impl BlockMap {
     /// Returns a number that changes whenever a group does.
     pub fn get_change_count(&self) -> u64 {
         self.change_count
+    }
+
+    /// Returns the last entry that the latest checkpoint has applied to the map.
+    pub fn get_checkpointed_sequence(&self) -> SequenceNumber {
+        match &self.owner {
+            Owner::Replica(replica) => SequenceNumber(replica.committed.sequence),
+            Owner::NewReplica | Owner::Garbage => SequenceNumber(0),
+        }
     }
 
     pub fn get_group(&self, index: u64) -> Option<&Group> {

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use voldrain_disk_io::BufferPool;
-use voldrain_storage::{Entry, Extent, ExtentContent, Gap, Lineage, Operation, Record, ReplicaState};
+use voldrain_storage::{
+    CopySource, Entry, Extent, ExtentContent, Gap, Lineage, Operation, Record, ReplicaState,
+};
 use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
 
 use crate::changes::{Change, Content, get_checksum};
@@ -88,8 +90,13 @@ impl DataSource {
 
     pub fn list_entry_changes(&self, entry: Entry, add_change: &mut impl FnMut(Change)) {
         let blocks = entry.operation.get_blocks();
-        let change =
-            Change { blocks, stamp: entry.position.sequence, content: Content::Zeros, is_conditional: false };
+        let change = Change {
+            blocks,
+            stamp: entry.position.sequence,
+            content: Content::Zeros,
+            is_conditional: false,
+            covered_through: MAX_STAMP,
+        };
         match entry.operation {
             Operation::StartEpoch => {}
             Operation::Zero { .. } => add_change(change),
@@ -99,7 +106,12 @@ impl DataSource {
         }
     }
 
-    pub fn list_install_changes(&self, extents: &[Extent], add_change: &mut impl FnMut(Change)) {
+    pub fn list_install_changes(
+        &self,
+        extents: &[Extent],
+        source: Option<&CopySource>,
+        add_change: &mut impl FnMut(Change),
+    ) {
         let mut data_offset = 0;
         for extent in extents {
             let build_change = |content| Change {
@@ -107,6 +119,7 @@ impl DataSource {
                 stamp: extent.stamp,
                 content,
                 is_conditional: true,
+                covered_through: source.map_or(MAX_STAMP, |source| source.covered_through.max(extent.stamp)),
             };
             match &extent.content {
                 ExtentContent::Data(data) => {
@@ -257,12 +270,18 @@ impl Action {
             Self::Apply(Record::Skip { to, delta_start, lineage }) => Stored::Skip(messages::Skip {
                 to: encode_position(*to),
                 delta_start: delta_start.map(encode_position),
-                epoch_ends: encode_lineage(lineage),
+                epoch_ends: encode_positions(&lineage.epoch_ends),
             }),
-            Self::Apply(Record::Install { extents, progress }) => Stored::Install(messages::Install {
-                extents: extents.iter().filter_map(encode_extent).collect(),
-                progress: progress.as_ref().map(encode_gap),
-            }),
+            Self::Apply(Record::Install { extents, progress, source }) => {
+                Stored::Install(messages::Install {
+                    extents: extents.iter().filter_map(encode_extent).collect(),
+                    progress: progress.as_ref().map(encode_gap),
+                    covered_through: source.as_ref().map_or(0, |source| source.covered_through.0),
+                    source_positions: encode_positions(
+                        source.as_ref().map_or(&[], |source| &source.positions),
+                    ),
+                })
+            }
             Self::Apply(Record::ConvertDelta { is_backfilled }) => Stored::ConvertDelta(*is_backfilled),
             Self::Apply(Record::ClearLostRecords) => Stored::ClearLostRecords(Empty {}),
         };
@@ -288,7 +307,7 @@ impl Action {
             Stored::Skip(skip) => Record::Skip {
                 to: decode_position(skip.to),
                 delta_start: skip.delta_start.map(decode_position),
-                lineage: decode_lineage(&skip.epoch_ends),
+                lineage: Lineage { epoch_ends: decode_positions(&skip.epoch_ends) },
             },
             Stored::Install(install) => Record::Install {
                 extents: install
@@ -297,6 +316,10 @@ impl Action {
                     .map(|extent| decode_extent(extent, &mut data))
                     .collect::<Option<_>>()?,
                 progress: install.progress.as_ref().map(decode_gap),
+                source: Some(CopySource {
+                    covered_through: SequenceNumber(install.covered_through),
+                    positions: decode_positions(&install.source_positions),
+                }),
             },
             Stored::ConvertDelta(is_backfilled) => Record::ConvertDelta { is_backfilled },
             Stored::ClearLostRecords(_) => Record::ClearLostRecords,
@@ -313,12 +336,12 @@ fn decode_position(position: messages::Position) -> Position {
     Position { epoch: Epoch(position.epoch), sequence: SequenceNumber(position.sequence) }
 }
 
-fn encode_lineage(lineage: &Lineage) -> Vec<messages::Position> {
-    lineage.epoch_ends.iter().copied().map(encode_position).collect()
+fn encode_positions(positions: &[Position]) -> Vec<messages::Position> {
+    positions.iter().copied().map(encode_position).collect()
 }
 
-fn decode_lineage(epoch_ends: &[messages::Position]) -> Lineage {
-    Lineage { epoch_ends: epoch_ends.iter().copied().map(decode_position).collect() }
+fn decode_positions(positions: &[messages::Position]) -> Vec<Position> {
+    positions.iter().copied().map(decode_position).collect()
 }
 
 fn encode_gap(gap: &Gap) -> messages::Gap {
@@ -384,6 +407,7 @@ pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>)
         gap_end,
         has_lost_records,
         lineage,
+        source_positions,
     } = state;
     messages::Replica {
         id: id.0,
@@ -396,7 +420,8 @@ pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>)
         gap_end: encode_position(*gap_end),
         has_lost_records: *has_lost_records,
         damage,
-        epoch_ends: encode_lineage(lineage),
+        source_positions: encode_positions(source_positions),
+        epoch_ends: encode_positions(&lineage.epoch_ends),
     }
 }
 
@@ -411,6 +436,7 @@ pub fn decode_state(replica: &messages::Replica) -> ReplicaState {
         gaps: replica.gaps.iter().map(decode_gap).collect(),
         gap_end: decode_position(replica.gap_end),
         has_lost_records: replica.has_lost_records,
-        lineage: decode_lineage(&replica.epoch_ends),
+        lineage: Lineage { epoch_ends: decode_positions(&replica.epoch_ends) },
+        source_positions: decode_positions(&replica.source_positions),
     }
 }

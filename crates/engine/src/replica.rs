@@ -92,8 +92,10 @@ impl Replica {
                     self.tail_sources.insert(entry.position.sequence, source);
                 }
             }
-            (Record::Install { extents, .. }, source) => {
-                source.list_install_changes(extents, &mut |change| self.changes.insert_change(change, freed));
+            (Record::Install { extents, source: copy_source, .. }, source) => {
+                source.list_install_changes(extents, copy_source.as_ref(), &mut |change| {
+                    self.changes.insert_change(change, freed)
+                });
             }
             _ => {}
         }
@@ -247,7 +249,9 @@ impl Replicas {
             let replica = self.table.get_mut(&id)?;
             replica.generation_bytes.take()?;
             self.reserved_block_count -= replica.changes.get_reserved_block_count();
-            tree.get_map_mut(replica.map).frozen_changes = std::mem::take(&mut replica.changes);
+            let map = tree.get_map_mut(replica.map);
+            map.frozen_changes = std::mem::take(&mut replica.changes);
+            map.frozen_committed = replica.state.committed.sequence;
             let get_source = |entry: &Entry| {
                 replica.tail_sources.get(&entry.position.sequence).cloned().unwrap_or(DataSource::Logged)
             };

@@ -92,8 +92,11 @@ impl<'a> View<'a> {
         };
         match lookup {
             Lookup::Missing(..) => return (lookup, end),
-            // The page that could not be read may hold a newer version.
-            Lookup::Found(SequenceNumber(0), Source::Corrupt) if self.pins.has_read_error => {
+            // The page that could not be read, or is corrupt, may hold a newer version.
+            Lookup::Found(SequenceNumber(0), Source::Corrupt)
+                if self.pins.has_read_error
+                    || !change.replaces_lost_stamp(self.get_max_lost_stamp(block)) =>
+            {
                 return (lookup, end);
             }
             Lookup::Found(stamp, _) if !change.replaces_stamp(stamp) => return (lookup, end),
@@ -108,6 +111,15 @@ impl<'a> View<'a> {
             }
         };
         (Lookup::Found(change.stamp, source), end)
+    }
+
+    /// Returns a bound for the last committed write of `block` in the map.
+    fn get_max_lost_stamp(&self, block: u64) -> SequenceNumber {
+        let committed = self.map.get_checkpointed_sequence().max(self.map.frozen_committed);
+        let group = self.map.get_group(block / GROUP_BLOCKS);
+        let region =
+            group.and_then(|group| group.find_region(block / REGION_BLOCKS, self.devices, self.pins).ok());
+        region.map_or(committed, |region| region.get_max_stamp().min(committed))
     }
 
     fn find_in_map(&mut self, blocks: Range<u64>, skipped_through: Option<SequenceNumber>) -> (Lookup, u64) {

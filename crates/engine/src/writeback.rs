@@ -379,10 +379,12 @@ impl LeafBuilder {
 
     fn apply_change(&mut self, context: &mut Context, change: Change) {
         let stamp = change.stamp;
+        let checkpointed = context.tree.maps[&self.map].get_checkpointed_sequence();
+        let replaces_lost_stamp = change.replaces_lost_stamp(self.max_lost_stamp.min(checkpointed));
         for (offset, block) in (0..).zip(change.blocks.clone()) {
             let index = (block % REGION_BLOCKS) as usize;
             let old = BlockEntry::read_from(&self.page, index);
-            if !change.replaces_stamp(old.stamp) {
+            if !change.replaces_stamp(old.stamp) || (old == BlockEntry::UNREADABLE && !replaces_lost_stamp) {
                 change.slice_blocks(block..block + 1).discard(&mut context.tree.freed);
                 continue;
             }

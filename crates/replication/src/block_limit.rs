@@ -74,6 +74,6 @@ mod tests {
             build_extent(20..30, 1, ExtentContent::Zeros),
             build_extent(30..50, 0, ExtentContent::Zeros),
         ];
-        assert_eq!(filter_corruption_after(Record::Install { extents, progress: None }), 5..30);
+        assert_eq!(filter_corruption_after(Record::Install { extents, progress: None, source: None }), 5..30);
     }
 }

@@ -39,6 +39,8 @@ pub enum Safeguard {
     Lineage,
     /// A member whose log continues beyond the chosen one is no source.
     SourceLineage,
+    /// A copy replaces a block whose stamp is lost only if its source covers that stamp.
+    LostStampCoverage,
 }
 
 #[derive(Clone, Debug)]

@@ -6,9 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use voldrain_storage::{ReplicaStore, ScanMode};
-use voldrain_types::{
-    Epoch, HostError, HostResponse, Member, NodeId, Position, SequenceNumber, Timestamp, VolumeId,
-};
+use voldrain_types::{Epoch, HostError, HostResponse, Member, NodeId, SequenceNumber, Timestamp, VolumeId};
 
 use crate::disk_monitor::DiskMonitors;
 use crate::flow::{Charge, Credits, Grants};
@@ -27,7 +25,6 @@ pub(crate) struct ServedScan {
     pub connection: ConnectionId,
     pub request_tag: u64,
     pub covered_through: SequenceNumber,
-    pub committed: Position,
 }
 
 /// A scan that this shard has requested.

@@ -197,4 +197,6 @@ pub struct ScanReply {
     pub covered_through: SequenceNumber,
     /// The source's committed position. Release 0.2.0 sends none.
     pub committed: Option<Position>,
+    /// The source's own `ReplicaState::source_positions`.
+    pub source_positions: Vec<Position>,
 }

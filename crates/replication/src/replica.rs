@@ -1,13 +1,11 @@
 //! A replica: its condition, and the history to which its log belongs.
 
-mod recent_writes;
 mod scan;
 mod session;
 
 use voldrain_storage::{ALL_BLOCKS, Gap, LogIndex, Record, ReplicaState};
 use voldrain_types::{DiskKey, Epoch, Member, Position, ReplicaId, SequenceNumber, VolumeId, VolumeRecord};
 
-use self::recent_writes::RecentWrites;
 use self::session::{Session, SessionPhase};
 use crate::Safeguard;
 use crate::block_limit::BlockLimit;
@@ -24,7 +22,7 @@ enum Condition {
     /// Its log is not in the volume's history. It changes nothing, and describes its log as empty.
     Diverged {
         has_storage_failed: bool,
-        /// A target's lineage has shown it, and the record does not.
+        /// A lineage has shown it, and the record does not.
         is_forked: bool,
     },
 }
@@ -38,10 +36,6 @@ pub(crate) struct Replica {
     /// Whether anything in its `ReplicaStatus` or its gaps may have changed.
     pub has_status_change: bool,
     pub block_limit: BlockLimit,
-    /// Exists from a gap or a copy until the end of the catch-up.
-    pub recent_writes: Option<RecentWrites>,
-    /// The furthest that a source of this run's copies had committed. It omitted the blocks that those entries overwrite.
-    pub source_committed: Option<Position>,
     /// Whether the record here makes it a full member.
     is_full: bool,
     session: Option<Session>,
@@ -73,8 +67,6 @@ impl Replica {
             },
             has_status_change: true,
             block_limit: BlockLimit::default(),
-            recent_writes: None,
-            source_committed: None,
             is_full: false,
             session: None,
             newest_session: Default::default(),
@@ -116,7 +108,8 @@ impl Replica {
         // Only `recover volume --from-node` returns to the history of a forked replica.
         let is_chosen =
             record.is_salvaging() && record.target_node == context.node && record.members.len() == 1;
-        if matches!(self.condition, Condition::Diverged { is_forked: true, .. }) && !is_chosen {
+        let is_forked = matches!(self.condition, Condition::Diverged { is_forked: true, .. });
+        if (is_forked || self.has_abandoned_source(context)) && !is_chosen {
             return false;
         }
         context
@@ -141,32 +134,10 @@ impl Replica {
         !may_be_abandoned && !state.lineage.excludes_position(state.committed, source)
     }
 
-    /// Gives every block a gap if the log has continued without `source_committed`, as after an accepted loss.
-    /// Returns whether it did.
-    fn repeat_incomplete_copy(&mut self, context: &mut Context) -> bool {
-        let Some(state) = self.get_state(context).filter(|_| self.is_full) else { return false };
-        let is_abandoned = |source: &Position| {
-            let is_replaced_by =
-                |position: Position| position.epoch > source.epoch && position.sequence <= source.sequence;
-            state.tail.iter().any(|entry| is_replaced_by(entry.position))
-                || state.lineage.excludes_position(state.committed, *source)
-        };
-        let is_incomplete = self
-            .source_committed
-            .take_if(|source| source.epoch < state.fenced_epoch && is_abandoned(source))
-            .is_some()
-            && context.config.has_safeguard(Safeguard::SourceLineage);
-        self.source_committed.take_if(|source| *source <= state.committed);
-        if is_incomplete {
-            self.restart_catch_up(context);
-        }
-        is_incomplete
-    }
-
-    fn restart_catch_up(&mut self, context: &mut Context) {
-        self.submit(context, Record::ConvertDelta { is_backfilled: false });
-        self.revoke_session(context, Revocation::Superseded);
-        self.set_trusted(false);
+    /// Whether its blocks were copied from a history that its log has left.
+    fn has_abandoned_source(&self, context: &Context) -> bool {
+        context.store.get_state(self.id).is_some_and(ReplicaState::has_abandoned_source)
+            && context.config.has_safeguard(Safeguard::SourceLineage)
     }
 
     pub fn is_diverged(&self) -> bool {
@@ -211,23 +182,9 @@ impl Replica {
         self.session.is_some()
     }
 
-    pub fn track_recent_writes(&mut self, context: &Context) {
-        if self.recent_writes.is_none() {
-            self.recent_writes = self.get_state(context).map(RecentWrites::new);
-        }
-    }
-
     pub fn submit(&mut self, context: &mut Context, record: Record) -> LogIndex {
         if !self.is_failed() {
             self.block_limit.include_record(&record);
-            if matches!(record, Record::Skip { .. }) && self.is_full {
-                self.track_recent_writes(context);
-            }
-            if let Some(writes) = &mut self.recent_writes
-                && let Some(state) = context.store.get_state(self.id)
-            {
-                writes.include_record(&record, state.committed.sequence);
-            }
             self.last_index = context.store.submit_record(self.id, record);
         }
         self.last_index
@@ -244,7 +201,7 @@ impl Replica {
     /// Declares the blocks complete as they are, for an operator's override.
     pub fn discard_gaps(&mut self, context: &mut Context) {
         let progress = Gap { blocks: ALL_BLOCKS, after: SequenceNumber(u64::MAX) };
-        self.submit(context, Record::Install { extents: Vec::new(), progress: Some(progress) });
+        self.submit(context, Record::Install { extents: Vec::new(), progress: Some(progress), source: None });
         self.has_status_change = true;
     }
 
@@ -252,7 +209,9 @@ impl Replica {
     pub fn set_full(&mut self, context: &mut Context, is_full: bool) {
         self.is_full = is_full;
         if is_full && self.get_state(context).is_some_and(|state| state.delta_start.is_some()) {
-            self.restart_catch_up(context);
+            self.submit(context, Record::ConvertDelta { is_backfilled: false });
+            self.revoke_session(context, Revocation::Superseded);
+            self.set_trusted(false);
         }
     }
 

@@ -66,7 +66,12 @@ fn create_replies() -> Vec<Reply> {
         },
         Reply::Scan {
             tag: 1,
-            result: Some(ScanReply { result, covered_through: SequenceNumber(1), committed: None }),
+            result: Some(ScanReply {
+                result,
+                covered_through: SequenceNumber(1),
+                committed: None,
+                source_positions: vec![Position::default()],
+            }),
         },
     ]
 }

@@ -57,7 +57,9 @@ impl LogDamage {
         match (&mut *progress, record) {
             (_, record @ Record::Fence(_)) => vec![record],
             // The copy's progress assumes earlier copies, which the hole may have held.
-            (_, Record::Install { extents, .. }) => vec![Record::Install { extents, progress: None }],
+            (_, Record::Install { extents, source, .. }) => {
+                vec![Record::Install { extents, progress: None, source }]
+            }
             (_, Record::ConvertDelta { .. } | Record::ClearLostRecords) => Vec::new(),
             (Progress::Reconnected, record) => vec![record],
             (Progress::Unknown { had_lost_records: false }, Record::Append { entry, committed })

@@ -96,6 +96,15 @@ impl Extent {
     }
 }
 
+/// How far the source of a copy had come.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CopySource {
+    /// No copied block has a later write up to this number.
+    pub covered_through: SequenceNumber,
+    /// Extends `ReplicaState::source_positions`.
+    pub positions: Vec<Position>,
+}
+
 /// One atomic change to a replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
@@ -116,9 +125,17 @@ pub enum Record {
         lineage: Lineage,
     },
     /// Stores copied blocks (`Data` and `Zeros`), each only if its stamp is at least the block's
-    /// current stamp or that stamp is unreadable. A `Corrupt` extent has one block, replaces only a
-    /// lower stamp, and makes the block fail its checksum. Then raises `after` of the gaps within `progress`.
-    Install { extents: Vec<Extent>, progress: Option<Gap> },
+    /// current stamp. A `Corrupt` extent has one block, replaces only a lower stamp, and makes the block fail
+    /// its checksum. Then raises `after` of the gaps within `progress`.
+    ///
+    /// A block whose stamp is unreadable stays corrupt unless `source` covers every stamp that it may have had.
+    /// Without a `source` it is replaced, but not by a replay, which may find it unreadable for the first time.
+    Install {
+        extents: Vec<Extent>,
+        progress: Option<Gap>,
+        #[serde(skip)]
+        source: Option<CopySource>,
+    },
     /// Makes a delta a full replica. Unless `is_backfilled`, every block gets a gap from zero.
     ConvertDelta { is_backfilled: bool },
     /// Clears `ReplicaState::has_lost_records`, once the replica has been made identical to a chosen log.
@@ -147,6 +164,10 @@ pub struct ReplicaState {
     /// The epochs before that of `committed`.
     #[serde(skip)]
     pub lineage: Lineage,
+    /// What the sources of copies had committed and this replica has not, at most one position for each epoch.
+    /// A source omits or sends the blocks that those entries wrote, so the blocks fit only a log that includes them.
+    #[serde(skip)]
+    pub source_positions: Vec<Position>,
 }
 
 impl ReplicaState {
@@ -177,6 +198,17 @@ impl ReplicaState {
             .map(|position| position.sequence)
     }
 
+    /// Whether the log has continued without one of `source_positions`.
+    pub fn has_abandoned_source(&self) -> bool {
+        let last_epoch = self.get_last_position().epoch;
+        if self.source_positions.iter().all(|source| source.epoch >= last_epoch) {
+            return false;
+        }
+        let (mut lineage, mut last) = (self.lineage.clone(), self.committed);
+        self.tail.iter().for_each(|entry| lineage.advance_position(&mut last, entry.position));
+        self.source_positions.iter().any(|source| lineage.excludes_position(last, *source))
+    }
+
     /// Applies `record`, and passes each newly committed entry to `on_commit` in order.
     /// The caller stores the extents of `Record::Install`.
     pub fn apply(&mut self, record: &Record, on_commit: impl FnMut(Entry)) {
@@ -193,8 +225,12 @@ impl ReplicaState {
                 self.skip_to(*to, *delta_start);
                 self.lineage = lineage.clone();
             }
-            Record::Install { progress: Some(progress), .. } => self.raise_gaps(progress),
-            Record::Install { progress: None, .. } => {}
+            Record::Install { progress, source, .. } => {
+                progress.iter().for_each(|progress| self.raise_gaps(progress));
+                self.source_positions.extend(source.iter().flat_map(|source| &source.positions));
+                self.source_positions.sort_unstable_by(|first, second| second.cmp(first));
+                self.source_positions.dedup_by_key(|source| source.epoch);
+            }
             Record::ClearLostRecords => self.has_lost_records = false,
             Record::ConvertDelta { is_backfilled } => {
                 self.delta_start = None;
@@ -204,6 +240,9 @@ impl ReplicaState {
                 }
             }
         }
+        self.source_positions.retain(|source| {
+            *source > self.committed || self.lineage.excludes_position(self.committed, *source)
+        });
     }
 
     fn commit_through(&mut self, sequence: SequenceNumber, mut on_commit: impl FnMut(Entry)) {
@@ -229,6 +268,9 @@ impl ReplicaState {
             gaps.push(Gap { after: gap.after.min(after), ..gap });
         }
         gaps.push(Gap { blocks: next_block..ALL_BLOCKS.end, after });
+        if is_salvage {
+            self.source_positions.clear();
+        }
         self.tail.clear();
         self.committed = to;
         self.gap_end = to;
@@ -267,6 +309,29 @@ mod tests {
 
     fn build_position(sequence: u64) -> Position {
         Position { epoch: Epoch(1), sequence: SequenceNumber(sequence) }
+    }
+
+    #[test]
+    fn source_is_abandoned_once_the_log_continues_without_its_position() {
+        let build_position = |epoch, sequence| Position { epoch: Epoch(epoch), ..build_position(sequence) };
+        for (source_sequence, is_abandoned) in [(10, false), (11, true)] {
+            let mut state = ReplicaState { committed: build_position(1, 9), ..ReplicaState::default() };
+            for position in [build_position(1, source_sequence), build_position(2, 11)] {
+                let source = Some(CopySource { positions: vec![position], ..CopySource::default() });
+                state.apply(&Record::Install { extents: Vec::new(), progress: None, source }, drop);
+            }
+            for position in [build_position(1, 10), build_position(2, 11)] {
+                assert!(!state.has_abandoned_source());
+                let entry = Entry { position, operation: Operation::StartEpoch };
+                state.apply(&Record::Append { entry, committed: SequenceNumber(0) }, drop);
+            }
+            assert_eq!(state.has_abandoned_source(), is_abandoned);
+            state.apply(&Record::Commit(SequenceNumber(11)), drop);
+            assert_eq!(state.has_abandoned_source(), is_abandoned);
+            assert_eq!(state.source_positions.len(), usize::from(is_abandoned));
+            state.skip_to(build_position(3, 11 + SEQUENCE_JUMP), None);
+            assert!(!state.has_abandoned_source());
+        }
     }
 
     #[test]

@@ -323,10 +323,10 @@ impl<'a> Driver<'a> {
                             extent.blocks.start + (source.0 << 32)..extent.blocks.end + (source.0 << 32);
                         self.measurement.copied_bytes += extent.get_data_length() as u64;
                     }
-                    self.copies.push_back(
-                        self.store
-                            .submit_record(copy.destination, Record::Install { extents, progress: None }),
-                    );
+                    self.copies.push_back(self.store.submit_record(
+                        copy.destination,
+                        Record::Install { extents, progress: None, source: None },
+                    ));
                     next_blocks.insert(
                         source,
                         if result.next_block == ALL_BLOCKS.end { 0 } else { result.next_block },

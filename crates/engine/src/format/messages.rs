@@ -116,6 +116,10 @@ pub struct Install {
     pub extents: Vec<Extent>,
     #[prost(message, optional, tag = "2")]
     pub progress: Option<Gap>,
+    #[prost(uint64, tag = "3")]
+    pub covered_through: u64,
+    #[prost(message, repeated, tag = "4")]
+    pub source_positions: Vec<Position>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -201,6 +205,8 @@ pub struct Replica {
     pub damage: Option<String>,
     #[prost(message, repeated, tag = "11")]
     pub epoch_ends: Vec<Position>,
+    #[prost(message, repeated, tag = "12")]
+    pub source_positions: Vec<Position>,
 }
 
 #[derive(Clone, PartialEq, Message)]

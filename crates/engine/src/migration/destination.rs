@@ -63,7 +63,7 @@ impl<'a> Destination<'a> {
         let get_region = |extent: &Extent| extent.blocks.start / REGION_BLOCKS;
         let mut last_index = None;
         for extents in extents.chunk_by(|first, second| get_region(first) == get_region(second)) {
-            let record = Record::Install { extents: extents.to_vec(), progress: None };
+            let record = Record::Install { extents: extents.to_vec(), progress: None, source: None };
             last_index = Some(self.store.submit_record(replica, record));
         }
         self.submit_requests()?;

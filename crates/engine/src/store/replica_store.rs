@@ -56,7 +56,7 @@ impl ReplicaStore for Store {
             return self.last_index;
         }
         let io = &self.context.devices.io;
-        if let Record::Install { extents, progress } = &record {
+        if let Record::Install { extents, progress, .. } = &record {
             let data_bytes = extents.iter().map(|extent| extent.get_data_length() as u64).sum();
             io.disk.charge_optional_work(io.now, 1, data_bytes);
             self.is_copy_paced = true;

@@ -214,6 +214,7 @@ fn imported_state_survives_a_crash() {
         gaps: vec![Gap { blocks: 3..9, after: SequenceNumber(6) }],
         gap_end: get_position(10),
         has_lost_records: true,
+        source_positions: vec![get_position(30)],
         lineage: Lineage { epoch_ends: vec![Position::default()] },
     };
     let index = store.import_state(REPLICA, state.clone());

@@ -86,7 +86,7 @@ fn scattered_copy_goes_through_the_log() {
     };
     let index = store.submit_record(
         REPLICA,
-        Record::Install { extents: (0..8).map(build_extent).collect(), progress: None },
+        Record::Install { extents: (0..8).map(build_extent).collect(), progress: None, source: None },
     );
     assert!(is_durable(&run_until_idle(&mut store), REPLICA, index));
     assert_eq!(store.get_statistics().bypassed_bytes, 0);

@@ -82,6 +82,56 @@ fn zeroed_data_or_metadata_is_corrupt_until_it_is_repaired() {
     }
 }
 
+/// Copies the first write of `create_checkpointed_store` from a source that knows of no later one.
+fn install_first_write(store: &mut Store, covered_through: Option<u64>) {
+    let content = ExtentContent::Data(build_data(7, 1));
+    let extents = vec![Extent { blocks: 0..1, stamp: SequenceNumber(1), content }];
+    let source = covered_through
+        .map(|sequence| CopySource { covered_through: SequenceNumber(sequence), positions: Vec::new() });
+    store.submit_record(REPLICA, Record::Install { extents, progress: None, source });
+    run_until_idle(store);
+}
+
+#[test]
+fn stale_copy_never_replaces_a_newer_write_whose_stamp_is_lost() {
+    let cases = [(Some(2), false), (Some(2), true), (None, true)];
+    for ((covered_through, is_replayed), level) in cases.into_iter().flat_map(|case| [(case, 0), (case, 1)]) {
+        let (disk, mut store, _) = create_checkpointed_store();
+        [0, 256].into_iter().for_each(|block| _ = commit_write(&mut store, REPLICA, block, 8));
+        write_checkpoint(&mut store);
+        let location = store.locate_block(REPLICA, 0).unwrap();
+        install_first_write(&mut store, covered_through);
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(8, 1)));
+        erase_block(&disk, &[location.leaf, location.group_page.unwrap()][level]);
+        store.evict_caches();
+        if is_replayed {
+            store = reopen_after_power_loss(&disk, store);
+        }
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1).err(), Some(vec![0]));
+        write_checkpoint(&mut store);
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1).err(), Some(vec![0]));
+    }
+}
+
+#[test]
+fn copy_that_covers_a_lost_leaf_repairs_it_beside_later_writes_and_stale_copies() {
+    let (disk, mut store, location) = create_checkpointed_store();
+    erase_block(&disk, &location.leaf);
+    commit_write(&mut store, REPLICA, 1, 8);
+    write_checkpoint(&mut store);
+    commit_write(&mut store, REPLICA, 2, 8);
+    install_first_write(&mut store, Some(3));
+    install_first_write(&mut store, Some(1));
+    for is_written_back in [false, true] {
+        if is_written_back {
+            write_checkpoint(&mut store);
+        }
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(7, 1)));
+        store = reopen_after_power_loss(&disk, store);
+        assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(7, 1)));
+    }
+}
+
 #[test]
 fn inverted_bit_in_a_page_costs_nothing() {
     let (disk, mut store, location) = create_checkpointed_store();

@@ -167,6 +167,10 @@ pub fn generate_record(random: &mut SmallRng, state: &ReplicaState) -> Record {
             Record::Install {
                 extents,
                 progress: Some(Gap { blocks: choose_long_range(random), after: sequence }),
+                source: Some(CopySource {
+                    covered_through: sequence,
+                    positions: vec![get_position(last + 2)],
+                }),
             }
         }
         19 => Record::ConvertDelta { is_backfilled: random.random() },

@@ -82,7 +82,7 @@ pub fn commit_write(store: &mut Store, replica: ReplicaId, first_block: u64, pat
 
 pub fn install_extent(store: &mut Store, blocks: Range<u64>, stamp: u64, content: ExtentContent) -> LogIndex {
     let extents = vec![Extent { blocks, stamp: SequenceNumber(stamp), content }];
-    store.submit_record(REPLICA, Record::Install { extents, progress: None })
+    store.submit_record(REPLICA, Record::Install { extents, progress: None, source: None })
 }
 
 pub fn take_events(store: &mut Store) -> Vec<StoreEvent> {

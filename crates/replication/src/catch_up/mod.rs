@@ -15,13 +15,14 @@ mod task;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use voldrain_storage::{ALL_BLOCKS, Extent, LogIndex, Record, ReplicaState};
-use voldrain_types::{BLOCK_SIZE, Backoff, Member, Role, Timestamp, VolumeRecord};
+use voldrain_storage::{ALL_BLOCKS, CopySource, Extent, LogIndex, Record, ReplicaState};
+use voldrain_types::{BLOCK_SIZE, Backoff, Member, Position, Role, SequenceNumber, Timestamp, VolumeRecord};
 
 use self::salvage::Salvage;
 use self::sources::SourceHistory;
 use self::stride::{Stride, find_unrequested_range};
 use self::task::{PendingCopy, Task};
+use crate::Safeguard;
 use crate::context::Context;
 use crate::message::ScanReply;
 use crate::replica::Replica;
@@ -114,7 +115,6 @@ impl CatchUp {
         replica: &mut Replica,
         max_bytes: usize,
     ) -> Option<u64> {
-        replica.track_recent_writes(context);
         let state = replica.get_state(context)?;
         let is_salvaging =
             record.is_salvaging() && record.target_node == context.node && !state.gaps.is_empty();
@@ -232,20 +232,29 @@ impl CatchUp {
         let copy = self.copies.remove(self.copies.iter().position(|copy| copy.tag == tag)?);
         self.sources.has_session = replica.has_session();
         let is_required = record.iter_required_members().any(|member| member.replica == copy.source);
+        let source = reply.as_ref().map(|reply| CopySource {
+            covered_through: match context.config.has_safeguard(Safeguard::LostStampCoverage) {
+                true => reply.covered_through,
+                false => SequenceNumber(u64::MAX),
+            },
+            positions: reply.source_positions.iter().copied().chain(reply.committed).collect(),
+        });
         let is_in_history = |reply: &ScanReply| {
+            let is_excluded = |position: &Position| {
+                replica
+                    .get_state(context)
+                    .is_some_and(|state| state.lineage.excludes_position(state.committed, *position))
+            };
             reply.committed.is_none_or(|committed| replica.may_copy_from(context, committed, is_required))
+                && !reply.source_positions.iter().any(is_excluded)
         };
-        let source_committed = reply.as_ref().and_then(|reply| reply.committed).unwrap_or_default();
-        let Some((mut result, progress)) =
+        let Some((result, progress)) =
             reply.filter(is_in_history).and_then(|reply| copy.accept_reply(&mut self.sources, record, reply))
         else {
             self.sources.note_failure(copy.source);
             self.stride = None;
             return None;
         };
-        if matches!(copy.task, Task::FillGap { end, .. } if source_committed.sequence > end.sequence) {
-            replica.source_committed = replica.source_committed.max(Some(source_committed));
-        }
         self.sources = SourceHistory::default();
         self.backoff.reset();
         self.stride = match copy.task {
@@ -253,17 +262,7 @@ impl CatchUp {
             Task::Repair { .. } | Task::Backfill { .. } => None,
         };
         let data_bytes = result.extents.iter().map(Extent::get_data_length).sum::<usize>() as u64;
-        // The store replaces an unreadable leaf only once a repair has copied all its blocks.
-        if !matches!(copy.task, Task::Repair { .. })
-            && let Some((writes, state)) = replica.recent_writes.as_ref().zip(replica.get_state(context))
-        {
-            writes.remove_superseded_blocks(
-                &mut result.extents,
-                source_committed.sequence,
-                state.committed.sequence,
-            );
-        }
-        let index = replica.submit(context, Record::Install { extents: result.extents, progress });
+        let index = replica.submit(context, Record::Install { extents: result.extents, progress, source });
         match copy.task {
             Task::FillGap { .. } => context.statistics.catch_up_bytes += data_bytes,
             Task::Repair { .. } => {
@@ -277,9 +276,6 @@ impl CatchUp {
                     replica.finish_backfill(context);
                 }
             }
-        }
-        if !self.has_work(context, replica) && self.copies.is_empty() {
-            replica.recent_writes = None;
         }
         replica.check_completion(context);
         Some(index)

@@ -81,6 +81,6 @@ impl Salvage {
                 _ => extents.push(extent),
             }
         }
-        replica.submit(context, Record::Install { extents, progress: None })
+        replica.submit(context, Record::Install { extents, progress: None, source: None })
     }
 }

@@ -60,6 +60,7 @@ impl Replica {
                     result: ScanResult { extents: Vec::new(), next_block, has_read_error: false },
                     covered_through: after,
                     committed: Some(committed),
+                    source_positions: Vec::new(),
                 };
                 context.send_reply(connection, Reply::Scan { tag: request_tag, result: Some(reply) });
             }
@@ -68,14 +69,7 @@ impl Replica {
         let tag = context.allocate_tag();
         context.served_scans.insert(
             tag,
-            ServedScan {
-                volume: self.volume,
-                connection,
-                request_tag,
-                covered_through,
-                committed,
-                mode: scan.mode,
-            },
+            ServedScan { volume: self.volume, connection, request_tag, covered_through, mode: scan.mode },
         );
         let max_bytes = context.config.copy_bytes.min(scan.max_bytes as usize);
         context.store.start_scan(tag, self.id, scan.blocks, scan.mode, max_bytes);

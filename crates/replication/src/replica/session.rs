@@ -228,8 +228,9 @@ impl Replica {
         let Some(Session { phase: SessionPhase::Converging { complete_at }, .. }) = self.session else {
             return;
         };
-        if self.repeat_incomplete_copy(context) {
-            return;
+        if self.has_abandoned_source(context) {
+            self.mark_diverged(true);
+            return self.revoke_session(context, Revocation::StorageFailed);
         }
         let Some(state) = self.get_state(context) else { return };
         if state.gaps.is_empty() && state.get_last_position().sequence >= complete_at {

@@ -143,18 +143,19 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                 }
                 StoreEvent::ScanFinished { tag, mut result } => {
                     let Some(scan) = self.context.served_scans.remove(&tag) else { continue };
+                    let mut reply = None;
                     self.with_volume(scan.volume, |volume, context| {
-                        volume.handle_corrupt_blocks(context.now, scan.mode, &mut result)
+                        volume.handle_corrupt_blocks(context.now, scan.mode, &mut result);
+                        // The result may reflect entries that were committed during the scan.
+                        reply = volume.replica.get_state(context).map(|state| ScanReply {
+                            result,
+                            covered_through: scan.covered_through,
+                            committed: Some(state.committed),
+                            source_positions: state.source_positions.clone(),
+                        });
                     });
-                    let reply = ScanReply {
-                        result,
-                        covered_through: scan.covered_through,
-                        committed: Some(scan.committed),
-                    };
-                    self.context.send_reply(
-                        scan.connection,
-                        Reply::Scan { tag: scan.request_tag, result: Some(reply) },
-                    );
+                    self.context
+                        .send_reply(scan.connection, Reply::Scan { tag: scan.request_tag, result: reply });
                 }
                 StoreEvent::BlocksUnreadable { replica, volume, blocks } => {
                     self.with_volume(volume, |volume, _| {

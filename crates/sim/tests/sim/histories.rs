@@ -136,6 +136,18 @@ fn later_restore_neither_adopts_nor_deletes_the_orphan_of_a_rollback_in_place() 
 
 #[test]
 fn copy_is_repeated_if_a_rollback_removes_the_writes_for_which_its_source_omitted_blocks() {
+    check_rollback_of_omitted_writes(|world| world.reset_connections(Node(2)));
+}
+
+#[test]
+fn destination_knows_after_a_restart_that_its_source_omitted_blocks() {
+    check_rollback_of_omitted_writes(|world| {
+        world.reset_connections(Node(2));
+        world.cut_power(2);
+    });
+}
+
+fn check_rollback_of_omitted_writes(disconnect_destination: fn(&mut World)) {
     check_counterexample(Safeguard::SourceLineage, |world| {
         world.allow_data_loss();
         world.kill_node(2);
@@ -156,7 +168,7 @@ fn copy_is_repeated_if_a_rollback_removes_the_writes_for_which_its_source_omitte
             world.cut_power(node);
             world.roll_back_disk(node);
         }
-        world.reset_connections(Node(2));
+        disconnect_destination(world);
         world.run_for(seconds(20))
     });
 }

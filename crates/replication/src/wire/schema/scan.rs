@@ -34,6 +34,7 @@ define_schema! {
         1 => result: ScanResult,
         2 => covered_through: u64,
         3 => committed: Option<Position>,
+        4 => source_positions: Vec<Position>,
     }
 
     message ScanResult for voldrain_storage::ScanResult {
