@@ -60,6 +60,7 @@ impl MemoryCluster {
                 admission: Default::default(),
                 probe_number: None,
                 is_initiator_ambiguous: false,
+                is_path_evicted: false,
                 path_nodes: Vec::new(),
             },
             volumes: BTreeMap::new(),

@@ -8,6 +8,7 @@ use voldrain_types::control::{AcceptedSecrets, HostSecret};
 use voldrain_types::{HostId, HostStatus, NodeId};
 
 use crate::HostRecord;
+use crate::host_clones::CloneConflict;
 use crate::host_initiators::{HostInitiators, record_declared_addresses};
 use crate::moves::silent_paths::record_silent_path;
 use crate::state::ClusterState;
@@ -22,6 +23,7 @@ pub(crate) struct HostAccess {
     /// The hosts of which a node or `initiators` has refused an initiator.
     conflicting_hosts: BTreeSet<HostId>,
     initiators: HostInitiators,
+    clone_conflicts: BTreeMap<HostId, CloneConflict>,
 }
 
 fn get_fingerprint(secret: &HostSecret) -> Option<u64> {
@@ -32,6 +34,7 @@ impl HostAccess {
     pub fn forget_host(&mut self, host: HostId) {
         self.statuses.remove(&host);
         self.initiators.forget_host(host);
+        self.clone_conflicts.remove(&host);
         self.conflicting_hosts.remove(&host);
     }
 
@@ -53,9 +56,11 @@ impl HostAccess {
         }
         self.initiators.advance(cluster, host, self.statuses.entry(host).or_default());
         let incumbent = cluster.hosts[&host].record.initiator.as_ref();
+        let mut conflict = self.clone_conflicts.remove(&host).unwrap_or_default();
         let is_ambiguous = incumbent.is_some_and(|incumbent| !incumbent.has_instance_id())
-            && self.iter_statuses(host).any(|status| !status.conflicting_addresses.is_empty());
-        cluster.publish_initiator_ambiguity(host, is_ambiguous);
+            && conflict.apply_statuses(&self.statuses[&host], &cluster.publisher.list_path_nodes(host));
+        cluster.publish_initiator_ambiguity(host, is_ambiguous.then(|| conflict.evicted_nodes.clone()));
+        self.clone_conflicts.extend(is_ambiguous.then_some((host, conflict)));
         if self.list_conflicting_addresses(cluster, host).is_empty() {
             self.conflicting_hosts.remove(&host);
         } else if self.conflicting_hosts.insert(host) {
@@ -90,7 +95,11 @@ impl HostAccess {
 
     pub fn list_conflicting_addresses(&self, cluster: &ClusterState, host: HostId) -> Vec<String> {
         let refused = self.initiators.find_refused_initiator(host);
-        let incumbent = refused.and(cluster.hosts[&host].record.initiator.as_ref());
+        let incumbent = cluster.hosts[&host]
+            .record
+            .initiator
+            .as_ref()
+            .filter(|_| refused.is_some() || self.clone_conflicts.contains_key(&host));
         let addresses = (self.iter_statuses(host).flat_map(|status| &status.conflicting_addresses))
             .chain(refused.into_iter().chain(incumbent).flat_map(|initiator| &initiator.addresses));
         BTreeSet::from_iter(addresses).into_iter().cloned().collect()
@@ -158,7 +167,8 @@ impl HostAccess {
             }
             Some(refused) => format!("{refused} is refused while the first one answers"),
             None => {
-                "they also share a host ID and an address, so neither gets a new connection until one stops"
+                "they also share a host ID and an address, so neither gets a new connection until one stops \
+                 and, without the agent, the other disconnects its refused paths"
                     .to_owned()
             }
         };

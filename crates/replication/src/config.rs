@@ -37,8 +37,10 @@ pub enum Safeguard {
     CatchUp,
     /// A member whose committed entries are not in the chosen log never catches up.
     Lineage,
-    /// A member whose log continues beyond the chosen one is no source.
+    /// A member whose log continues beyond the chosen one is no source. Its removal includes `SourcePositions`.
     SourceLineage,
+    /// A replica is diverged if its log continues without an entry that one of its sources had committed.
+    SourcePositions,
     /// A copy replaces a block whose stamp is lost only if its source covers that stamp.
     LostStampCoverage,
 }

@@ -137,7 +137,9 @@ impl Replica {
     /// Whether its blocks were copied from a history that its log has left.
     fn has_abandoned_source(&self, context: &Context) -> bool {
         context.store.get_state(self.id).is_some_and(ReplicaState::has_abandoned_source)
-            && context.config.has_safeguard(Safeguard::SourceLineage)
+            && [Safeguard::SourceLineage, Safeguard::SourcePositions]
+                .into_iter()
+                .all(|safeguard| context.config.has_safeguard(safeguard))
     }
 
     pub fn is_diverged(&self) -> bool {

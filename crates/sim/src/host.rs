@@ -57,12 +57,12 @@ pub struct HostProcess {
 }
 
 impl HostProcess {
-    pub fn start(environment: &mut Environment, index: usize) -> Self {
+    pub fn start(environment: &mut Environment, index: usize, host_id: Option<Uuid>) -> Self {
         let endpoints = (0..environment.settings.node_count).map(get_node_endpoint).collect();
         let config = HostConfig::new(get_host_nqn(index % environment.settings.host_count), endpoints);
         Self {
             index,
-            machine: HostMachine::new(config, environment.random.random(), environment.now)
+            machine: HostMachine::with_host_id(config, host_id, environment.random.random(), environment.now)
                 .expect("the configuration is valid"),
             sockets: BTreeMap::new(),
             connections: BTreeMap::new(),

@@ -4,6 +4,7 @@
 //! reconciler on simulated clocks, disks and TCP. A seed fixes everything, so it replays a failure.
 
 mod bandwidth;
+mod catch_up_faults;
 mod controller;
 mod destroyed_blocks;
 mod disks;
@@ -26,6 +27,7 @@ mod settings;
 mod store_rollback;
 mod world;
 
+pub use catch_up_faults::run_catch_up_faults;
 pub use disks::additional::run_several_disks;
 pub use monitor::Coverage;
 pub use network::Machine;

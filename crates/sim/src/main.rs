@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use rayon::prelude::*;
 use voldrain_sim::{
-    Coverage, Settings, init_logging, run_disk_loss, run_patch_cycle, run_random_faults,
+    Coverage, Settings, init_logging, run_catch_up_faults, run_disk_loss, run_patch_cycle, run_random_faults,
     run_recovery_commands, run_replica_moves, run_several_disks, run_store_rollbacks,
 };
 
@@ -50,6 +50,9 @@ struct Arguments {
     /// Give each node several shards and disks, and fail, swap, evacuate and replace disks amid the faults.
     #[arg(long, group = "scenario")]
     several_disks: bool,
+    /// Delay, restart and corrupt a replica while it catches up. Odd seeds roll back its sources instead.
+    #[arg(long, group = "scenario")]
+    catch_up_faults: bool,
 }
 
 fn main() -> ExitCode {
@@ -65,6 +68,7 @@ fn main() -> ExitCode {
             |settings| run_replica_moves(settings).map(|(coverage, _)| coverage)
         }
         Arguments { several_disks: true, .. } => run_several_disks,
+        Arguments { catch_up_faults: true, .. } => run_catch_up_faults,
         _ => run_random_faults,
     };
     let run_seed = |index| {

@@ -188,7 +188,7 @@ impl World {
     }
 
     /// Follows the manual until every node is online and every volume serves.
-    fn finish_recovery(&mut self) -> Result<(), Failure> {
+    pub(crate) fn finish_recovery(&mut self) -> Result<(), Failure> {
         let node_count = self.environment.settings.node_count;
         self.stop_faults();
         self.run_for(RECOVERY_INTERVAL)?;

@@ -114,7 +114,7 @@ impl World {
             world.start_node(index);
         }
         for index in 0..settings.host_count {
-            world.hosts.insert(index, HostProcess::start(&mut world.environment, index));
+            world.hosts.insert(index, HostProcess::start(&mut world.environment, index, None));
             world.wake_machine(Machine::Host(index));
         }
         world
@@ -232,8 +232,12 @@ impl World {
 
     /// Starts a machine with the NQN of host `index % host_count`.
     pub fn start_host(&mut self, index: usize) {
+        self.start_host_with_id(index, None);
+    }
+
+    pub fn start_host_with_id(&mut self, index: usize, host_id: Option<uuid::Uuid>) {
         self.environment.network.silent_machines.remove(&Machine::Host(index));
-        self.hosts.insert(index, HostProcess::start(&mut self.environment, index));
+        self.hosts.insert(index, HostProcess::start(&mut self.environment, index, host_id));
         self.wake_machine(Machine::Host(index));
     }
 
@@ -242,6 +246,15 @@ impl World {
         assert_eq!(self.hosts.remove(&index).map(|host| host.count_requests()), Some(0));
         self.schedules.remove(&Machine::Host(index));
         self.environment.network.close_all(Machine::Host(index), false);
+    }
+
+    /// Returns the nodes on which every host NQN has a working association.
+    pub fn list_nodes_with_all_hosts(&mut self) -> Vec<usize> {
+        let host_count = self.environment.settings.host_count;
+        self.nodes
+            .iter_mut()
+            .filter_map(|(index, node)| (node.count_connected_hosts() == host_count).then_some(*index))
+            .collect()
     }
 
     /// Whether the host has seen a volume since it started.

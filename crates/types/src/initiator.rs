@@ -61,6 +61,19 @@ impl HostAdmission {
     }
 }
 
+/// A node's path for an initiator that several machines match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ContestedPath {
+    /// The association began so long before the conflict that a clone would have been noticed.
+    Established,
+    /// The association may be any machine's.
+    New,
+    /// The association was ended, and some machine may still try to connect.
+    Evicted,
+    /// No machine tries to connect after the eviction.
+    Abandoned,
+}
+
 /// A node's answer to `HostEntry::probe_number`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HostProbeResult {

@@ -181,6 +181,7 @@ pub struct HostStatus {
     pub declared_initiator: Option<crate::Initiator>,
     /// The other nodes from which the host has just reported that it gets no answer.
     pub silent_nodes: Vec<crate::NodeId>,
+    pub contested_path: Option<crate::ContestedPath>,
 }
 
 impl HostStatus {

@@ -124,8 +124,19 @@ impl HostMachine {
     /// Starts discovery. `seed` feeds the jitter and the Host Identifier. It must differ between hosts, and
     /// between the runs of one.
     pub fn new(config: HostConfig, seed: u64, now: Timestamp) -> Result<Self, Error> {
+        Self::with_host_id(config, None, seed, now)
+    }
+
+    /// Like `new`. With a `host_id`, nodes treat the host like one that reads it from `/etc/nvme/hostid`.
+    pub fn with_host_id(
+        config: HostConfig,
+        host_id: Option<uuid::Uuid>,
+        seed: u64,
+        now: Timestamp,
+    ) -> Result<Self, Error> {
         let mut random = SmallRng::seed_from_u64(seed);
-        let settings = Settings::new(config, voldrain_types::create_instance_id(random.random()))?;
+        let host_id = host_id.unwrap_or_else(|| voldrain_types::create_instance_id(random.random()));
+        let settings = Settings::new(config, host_id)?;
         let keep_alive_phase = settings.config.keep_alive_interval.mul_f64(random.random());
         let mut machine = Self {
             discovery: Discovery::new(&settings.config, random.random()),

@@ -60,7 +60,8 @@ impl NvmeServer {
             );
             self.end_association(now, key);
         } else if let Some(key) = host.association
-            && !self.iter_queues(host).all(|queue| host.entry.admission.admits(&queue.get_initiator()))
+            && (host.entry.is_path_evicted
+                || !self.iter_queues(host).all(|queue| host.entry.admission.admits(&queue.get_initiator())))
         {
             tracing::warn!(host_nqn = host.entry.host_nqn, "ending the association of a fenced initiator");
             self.end_association(now, key);
@@ -74,7 +75,7 @@ impl NvmeServer {
             BTreeSet::from_iter(self.iter_queues(host).filter_map(|queue| queue.proven_secret));
         let status = HostStatus {
             used_secrets: used_secrets.into_iter().collect(),
-            ..host.initiators.build_status(host_id, &host.entry.admission)
+            ..host.initiators.build_status(&host.entry, host.association.is_some())
         };
         if let Some(host) = self.hosts.get_mut(&host_id).filter(|host| host.reported_status != status) {
             host.reported_status = status.clone();

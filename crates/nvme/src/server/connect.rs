@@ -179,6 +179,7 @@ impl NvmeServer {
             self.report_host_connection(host_id);
         } else {
             let namespace_count = host.namespaces.len();
+            (host.initiators.associated_at, host.initiators.expects_reconnect) = (now, true);
             let older_association = host.association.replace(key);
             self.create_association(key, Subsystem::Host(host_id), namespace_count);
             if let Some(older_key) = older_association {

@@ -7,15 +7,16 @@
 //!
 //! Clones that share both a Host Identifier and a source address look like one initiator. So a Connect that
 //! may come from a clone replaces a working association only after that one has failed a probe. If it answers, the
-//! controller stops all nodes from giving that initiator a new association, so the clone gains no path.
+//! controller stops all nodes from giving that initiator a new association, and evicts the recent ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
+use voldrain_types::control::HostEntry;
 use voldrain_types::{
-    HostAdmission, HostId, HostProbeResult, HostStatus, Initiator, MAX_INITIATOR_ADDRESS_COUNT, NodeId,
-    Timestamp,
+    ContestedPath, HostAdmission, HostId, HostProbeResult, HostStatus, Initiator,
+    MAX_INITIATOR_ADDRESS_COUNT, NodeId, Timestamp,
 };
 
 use super::connect::get_controller_id;
@@ -27,6 +28,8 @@ use crate::codec::{Command, Notice, Status};
 pub const ADMISSION_TIMEOUT: Duration = Duration::from_secs(4);
 /// The time in which the incumbent must answer the controller's probe.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A PDU this long after the start of that probe answers it. SPDK waits only 500 ms for the answer to a Connect.
+const PROBE_TRAFFIC_DELAY: Duration = Duration::from_millis(50);
 /// The time in which an association must answer before a Connect of the same initiator replaces it.
 pub const REPLACEMENT_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The agent and the client library reconnect within this time.
@@ -35,6 +38,8 @@ const RECONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same for an initiator without an instance identifier. Linux reconnects after 10 s by default.
 const STOCK_FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(12);
+/// A clone has tried every path this long after its first association.
+const ESTABLISHED_AGE: Duration = STOCK_FIRST_CONNECT_TIMEOUT;
 /// A conflict is reported for this long after the last refusal.
 pub const CONFLICT_LIFETIME: Duration = Duration::from_secs(30);
 const SILENT_PATH_LIFETIME: Duration = Duration::from_secs(1);
@@ -86,6 +91,14 @@ pub(super) struct Initiators {
     known_since: Timestamp,
     /// When the latest association lost its I/O queues, or the first one ended without any.
     pub disconnected_at: Option<Timestamp>,
+    /// False after an orderly shutdown, and for a newly admitted initiator that has had no association here.
+    pub expects_reconnect: bool,
+    /// When the latest association began.
+    pub associated_at: Timestamp,
+    /// When this node learned that several machines match the admitted initiator.
+    contested_since: Option<Timestamp>,
+    /// When an evicted path counts as abandoned.
+    eviction_deadline: Option<Timestamp>,
     /// The initiator of the association, if it has declared further addresses.
     pub declared_initiator: Option<Initiator>,
     /// The addresses of initiators that the entry does not tell apart, and when that report expires.
@@ -93,21 +106,40 @@ pub(super) struct Initiators {
 }
 
 impl Initiators {
-    pub fn new(now: Timestamp) -> Self {
-        Self { known_since: now, ..Self::default() }
+    pub fn new(now: Timestamp, entry: &HostEntry) -> Self {
+        let eviction_deadline = entry.is_path_evicted.then(|| now + CONFLICT_LIFETIME);
+        Self { known_since: now, expects_reconnect: true, eviction_deadline, ..Self::default() }
     }
 
-    pub fn build_status(&self, host: HostId, admission: &HostAdmission) -> HostStatus {
+    pub fn handle_entry(&mut self, now: Timestamp, old: &HostEntry, new: &HostEntry) {
+        self.expects_reconnect &= old.admission != HostAdmission::Nobody;
+        if new.is_path_evicted && !old.is_path_evicted {
+            self.eviction_deadline = Some(now + CONFLICT_LIFETIME);
+        }
+    }
+
+    fn classify_path(&self, entry: &HostEntry, has_association: bool) -> Option<ContestedPath> {
+        if self.eviction_deadline.is_some() {
+            return Some(ContestedPath::Evicted);
+        } else if entry.is_path_evicted {
+            return Some(ContestedPath::Abandoned);
+        }
+        let is_new = self.contested_since.filter(|_| has_association)? < self.associated_at + ESTABLISHED_AGE;
+        Some(if is_new { ContestedPath::New } else { ContestedPath::Established })
+    }
+
+    pub fn build_status(&self, entry: &HostEntry, has_association: bool) -> HostStatus {
         let initiators = self.held_connects.iter().map(|held| &held.initiator);
         HostStatus {
-            host,
+            host: entry.id,
+            contested_path: self.classify_path(entry, has_association),
             conflicting_addresses: self
                 .conflict
                 .iter()
                 .flat_map(|(addresses, _)| addresses)
                 .cloned()
                 .collect(),
-            candidates: initiators.filter(|initiator| !admission.admits(initiator)).cloned().collect(),
+            candidates: initiators.filter(|initiator| !entry.admission.admits(initiator)).cloned().collect(),
             probe_result: match self.controller_probe {
                 ControllerProbe::Finished(result) => Some(result),
                 _ => None,
@@ -121,6 +153,7 @@ impl Initiators {
     fn has_deadline(&self) -> bool {
         !self.held_connects.is_empty()
             || self.conflict.is_some()
+            || self.eviction_deadline.is_some()
             || !self.silent_nodes.is_empty()
             || matches!(self.controller_probe, ControllerProbe::Running { .. })
     }
@@ -155,6 +188,9 @@ impl NvmeServer {
             deadline: now + ADMISSION_TIMEOUT,
             replacement_probe: None,
         });
+        if host.entry.is_path_evicted {
+            host.initiators.eviction_deadline = Some(now + CONFLICT_LIFETIME);
+        }
         let host_id = host.entry.id;
         self.advance_admission(now, host_id);
         Ok(())
@@ -212,6 +248,7 @@ impl NvmeServer {
         self.contested_hosts.remove(&host_id);
         let Some(host) = self.hosts.get_mut(&host_id) else { return };
         host.initiators.conflict.take_if(|(_, expires_at)| now >= *expires_at);
+        host.initiators.eviction_deadline.take_if(|deadline| now >= *deadline);
         host.initiators.silent_nodes.retain(|_, expires_at| now < *expires_at);
         let mut remaining_connects = Vec::new();
         for mut held in std::mem::take(&mut host.initiators.held_connects) {
@@ -235,6 +272,13 @@ impl NvmeServer {
         let Some(host) = self.hosts.get_mut(&host_id) else { return };
         (host.initiators.held_connects, host.initiators.controller_probe) =
             (remaining_connects, controller_probe);
+        host.initiators.eviction_deadline.take_if(|_| host.association.is_some());
+        let is_contested = host.initiators.conflict.is_some() || host.entry.is_initiator_ambiguous;
+        host.initiators.contested_since =
+            host.initiators.contested_since.or(Some(now)).filter(|_| is_contested);
+        if let Some((_, expires_at)) = host.initiators.conflict {
+            self.next_sweep = self.next_sweep.min(expires_at);
+        }
         if host.initiators.has_deadline() {
             self.contested_hosts.insert(host_id);
         }
@@ -246,18 +290,26 @@ impl NvmeServer {
             return Decision::Refuse;
         };
         if !host.entry.admission.admits(&held.initiator) {
-            return Decision::Wait;
+            let is_probe_withdrawn = host.entry.probe_number.is_none()
+                && !matches!(host.initiators.controller_probe, ControllerProbe::Idle);
+            if !is_probe_withdrawn {
+                return Decision::Wait;
+            }
+            tracing::warn!(host_nqn = host.entry.host_nqn, initiator = %held.initiator, "refused a Connect: another machine or program uses the host NQN");
+            return Decision::Refuse;
         }
+        // Clones that replaced each other's unfinished associations would divide the paths unnoticed.
         let admin_queue =
-            host.association.filter(|_| host.is_connected).and_then(|key| self.connections.get(&key));
+            (host.association.filter(|_| host.is_connected || !held.initiator.has_instance_id()))
+                .and_then(|key| self.connections.get(&key));
         let unopposed = if host.entry.is_initiator_ambiguous { Decision::Refuse } else { Decision::Admit };
         let Some(incumbent) = admin_queue.map(|queue| queue.get_initiator()) else { return unopposed };
         if incumbent.has_instance_id() && incumbent == held.initiator {
             return Decision::Admit;
         }
-        let probe = *held
-            .replacement_probe
-            .get_or_insert_with(|| self.start_probe(now, host_id, REPLACEMENT_PROBE_TIMEOUT));
+        let probe = *held.replacement_probe.get_or_insert_with(|| {
+            self.start_probe(now, host_id, REPLACEMENT_PROBE_TIMEOUT / 2, REPLACEMENT_PROBE_TIMEOUT)
+        });
         match self.poll_probe(now, host_id, probe) {
             None => Decision::Wait,
             Some(false) => unopposed,
@@ -290,6 +342,7 @@ impl NvmeServer {
         // An incumbent without an association is silent only once it has had the time to connect.
         let Initiators { known_since, disconnected_at, controller_probe, .. } = host.initiators;
         let connect_deadline = match (&host.entry.admission, disconnected_at) {
+            _ if !host.initiators.expects_reconnect => now,
             (HostAdmission::Only(_), Some(time)) => time + RECONNECT_TIMEOUT,
             (HostAdmission::Only(incumbent), None) if incumbent.has_instance_id() => {
                 known_since + FIRST_CONNECT_TIMEOUT
@@ -302,7 +355,7 @@ impl NvmeServer {
         let probe = match controller_probe {
             ControllerProbe::Finished(result) if result.number == number => return controller_probe,
             ControllerProbe::Running { number: running_number, probe } if running_number == number => probe,
-            _ => self.start_probe(now, host_id, PROBE_TIMEOUT),
+            _ => self.start_probe(now, host_id, PROBE_TRAFFIC_DELAY, PROBE_TIMEOUT),
         };
         match self.poll_probe(now, host_id, probe) {
             Some(is_answered) if is_answered || (now >= connect_deadline && !is_fence_incomplete) => {
@@ -318,7 +371,13 @@ impl NvmeServer {
     }
 
     /// Sends a notice, which a running host answers with its next Asynchronous Event Request.
-    fn start_probe(&mut self, now: Timestamp, host_id: HostId, timeout: Duration) -> Probe {
+    fn start_probe(
+        &mut self,
+        now: Timestamp,
+        host_id: HostId,
+        traffic_delay: Duration,
+        timeout: Duration,
+    ) -> Probe {
         let started_at = self.change_count.increment();
         if let Some(key) = self.hosts.get(&host_id).and_then(|host| host.association) {
             self.associations
@@ -326,7 +385,7 @@ impl NvmeServer {
                 .and_modify(|association| association.required_confirmation = started_at);
             self.raise_notice(key, Notice::AnaChanged);
         }
-        Probe { started_at, traffic_counts_from: now + timeout / 2, deadline: now + timeout }
+        Probe { started_at, traffic_counts_from: now + traffic_delay, deadline: now + timeout }
     }
 
     /// Returns whether the host's association has answered, or `None` while it still may.
@@ -341,7 +400,7 @@ impl NvmeServer {
         if is_answered || now >= probe.deadline {
             return Some(is_answered);
         }
-        self.next_sweep = self.next_sweep.min(probe.deadline);
+        self.next_sweep = self.next_sweep.min(probe.deadline).min(now + 2 * PROBE_TRAFFIC_DELAY);
         None
     }
 }

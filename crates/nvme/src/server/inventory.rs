@@ -217,16 +217,25 @@ impl NvmeServer {
             is_connected: false,
             namespaces: BTreeMap::new(),
             association: None,
-            initiators: Initiators::new(now),
+            initiators: Initiators::new(now, entry),
             reported_status: HostStatus { host: entry.id, ..HostStatus::default() },
             discovery_generation: 0,
             abandoned_write_count: 0,
             waiting_connects: Vec::new(),
         });
         let has_changed = !host.is_assigned || host.entry != *entry;
-        let HostEntry { admission, probe_number, is_initiator_ambiguous, .. } = entry.clone();
+        let HostEntry { admission, probe_number, is_initiator_ambiguous, is_path_evicted, .. } =
+            entry.clone();
         let has_new_log = !host.is_assigned
-            || *entry != HostEntry { admission, probe_number, is_initiator_ambiguous, ..host.entry.clone() };
+            || *entry
+                != HostEntry {
+                    admission,
+                    probe_number,
+                    is_initiator_ambiguous,
+                    is_path_evicted,
+                    ..host.entry.clone()
+                };
+        host.initiators.handle_entry(now, &host.entry, entry);
         host.entry = entry.clone();
         host.secrets = parse_secrets(entry);
         host.is_assigned = true;

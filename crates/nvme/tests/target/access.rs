@@ -355,3 +355,38 @@ fn ambiguous_initiator_keeps_its_association_and_gets_no_new_one() {
     set_ambiguous(&mut fixture, false);
     fixture.connect_host();
 }
+
+/// Returns the entry that admits only the fixture's default initiator.
+fn create_owned_host(probe_number: Option<u64>) -> Update {
+    let incumbent =
+        voldrain_types::Initiator { id: voldrain_types::create_instance_id([1; 16]), addresses: Vec::new() };
+    let admission = voldrain_types::HostAdmission::Only(incumbent);
+    Update { hosts: vec![HostEntry { admission, probe_number, ..create_host(HOST) }], ..Update::default() }
+}
+
+#[test]
+fn newcomer_is_refused_within_200_ms_beside_a_busy_incumbent_that_answers_no_notice() {
+    let (mut fixture, Queues { admin, .. }) = Fixture::new_serving();
+    fixture.target.handle_update(fixture.now, &create_owned_host(Some(1)));
+    fixture.host_identifier = uuid::Uuid::from_u128(7);
+    let newcomer = fixture.open_queue(HOST_NQN, SUBSYSTEM_NQN, 0);
+    for _ in 0..3 {
+        fixture.advance_time(Duration::from_millis(60));
+        fixture.execute_command(admin, Operation::KeepAlive);
+    }
+    assert!(fixture.get_host_status().probe_result.unwrap().is_answered);
+    fixture.target.handle_update(fixture.now, &create_owned_host(None));
+    fixture.process();
+    assert_eq!(fixture.receive_completion(newcomer).status, Status::CONNECT_CONTROLLER_BUSY);
+}
+
+#[test]
+fn probe_waits_for_a_reconnection_after_a_reset_and_not_after_a_shutdown() {
+    for (value, expected) in [(0, None), (property::CONFIGURATION_ENABLE | 1 << 14, Some(false))] {
+        let (mut fixture, Queues { admin, .. }) = Fixture::new_serving();
+        fixture.execute_command(admin, Operation::SetProperty { offset: property::CONFIGURATION, value });
+        fixture.target.handle_update(fixture.now, &create_owned_host(Some(1)));
+        fixture.process();
+        assert_eq!(fixture.get_host_status().probe_result.map(|result| result.is_answered), expected);
+    }
+}

@@ -33,6 +33,7 @@ pub fn create_host(id: HostId) -> HostEntry {
         admission: Default::default(),
         probe_number: None,
         is_initiator_ambiguous: false,
+        is_path_evicted: false,
         path_nodes: vec![NODE],
     }
 }

@@ -35,7 +35,8 @@ pub(crate) struct HostProbe {
 #[derive(Default)]
 struct PublishedHost {
     probe: Option<HostProbe>,
-    is_initiator_ambiguous: bool,
+    /// `None` unless the initiator is ambiguous.
+    evicted_nodes: Option<BTreeSet<NodeId>>,
     record: Option<HostRecord>,
     /// The revision of the update with its latest secrets. `None` until that update is built.
     secret_revision: Option<StoreRevision>,
@@ -257,10 +258,9 @@ impl Publisher {
     }
 
     /// Needs no commit, because it grants nothing.
-    pub fn set_initiator_ambiguous(&mut self, id: HostId, is_ambiguous: bool) {
-        if let Some(host) = self.hosts.get_mut(&id).filter(|host| host.is_initiator_ambiguous != is_ambiguous)
-        {
-            host.is_initiator_ambiguous = is_ambiguous;
+    pub fn set_initiator_ambiguous(&mut self, id: HostId, evicted_nodes: Option<BTreeSet<NodeId>>) {
+        if let Some(host) = self.hosts.get_mut(&id).filter(|host| host.evicted_nodes != evicted_nodes) {
+            host.evicted_nodes = evicted_nodes;
             self.changed_hosts.insert(id);
         }
     }
@@ -433,7 +433,8 @@ impl Publisher {
                         .filter(|_| host.probe.is_none_or(|probe| !probe.is_fence))
                         .map_or(HostAdmission::Nobody, HostAdmission::Only),
                     probe_number: host.probe.map(|probe| probe.number),
-                    is_initiator_ambiguous: host.is_initiator_ambiguous,
+                    is_initiator_ambiguous: host.evicted_nodes.is_some(),
+                    is_path_evicted: host.evicted_nodes.as_ref().is_some_and(|nodes| nodes.contains(&node)),
                 }),
                 None => update.removed_hosts.push(*id),
             }

@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use voldrain_storage::{ALL_BLOCKS, CopySource, Extent, LogIndex, Record, ReplicaState};
-use voldrain_types::{BLOCK_SIZE, Backoff, Member, Position, Role, SequenceNumber, Timestamp, VolumeRecord};
+use voldrain_types::{BLOCK_SIZE, Backoff, Member, Role, SequenceNumber, Timestamp, VolumeRecord};
 
 use self::salvage::Salvage;
 use self::sources::SourceHistory;
@@ -239,17 +239,11 @@ impl CatchUp {
             },
             positions: reply.source_positions.iter().copied().chain(reply.committed).collect(),
         });
-        let is_in_history = |reply: &ScanReply| {
-            let is_excluded = |position: &Position| {
-                replica
-                    .get_state(context)
-                    .is_some_and(|state| state.lineage.excludes_position(state.committed, *position))
-            };
-            reply.committed.is_none_or(|committed| replica.may_copy_from(context, committed, is_required))
-                && !reply.source_positions.iter().any(is_excluded)
-        };
-        let Some((result, progress)) =
-            reply.filter(is_in_history).and_then(|reply| copy.accept_reply(&mut self.sources, record, reply))
+        let is_in_history = (source.iter().flat_map(|source| &source.positions))
+            .all(|position| replica.may_copy_from(context, *position, is_required));
+        let Some((result, progress)) = reply
+            .filter(|_| is_in_history)
+            .and_then(|reply| copy.accept_reply(&mut self.sources, record, reply))
         else {
             self.sources.note_failure(copy.source);
             self.stride = None;

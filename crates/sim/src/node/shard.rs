@@ -65,6 +65,10 @@ fn draw_mailbox_delay(environment: &mut Environment) -> Duration {
 }
 
 impl NodeProcess {
+    pub fn count_connected_hosts(&mut self) -> usize {
+        self.shards.iter_mut().map(|shard| shard.core.get_nvme().iter_connected_hosts().count()).sum()
+    }
+
     fn for_each_shard(&mut self, environment: &mut Environment, mut action: impl FnMut(&mut Driver)) {
         (0..self.shards.len()).for_each(|index| action(&mut Driver { node: self, environment, index }));
     }

@@ -148,7 +148,7 @@ fn destination_knows_after_a_restart_that_its_source_omitted_blocks() {
 }
 
 fn check_rollback_of_omitted_writes(disconnect_destination: fn(&mut World)) {
-    check_counterexample(Safeguard::SourceLineage, |world| {
+    check_counterexample(Safeguard::SourcePositions, |world| {
         world.allow_data_loss();
         world.kill_node(2);
         write_blocks(world, 0..BLOCK_COUNT)?;

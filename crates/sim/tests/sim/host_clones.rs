@@ -1,7 +1,9 @@
 //! Two machines with one host NQN.
 
+use std::collections::BTreeSet;
+
 use voldrain_history::Operation;
-use voldrain_sim::{Machine, World};
+use voldrain_sim::{Failure, Machine, World};
 
 use crate::script::*;
 
@@ -69,5 +71,78 @@ fn silent_incumbent_is_fenced_until_it_reboots() {
         world.start_host(0);
         wait_for_admission(world, 0)?;
         read_block(world, 0)
+    });
+}
+
+/// All simulated hosts have one source address.
+const FILE_HOST_ID: Option<uuid::Uuid> = Some(uuid::Uuid::from_u128(7));
+
+/// Restarts host 0 with `FILE_HOST_ID`.
+fn record_file_host_id(world: &mut World) -> Outcome {
+    world.cut_host_power(0);
+    world.start_host_with_id(0, FILE_HOST_ID);
+    wait_for_admission(world, 0)
+}
+
+/// Returns the hosts that can write before or after the target's node fails.
+fn list_writers(world: &mut World) -> Result<BTreeSet<usize>, Failure> {
+    let mut writers = BTreeSet::new();
+    for _ in 0..2 {
+        [0, CLONE].into_iter().for_each(|host| world.submit_request(host, 0, Operation::Write, 0));
+        world.run_for(seconds(8))?;
+        writers.extend([0, CLONE].into_iter().filter(|host| world.count_requests_in_flight(*host) == 0));
+        world.wait_for_idle_hosts()?;
+        world.kill_node(0);
+    }
+    Ok(writers)
+}
+
+#[test]
+fn identical_clones_that_divide_the_paths_do_not_both_write() {
+    check_script(|world| {
+        record_file_host_id(world)?;
+        world.cut_host_power(0);
+        world.run_for(seconds(30))?;
+        for (host, node) in [(0, 1), (0, 2), (CLONE, 0)] {
+            world.block_traffic(Machine::Host(host), Machine::Node(node));
+        }
+        [0, CLONE].into_iter().for_each(|host| world.start_host_with_id(host, FILE_HOST_ID));
+        [0, CLONE].into_iter().try_for_each(|host| wait_for_admission(world, host))?;
+        world.heal_network();
+        world.run_for(seconds(60))?;
+        let connected_nodes = world.list_nodes_with_all_hosts();
+        assert_eq!(connected_nodes.len(), 1);
+        world.kill_controller(0);
+        world.start_controller(0);
+        world.run_for(seconds(10))?;
+        let evicted_node = if connected_nodes == [1] { 2 } else { 1 };
+        world.kill_node(evicted_node);
+        world.start_node(evicted_node);
+        world.run_for(seconds(10))?;
+        assert_eq!(world.list_nodes_with_all_hosts(), connected_nodes);
+        assert!(list_writers(world)?.len() <= 1);
+        // Every evicted path must be reported abandoned.
+        world.start_node(0);
+        [0, CLONE].into_iter().for_each(|host| world.cut_host_power(host));
+        world.run_for(seconds(35))?;
+        world.start_host_with_id(0, FILE_HOST_ID);
+        wait_for_admission(world, 0)
+    });
+}
+
+#[test]
+fn identical_clone_takes_no_established_path_from_the_incumbent() {
+    check_script(|world| {
+        record_file_host_id(world)?;
+        world.run_for(seconds(20))?;
+        world.start_host_with_id(CLONE, FILE_HOST_ID);
+        world.run_for(seconds(10))?;
+        world.kill_node(0);
+        world.start_node(0);
+        write_block(world, 0)?;
+        world.run_for(seconds(40))?;
+        assert!(!world.was_host_admitted(CLONE));
+        world.cut_host_power(CLONE);
+        world.run_for(seconds(35))
     });
 }

@@ -85,3 +85,18 @@ fn every_promise_holds_on_nodes_with_several_shards_and_disks() {
     let counts = [coverage.disk_fault_count, coverage.replaced_disk_count, coverage.store_rollback_count];
     assert!(counts.iter().all(|count| *count >= 10), "{coverage:?}");
 }
+
+#[test]
+fn faults_during_a_catch_up_give_a_wrong_block_only_without_a_safeguard() {
+    use voldrain_replication::Safeguard::{LostStampCoverage, SourcePositions};
+
+    run_seeds(100, voldrain_sim::run_catch_up_faults);
+    for (safeguard, parity) in [(LostStampCoverage, 0), (SourcePositions, 1)] {
+        let is_exposed = (0..500).into_par_iter().any(|index| {
+            let settings =
+                Settings { removed_safeguard: Some(safeguard), ..Settings::from_seed(2 * index + parity) };
+            voldrain_sim::run_catch_up_faults(settings).is_err_and(|failure| failure.is_safety_violation)
+        });
+        assert!(is_exposed, "no seed fails without {safeguard:?}");
+    }
+}

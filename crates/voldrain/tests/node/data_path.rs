@@ -94,6 +94,7 @@ impl ScriptedCluster {
                 admission: Default::default(),
                 probe_number: None,
                 is_initiator_ambiguous: false,
+                is_path_evicted: false,
                 path_nodes: node_ids.clone(),
             }],
             assignments: vec![Assignment { record: Arc::new(record.clone()), should_prepare: false }],

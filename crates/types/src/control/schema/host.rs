@@ -17,6 +17,7 @@ define_schema! {
         20 => admission: OrDefault<HostAdmission>,
         21 => probe_number: Option<u64>,
         22 => is_initiator_ambiguous: bool,
+        23 => is_path_evicted: bool,
     }
 
     oneof HostAdmission for crate::HostAdmission {
@@ -48,6 +49,14 @@ define_schema! {
         5 => probe_result: Option<HostProbeResult>,
         6 => declared_initiator: Option<Initiator>,
         7 => silent_nodes: Vec<u32>,
+        20 => contested_path: Option<ContestedPath>,
+    }
+
+    oneof ContestedPath for crate::ContestedPath {
+        1 => Established,
+        2 => New,
+        3 => Evicted,
+        4 => Abandoned,
     }
 
     entry HostConnection for (HostId, bool) {

@@ -1,0 +1,112 @@
+//! Faults within the milliseconds in which one replica catches up, which evenly spread faults seldom hit.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use voldrain_storage::ReplicaStore;
+
+use crate::Machine::Node;
+use crate::network::Port;
+use crate::process::get_node_name;
+use crate::scenario::start_loaded_world;
+use crate::{Coverage, Failure, Settings, World};
+
+const ROUND_COUNT: usize = 3;
+const STEPS_PER_ROUND: usize = 16;
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    BlockSource,
+    UnblockSource,
+    HoldConnections,
+    RestartDestination,
+    DamageDisks,
+}
+
+const WEIGHTS: [(Step, u32); 5] = [
+    (Step::BlockSource, 3),
+    (Step::UnblockSource, 4),
+    (Step::HoldConnections, 2),
+    (Step::RestartDestination, 1),
+    (Step::DamageDisks, 3),
+];
+
+/// Even seeds corrupt the destination's map leaves. Odd seeds roll back all of its sources, which loses writes.
+pub fn run_catch_up_faults(settings: Settings) -> Result<Coverage, Failure> {
+    let max_request_interval = Duration::from_millis(100);
+    let mut world = start_loaded_world(Settings { volume_count: 1, max_request_interval, ..settings })?;
+    if settings.seed % 2 == 1 {
+        world.allow_data_loss();
+    }
+    for _ in 0..ROUND_COUNT {
+        world.set_loading(true);
+        world.run_for(Duration::from_secs(1))?;
+        let replicas = world.get_volume(0).expect("the volume exists").replicas;
+        let is_member = |index: &usize| replicas.iter().any(|replica| replica.node == get_node_name(*index));
+        let mut members = Vec::from_iter((0..settings.node_count).filter(is_member));
+        members.shuffle(&mut world.environment.random);
+        world.disturb_catch_up(members[0], &members[1..])?;
+        world.finish_recovery()?;
+        world.overwrite_destroyed_blocks()?;
+        world.check_recovery()?;
+    }
+    Ok(world.get_coverage())
+}
+
+impl World {
+    fn disturb_catch_up(&mut self, destination: usize, sources: &[usize]) -> Result<(), Failure> {
+        self.kill_node(destination);
+        self.run_for(Duration::from_secs(2))?;
+        sources.iter().for_each(|index| self.copy_disk(*index));
+        self.start_node(destination);
+        let allows_loss = self.environment.monitor.allows_data_loss;
+        for _ in 0..self.environment.random.random_range(2..=STEPS_PER_ROUND) {
+            let random = &mut self.environment.random;
+            let (step, _) =
+                *WEIGHTS.choose_weighted(random, |(_, weight)| *weight).expect("a weight is positive");
+            let source = *sources.choose(random).expect("a volume has two replicas");
+            let delay = Duration::from_millis(400).mul_f64(random.random::<f64>().powi(2));
+            tracing::info!(time = ?self.environment.now, ?step, destination, source);
+            match step {
+                Step::BlockSource => self.block_traffic(Node(source), Node(destination)),
+                Step::UnblockSource => self.unblock_traffic(Node(source), Node(destination)),
+                Step::HoldConnections => (0..4).for_each(|_| {
+                    self.environment.network.hold_random_connection(Port::Replication, delay * 4)
+                }),
+                Step::RestartDestination => {
+                    self.kill_node(destination);
+                    self.start_node(destination);
+                }
+                Step::DamageDisks if allows_loss => sources.iter().for_each(|index| self.copy_disk(*index)),
+                Step::DamageDisks => self.corrupt_leaves(destination),
+            }
+            self.run_for(delay)?;
+        }
+        // Later writes would replace a wrong block before it is compared.
+        self.set_loading(false);
+        if allows_loss {
+            self.kill_node(destination);
+            for &index in sources {
+                self.cut_power(index);
+                self.roll_back_disk(index);
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes back the node's log, and then corrupts the first leaf of each of its replicas.
+    fn corrupt_leaves(&mut self, index: usize) {
+        let Some(node) = self.nodes.get_mut(&index) else { return };
+        let device = node.disk.device.clone();
+        let store = node.write_checkpoint();
+        store.evict_caches();
+        for replica in store.list_replicas() {
+            if let Some(leaf) = (0..8).find_map(|block| Some(store.locate_block(replica, block)?.leaf)) {
+                let offset = leaf.offset + self.environment.random.random_range(0..4000);
+                (offset..offset + 8).for_each(|offset| device.corrupt_bit(&leaf.file_name, offset, 0));
+            }
+        }
+        self.wake_machine(Node(index));
+    }
+}
