@@ -102,8 +102,10 @@ impl InventoryTracker {
             }
             ControllerMessage::Update(update) => {
                 self.accept_revision(update)?;
-                self.unsaved_changes.take_if(|_| self.inventory.is_reduced_by(update));
-                self.unsaved_changes.iter_mut().for_each(|changes| _ = changes.apply_update(update));
+                self.unsaved_changes = self
+                    .unsaved_changes
+                    .take()
+                    .and_then(|changes| self.inventory.extend_changes(changes, update));
                 self.inventory.apply_update(update)
             }
             _ => false,
@@ -194,7 +196,7 @@ impl InventoryTracker {
 #[cfg(test)]
 mod tests {
     use voldrain_types::NodeId;
-    use voldrain_types::control::Peer;
+    use voldrain_types::control::{Peer, SavedKey};
 
     use super::*;
 
@@ -241,6 +243,8 @@ mod tests {
         for revision in 1..10 {
             let ControllerMessage::Update(mut update) = build_update(revision) else { unreachable!() };
             update.removed_peers.extend((revision == 4).then_some(NodeId(2)));
+            update.records.push((SavedKey { kind: 1, id: revision }, "record".into()));
+            update.removed_records.push(SavedKey { kind: 1, id: revision - 1 });
             tracker.enqueue_message(ControllerMessage::Update(update)).unwrap();
             let now = RETRY_DELAY * revision as u32;
             tracker.process(now, &mut outputs);

@@ -42,6 +42,10 @@ pub struct Inventory {
     pub deleted_volumes: Vec<(VolumeId, StoreRevision)>,
     /// As in `Update::records`. A node of release 0.2.0 has none.
     pub records: BTreeMap<SavedKey, Bytes>,
+    /// The entries of `volumes` that `merge_changes` removes. A complete inventory has none.
+    pub removed_volumes: Vec<VolumeId>,
+    /// Like `removed_volumes`, for `records`.
+    pub removed_records: Vec<SavedKey>,
 }
 
 impl Inventory {
@@ -57,13 +61,17 @@ impl Inventory {
             secret_revisions: self.secret_revisions.clone(),
             deleted_volumes: self.deleted_volumes.clone(),
             records: self.records.clone(),
+            removed_volumes: self.removed_volumes.clone(),
+            removed_records: self.removed_records.clone(),
             ..*self
         }
     }
 
-    /// Adds or replaces the entries of `changes`, which is the saved part of later updates.
+    /// Applies `changes`, which `extend_changes` has built from later updates.
     pub fn merge_changes(&mut self, changes: Self) {
         (self.node, self.revision, self.is_outdated) = (changes.node, changes.revision, changes.is_outdated);
+        changes.removed_volumes.iter().for_each(|id| _ = self.volumes.remove(id));
+        changes.removed_records.iter().for_each(|key| _ = self.records.remove(key));
         self.peers.extend(changes.peers);
         self.volumes.extend(changes.volumes);
         self.secret_revisions.extend(changes.secret_revisions);
@@ -71,16 +79,23 @@ impl Inventory {
         self.records.extend(changes.records);
     }
 
-    /// Whether `update` does more to the saved part than `merge_changes` can repeat.
-    pub fn is_reduced_by(&self, update: &Update) -> bool {
-        update.removed_peers.iter().any(|id| self.peers.contains_key(id))
-            || update
-                .removed_volumes
-                .iter()
-                .chain(&update.deleted_volumes)
-                .any(|id| self.volumes.contains_key(id))
+    /// Adds `update`, which `self` has not applied yet, to `changes`. Returns `None` if the update does more
+    /// than `merge_changes` can repeat.
+    pub fn extend_changes(&self, mut changes: Self, update: &Update) -> Option<Self> {
+        if update.removed_peers.iter().any(|id| self.peers.contains_key(id))
+            || update.deleted_volumes.iter().any(|id| self.volumes.contains_key(id))
             || update.removed_hosts.iter().any(|id| self.secret_revisions.contains_key(id))
-            || update.removed_records.iter().any(|key| self.records.contains_key(key))
+        {
+            return None;
+        }
+        changes
+            .removed_volumes
+            .extend(update.removed_volumes.iter().filter(|id| self.volumes.contains_key(id)));
+        changes
+            .removed_records
+            .extend(update.removed_records.iter().filter(|key| self.records.contains_key(key)));
+        changes.apply_update(update);
+        Some(changes)
     }
 
     pub fn is_record_holder(&self) -> bool {

@@ -1,7 +1,7 @@
 //! The files `inventory.0` and `inventory.1`: two copies of a log of the node's `Inventory`.
 //!
 //! A log is a complete inventory and then frames with the entries that changed. Each frame starts a block,
-//! so a torn append damages no earlier one. A full log, or a removed entry, restarts the log with a complete
+//! so a torn append damages no earlier one. A full log, or a deletion, restarts the log with a complete
 //! inventory, one file at a time. A save returns once both files have it, so damage to one loses nothing.
 //! The files are filled with zeros in advance: a save then needs neither free space nor a file system
 //! journal commit.

@@ -92,6 +92,8 @@ fn convert_inventory(inventory: Inventory) -> control::Inventory {
         peers: peers.into_iter().map(|(id, peer)| (id, convert_peer(peer))).collect(),
         hosts: BTreeMap::new(),
         secret_revisions: BTreeMap::new(),
+        removed_volumes: Vec::new(),
+        removed_records: Vec::new(),
         deleted_volumes: Vec::new(),
         volumes: volumes.into_iter().map(|(id, record)| (id, Arc::new(record.convert(revision)))).collect(),
     }

@@ -20,6 +20,8 @@ define_schema! {
         7 => secret_revisions: Vec<SecretRevision>,
         8 => deleted_volumes: Vec<DeletedVolume>,
         9 => records: Vec<SavedRecord>,
+        20 => removed_volumes: Vec<u64>,
+        21 => removed_records: Vec<SavedKey>,
     }
 
     entry SavedRecord for (control::SavedKey, bytes::Bytes) {
