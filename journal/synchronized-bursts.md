@@ -46,3 +46,11 @@ The switch `standing_paths` makes the controller list only a volume's target as 
 ## The spread between runs
 
 At 2edb926 six runs on one machine had worst pauses of 110, 58, 23, 48, 40 and 138 ms, at median write latencies of 1.03, 0.68, 0.59, 0.60, 0.57 and 0.94 ms. Three runs of 48a872f between the last three had 66, 41 and 22 ms, at 0.75, 0.66 and 0.54 ms. The pause follows the write latency in both, so the spread is probably the machine's or the seed's. The three earlier runs of 34 to 43 ms understated it. So few runs do not exclude a regression.
+
+## Every node rewrote its inventory when a wave returned
+
+In 0.3.0 the worst pause at 300 nodes came in the catch-up each time. A profile in 100 ms slices, on a busy machine, showed about 1 s of CPU time within 200 ms of the return, in the blocking threads of all nodes. The first guess was the controller's broadcast of the peers, because its threads have the same name.
+
+Every node saves the record of a node that a label retires. The label's end removes that record, and any removal made the next save a complete one, of both files. The end of a delta did the same to its node. A frame of the inventory's log now lists removed records and volumes, so a patch cycle only appends, until the log is full.
+
+The same profile's excess in the drain was the kernel clearing new pages for the first checkpoint in tmpfs. The steady state has no function of voldrain above 3%.
