@@ -107,7 +107,10 @@ impl PartialExtents {
 
     pub fn remove_extents(&mut self, extents: Range<u32>) {
         for index in Vec::from_iter(self.chunks.range(get_chunk_indexes(&extents)).map(|(index, _)| *index)) {
-            self.replace_entries(extents.start.max(index * CHUNK_EXTENTS)..extents.end, &[]);
+            let suffix = extents.start.max(index * CHUNK_EXTENTS)..extents.end;
+            if !self.get_entries(suffix.clone()).0.is_empty() {
+                self.replace_entries(suffix, &[]);
+            }
         }
     }
 
