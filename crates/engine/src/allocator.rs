@@ -85,6 +85,10 @@ impl Allocator {
         self.backed_extent_count * EXTENT_BLOCKS - self.hole_block_count
     }
 
+    pub fn count_extents_with_holes(&self) -> usize {
+        self.holes.len()
+    }
+
     /// Turns the free blocks of `extent` into holes, and returns their runs. The caller punches them.
     pub fn take_holes(&mut self, extent: u32) -> Vec<Range<Address>> {
         let Some(blocks) = self.partial.find_free_blocks(extent) else { return Vec::new() };

@@ -17,6 +17,7 @@ use voldrain_types::{BLOCK_SIZE, Timestamp};
 
 use crate::StoreError;
 use crate::allocator::{Allocator, ExtentState};
+use crate::block_punching::BlockPunching;
 use crate::format::checksum::{Integrity, check_metadata, compute_metadata_checksum};
 use crate::format::pages::ADDRESS_LIMIT;
 use crate::format::{Address, BLOCK_BYTES, EXTENT_BLOCKS, EXTENT_BYTES, FORMAT_VERSION, messages};
@@ -25,7 +26,7 @@ use crate::punch_pacer::PunchPacer;
 use crate::read_retry::retry_read;
 
 pub const FILE_PREFIX: &str = "container-";
-/// An empty file, which exists once a partly used extent may have a hole.
+/// An empty file, which exists while a partly used extent may have a hole.
 const HOLES_FILE_NAME: &str = "has-holes";
 /// The header is in the first block. The extents keep their alignment in the file.
 const FIRST_EXTENT_OFFSET: u64 = EXTENT_BYTES;
@@ -105,8 +106,7 @@ pub struct Containers {
     surplus_period: Option<(Timestamp, u64)>,
     /// The extents that were surplus throughout the last period.
     punchable_extent_count: u64,
-    /// Set from when another store finds the disk full, until this one has no surplus.
-    is_punching_blocks: bool,
+    block_punching: BlockPunching,
     has_holes_file: bool,
     punch_retry_time: Timestamp,
     punch_pacer: PunchPacer,
@@ -127,7 +127,7 @@ impl Containers {
             punch_pacer: PunchPacer::default(),
             surplus_period: None,
             punchable_extent_count: 0,
-            is_punching_blocks: false,
+            block_punching: BlockPunching::Off,
             has_holes_file: false,
             punch_retry_time: Timestamp::ZERO,
         }
@@ -295,6 +295,10 @@ impl Containers {
             }
             file.flush()?;
         }
+        if has_holes && self.damaged.is_empty() && allocator.count_extents_with_holes() == 0 {
+            // If the file stays, the next start only repeats this work.
+            _ = self.directory.remove_file(HOLES_FILE_NAME);
+        }
         Ok(())
     }
 
@@ -383,8 +387,14 @@ impl Containers {
     }
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        let pause_end = self.punch_pacer.get_pause_end().filter(|_| self.punchable_extent_count > 0);
-        let deadlines = [self.growth_retry_time, self.surplus_period.map(|(end, _)| end), pause_end];
+        let is_punching = self.punchable_extent_count > 0 || self.block_punching == BlockPunching::Paced;
+        let pause_end = self.punch_pacer.get_pause_end().filter(|_| is_punching);
+        let deadlines = [
+            self.growth_retry_time,
+            self.surplus_period.map(|(end, _)| end),
+            pause_end,
+            self.block_punching.get_start_time(),
+        ];
         deadlines.into_iter().flatten().min().filter(|_| self.resize.is_none())
     }
 
@@ -399,14 +409,17 @@ impl Containers {
     ) {
         match balance {
             SpaceBalance::Deficit { extent_count } => {
-                (self.surplus_period, self.punchable_extent_count, self.is_punching_blocks) =
-                    (None, 0, false);
+                (self.surplus_period, self.punchable_extent_count, self.block_punching) =
+                    (None, 0, BlockPunching::Off);
                 if self.resize.is_none() && self.growth_retry_time.is_none_or(|time| time <= io.now) {
                     self.start_growth(io, allocator, extent_count.min(self.max_growth_extents));
                 }
             }
             SpaceBalance::Surplus { extent_count, block_count } => {
                 self.growth_retry_time = None;
+                if is_disk_full {
+                    self.block_punching = BlockPunching::Urgent;
+                }
                 let (end, lowest_count) =
                     self.surplus_period.unwrap_or((io.now + SURPLUS_PERIOD, extent_count));
                 self.surplus_period = (extent_count > 0).then_some((end, lowest_count.min(extent_count)));
@@ -420,13 +433,8 @@ impl Containers {
                 if self.resize.is_none() && self.punchable_extent_count > 0 {
                     self.start_punch(io, allocator, is_disk_full);
                 }
-                if !self.is_punching_blocks && !is_disk_full {
-                    return;
-                }
-                let extent = allocator.find_emptiest_extent().filter(|(_, count)| *count <= block_count);
-                self.is_punching_blocks = extent.is_some();
-                if let Some((extent, _)) =
-                    extent.filter(|_| self.resize.is_none() && io.now >= self.punch_retry_time)
+                if self.resize.is_none()
+                    && let Some(extent) = self.block_punching.poll_extent(io.now, allocator, block_count)
                 {
                     self.start_block_punch(io, allocator, extent);
                 }
@@ -471,6 +479,11 @@ impl Containers {
     }
 
     fn start_block_punch(&mut self, io: &mut Io, allocator: &mut Allocator, extent: u32) {
+        let is_paced = self.block_punching == BlockPunching::Paced && io.disk.has_host_io(io.now);
+        if self.punch_pacer.poll_extent_limit(io.now, is_paced) == 0 || io.now < self.punch_retry_time {
+            return;
+        }
+        self.punch_pacer.start_punch(io.now);
         let steps = match self.has_holes_file {
             true => (allocator.take_holes(extent).into_iter())
                 .map(|Range { start, end }| ResizeStep::PunchBlocks { start, end })
@@ -509,9 +522,7 @@ impl Containers {
             (ResizeStep::Flush, Some(file)) => Operation::Flush { file },
         };
         // A wait for the budget would count as the duration of the punch.
-        let is_self_paced = resize.is_growth || resize.steps[0] == ResizeStep::PunchHole;
-        let lane = if is_self_paced { Lane::Writeback } else { Lane::Paced };
-        io.push_operation(lane, Purpose::ContainerResize, operation);
+        io.push_operation(Lane::Writeback, Purpose::ContainerResize, operation);
         self.resize = Some(resize);
     }
 
@@ -523,7 +534,7 @@ impl Containers {
     ) -> io::Result<()> {
         let mut resize = self.resize.take().expect("a resize is in flight");
         let step = resize.steps.pop_front().expect("a step is in flight");
-        if step == ResizeStep::PunchHole {
+        if !resize.is_growth && resize.steps.is_empty() {
             self.punch_pacer.finish_punch(io.now);
         }
         match result {

@@ -6,6 +6,7 @@
 mod active_reads;
 mod admission;
 mod allocator;
+mod block_punching;
 mod cache;
 mod catalog;
 mod changes;

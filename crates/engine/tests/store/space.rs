@@ -261,7 +261,8 @@ fn discard_of_scattered_blocks_on_a_full_disk_fits_in_the_catalog() {
     assert_deletion_frees_all_space(store, Timestamp::ZERO);
 }
 
-/// Two stores on one disk of 100 MiB. The first has 64 MiB, of which three quarters are freed in runs of 64 KiB.
+/// Two stores on one disk of 316 MiB. The first has 264 MiB, of which 48 are freed in runs of 64 KiB. That is too
+/// few to return to the file system before it is full.
 struct FragmentedDisk {
     disk: MemoryDisk,
     stores: [Store; 2],
@@ -279,10 +280,10 @@ impl FragmentedDisk {
 
     fn new(seed: u64) -> Self {
         let disk = MemoryDisk::new(seed);
-        disk.set_capacity(Some(100 * MIB));
+        disk.set_capacity(Some(316 * MIB));
         let mut fixture = Self { stores: Self::open_stores(&disk), disk, now: Timestamp::ZERO };
         fixture.stores.iter_mut().for_each(|store| store.create_replica(REPLICA, VolumeId(1)));
-        assert!(write_sequentially(&mut fixture.stores[0], REPLICA, 64, 7));
+        assert!(write_sequentially(&mut fixture.stores[0], REPLICA, 264, 7));
         for first_block in (0..64 * 256).step_by(64) {
             commit_operation(
                 &mut fixture.stores[0],
@@ -337,7 +338,7 @@ fn free_blocks_of_partly_used_extents_serve_another_store_of_a_full_disk() {
         disk.lose_power();
         let mut fixture = FragmentedDisk { stores: FragmentedDisk::open_stores(&disk), disk, now };
         let written_count =
-            (0..64).take_while(|index| fixture.write_mebibyte(0, (100 + index) * 256)).count();
+            (0..64).take_while(|index| fixture.write_mebibyte(0, (300 + index) * 256)).count();
         assert!((1..64).contains(&written_count), "{written_count} MiB were written");
         assert!(fixture.stores.iter().all(|store| store.get_failure().is_none()));
         fixture.check_remaining_blocks();
@@ -374,6 +375,30 @@ fn discard_returns_nine_tenths_of_a_volume_that_was_written_beside_another() {
         let freed_mebibytes = (written_bytes - disk.get_allocated_bytes("container-")) / MIB;
         println!("writes of {write_block_count} blocks: {freed_mebibytes} MiB were freed");
         assert!(freed_mebibytes > 256 * 9 / 10);
+    }
+}
+
+#[test]
+fn discard_returns_the_space_of_a_volume_that_shares_every_extent() {
+    let (disk, mut store) = create_store_with(1, build_config());
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    for first_block in (0..64 * 256).step_by(64) {
+        for replica in [REPLICA, OTHER_REPLICA] {
+            assert!(commit_durably(&mut store, replica, build_write(first_block, 64, first_block + 1)));
+        }
+    }
+    write_checkpoint(&mut store);
+    let written_bytes = disk.get_allocated_bytes("container-");
+    commit_operation(&mut store, REPLICA, Operation::Zero { first_block: 0, block_count: 64 * 256 });
+    for restart_count in 0..2 {
+        run_for(&mut store, &mut Timestamp::default(), Duration::from_secs(60));
+        let freed_mib = (written_bytes - disk.get_allocated_bytes("container-")) / MIB;
+        assert!(freed_mib >= 56, "{freed_mib} MiB were freed after {restart_count} restarts");
+        store = reopen_after_power_loss(&disk, store);
+    }
+    for first_block in (0..64 * 256).step_by(64) {
+        let data = read_blocks(&mut store, OTHER_REPLICA, first_block..first_block + 64);
+        assert_eq!(data, Ok(build_data(first_block + 1, 64)));
     }
 }
 
