@@ -38,4 +38,23 @@ Release 0.2.0 only reported such machines, after four evictions in a row, and bo
 
 **A fenced boot or process never returns,** because its cache and queued writes predate the newcomer's. An identifier from a file survives a reboot, so it cannot be barred.
 
-**Clones that share identifier and address** send identical Connects. A node's restart used to let either win that path. Now one node's conflict stops all nodes from giving that initiator a new association, so the clone gains none, and the incumbent loses paths instead of data. A boot identifier that the agent declares after connecting would be exact, but every reconnection would then wait for the agent. Two clones that first connect together can still split the paths.
+**Clones that share identifier and address** send identical Connects. A node's restart used to let either win that path. Now one node's conflict stops all nodes from giving that initiator a new association, so the clone gains none, and the incumbent loses paths instead of data. A boot identifier that the agent declares after connecting would be exact, but every reconnection would then wait for the agent.
+
+## Identical clones that connect together
+
+They could each win some nodes. A node has one association for a host, so each volume had one writer until its target moved.
+
+| Option | Result |
+|---|---|
+| Tell them apart | A Connect carries only the NQNs, the Host Identifier and a controller ID, which Linux always sends as 0xFFFF on an admin queue (`nvmf_connect_admin_queue`). Nothing links two associations of one kernel |
+| The agent declares a boot identifier before any write | Not built. It misses nvme-cli, and a reconnection would wait for the agent |
+| End every association on a conflict | Not built. Any clone could stop a running host |
+| Evict the associations younger than 12 s at the first conflict, and keep one if all are | Chosen. A clone tries every node, so an older association cannot be its own |
+
+Two more holes were found while writing it. A Connect replaced an association that had no I/O queue yet, without a probe, so two racing clones could divide the nodes with no conflict at all. And nvme-cli never repeats a refused Connect, so the conflict would have expired while the kernel was still reconnecting the evicted path. Those attempts now prolong it, unless an agent has been seen.
+
+The cost: an incumbent that reconnected just before a clone appeared loses those paths too. The leader and the evicting node both hold an eviction in memory, so it survives the restart of either. If both restart, agents collide again, but clones without one can divide the paths.
+
+## A second SPDK process
+
+`spdk_nvme_perf` has a new Host Identifier in each process, and gives up a Connect after 500 ms. The probe allowed the previous process 1.5 s to reconnect, and 12 s on a node that it had never used. Neither wait applies now after a shutdown notification, or to an initiator that was admitted while the node was running. Beside a running process, any PDU 50 ms into the probe answers it (before: 1 s), and the held Connect is refused when the controller withdraws the probe (before: after 4 s). Two programs on different volumes of one NQN stay refused, because both would see all its namespaces.

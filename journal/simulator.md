@@ -142,6 +142,4 @@ The two columns marked "about" ran that commit before its rebase.
 | 1 | A probe failed on late requests from before the exclusion | They expire after 10 s (37cdb8b) |
 
 For the second row, a store that never lets a copy replace an unreadable stamp was rejected: repairs and restores need that.
-The second and third fixes keep their state in memory. What they leave needs further faults: for the second, a leaf that is corrupted
-again right after its repair, or a stale source after a restart or 16,384 writes; for the third, a restart of the destination
-beside the two rollbacks. Storing the source's committed position in each copy's record would close both.
+The second and third fixes kept their state in memory, and [were replaced](copy-sources.md).

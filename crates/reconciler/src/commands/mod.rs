@@ -282,7 +282,7 @@ impl Reconciler {
             Command::Uncordon(request) => uncordon_nodes(cluster, actor, &request),
             Command::Drain(request) => drain_nodes(cluster, &self.rollouts.measurements, actor, &request),
             Command::Evacuate(request) => evacuate_nodes(cluster, actor, &request),
-            Command::RemoveNode { node, force } => delete_node(cluster, actor, &node, force),
+            Command::RemoveNode { node, force } => delete_node(cluster, &self.disks, actor, &node, force),
             Command::UpdateDisk { node, request } => {
                 let id = find_node(cluster, &node)?;
                 self.disks.update_disk(cluster, actor, id, &request)?;

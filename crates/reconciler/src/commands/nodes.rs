@@ -5,6 +5,7 @@ use voldrain_types::control::UnassignedReplica;
 use voldrain_types::{NodeId, ReplicaId, Role};
 
 use super::{Accepted, PendingReply, Reply, accept_deletion};
+use crate::disks::DiskAdmission;
 use crate::drain::{LabelKind, add_label, remove_label};
 use crate::state::{ClusterState, Priority, Volume};
 use crate::validation::{find_node, find_nodes, find_nodes_to_label, validate_label, validate_reason};
@@ -90,13 +91,14 @@ pub fn evacuate_nodes(
 
 pub fn delete_node(
     cluster: &mut ClusterState,
+    disks: &DiskAdmission,
     actor: &str,
     name: &str,
     force: bool,
 ) -> Result<Accepted, ApiError> {
     let id = cluster.index.node_names.get(name).copied();
     if let Some(id) = id {
-        check_removable(cluster, id, force)?;
+        check_removable(cluster, disks, id, force)?;
         for volume in cluster.nodes[&id].index.volumes.clone() {
             if cluster.is_unconfirmed(volume) {
                 cluster.suspend_volume(volume);
@@ -116,7 +118,12 @@ pub fn delete_node(
     Ok(accept_deletion(cluster, id.is_some()))
 }
 
-fn check_removable(cluster: &ClusterState, id: NodeId, force: bool) -> Result<(), ApiError> {
+fn check_removable(
+    cluster: &ClusterState,
+    disks: &DiskAdmission,
+    id: NodeId,
+    force: bool,
+) -> Result<(), ApiError> {
     let node = &cluster.nodes[&id];
     let name = &node.record.name;
     let is_needed = |volume: &&Volume| {
@@ -142,6 +149,14 @@ fn check_removable(cluster: &ClusterState, id: NodeId, force: bool) -> Result<()
     } else if let Some(volume) = cluster.iter_node_volumes(node).find(is_needed) {
         format!(
             "volume {} still needs its replica on node {name}; recover or delete the volume first",
+            volume.get_record().name
+        )
+    } else if let Some(volume) =
+        cluster.iter_node_volumes(node).find(|volume| disks.holds_last_copy(cluster, volume, id))
+    {
+        format!(
+            "node {name} holds the last copy of some writes of volume {}; start it, or run `voldrain replace node \
+             {name} --accept-data-loss` first",
             volume.get_record().name
         )
     } else {

@@ -140,6 +140,13 @@ impl DiskAdmission {
         count_write_copies(&volume.stored, is_kept) > 0 && !has_two_old_members
     }
 
+    /// Whether every write of `volume` exists on an intact disk, and some only on node `id`.
+    pub fn holds_last_copy(&self, cluster: &ClusterState, volume: &Volume, id: NodeId) -> bool {
+        let is_intact = |member: &Member| self.is_intact(cluster, volume, member);
+        count_write_copies(&volume.stored, is_intact) > 0
+            && !self.has_current_copy_elsewhere(cluster, volume, id, false)
+    }
+
     /// Checks the volumes on `disk` of node `id`, or on all its disks for `None`.
     pub(super) fn check_other_copies(
         &self,

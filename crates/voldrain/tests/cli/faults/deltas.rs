@@ -67,6 +67,34 @@ async fn every_write_returns_after_the_survivor_is_wiped() {
 }
 
 #[tokio::test]
+async fn no_command_gives_up_the_writes_between_a_stale_replica_and_a_delta() {
+    let mut fixture = Fixture::with_delta().await;
+    let first_delta_node = fixture.get_delta_node().await;
+    fixture.control("stop", &first_delta_node).await;
+    fixture.host.write(50..150).await;
+    fixture.control("kill", "node-0").await;
+    fixture.unmount_disk("node-0");
+    fixture.control("start", "node-0").await;
+    fixture.wait_for_refusal("node-0", "empty").await;
+    fixture.expect_unsafe_replacement(&first_delta_node).await;
+    let deletion = format!("delete node {first_delta_node} --force");
+    let outcome = fixture.workspace.run(&deletion).await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("last copy of some writes of volume v"), "{outcome:?}");
+
+    fixture.unmount_disk(&first_delta_node);
+    fixture.control("start", &first_delta_node).await;
+    fixture.wait_for_refusal(&first_delta_node, "empty").await;
+    fixture.expect_unsafe_replacement("node-0").await;
+    for node in ["node-0", &first_delta_node] {
+        fixture.control("kill", node).await;
+        fixture.mount_disk(node, node);
+        fixture.control("start", node).await;
+    }
+    fixture.restart_wave().await;
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
 async fn volume_is_restored_without_its_survivor() {
     let mut fixture = Fixture::with_delta().await;
     fixture.control("kill", "node-0").await;

@@ -20,12 +20,12 @@ impl Fixture {
     }
 
     /// Moves the node's data directory away, as if its disk were not mounted.
-    fn unmount_disk(&self, name: &str) {
+    pub(super) fn unmount_disk(&self, name: &str) {
         fs::rename(self.get_data_directory(name), self.workspace.get_path(&format!("{name}.disk"))).unwrap();
     }
 
     /// Gives node `name` the disk that `unmount_disk` took from `owner`.
-    fn mount_disk(&self, name: &str, owner: &str) {
+    pub(super) fn mount_disk(&self, name: &str, owner: &str) {
         _ = fs::remove_dir_all(self.get_data_directory(name));
         fs::rename(self.workspace.get_path(&format!("{owner}.disk")), self.get_data_directory(name)).unwrap();
     }
@@ -40,7 +40,7 @@ impl Fixture {
     }
 
     /// Waits until a disk is refused for `reason`, and checks that `status` names the node and the disk.
-    async fn wait_for_refusal(&self, name: &str, reason: &str) {
+    pub(super) async fn wait_for_refusal(&self, name: &str, reason: &str) {
         let mut refused = Value::Null;
         wait_until(&format!("a disk of {name} is refused as {reason}"), async || {
             refused = self.workspace.get_node(name).await["refused_disks"][0].clone();
@@ -60,7 +60,7 @@ impl Fixture {
         .await;
     }
 
-    async fn expect_unsafe_replacement(&self, name: &str) {
+    pub(super) async fn expect_unsafe_replacement(&self, name: &str) {
         let outcome = self.workspace.run(&format!("replace node {name}")).await.expect_exit_code(3);
         assert!(
             outcome.stderr.contains("(v)") && outcome.stderr.contains("--accept-data-loss"),
