@@ -19,12 +19,14 @@ const STEPS_PER_ROUND: usize = 16;
 enum Step {
     BlockSource,
     UnblockSource,
+    SwitchSource,
     HoldConnections,
     RestartDestination,
     DamageDisks,
 }
 
-const WEIGHTS: [(Step, u32); 5] = [
+const WEIGHTS: [(Step, u32); 6] = [
+    (Step::SwitchSource, 6),
     (Step::BlockSource, 3),
     (Step::UnblockSource, 4),
     (Step::HoldConnections, 2),
@@ -59,6 +61,7 @@ impl World {
         self.kill_node(destination);
         self.run_for(Duration::from_secs(2))?;
         sources.iter().for_each(|index| self.copy_disk(*index));
+        self.block_traffic(Node(sources[0]), Node(destination));
         self.start_node(destination);
         let allows_loss = self.environment.monitor.allows_data_loss;
         for _ in 0..self.environment.random.random_range(2..=STEPS_PER_ROUND) {
@@ -71,6 +74,10 @@ impl World {
             match step {
                 Step::BlockSource => self.block_traffic(Node(source), Node(destination)),
                 Step::UnblockSource => self.unblock_traffic(Node(source), Node(destination)),
+                Step::SwitchSource => {
+                    sources.iter().for_each(|index| self.block_traffic(Node(*index), Node(destination)));
+                    self.unblock_traffic(Node(source), Node(destination));
+                }
                 Step::HoldConnections => (0..4).for_each(|_| {
                     self.environment.network.hold_random_connection(Port::Replication, delay * 4)
                 }),
