@@ -49,3 +49,9 @@ file and checkpoint.
 Two losses remain larger than they must be. A replica whose creation is in the hole is lost whole, because no later record
 names its volume. And a missing segment marks every replica of the shard even if it was unused, because nothing shows that
 it did not hold the end of the log.
+
+## `delete node` did not ask where the writes are
+
+It judged by roles, so `--force` removed any stale member of a volume that was not being restored. With the only full replica's disk
+refused as empty, it deleted the node of a dropped delta, which alone held the writes before the next delta's start. It now asks
+`count_write_copies`, and refuses if the count would fall to zero (9464f35). A test on real processes had been missing for that gap.
