@@ -96,9 +96,9 @@ abandoned history with wrong blocks, the ephemeral disks, the secret and the sec
 | A node with two disks had no capacity for a leader that had not heard from it, so its volumes could not grow | Fixed in d52350e |
 | A discard returned 77 to 89% of a volume that was written slowly beside small writes, or the next volume took up to 15% more | **Open**, and not diagnosed. It failed 2 of 9 runs at 61093d6 |
 | A healthy disk was degraded on a machine at a load average of 130 to 200, once for over 90 s | Mild symptoms must now last longer. It did not end a run on a machine with one cluster |
-| A node exits if a file of each copy of the catalog is exchanged with the other | Open. It names the cause and the remedy |
+| A node exits if a file of each copy of the catalog is exchanged with the other | Fixed: a file's first frame decides its role |
 | 0.2.0 calls a disk of 0.3.0 corrupt, and advises replacing it | The changelog warns of it |
-| After its wall clock had jumped, a restarted controller took the store for a copy, and paused a rollout | **Open**, and not diagnosed. Seen twice with libfaketime. No data is affected |
+| After its wall clock had jumped, a restarted controller took the store for a copy, and paused a rollout | [Fixed](saved-records.md#false-alarms) |
 
 ### Results
 

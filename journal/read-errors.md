@@ -21,3 +21,7 @@ Injected `EIO`s showed that the engine took a failed read for a fact about the d
 - The catalog's first frame was read twice. When the newer copy failed the second read, an older sweep in the other copy took its place (2 of 2,000 seeds). The second read now requires the frame that the first one found.
 - A failed flush dropped the data of a concurrent bypass write, which reported success (1 of 30,000), or the header that a concurrent flush was to make durable (1 of 10,000). Linux does the same with buffered files: it reports a writeback error once for each open file. A flag on the file that fails all later requests still leaves a race. Serializing the requests would delay each large write by a whole flush. So they run together, and a success counts only once the flushes that overlapped it have succeeded. The cost in latency was not measured by itself.
 - The reclaimer runs after the checkpointer. When it finished a map and no other timer was set, the freed space waited for the next request (3 of 20,000).
+
+**On real processes**, strace fails the reads of a single-replica volume: of the log at a start (every other one, all, and all from the sixth on), of the container's header (once, and always), and three in a row in writeback. No write was lost. `verify` found and repaired map pages that were corrupt only on disk, and a disk of 0.1.0 stayed byte for byte the same without `fallocate` or a controller. None of these needed a fix. strace cannot reach io_uring, so only the crash model covers that backend's errors.
+
+**Exchanged files.** An exchange of two catalog files of different sweeps left both pairs with the newer sweep's first frame, and the older sweep seemed lost. Accepting only a pair's own parity recovers the catalog from the other copies, but an exchanged log file would still cost a single-replica volume its last writes. Renaming the files back is not atomic in the crash model. So each start gives the six files the roles that their first frames name.

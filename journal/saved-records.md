@@ -15,7 +15,7 @@ empty store that has taken the cluster's identifier from the nodes.
 | Who saves labels | Only the holders: a retired node became required while they were down. Every node, always: about 300 bytes for each node in each snapshot | Holders and the node itself, and every node while a label retires it. A member then cannot know the drop without the label |
 | Remembering the holders | A list in the cluster's record, which a restore replaces by an old one | None. A node says in `Hello` that it has a copy, and keeps it until three chosen holders confirm theirs |
 | When a record is proven current | A quorum of holders, but who they were is itself a record | Once every node has reported. Until then rollouts, idle hosts and retirements wait, and volumes follow their own rule |
-| Tombstones | Ranges of identifiers, which never expire but have no version, so they would delete a volume that continued after a rollback in place | One record each, the latest 16,384. A volume's stays while a replica awaits deletion |
+| Tombstones | Ranges of identifiers, which never expire but have no version, so they would delete a volume that continued after a rollback in place | One record each, the latest 16,384. Older ones now [merge into ranges](#no-deletion-is-forgotten) |
 | Collecting inventories before adopting | It existed because the cases depended on the order | Each is adopted at once. Nodes are still refused until the others have connected |
 
 ## Wrong guesses
@@ -44,6 +44,19 @@ Tombstones stay bounded. A backup from before an expired one brings back a volum
 offline, which serve nothing, and brought back a host with its secret. A host that a holder lacks now loses its secret. Deleting
 it instead would remove the secret of a host that the holder lacks for another reason, and so fail open.
 
+### No deletion is forgotten
+
+| Option | Outcome |
+|---|---|
+| One floor version, below which an unknown record is an orphan | Rejected. It cannot tell a deleted volume from an idle one with an old version, so a rebuild would lose those. It also removes nothing from a backup |
+| Holders save the set of existing identifiers | Rejected: one record of up to a megabyte, rewritten at each expiry |
+| Tombstones beyond the latest 16,384 merge where no existing record lies between them, with the newest of their versions | **Chosen.** There are at most 17,408 tombstones, plus one for each existing record and kind |
+
+*Wrong guess:* that a range cannot have a version. Every revision of a lost history is below those of the next, so a volume that
+continued after a rollback in place still beats the range. A range also covers the identifiers that leaders skipped. A volume of a lost
+history that stays hidden through 16,384 deletions therefore returns as orphans. Labels have names and not identifiers, and one record
+lists all those of a node, so a floor does work for them.
+
 ## A spare controller
 
 Copied etcd directories leave no trace in etcd, so only a controller's watermark shows them. A spare's watermark is old.
@@ -55,6 +68,24 @@ Copied etcd directories leave no trace in etcd, so only a controller's watermark
   The alarm stays: that controller, etcd and the restarted nodes are in the same state after either event.
 - A spare that stopped less than 5 s of changes before the copy sees exactly what it would see after a power loss. That is
   the documented rollback in place.
+
+### False alarms
+
+| Alarm | Cause | Fix |
+|---|---|---|
+| After a clock jump | The watermark compared the process's clock with the file system's change time | It names the exact change time of another file, and reads no clock |
+| After a power loss (found by reading) | A write's change time can be durable while its data is not | Two such files alternate, and one changes only when no durable watermark names it |
+| A controller that was stopped returns alone | It sees the same after a power loss as after a restore | It only *suspects* a restore. The nodes decide, and without a proof no rollout is paused |
+
+The wait in the last row cannot go. Let one node and the informed controller be absent. Either everything lost power, or only the others
+did, and those two went on until etcd's directories were put back. Everything that runs is in the same state after both. Rejected:
+
+- A majority of the nodes as witnesses. It misses the restore if that majority was cut off since the copy.
+- An unchanged Raft term as proof that etcd kept running. A restored snapshot starts again at term 2, where most clusters are.
+- One seal that is never rewritten. `rsync --inplace` would restore the watermark and leave the seal alone.
+
+Reading this code also showed that two standbys with a proof could depose each other for ever, because each waits one leader
+timeout before its first commit. A standby now deposes once for each revision.
 
 ## Measured
 
@@ -77,5 +108,8 @@ threads that save had grown 3.5 times, and the controller's 1.3 to 1.8 times.
 
 ## Size
 
-`rollback/` did not shrink: 958 lines before and 1,057 after, with the merge rule in 150 more. It now also adopts labels,
-rollouts, settings and deletions of nodes and hosts, and 65 lines convert the inventories of 0.2.0.
+`rollback/` first grew from 958 lines to 1,059, with the merge rule in 150 more. It now also adopts labels, rollouts, settings and
+deletions of nodes and hosts, and 72 lines convert the inventories of 0.2.0. It has 945 since these went: the bookkeeping of each
+tombstone that waits, a second test for a lost revision and for a complete set of nodes, the names of restarted nodes beside the streams
+that wait, a separate step that ended listening, and functions with one caller. About 20 lines of that are now in their callers, and
+the ranges added lines to `state/tombstones.rs`.

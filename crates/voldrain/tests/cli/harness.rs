@@ -130,6 +130,31 @@ impl Workspace {
         std::fs::read_to_string(self.get_path(relative_path)).unwrap_or_default()
     }
 
+    /// Starts the daemon under strace, which applies `fault` to the calls on `paths`, or to all if there is none.
+    pub fn spawn_with_faults(&self, name: &str, fault: &str, paths: &[PathBuf]) {
+        use std::os::unix::fs::PermissionsExt;
+
+        let (call, script_path) = (fault.split(':').next().unwrap(), self.get_path("traced-voldrain"));
+        let filters = String::from_iter(paths.iter().map(|path| format!(" -P '{}'", path.display())));
+        let trace_path = self.get_path("trace");
+        let options =
+            format!("-Dfqq -o '{}' -e trace={call} -e inject={fault}{filters}", trace_path.display());
+        self.write_file("trace", "");
+        self.write_file(
+            "traced-voldrain.sh",
+            format!("#!/bin/sh\nexec strace {options} '{BINARY}' \"$@\"\n"),
+        );
+        // Another thread's child could inherit a descriptor that this process writes, and make `exec` fail.
+        let mut copy = std::process::Command::new("cp");
+        assert!(copy.arg(self.get_path("traced-voldrain.sh")).arg(&script_path).status().unwrap().success());
+        std::fs::set_permissions(&script_path, PermissionsExt::from_mode(0o755)).unwrap();
+        self.open_cluster().with_binary(&script_path).spawn(&[name]).unwrap();
+    }
+
+    pub fn count_injected_faults(&self) -> usize {
+        self.read_file("trace").matches("(INJECTED)").count()
+    }
+
     pub fn open_cluster(&self) -> LocalCluster {
         LocalCluster::open(&self.get_path("cluster")).unwrap()
     }

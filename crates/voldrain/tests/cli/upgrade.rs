@@ -131,6 +131,29 @@ async fn cluster_resumes_from_the_files_of_each_release() {
 }
 
 #[tokio::test]
+#[ignore = "needs strace"]
+async fn disk_of_release_0_1_0_is_unchanged_without_fallocate_or_without_a_controller() {
+    let workspace = unpack_fixture(&get_fixture_directory().join("cluster-8422b84.tar.gz")).await;
+    let run_tool = |program: &str, option: &str| {
+        let paths = ["cluster/node-1/data", "original"].map(|name| workspace.get_path(name));
+        assert!(std::process::Command::new(program).arg(option).args(paths).status().unwrap().success());
+    };
+    let wait_for_log = async |text: &str| {
+        wait_until(text, async || workspace.read_file("cluster/node-1/log").contains(text)).await;
+        workspace.run_ok("cluster kill --dir cluster node-1").await;
+    };
+    run_tool("cp", "-a");
+    workspace.open_cluster().spawn(&["node-1"]).unwrap();
+    wait_for_log("waits for an upgraded controller").await;
+    run_tool("diff", "-r");
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    workspace.spawn_with_faults("node-1", "fallocate:error=EOPNOTSUPP", &[]);
+    wait_for_log("must support fallocate").await;
+    run_tool("diff", "-r");
+    check_cluster(&workspace).await;
+}
+
+#[tokio::test]
 async fn empty_mount_point_at_the_first_start_after_the_upgrade_is_refused() {
     let workspace = unpack_fixture(&get_fixture_directory().join("cluster-8422b84.tar.gz")).await;
     let (mount_point, disk) = (workspace.get_path("cluster/node-1/data"), workspace.get_path("disk"));

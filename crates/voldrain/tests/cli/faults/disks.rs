@@ -85,6 +85,40 @@ async fn verify_finds_and_repairs_corrupt_blocks_that_no_host_reads() {
 }
 
 #[tokio::test]
+async fn verify_finds_and_repairs_corrupt_map_pages_that_are_cached() {
+    let fixture = Fixture::new("--nodes 3").await;
+    fixture.control("stop", "node-2").await;
+    fixture.control("start", "node-2").await;
+    let read_from_node = async || {
+        fixture.check_recovery().await;
+        fixture.workspace.run_ok("wait").await;
+        fixture.workspace.run_ok("move v --to node-2").await;
+        fixture.host.check_contents().await;
+    };
+    read_from_node().await;
+    let path = fixture.get_container_path("node-2");
+    let (contents, file) =
+        (std::fs::read(&path).unwrap(), std::fs::File::options().write(true).open(path).unwrap());
+    // Apart from the header, only map pages have bytes that differ.
+    for (index, block) in contents.chunks(BLOCK_BYTES as usize).enumerate().skip(1) {
+        if block.iter().any(|byte| *byte != block[0]) {
+            file.write_all_at(&[0xFE; 64], index as u64 * BLOCK_BYTES).unwrap();
+        }
+    }
+    let corrupted = std::fs::read(fixture.get_container_path("node-2")).unwrap();
+    assert!(corrupted != contents);
+    fixture.host.check_contents().await;
+    fixture.workspace.run("verify v").await.expect_exit_code(3);
+    wait_until("the pages are repaired", async || {
+        fixture.workspace.run("verify v").await.exit_code == Some(0)
+    })
+    .await;
+    fixture.control("stop", "node-2").await;
+    fixture.control("start", "node-2").await;
+    read_from_node().await;
+}
+
+#[tokio::test]
 async fn block_that_is_corrupt_everywhere_fails_its_read_until_it_is_rewritten() {
     let mut fixture = Fixture::new(UNCACHED_OPTIONS).await;
     for name in ["node-0", "node-1", "node-2"] {

@@ -13,6 +13,7 @@ mod newer_release;
 mod nodes;
 mod orphans;
 mod partitions;
+mod read_errors;
 mod rollback_upgrade;
 mod secrets;
 mod several_disks;

@@ -161,7 +161,7 @@ async fn check_power_loss(store: &str) {
         spawn_daemons(&fixture, &format!("{control_plane} {returning_nodes}"));
         fixture.host.check_contents().await;
         let events = fixture.workspace.run_ok("get events").await.stdout;
-        assert!(!events.contains("store-rollback"), "{events}");
+        assert!(!events.contains("store-"), "{events}");
         if returning_nodes.contains("node-0") {
             fixture.check_recovery().await;
         }
@@ -255,7 +255,7 @@ async fn controller_on_a_new_machine_trusts_the_store_of_a_leader_that_it_has_fo
     fixture.control("kill", CONTROLLER).await;
     fixture.workspace.run_ok("wait").await;
     let events = fixture.workspace.run_ok("get events").await.stdout;
-    assert!(!events.contains("store-rollback"), "{events}");
+    assert!(!events.contains("store-"), "{events}");
 }
 
 #[tokio::test]
@@ -335,6 +335,29 @@ async fn spare_controller_that_returns_alone_after_a_power_loss_reports_no_rollb
     fixture.host.check_contents().await;
     let events = fixture.workspace.run_ok("get events").await.stdout;
     assert!(events.contains("store-unverified") && !events.contains("store-rollback"), "{events}");
+}
+
+#[tokio::test]
+#[ignore = "needs libfaketime"]
+async fn controller_whose_clock_was_behind_that_of_its_file_system_suspects_no_restore() {
+    let fixture = Fixture::new("--nodes 3").await;
+    fixture.control("kill", CONTROLLER).await;
+    let status = Command::new(crate::harness::BINARY)
+        .args(["cluster", "start", CONTROLLER, "--dir"])
+        .arg(fixture.workspace.get_path("cluster"))
+        .env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1")
+        .envs([("FAKETIME", "-1d"), ("NO_FAKE_STAT", "1"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")])
+        .status();
+    assert!(status.unwrap().success());
+    let read_watermark = || fixture.workspace.read_file("cluster/controller-0/data/store-watermark");
+    let old_watermark = read_watermark();
+    fixture.workspace.run_ok("cordon node-0 --label patch").await;
+    wait_until("the watermark is written", async || read_watermark() != old_watermark).await;
+    fixture.control("kill", CONTROLLER).await;
+    fixture.control("start", CONTROLLER).await;
+    fixture.workspace.run_ok("uncordon node-0 --label patch").await;
+    let events = fixture.workspace.run_ok("get events").await.stdout;
+    assert!(!events.contains("store-"), "{events}");
 }
 
 #[tokio::test]
