@@ -4,6 +4,9 @@ use std::io;
 
 use crate::format::FORMAT_VERSION;
 
+const REBUILD_REMEDY: &str = "move this disk's files aside, restart the node and run `voldrain replace node` \
+     (`voldrain replace disk` for a disk other than data_dir) to rebuild its replicas from other nodes";
+
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("the storage directory is locked by another process")]
@@ -14,14 +17,10 @@ pub enum StoreError {
         "storage file {file} has format version {version}, but this build supports only version {FORMAT_VERSION}"
     )]
     UnsupportedVersion { file: String, version: u32 },
-    #[error(
-        "storage file {file} is corrupt: {reason}; move the data directory aside, restart the node and run \
-         `voldrain replace node` to rebuild its replicas from other nodes"
-    )]
+    #[error("storage file {file} is corrupt: {reason}; {REBUILD_REMEDY}")]
     Corrupt { file: String, reason: String },
     #[error(
-        "{0}; the stored data is unchanged: repair the disk and start the node again, or move the data \
-         directory aside, restart the node and run `voldrain replace node` to rebuild its replicas"
+        "{0}; the stored data is unchanged: repair the disk and start the node again, or {REBUILD_REMEDY}"
     )]
     Unreadable(io::Error),
     #[error(transparent)]
