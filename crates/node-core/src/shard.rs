@@ -218,7 +218,11 @@ fn handle_replicator_output(driver: &mut (impl ShardDriver + ?Sized), output: Ou
                 route_message(driver, shard_index, RoutedMessage::PathState { volume, state });
             }
         }
-        Output::HealthSample(sample) => reporter.get_pending().health_samples.push(sample),
+        Output::HealthSample(mut sample) => {
+            let pending = reporter.get_pending();
+            sample.shard_index = pending.shard_index;
+            pending.health_samples.push(sample);
+        }
         Output::TargetStatus(status) => reporter.get_pending().report.targets.push(status),
         Output::ReplicaStatus(status) => reporter.get_pending().report.replicas.push(status),
         Output::UnassignedReplica(replica) => reporter.get_pending().report.unassigned_replicas.push(replica),

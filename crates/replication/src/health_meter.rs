@@ -39,11 +39,15 @@ impl HealthMeter {
     }
 
     pub fn record_wait(&mut self, source: WaitSource, age: Duration) {
-        if age >= BACKLOG_AGE && matches!(source.cause, WaitCause::Queue | WaitCause::Disk | WaitCause::Peer)
-        {
-            let link = self.get_link(source.node);
-            link.backlog_age_ms = link.backlog_age_ms.max(age.as_millis() as u32);
-        }
+        let age_ms = match source.cause {
+            _ if age < BACKLOG_AGE => return,
+            WaitCause::Queue | WaitCause::Disk | WaitCause::Peer => {
+                &mut self.get_link(source.node).backlog_age_ms
+            }
+            WaitCause::Link => &mut self.get_link(source.node).link_backlog_age_ms,
+            _ => return,
+        };
+        *age_ms = (*age_ms).max(age.as_millis() as u32);
     }
 
     fn get_link(&mut self, peer: NodeId) -> &mut LinkSample {
@@ -102,11 +106,11 @@ impl HealthMeter {
         HealthSample {
             duration_us: (now - replace(&mut self.sample_start, now)).as_micros() as u64,
             work_bytes,
-            cpu_time_us: 0,
             late_disk_time_us: late_time.as_micros() as u64,
             slowest_disk,
             disk_request_count: request_count / active_disk_count.max(1),
             links: take(&mut self.links).into_values().collect(),
+            ..HealthSample::default()
         }
     }
 }

@@ -20,6 +20,8 @@ pub struct PeerDegradation {
     pub disk: DiskKey,
     /// The requests a second that each shard must have `disk` serve, or 0 outside a probe.
     pub probe_iops: u32,
+    /// Likewise the share of a core that each shard must use.
+    pub probe_cpu_percent: u32,
 }
 
 impl PeerDegradation {
@@ -30,6 +32,7 @@ impl PeerDegradation {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HealthSample {
+    pub shard_index: u16,
     pub duration_us: u64,
     /// The bytes that the disk moved and that hosts requested.
     pub work_bytes: u64,
@@ -53,6 +56,7 @@ impl HealthSample {
             let is_same_peer = link.peer == sum.peer;
             if is_same_peer {
                 sum.backlog_age_ms = sum.backlog_age_ms.max(link.backlog_age_ms);
+                sum.link_backlog_age_ms = sum.link_backlog_age_ms.max(link.link_backlog_age_ms);
                 sum.round_trip_count += link.round_trip_count;
                 sum.late_round_trip_count += link.late_round_trip_count;
                 sum.segment_count = sum.segment_count.saturating_add(link.segment_count);
@@ -74,4 +78,13 @@ pub struct LinkSample {
     pub lost_segment_count: u32,
     /// The age of the oldest backlog that waited for the peer, which may be the reporting node itself.
     pub backlog_age_ms: u32,
+    /// The same for a backlog that waited for the link, as it does when the peer is short of CPU.
+    pub link_backlog_age_ms: u32,
+}
+
+impl LinkSample {
+    /// Returns the age of the oldest backlog of either kind.
+    pub fn get_wait_ms(&self) -> u32 {
+        self.backlog_age_ms.max(self.link_backlog_age_ms)
+    }
 }

@@ -53,6 +53,7 @@ impl Node {
         });
         NodeStatistics {
             disk_space: Some(space),
+            steal_percent: self.steal_meter.borrow_mut().measure_percent(self.shards.get_time()),
             disk_health: self.get_data_directory_health(),
             additional_disks: additional_disks.collect(),
             ..self.shards.get_metrics().get_statistics(&self.get_disk_status())

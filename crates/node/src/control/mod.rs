@@ -12,6 +12,7 @@ mod lingering_close;
 mod links;
 mod listeners;
 pub(crate) mod service_manager;
+mod steal;
 mod stream;
 
 use std::cell::{Cell, RefCell};
@@ -86,6 +87,7 @@ struct Node {
     data_directory_usage: Cell<FileSystemUsage>,
     space_policy: SpacePolicy,
     origin: Instant,
+    steal_meter: RefCell<steal::StealMeter>,
 }
 
 impl Node {
@@ -155,6 +157,7 @@ pub(crate) async fn serve(
         disk_paths: RefCell::new(config.disk_paths.clone()),
         data_directory_usage: Cell::new(usage),
         space_policy,
+        steal_meter: RefCell::default(),
         origin: Instant::now(),
         secret_keys: Arc::new(SecretKeyFile::open(&config.data_directory)?),
         directory,

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
 use voldrain_nvme::server as nvme;
 use voldrain_replication::{FinishedRequest, Output};
 use voldrain_types::{HostError, HostResponse, PathState, WaitCause, WaitSource};
 
 use super::ShardEvent;
 use super::activity_meter::SampledTarget;
+use super::cpu_probe::get_thread_cpu_time;
 use super::event_loop::Shard;
 
 impl Shard {
@@ -18,9 +18,11 @@ impl Shard {
                 self.activity_meter.handle_target_start(self.now, volume)
             }
             Output::HealthSample(ref mut sample) => {
-                let cpu_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-                let previous = std::mem::replace(&mut self.sampled_cpu_time, cpu_time);
-                sample.cpu_time_us = cpu_time.saturating_sub(previous).as_micros() as u64;
+                let previous = std::mem::replace(&mut self.sampled_cpu_time, get_thread_cpu_time());
+                let cpu_time = self.sampled_cpu_time.saturating_sub(previous);
+                sample.cpu_time_us = cpu_time.as_micros() as u64;
+                let percent = self.core.replicator.get_probe_cpu_percent();
+                self.cpu_probe.add_missing_load(percent, Duration::from_micros(sample.duration_us), cpu_time);
                 sample.add_links(self.connections.take_segment_samples());
             }
             Output::SwitchoverFinished { volume, hold_time } => {

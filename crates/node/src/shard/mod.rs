@@ -3,6 +3,7 @@
 mod activity_meter;
 mod connections;
 mod counters;
+mod cpu_probe;
 mod disks;
 mod driver;
 mod event_loop;

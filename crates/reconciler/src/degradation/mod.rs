@@ -4,8 +4,10 @@
 //! `min_copies` allows (`membership/decision.rs`). Those are ordinary changes of records, so a wrong verdict costs
 //! a catch-up and never data. Verdicts are not stored: a new leader finds the fault again.
 
+mod backlog;
 mod light_load;
 pub(crate) mod links;
+pub(crate) mod noise;
 mod starvation;
 mod symptoms;
 
@@ -17,13 +19,12 @@ use voldrain_types::control::NodeStatistics;
 use voldrain_types::{DiskKey, Member, NodeId, Timestamp};
 
 use self::links::{degrade_link, expire_link_verdicts};
+use self::noise::ROUND_DURATION;
 use self::symptoms::SymptomDetector;
 use crate::state::{
     ClusterState, Degradation, Evidence, LinkEvidence, Liveness, Node, Stage, Symptom, Volume, describe_disk,
 };
 
-/// Longer than the heartbeat interval, so that each round has samples of every node.
-const ROUND_DURATION: Duration = Duration::from_millis(190);
 /// Lets the heartbeats of all nodes arrive before a hung disk is judged.
 const HANG_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// One node in this many, rounded up, may be degraded on statistical evidence.
@@ -68,13 +69,13 @@ pub(crate) struct DegradationMonitor {
 }
 
 impl DegradationMonitor {
-    pub fn record_statistics(&mut self, cluster: &ClusterState, id: NodeId, statistics: &NodeStatistics) {
-        self.symptoms.record_statistics(
-            cluster.now,
-            id,
-            cluster.nodes[&id].degradation.is_some(),
-            statistics,
-        );
+    pub fn record_statistics(&mut self, cluster: &mut ClusterState, id: NodeId, statistics: &NodeStatistics) {
+        let is_degraded = cluster.nodes[&id].degradation.is_some();
+        for (id, evidence) in self.symptoms.record_statistics(cluster.now, id, is_degraded, statistics) {
+            if cluster.nodes.get(&id).is_some_and(Node::is_reachable) {
+                self.apply_evidence(cluster, id, evidence);
+            }
+        }
     }
 
     pub fn run_periodic_checks(&mut self, cluster: &mut ClusterState) {
@@ -182,6 +183,7 @@ impl DegradationMonitor {
             single_disk,
             switchover_deadline: (!needs_failover(evidence)).then_some(cluster.now + SWITCHOVER_PERIOD),
             probe_iops: self.symptoms.get_needed_iops(id),
+            probe_cpu_percent: self.symptoms.get_needed_cpu_percent(id),
         };
         cluster.set_degradation(id, Some(degradation));
         let scope = single_disk.map(|disk| format!("only {}: ", describe_disk(&cluster.nodes[&id], disk)));

@@ -13,7 +13,9 @@ use voldrain_types::control::NodeStatistics;
 use voldrain_types::{DiskKey, NodeId, Timestamp};
 
 use super::Finding;
+use super::backlog::BacklogDetector;
 use super::light_load::LightLoadDetector;
+use super::noise::{DisturbedRound, FleetNoise};
 use super::starvation::{DiskRound, StarvationDetector, get_median};
 use crate::state::{CRITICAL_BACKLOG_MS, Evidence};
 
@@ -50,6 +52,11 @@ const BUSY_CPU_SHARE: f64 = 0.4;
 const SATURATED_CPU_SHARE: f64 = 0.9;
 /// The weight of one round in the usual rate of work.
 const USUAL_RATE_WEIGHT: f64 = 0.07;
+/// A growing backlog is judged at once only this soon after a normal round. Later it may be that of an overload.
+const MAX_ONSET_DURATION: Duration = Duration::from_millis(700);
+/// The same for a node that does less than `COLLAPSED_WORK_SHARE` of its usual work.
+const MAX_COLLAPSE_DURATION: Duration = Duration::from_secs(2);
+const COLLAPSED_WORK_SHARE: f64 = 0.5;
 /// Queues take this long to empty after an overload, a catch-up or a fleet-wide symptom.
 const EXEMPTION_DURATION: Duration = Duration::from_secs(3);
 
@@ -125,18 +132,27 @@ struct NodeRound {
     disk_requests: Ratio,
     /// The oldest backlog that waited for it.
     backlog_ms: u32,
+    /// The same, with those that waited for a link to it.
+    wait_ms: u32,
     answered_round_trips: Traffic,
     sent_segments: Traffic,
     received_segments: Traffic,
 }
 
+fn is_cpu_bound(cpu_share: f64, evidence: Evidence) -> bool {
+    match evidence {
+        Evidence::LateReplies { .. } => cpu_share >= BUSY_CPU_SHARE,
+        Evidence::SlowDisk { .. } => cpu_share >= SATURATED_CPU_SHARE,
+        _ => false,
+    }
+}
+
 impl NodeRound {
-    fn is_cpu_bound(&self, evidence: Evidence) -> bool {
-        match evidence {
-            Evidence::LateReplies { .. } => self.cpu_share >= BUSY_CPU_SHARE,
-            Evidence::SlowDisk { .. } => self.cpu_share >= SATURATED_CPU_SHARE,
-            _ => false,
-        }
+    /// Unlike `Round::find_symptom`, it makes no comparison with other nodes.
+    fn find_late_replies(&self) -> Option<Evidence> {
+        let share = self.answered_round_trips.ratio.get_value();
+        (self.answered_round_trips.affects_several_peers && share >= MIN_LATE_ROUND_TRIP_SHARE)
+            .then_some(Evidence::LateReplies { percent: (share * 100.0) as u8 })
     }
 
     /// A saturated node may finish too few requests for a symptom. Its rate of work is not the usual one.
@@ -225,12 +241,14 @@ struct SymptomPeriod {
     work: Ratio,
     /// In rounds.
     late_disk_time: f64,
+    latest_evidence: Option<Evidence>,
 }
 
 impl SymptomPeriod {
     /// Returns whether the period is now long enough to compare its work.
     fn add_round(&mut self, node: &NodeRound, evidence: Evidence) -> bool {
         self.round_count += 1;
+        self.latest_evidence = Some(evidence);
         self.work.add(node.work.part, node.work.total);
         self.late_disk_time += node.late_disk_time.get_value();
         self.severe_round_count = if evidence.is_severe() { self.severe_round_count + 1 } else { 0 };
@@ -252,7 +270,12 @@ struct NodeHistory {
     usual_work_rate: f64,
     /// Likewise, without the time under a verdict.
     usual_disk_iops: f64,
+    usual_cpu_share: f64,
+    /// Of its busiest shard, in its latest heartbeat with samples.
+    latest_cpu_share: f64,
     is_degraded: bool,
+    /// The end of its last round without late work or a backlog.
+    last_normal_at: Timestamp,
     catching_up_until: Timestamp,
     overloaded_until: Timestamp,
     catch_up_bytes: u64,
@@ -261,6 +284,14 @@ struct NodeHistory {
 impl NodeHistory {
     fn is_exempt(&self, now: Timestamp) -> bool {
         now < self.catching_up_until.max(self.overloaded_until)
+    }
+
+    /// Whether its work `rate` explains `evidence`.
+    fn is_overloaded(&self, evidence: Evidence, rate: f64, median_rate: f64) -> bool {
+        let usual_rate = self.usual_work_rate;
+        // Only a surge explains loss, because a node that is always busy loses nothing.
+        let min_usual_share = if evidence.is_loss() { OVERLOAD_FACTOR } else { SUSTAINED_WORK_SHARE };
+        rate > median_rate * OVERLOAD_FACTOR && rate > usual_rate * min_usual_share
     }
 }
 
@@ -275,6 +306,11 @@ struct WatchedLink {
 #[derive(Default)]
 pub(super) struct SymptomDetector {
     round: Round,
+    /// Of the usual rates of the nodes that worked in the last round, if they were enough for a comparison.
+    median_work_rate: Option<f64>,
+    /// That of late work, and that of loss.
+    noises: [FleetNoise; 2],
+    backlogs: BacklogDetector,
     starvation: StarvationDetector,
     light_load: LightLoadDetector,
     histories: BTreeMap<NodeId, NodeHistory>,
@@ -283,14 +319,15 @@ pub(super) struct SymptomDetector {
 }
 
 impl SymptomDetector {
-    /// The round trips of a degraded node say nothing about its peers.
+    /// Returns the evidence that cannot wait for the end of the round. The round trips of a degraded node say nothing
+    /// about its peers.
     pub fn record_statistics(
         &mut self,
         now: Timestamp,
         id: NodeId,
         is_degraded: bool,
         statistics: &NodeStatistics,
-    ) {
+    ) -> Vec<(NodeId, Evidence)> {
         let (round, history) = (&mut self.round, self.histories.entry(id).or_default());
         history.is_degraded = is_degraded;
         if std::mem::replace(&mut history.catch_up_bytes, statistics.catch_up_bytes)
@@ -298,12 +335,16 @@ impl SymptomDetector {
         {
             history.catching_up_until = now + EXEMPTION_DURATION;
         }
+        let own_share = 1.0 - f64::from(statistics.steal_percent.min(100)) / 100.0;
+        let cpu_shares = (statistics.health_samples.iter())
+            .map(|sample| own_share * sample.cpu_time_us as f64 / sample.duration_us.max(1) as f64);
+        history.latest_cpu_share = cpu_shares.reduce(f64::max).unwrap_or(history.latest_cpu_share);
         for sample in &statistics.health_samples {
             let node = round.nodes.entry(id).or_default();
             node.work.add(sample.work_bytes, sample.duration_us);
             node.disk_requests.add(sample.disk_request_count, sample.duration_us);
             node.slowest_disk = node.slowest_disk.max((sample.late_disk_time_us, sample.slowest_disk));
-            node.cpu_share = node.cpu_share.max(sample.cpu_time_us as f64 / sample.duration_us.max(1) as f64);
+            node.cpu_share = node.cpu_share.max(history.latest_cpu_share);
             if sample.work_bytes > 0 || sample.late_disk_time_us > 0 {
                 node.late_disk_time.add(sample.late_disk_time_us, sample.duration_us);
                 round.late_disk_time.add(sample.late_disk_time_us, sample.duration_us);
@@ -325,17 +366,52 @@ impl SymptomDetector {
                 peer.backlog_ms = peer.backlog_ms.max(link.backlog_age_ms);
                 peer.received_segments.add(id, link.lost_segment_count, link.segment_count);
                 if !is_degraded {
+                    peer.wait_ms = peer.wait_ms.max(link.get_wait_ms());
                     round.round_trips.add(link.late_round_trip_count, link.round_trip_count);
                     peer.answered_round_trips.add(id, link.late_round_trip_count, link.round_trip_count);
                 }
             }
         }
+        let samples = statistics.health_samples.iter();
+        let backlogs = Vec::from_iter(samples.flat_map(|sample| self.backlogs.record_sample(id, sample)));
+        Vec::from_iter(
+            backlogs.into_iter().filter_map(|(id, age_ms)| Some((id, self.judge_backlog(now, id, age_ms)?))),
+        )
     }
 
-    /// Returns the rate that one shard of `id` needs from a disk. A node that has just started has no usual rate.
+    /// Judges a node whose backlog grows, on the part of the round that has passed.
+    fn judge_backlog(&self, now: Timestamp, id: NodeId, age_ms: u32) -> Option<Evidence> {
+        let (node, history) = (self.round.nodes.get(&id)?, self.histories.get(&id)?);
+        let symptoms = &history.symptoms;
+        let evidence = self.round.find_symptom(id, node).or(symptoms.latest_evidence)?;
+        let mut work = symptoms.work;
+        work.add(node.work.part, node.work.total);
+        let is_explained = history.is_exempt(now)
+            || work.get_value() > history.usual_work_rate * OVERLOAD_FACTOR
+            || history.is_overloaded(evidence, work.get_value(), self.median_work_rate?)
+            || is_cpu_bound(history.latest_cpu_share, evidence)
+            || self.noises[usize::from(evidence.is_loss())].explains_symptom(now, id, age_ms);
+        let is_sudden = now < history.last_normal_at + MAX_ONSET_DURATION;
+        let has_collapsed = work.get_value() < history.usual_work_rate * COLLAPSED_WORK_SHARE
+            && now < history.last_normal_at + MAX_COLLAPSE_DURATION;
+        tracing::debug!(%id, %evidence, age_ms, is_sudden, has_collapsed, is_explained, "a growing backlog");
+        (!is_explained && (has_collapsed || (evidence.is_severe() && is_sudden))).then_some(evidence)
+    }
+
+    /// Returns the rate that one shard of `id` needs from a disk.
     pub fn get_needed_iops(&self, id: NodeId) -> u32 {
-        let median_iops = get_median(self.histories.values().map(|history| history.usual_disk_iops));
-        self.histories.get(&id).map_or(0.0, |history| history.usual_disk_iops).max(median_iops / 2.0) as u32
+        self.get_usual_value(id, |history| history.usual_disk_iops) as u32
+    }
+
+    /// Returns the share of a core that one shard of `id` needs.
+    pub fn get_needed_cpu_percent(&self, id: NodeId) -> u32 {
+        (self.get_usual_value(id, |history| history.usual_cpu_share) * 100.0) as u32
+    }
+
+    /// A node that has just started has no usual value, so half the median is the least.
+    fn get_usual_value(&self, id: NodeId, get_value: fn(&NodeHistory) -> f64) -> f64 {
+        let median = get_median(self.histories.values().map(get_value));
+        self.histories.get(&id).map_or(0.0, get_value).max(median / 2.0)
     }
 
     /// Returns the links that have lost segments for long, with the share in percent. Call it before `finish_round`.
@@ -349,6 +425,26 @@ impl SymptomDetector {
             percent.is_some() && !is_confirmed && ends.into_iter().all(&is_reachable)
         });
         lossy_links
+    }
+
+    fn record_noise(&mut self, now: Timestamp, round: &Round, median_rate: f64) {
+        let disturbances = Vec::from_iter(self.histories.iter().map(|(&id, history)| {
+            let disturbance = round.nodes.get(&id).and_then(|node| {
+                let evidence = round.find_symptom(id, node).or(node.find_late_replies())?;
+                let is_explained = history.is_degraded
+                    || history.is_exempt(now)
+                    || is_cpu_bound(node.cpu_share, evidence)
+                    || history.is_overloaded(evidence, node.work.get_value(), median_rate);
+                let wait = Duration::from_millis(node.wait_ms.into());
+                Some((evidence.is_loss(), DisturbedRound { wait, is_explained }))
+            });
+            (id, disturbance)
+        }));
+        for (noise, is_loss) in self.noises.iter_mut().zip([false, true]) {
+            let select_kind = |(kind, round)| (kind == is_loss).then_some(round);
+            noise
+                .finish_round(now, disturbances.iter().map(|(id, round)| (*id, round.and_then(select_kind))));
+        }
     }
 
     /// Returns the nodes that have a symptom. Forgets those for which `is_reachable` is false.
@@ -368,6 +464,9 @@ impl SymptomDetector {
         let usual_rates =
             Vec::from_iter(working_nodes.filter_map(|(id, _)| Some(self.histories.get(id)?.usual_work_rate)));
         let median_rate = get_median(usual_rates.iter().copied());
+        self.median_work_rate = (usual_rates.len() > MIN_REFERENCE_COUNT).then_some(median_rate);
+        self.backlogs.retain_nodes(&is_reachable);
+        self.record_noise(now, &round, median_rate);
         let mut findings = BTreeMap::new();
         for (&id, node) in &round.nodes {
             let history = self.histories.entry(id).or_default();
@@ -380,8 +479,13 @@ impl SymptomDetector {
                 } else if node.work.total > 0 && !node.has_late_work() {
                     history.usual_work_rate +=
                         (node.work.get_value() - history.usual_work_rate) * USUAL_RATE_WEIGHT;
+                    if node.wait_ms == 0 {
+                        history.last_normal_at = now;
+                    }
                     // A catch-up takes all that a disk has to spare, which its probe must not require.
                     if !history.is_degraded && !history.is_exempt(now) {
+                        history.usual_cpu_share +=
+                            (node.cpu_share - history.usual_cpu_share) * USUAL_RATE_WEIGHT;
                         history.usual_disk_iops += (node.disk_requests.get_value() * 1e6
                             - history.usual_disk_iops)
                             * USUAL_RATE_WEIGHT;
@@ -405,14 +509,18 @@ impl SymptomDetector {
                 let is_exempt =
                     history.is_exempt(now) && !is_excessive && !(history.is_degraded && evidence.is_severe());
                 tracing::debug!(%id, %evidence, rate, usual_rate, median_rate, node.cpu_share, is_exempt, "a symptom");
-                let is_overloaded =
-                    rate > median_rate * OVERLOAD_FACTOR && rate > usual_rate * SUSTAINED_WORK_SHARE;
-                // Only a surge explains loss, because a node that is always busy loses nothing.
-                let is_surge = rate > usual_rate * OVERLOAD_FACTOR;
-                if (is_overloaded && (is_surge || !evidence.is_loss())) || node.is_cpu_bound(evidence) {
+                if history.is_overloaded(evidence, rate, median_rate)
+                    || is_cpu_bound(node.cpu_share, evidence)
+                {
                     history.overloaded_until = now + EXEMPTION_DURATION;
-                } else if !is_exempt && usual_rates.len() > MIN_REFERENCE_COUNT {
-                    if !history.symptoms.is_conclusive() {
+                } else if !is_exempt && self.median_work_rate.is_some() {
+                    let is_noise = !history.is_degraded
+                        && self.noises[usize::from(evidence.is_loss())].explains_symptom(
+                            now,
+                            id,
+                            node.wait_ms,
+                        );
+                    if is_noise || !history.symptoms.is_conclusive() {
                         continue;
                     }
                     findings.insert(id, Finding::Confirmed(evidence));
@@ -448,7 +556,7 @@ mod tests {
     use super::*;
 
     /// Node 1 of 8 works at `rates[0]` times the rate of the others, and then answers late at `rates[1]`.
-    fn is_late_node_confirmed(rates: [f64; 2], cpu_share: f64) -> bool {
+    fn is_late_node_confirmed(rates: [f64; 2], cpu_share: f64, steal_percent: u32) -> bool {
         let mut detector = SymptomDetector::default();
         (0..120).any(|round_index| {
             let (now, is_late) = (Duration::from_millis(200) * round_index, round_index >= 100);
@@ -466,7 +574,11 @@ mod tests {
                     links: links.collect(),
                     ..HealthSample::default()
                 };
-                let statistics = NodeStatistics { health_samples: vec![sample], ..NodeStatistics::default() };
+                let statistics = NodeStatistics {
+                    health_samples: vec![sample],
+                    steal_percent,
+                    ..NodeStatistics::default()
+                };
                 detector.record_statistics(now, NodeId(id), false, &statistics);
             }
             detector.finish_round(now, |_| true).values().any(|finding| *finding != Finding::Inconclusive)
@@ -475,10 +587,11 @@ mod tests {
 
     #[test]
     fn late_node_is_faulty_only_if_its_load_explains_nothing() {
-        assert!(is_late_node_confirmed([1.0, 1.0], 0.1));
-        assert!(is_late_node_confirmed([4.0, 2.0], 0.1));
-        assert!(!is_late_node_confirmed([1.0, 1.0], 0.95));
-        assert!(!is_late_node_confirmed([1.0, 3.0], 0.1));
-        assert!(!is_late_node_confirmed([2.0, 2.0], 0.1));
+        assert!(is_late_node_confirmed([1.0, 1.0], 0.1, 0));
+        assert!(is_late_node_confirmed([4.0, 2.0], 0.1, 0));
+        assert!(is_late_node_confirmed([1.0, 1.0], 0.95, 70));
+        assert!(!is_late_node_confirmed([1.0, 1.0], 0.95, 0));
+        assert!(!is_late_node_confirmed([1.0, 3.0], 0.1, 0));
+        assert!(!is_late_node_confirmed([2.0, 2.0], 0.1, 0));
     }
 }

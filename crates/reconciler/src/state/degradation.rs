@@ -122,16 +122,21 @@ pub(crate) struct Degradation {
     pub switchover_deadline: Option<Timestamp>,
     /// The requests a second from each shard that a slow disk must serve in its probe.
     pub probe_iops: u32,
+    /// The share of a core that each shard of a slow node must use in its probe.
+    pub probe_cpu_percent: u32,
 }
 
 impl Degradation {
     pub fn build_peer_view(self) -> PeerDegradation {
         let slow_disk = self.evidence.get_slow_disk();
-        let is_disk_probed = slow_disk.is_some() && matches!(self.stage, Stage::Probing { .. });
+        let is_probing = matches!(self.stage, Stage::Probing { .. });
+        // A node that is short of CPU may also show as a slow disk.
+        let is_cpu_probed = is_probing && self.single_disk.is_none() && !self.evidence.is_loss();
         PeerDegradation {
             is_limited_to_disk: self.single_disk.is_some(),
             disk: slow_disk.unwrap_or_default(),
-            probe_iops: if is_disk_probed { self.probe_iops } else { 0 },
+            probe_iops: if is_probing && slow_disk.is_some() { self.probe_iops } else { 0 },
+            probe_cpu_percent: if is_cpu_probed { self.probe_cpu_percent } else { 0 },
         }
     }
 }

@@ -40,6 +40,7 @@ pub struct Replicator<S> {
     next_probe: Timestamp,
     /// The requests that each disk had finished at the last probe.
     probed_request_counts: BTreeMap<DiskKey, u64>,
+    probe_cpu_percent: u32,
     copy_scheduler: CopyScheduler,
     connection_sources: FxHashMap<ConnectionId, NodeId>,
     /// Replicas that failed before they were assigned.
@@ -63,6 +64,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             next_tick: None,
             next_probe: Timestamp::ZERO,
             probed_request_counts: BTreeMap::new(),
+            probe_cpu_percent: 0,
             copy_scheduler: CopyScheduler::default(),
             connection_sources: FxHashMap::default(),
             failed_replicas: FxHashSet::default(),
@@ -71,6 +73,11 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             are_links_outdated: false,
             context: Context::new(config, store),
         }
+    }
+
+    /// Returns the share of a core that the shard must use for its node's probe.
+    pub fn get_probe_cpu_percent(&self) -> u32 {
+        self.probe_cpu_percent
     }
 
     pub fn get_store(&self) -> &S {

@@ -159,6 +159,17 @@ fn disk_that_keeps_up_with_batched_writes_but_not_with_its_usual_rate_fails_its_
 }
 
 #[test]
+fn disk_that_falls_behind_is_excluded_before_a_request_takes_400_ms() {
+    check_fleet(NODE_COUNT, |world| {
+        world.set_disk_iops(FAULTY_NODE, DiskKey::DataDirectory, Some(40));
+        run_load(world, None, 2)?;
+        assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+        world.set_disk_iops(FAULTY_NODE, DiskKey::DataDirectory, None);
+        world.check_no_error_within(MILLISECOND * 400)
+    });
+}
+
+#[test]
 fn node_that_loses_packets_both_ways_is_excluded_within_two_seconds() {
     check_fleet(NODE_COUNT, |world| {
         run_load(world, Some(Fault::TwoWayLoss), 2)?;

@@ -7,6 +7,7 @@ mod gray_failures;
 mod histories;
 mod host_clones;
 mod low_redundancy;
+mod noisy_fleet;
 mod overload;
 mod random;
 mod safeguards;
