@@ -6,14 +6,19 @@
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
-/// From `linux/tcp.h`, since Linux 6.15.
+/// From `linux/tcp.h`.
+const TCP_THIN_LINEAR_TIMEOUTS: libc::c_int = 16;
+/// Likewise, since Linux 6.15.
 const TCP_RTO_MIN_US: libc::c_int = 45;
 /// In order of preference. Linux refuses a value that rounds up to less than two timer ticks.
 const MINIMUM_RTOS_US: [libc::c_int; 2] = [5_000, 20_000];
 
 /// Sets `TCP_NODELAY`, and lowers the minimum RTO if the kernel has `TCP_RTO_MIN_US`.
 pub fn set_latency_options(socket: &impl AsFd) -> io::Result<()> {
-    lower_minimum_rto(socket.as_fd());
+    // The RTO then does not double while under four segments are in flight, for the first six timeouts.
+    if lower_minimum_rto(socket.as_fd()) {
+        set_option(socket.as_fd(), TCP_THIN_LINEAR_TIMEOUTS, 1)?;
+    }
     socket2::SockRef::from(socket).set_tcp_nodelay(true)
 }
 
@@ -26,15 +31,16 @@ pub fn has_minimum_rto_option() -> io::Result<bool> {
 /// Returns whether the kernel took one of `MINIMUM_RTOS_US`.
 fn lower_minimum_rto(socket: BorrowedFd) -> bool {
     cfg!(target_os = "linux")
-        && MINIMUM_RTOS_US.into_iter().any(|timeout_us| set_minimum_rto(socket, timeout_us).is_ok())
+        && MINIMUM_RTOS_US
+            .into_iter()
+            .any(|timeout_us| set_option(socket, TCP_RTO_MIN_US, timeout_us).is_ok())
 }
 
 #[allow(unsafe_code)]
-fn set_minimum_rto(socket: BorrowedFd, timeout_us: libc::c_int) -> io::Result<()> {
-    let (value, length) =
-        (std::ptr::from_ref(&timeout_us).cast(), size_of_val(&timeout_us) as libc::socklen_t);
+fn set_option(socket: BorrowedFd, option: libc::c_int, value: libc::c_int) -> io::Result<()> {
+    let (value, length) = (std::ptr::from_ref(&value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: `socket` is open, and `value` points to `length` readable bytes during the call.
-    match unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) } {
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, value, length) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }

@@ -78,9 +78,12 @@ impl SegmentCounter {
 /// Returns `None` unless the oldest unacknowledged segment has timed out. A peer whose window is full is not silent.
 pub(crate) fn find_silence(socket: BorrowedFd) -> Option<LinkSilence> {
     let info = read_tcp_info(socket).ok()?;
-    let [_state, _congestion_state, timeout_count, _probe_count] = info[0].to_ne_bytes();
+    let [_state, _congestion_state, retransmission_count, _probe_count] = info[0].to_ne_bytes();
+    let [backoff_count, ..] = info[1].to_ne_bytes();
+    // Seven linear timeouts take as long as three that double.
+    let timeout_count = backoff_count.max((u32::from(retransmission_count) + 1).ilog2() as u8);
     let duration = Duration::from_millis(info[LAST_ACK_RECV_INDEX].into());
-    (timeout_count > 0).then_some(LinkSilence { duration, timeout_count })
+    (retransmission_count > 0).then_some(LinkSilence { duration, timeout_count })
 }
 
 #[allow(unsafe_code)]
