@@ -3,7 +3,7 @@
 //! Linux retries a command on another path only after a socket error or a Keep Alive timeout, however
 //! early the failover was. The monitor causes the socket error. It aborts a node's connections only if
 //!
-//! 1. the node has left a Keep Alive unanswered for its `SilenceThreshold`, and
+//! 1. the node has left a Keep Alive unanswered for its `SilenceThreshold` or `MAX_ABORT_DELAY`, and
 //! 2. a namespace that is optimized there is also optimized on a node that is not silent,
 //!
 //! and both hold in two consecutive checks. A switchover meets neither for that long: the old target
@@ -31,6 +31,8 @@ use crate::{Kernel, Sysfs};
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval between checks of the ANA states, which are read only while a node is silent.
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// A noisy link delays a report, but not the abort, for which the controller has already decided.
+const MAX_ABORT_DELAY: Duration = Duration::from_millis(750);
 
 struct KeepAlive {
     sent_at: Instant,
@@ -38,6 +40,16 @@ struct KeepAlive {
     /// Finishes with the round-trip time when the node answers, or without if the kernel cancels the command.
     task: JoinHandle<Option<Duration>>,
     is_abort_attempted: bool,
+}
+
+impl KeepAlive {
+    fn get_abort_time(&self) -> Instant {
+        self.silent_at.min(self.sent_at + MAX_ABORT_DELAY)
+    }
+
+    fn is_overdue(&self) -> bool {
+        Instant::now() >= self.get_abort_time() && !self.task.is_finished()
+    }
 }
 
 pub(crate) struct PathMonitor<K> {
@@ -92,7 +104,7 @@ impl<K: Kernel> PathMonitor<K> {
             }
             let check_times = (self.keep_alives.values())
                 .filter(|keep_alive| !keep_alive.is_abort_attempted)
-                .map(|keep_alive| keep_alive.silent_at.max(now + CHECK_INTERVAL));
+                .map(|keep_alive| keep_alive.get_abort_time().max(now + CHECK_INTERVAL));
             sleep_until(check_times.fold(next_send_at, Instant::min)).await;
         }
     }
@@ -131,6 +143,10 @@ impl<K: Kernel> PathMonitor<K> {
                 KeepAlive { sent_at, silent_at: sent_at + threshold, task, is_abort_attempted: false }
             });
         }
+    }
+
+    fn is_overdue(&self, controller: &NvmeController) -> bool {
+        self.keep_alives.get(&controller.name).is_some_and(KeepAlive::is_overdue)
     }
 
     fn is_silent(&self, controller: &NvmeController) -> bool {
@@ -181,7 +197,7 @@ impl<K: Kernel> PathMonitor<K> {
     ) -> Option<(String, &'a NvmeController)> {
         let silent = self.sysfs.refresh_controller(silent)?;
         let devices: BTreeSet<&str> = silent.iter_served_paths().map(|path| path.device.as_str()).collect();
-        controllers.iter().filter(|other| other.name != silent.name && !self.is_silent(other)).find_map(
+        controllers.iter().filter(|other| other.name != silent.name && !self.is_overdue(other)).find_map(
             |other| {
                 let mut shared_paths =
                     other.paths.iter().filter(|path| devices.contains(path.device.as_str()));
@@ -195,7 +211,7 @@ impl<K: Kernel> PathMonitor<K> {
         let previous_names = std::mem::take(&mut self.superseded_names);
         for controller in controllers {
             let NvmeController { name, address, .. } = controller;
-            if !self.is_silent(controller) || self.keep_alives[name].is_abort_attempted {
+            if !self.is_overdue(controller) || self.keep_alives[name].is_abort_attempted {
                 continue;
             }
             let Some((device, successor)) = self.find_successor(controller, controllers) else { continue };
@@ -219,6 +235,21 @@ impl<K: Kernel> PathMonitor<K> {
                      this needs CAP_NET_ADMIN, the tcp_diag module and CONFIG_INET_DIAG_DESTROY"
                 ),
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn long_silence_threshold_does_not_delay_the_abort() {
+        for (threshold_ms, expected_ms) in [(400, 400), (2000, 750)] {
+            let (sent_at, task) = (Instant::now(), tokio::spawn(std::future::pending()));
+            let silent_at = sent_at + Duration::from_millis(threshold_ms);
+            let keep_alive = KeepAlive { sent_at, silent_at, task, is_abort_attempted: false };
+            assert_eq!((keep_alive.get_abort_time() - sent_at).as_millis(), expected_ms);
         }
     }
 }
