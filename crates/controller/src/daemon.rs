@@ -24,6 +24,7 @@ use crate::store::{Backend, Election, Leadership, Maintenance, Records, Standby,
 use crate::{Config, RunArgs, http, node_stream};
 
 const WORKER_THREAD_COUNT: usize = 2;
+const STREAM_THREAD_COUNT: usize = 4;
 /// All nodes connect at once after an election.
 const LISTEN_BACKLOG: u32 = 4096;
 const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -59,6 +60,8 @@ pub struct Controller {
     stop_sender: watch::Sender<bool>,
     supervisor: JoinHandle<Result<()>>,
     _http_runtime: Runtime,
+    /// Separate, so that no commit or lease renewal queues behind the messages of every node.
+    _stream_runtime: Runtime,
     control_runtime: Runtime,
 }
 
@@ -68,9 +71,11 @@ impl Controller {
         let credentials = (config.tls_directory.as_deref())
             .map(|directory| Credentials::load_for(&TlsFiles::in_directory(directory), &Identity::Controller))
             .transpose()?;
-        let (control_runtime, http_runtime) = (build_runtime("control")?, build_runtime("http")?);
+        let control_runtime = build_runtime("control", WORKER_THREAD_COUNT)?;
+        let http_runtime = build_runtime("http", WORKER_THREAD_COUNT)?;
+        let stream_runtime = build_runtime("streams", STREAM_THREAD_COUNT)?;
         let api_listener = bind_listener(&http_runtime, config.api_listen)?;
-        let node_listener = bind_listener(&control_runtime, config.node_listen)?;
+        let node_listener = bind_listener(&stream_runtime, config.node_listen)?;
         let (api_address, node_address) = (api_listener.local_addr()?, node_listener.local_addr()?);
         let backend = config.store.open_backend()?;
         let detector = Arc::new(RestoreDetector::open(config.data_directory.as_deref())?);
@@ -93,7 +98,7 @@ impl Controller {
             store_health,
             certificates.clone(),
         ));
-        control_runtime.spawn(accept_connections(
+        stream_runtime.spawn(accept_connections(
             node_listener,
             node_stream::MAX_STREAM_COUNT,
             move |socket| {
@@ -124,6 +129,7 @@ impl Controller {
             stop_sender,
             supervisor,
             _http_runtime: http_runtime,
+            _stream_runtime: stream_runtime,
             control_runtime,
         })
     }
@@ -140,9 +146,9 @@ impl Controller {
     }
 }
 
-fn build_runtime(thread_name: &str) -> std::io::Result<Runtime> {
+fn build_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<Runtime> {
     tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(WORKER_THREAD_COUNT)
+        .worker_threads(thread_count)
         .thread_name(thread_name)
         .enable_all()
         .build()

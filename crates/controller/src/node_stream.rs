@@ -138,14 +138,14 @@ async fn send_messages(
     // The first message is the snapshot or a refusal. Encoding it waits for no peer.
     let Some((first_message, join_permit)) = queue.recv().await else { return Ok(()) };
     inspect_message(&first_message);
-    sink.feed(first_message).await?;
+    sink.feed(*first_message).await?;
     drop(join_permit);
     sink.flush().await?;
     // The buffer would keep the snapshot's size for the life of the stream.
     *sink.write_buffer_mut() = BytesMut::new();
     sink.send_all(
         &mut futures::stream::poll_fn(|context| queue.poll_recv(context))
-            .map(|(message, _)| message)
+            .map(|(message, _)| *message)
             .inspect(inspect_message)
             .map(Ok),
     )

@@ -48,7 +48,7 @@ impl FoundDisks {
     pub fn apply_update(&mut self, update: &Update, outputs: &mut VecDeque<Output>) {
         let node = self.membership.map(|(_, node)| node);
         if let Some(peer) = update.peers.iter().find(|peer| Some(peer.id) == node) {
-            self.own_entry = Some(peer.clone());
+            self.own_entry = Some(Peer::clone(peer));
             self.update_admitted_disks(outputs);
         }
     }

@@ -204,7 +204,7 @@ mod tests {
     fn build_update(revision: u64) -> ControllerMessage {
         let peer = Peer { id: NodeId(revision as u32), ..Peer::default() };
         let revision = StoreRevision(revision);
-        ControllerMessage::Update(Update { revision, peers: vec![peer], ..Update::default() })
+        ControllerMessage::Update(Update { revision, peers: vec![peer.into()], ..Update::default() })
     }
 
     fn start_save(tracker: &mut InventoryTracker, now: Timestamp) -> Option<StoreRevision> {

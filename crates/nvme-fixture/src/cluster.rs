@@ -261,8 +261,8 @@ impl MemoryCluster {
         for node in (0..self.targets.len()).filter(|node| !self.isolated_nodes.contains(node)) {
             let id = NodeId(node as u32);
             let update = Update {
-                peers: peers.clone(),
-                hosts: path_nodes.get(&id).map(|_| host.clone()).into_iter().collect(),
+                peers: peers.iter().cloned().map(Into::into).collect(),
+                hosts: path_nodes.get(&id).map(|_| host.clone().into()).into_iter().collect(),
                 assignments: (records.iter().filter(|record| record.find_member(id).is_some()))
                     .map(|record| Assignment { record: record.clone(), should_prepare: false })
                     .collect(),

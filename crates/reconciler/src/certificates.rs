@@ -111,7 +111,7 @@ pub fn describe_rejoin_risk(cluster: &ClusterState, id: NodeId) -> Option<String
     let describe_peer = |other: &Node| {
         other.observed.credentials.as_ref()?;
         describe_expiry(get_node_certificate(cluster, other)?)
-            .filter(|_| !other.index.volumes.is_disjoint(&node.index.volumes))
+            .filter(|_| other.index.volumes.iter().any(|id| node.index.volumes.contains(id)))
     };
     let cause = find_file_fault(cluster, node)
         .or_else(|| describe_expiry(own))

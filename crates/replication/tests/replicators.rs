@@ -99,7 +99,10 @@ impl Cluster {
             replication_endpoint: Default::default(),
             nvme_endpoint: Default::default(),
         };
-        let snapshot = Update { peers: (0..NODE_COUNT).map(build_peer).collect(), ..Default::default() };
+        let snapshot = Update {
+            peers: (0..NODE_COUNT).map(|index| build_peer(index).into()).collect(),
+            ..Default::default()
+        };
         let disks: Vec<_> = (0..NODE_COUNT).map(|_| MemoryDisk::new(1)).collect();
         let start_replicator = |node: u32| {
             let store = open_store(&disks[node as usize]);

@@ -21,6 +21,9 @@ const NO_QUERY: &[(); 0] = &[];
 /// The controller sends a line at least every 5 s.
 const WATCH_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// The leader holds a page twice, as views and as JSON, which takes 1.4 KB for each volume.
+const VOLUME_PAGE_SIZE: usize = 2_000;
+
 impl Client {
     pub async fn get_cluster(&self) -> Result<ClusterSummary> {
         self.get_json(&["cluster"], NO_QUERY).await
@@ -46,7 +49,7 @@ impl Client {
     }
 
     pub async fn list_volumes(&self, query: &VolumeQuery) -> Result<Vec<Volume>> {
-        let limit = query.limit.or(Some(limits::MAX_PAGE_SIZE));
+        let limit = query.limit.or(Some(VOLUME_PAGE_SIZE));
         let build_query = |after: Option<String>| VolumeQuery {
             after: after.or(query.after.clone()),
             limit,

@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Bound;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use voldrain_api::limits::{MAX_EVENT_COUNT, MAX_RETAINED_EVENT_COUNT};
@@ -58,7 +59,7 @@ struct Chunk {
 #[derive(Default)]
 pub struct EventLog {
     /// The union of the rings, with the events of the transaction in flight.
-    events: BTreeMap<u64, Event>,
+    events: BTreeMap<u64, Arc<Event>>,
     /// The chunks of each layout, oldest first. None is empty.
     rings: [VecDeque<Chunk>; LAYOUTS.len()],
     committed_sequence: u64,
@@ -108,7 +109,7 @@ impl EventLog {
             if let Some(volume) = event.volume.as_ref().filter(|_| event.is_move()) {
                 self.unmeasured_moves.insert(volume.clone(), sequence);
             }
-            self.events.insert(sequence, event.clone());
+            self.events.insert(sequence, event.clone().into());
             for ring_index in (0..LAYOUTS.len()).filter(|&index| (LAYOUTS[index].is_member)(event)) {
                 changed_slots.insert((ring_index, self.append_to_ring(ring_index, sequence)));
             }
@@ -145,10 +146,10 @@ impl EventLog {
         ring.push_back(Chunk { slot, sequences: vec![sequence] });
         for sequence in replaced.into_iter().flat_map(|chunk| chunk.sequences) {
             if self.rings.iter().all(|ring| find_chunk(ring, sequence).is_none())
-                && let Some(Event { volume: Some(volume), .. }) = self.events.remove(&sequence)
-                && self.unmeasured_moves.get(&volume) == Some(&sequence)
+                && let Some(Event { volume: Some(volume), .. }) = self.events.remove(&sequence).as_deref()
+                && self.unmeasured_moves.get(volume) == Some(&sequence)
             {
-                self.unmeasured_moves.remove(&volume);
+                self.unmeasured_moves.remove(volume);
             }
         }
         slot
@@ -170,7 +171,7 @@ impl EventLog {
     pub fn record_pause(&mut self, pause: &Pause) {
         if let Some(event) =
             self.unmeasured_moves.get(&pause.volume_name).and_then(|id| self.events.get_mut(id))
-            && pause.add_to_event(event)
+            && pause.add_to_event(Arc::make_mut(event))
         {
             self.amended_sequences.insert(event.sequence);
             self.unmeasured_moves.remove(&pause.volume_name);
@@ -196,7 +197,7 @@ impl EventLog {
         let last = self.committed_sequence;
         self.events
             .range((Bound::Excluded(sequence.min(last)), Bound::Included(last)))
-            .map(|(_, event)| event)
+            .map(|(_, event)| &**event)
     }
 }
 

@@ -13,7 +13,8 @@ use crate::report::Reports;
 use crate::restore::encode_backup;
 use crate::store::Leadership;
 
-pub type QueuedMessage = (ControllerMessage, Option<OwnedSemaphorePermit>);
+/// Boxed, because each node's channel allocates its slots in blocks of 32.
+pub type QueuedMessage = (Box<ControllerMessage>, Option<OwnedSemaphorePermit>);
 
 /// Dropping it closes the stream.
 pub struct NodeSender {

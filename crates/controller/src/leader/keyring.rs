@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use uuid::Uuid;
 use voldrain_reconciler::{HostRecord, Reconciler, Record, RecordKey, StreamId, Transaction};
 use voldrain_types::HostId;
-use voldrain_types::control::{AcceptedSecrets, HostSecret, SecretKey, Update};
+use voldrain_types::control::{AcceptedSecrets, HostEntry, HostSecret, SecretKey, Update};
 
 use super::secret_cipher::{SecretCipher, get_key_id};
 
@@ -136,13 +136,15 @@ impl Keyring {
             *state = StreamKeys::Received(self.ciphers.len());
             update.secret_keys = self.ciphers.iter().map(|cipher| cipher.key).collect();
         }
-        for secrets in update.hosts.iter_mut().flat_map(|host| &mut host.secret) {
-            for secret in iter_secrets(secrets) {
+        for host in &mut update.hosts {
+            let Some(mut secrets) = host.secret.clone() else { continue };
+            for secret in iter_secrets(&mut secrets) {
                 if let Some(clear_text) = self.ciphers.iter().find_map(|cipher| cipher.decrypt(secret)) {
                     *secret = clear_text;
                 }
             }
             secrets.previous.take_if(|previous| get_key_id(previous).is_some());
+            *host = HostEntry { secret: Some(secrets), ..HostEntry::clone(host) }.into();
         }
     }
 

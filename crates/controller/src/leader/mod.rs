@@ -107,6 +107,16 @@ pub struct Leader {
     commits: JoinSet<Result<Duration, StoreError>>,
 }
 
+/// A record of a kind that a newer release added is skipped, and stays in the store unchanged.
+fn decode_records(values: Records) -> anyhow::Result<Vec<Record>> {
+    let mut records = Vec::with_capacity(values.len());
+    for (key, value) in values {
+        records
+            .extend(Record::decode_known(&value).with_context(|| format!("cannot load the record {key:?}"))?);
+    }
+    Ok(records)
+}
+
 impl Leader {
     pub fn load(
         config: &Config,
@@ -119,15 +129,7 @@ impl Leader {
     ) -> anyhow::Result<(Self, LeaderHandle)> {
         let events = EventLog::extract_from(&mut records)?;
         let stored_reports = StoredReport::extract_all(&mut records);
-        let mut records: Vec<Record> = records
-            .into_iter()
-            // A record of a kind that a newer release added stays in the store, unchanged.
-            .filter_map(|(key, value)| {
-                Record::decode_known(&value)
-                    .with_context(|| format!("cannot load the record {key:?}"))
-                    .transpose()
-            })
-            .collect::<anyhow::Result<_>>()?;
+        let mut records = decode_records(records)?;
         if records.is_empty() {
             records.push(Record::Cluster(ClusterRecord::new(uuid::Uuid::new_v4())));
         }
@@ -336,7 +338,7 @@ impl Leader {
                 {
                     self.state.keyring.complete_update(stream, update);
                 }
-                if let Err(error) = sender.queue.try_send((message, sender.join_permit.take())) {
+                if let Err(error) = sender.queue.try_send((Box::new(message), sender.join_permit.take())) {
                     if matches!(error, mpsc::error::TrySendError::Full(_)) {
                         tracing::warn!(stream = stream.0, "closing the stream of a node that does not read");
                     }

@@ -17,7 +17,7 @@ const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("voldrain");
 const FILLER_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("filler");
 const PAGE_BYTES: usize = 4096;
 /// The records are read once and then live in the reconciler, so a large cache would only duplicate them.
-const CACHE_BYTES: usize = 16 << 20;
+const CACHE_BYTES: usize = 2 << 20;
 
 pub struct EmbeddedBackend {
     database: Arc<Database>,

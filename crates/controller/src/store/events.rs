@@ -1,5 +1,7 @@
 //! The encoding of a chunk of the event log.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use voldrain_api as api;
 use voldrain_schema::{DecodeError, Schema, define_schema};
@@ -7,7 +9,7 @@ use voldrain_schema::{DecodeError, Schema, define_schema};
 pub const EVENT_KEY_PREFIX: &str = "events/";
 
 struct EventChunk {
-    events: Vec<api::Event>,
+    events: Vec<Arc<api::Event>>,
 }
 
 define_schema! {
@@ -28,11 +30,11 @@ define_schema! {
     }
 }
 
-pub fn encode_events(events: Vec<api::Event>) -> Bytes {
+pub fn encode_events(events: Vec<Arc<api::Event>>) -> Bytes {
     Chunk::encode_value(&EventChunk { events }).into()
 }
 
-pub fn decode_events(value: &[u8]) -> Result<Vec<api::Event>, DecodeError> {
+pub fn decode_events(value: &[u8]) -> Result<Vec<Arc<api::Event>>, DecodeError> {
     Chunk::decode_value(value).map(|chunk: EventChunk| chunk.events)
 }
 
@@ -42,7 +44,7 @@ mod tests {
 
     #[test]
     fn fuzzed_events_round_trip_or_are_rejected() {
-        let encode = |events: &Vec<api::Event>| encode_events(events.clone()).into();
+        let encode = |events: &Vec<Arc<api::Event>>| encode_events(events.clone()).into();
         voldrain_fuzz::fuzz_round_trip(10_000, &[], encode, |input| decode_events(input).ok());
     }
 }

@@ -11,17 +11,18 @@ pub(super) async fn read_records(store: &ChecksummedStore) -> Result<(Head, Reco
     let values = store.scan_keys().await?;
     let get_value = |key: &str| values.get(key).map(Bytes::as_ref);
     let head = Head::decode(get_value(HEAD_KEY))?;
-    // Copying releases the large response buffers, which one surviving value would pin.
-    let records = values.iter().filter_map(|(key, value)| {
-        Some((key.strip_prefix(RECORD_PREFIX)?.to_owned(), Bytes::copy_from_slice(value)))
-    });
-    let mut records = records.collect();
+    let mut unflushed_writes = Vec::new();
     for sequence in list_unflushed_sequences(get_value(CHECKPOINT_KEY), head)? {
         let key = get_log_key(sequence);
         let entry =
             LogEntry::decode(get_value(&key), sequence).ok_or_else(|| StoreError::new_corrupt_key(&key))?;
-        apply_writes(&mut records, entry.writes);
+        unflushed_writes.extend(entry.writes);
     }
+    // Copying releases the large response buffers, which one surviving value would pin.
+    let mut records = Records::from_iter(values.into_iter().filter_map(|(key, value)| {
+        Some((key.strip_prefix(RECORD_PREFIX)?.to_owned(), Bytes::copy_from_slice(&value)))
+    }));
+    apply_writes(&mut records, unflushed_writes);
     head.digest.check(Digest::from_records(&records))?;
     Ok((head, records))
 }

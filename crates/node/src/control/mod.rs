@@ -56,7 +56,7 @@ struct ClusterView {
 
 impl ClusterView {
     fn apply_update(&mut self, update: &Update) {
-        self.peers.extend(update.peers.iter().map(|peer| (peer.id, peer.clone())));
+        self.peers.extend(update.peers.iter().map(|peer| (peer.id, Peer::clone(peer))));
         for node in &update.removed_peers {
             self.peers.remove(node);
         }

@@ -13,7 +13,7 @@ use crate::fixture::*;
 
 fn set_secret(fixture: &mut Fixture, text: String) {
     let host = HostEntry { secret: Some(HostSecret(text).into()), ..create_host(HOST) };
-    fixture.apply_update(Update { hosts: vec![host], ..Update::default() });
+    fixture.apply_update(Update { hosts: vec![host.into()], ..Update::default() });
 }
 
 fn open_unauthenticated_queue(fixture: &mut Fixture, queue_id: u16) -> ConnectionKey {
@@ -95,7 +95,7 @@ fn starting_node_refuses_without_do_not_retry() {
 fn host_reaches_neither_the_subsystem_nor_the_namespaces_of_another() {
     let (mut fixture, _) = Fixture::new_serving();
     let other = create_host(HostId(2));
-    fixture.apply_update(Update { hosts: vec![other.clone()], ..Update::default() });
+    fixture.apply_update(Update { hosts: vec![other.clone().into()], ..Update::default() });
     for host_nqn in [&other.host_nqn, "nqn.test:unknown"] {
         let key = fixture.open_queue(host_nqn, SUBSYSTEM_NQN, 0);
         assert_eq!(fixture.receive_completion(key).status, Status::CONNECT_INVALID_HOST);
@@ -186,7 +186,7 @@ fn removal_of_the_secret_ends_the_association_only_on_an_untrusted_network() {
         fixture.allows_unauthenticated_host = is_trusted;
         set_secret(&mut fixture, secret.to_text());
         let queues = connect_with_secret(&mut fixture, &secret);
-        fixture.apply_update(Update { hosts: vec![create_host(HOST)], ..Update::default() });
+        fixture.apply_update(Update { hosts: vec![create_host(HOST).into()], ..Update::default() });
         assert_eq!(fixture.is_closed(queues.io), !is_trusted);
     }
 }
@@ -210,7 +210,7 @@ fn start_rotation(fixture: &mut Fixture, previous: &Secret, current: &Secret) {
         previous: Some(HostSecret(previous.to_text())),
     };
     let host = HostEntry { secret: Some(secret), ..create_host(HOST) };
-    fixture.apply_update(Update { hosts: vec![host], ..Update::default() });
+    fixture.apply_update(Update { hosts: vec![host.into()], ..Update::default() });
 }
 
 #[test]
@@ -260,7 +260,7 @@ fn clone_with_the_same_identifier_is_refused_and_reported_until_it_stops() {
     // A new leader must hear of it too.
     fixture.events.clear();
     let snapshot =
-        Update { hosts: vec![create_host(HOST)], ..assign_record(create_record(VOLUME, HOST, NSID)) };
+        Update { hosts: vec![create_host(HOST).into()], ..assign_record(create_record(VOLUME, HOST, NSID)) };
     fixture.target.handle_snapshot(fixture.now, &snapshot);
     fixture.process();
     assert_eq!(fixture.get_host_status().conflicting_addresses.len(), 2);
@@ -327,7 +327,7 @@ fn identifier_from_a_file_is_admitted_only_from_a_recorded_address() {
     let create_initiator = |address: &str| Initiator { id, addresses: vec![address.into()] };
     let host =
         HostEntry { admission: HostAdmission::Only(create_initiator("192.0.2.1")), ..create_host(HOST) };
-    fixture.target.handle_update(fixture.now, &Update { hosts: vec![host], ..Update::default() });
+    fixture.target.handle_update(fixture.now, &Update { hosts: vec![host.into()], ..Update::default() });
     (fixture.host_identifier, fixture.source_address) = (id, [192, 0, 2, 2].into());
     let clone = fixture.open_queue(HOST_NQN, SUBSYSTEM_NQN, 0);
     assert_eq!(fixture.get_host_status().candidates, [create_initiator("192.0.2.2")]);
@@ -342,7 +342,7 @@ fn identifier_from_a_file_is_admitted_only_from_a_recorded_address() {
 fn ambiguous_initiator_keeps_its_association_and_gets_no_new_one() {
     let mut fixture = Fixture::new();
     let set_ambiguous = |fixture: &mut Fixture, is_initiator_ambiguous| {
-        let hosts = vec![HostEntry { is_initiator_ambiguous, ..create_host(HOST) }];
+        let hosts = vec![HostEntry { is_initiator_ambiguous, ..create_host(HOST) }.into()];
         fixture.target.handle_update(fixture.now, &Update { hosts, ..Update::default() });
         fixture.process();
     };
@@ -361,7 +361,10 @@ fn create_owned_host(probe_number: Option<u64>) -> Update {
     let incumbent =
         voldrain_types::Initiator { id: voldrain_types::create_instance_id([1; 16]), addresses: Vec::new() };
     let admission = voldrain_types::HostAdmission::Only(incumbent);
-    Update { hosts: vec![HostEntry { admission, probe_number, ..create_host(HOST) }], ..Update::default() }
+    Update {
+        hosts: vec![HostEntry { admission, probe_number, ..create_host(HOST) }.into()],
+        ..Update::default()
+    }
 }
 
 #[test]

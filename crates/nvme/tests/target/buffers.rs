@@ -18,7 +18,7 @@ fn connect_hosts(count: u32) -> (Fixture, Vec<ConnectionKey>) {
     let connect_host = |index: u32| {
         let (host, volume) = (create_host(HostId(100 + index)), VolumeId(100 + u64::from(index)));
         fixture.apply_update(Update {
-            hosts: vec![host.clone()],
+            hosts: vec![host.clone().into()],
             ..assign_record(create_record(volume, host.id, NSID))
         });
         fixture.target.handle_path_state(fixture.now, volume, PathState::Optimized { epoch: Epoch(1) });

@@ -138,7 +138,7 @@ impl Fixture {
     /// Creates a target with `HOST` and the inaccessible `VOLUME`.
     pub fn new() -> Self {
         let mut fixture = Self::new_without_snapshot();
-        let (peers, hosts) = (vec![create_peer(NODE)], vec![create_host(HOST)]);
+        let (peers, hosts) = (vec![create_peer(NODE).into()], vec![create_host(HOST).into()]);
         let snapshot = Update { peers, hosts, ..assign_record(create_record(VOLUME, HOST, NSID)) };
         fixture.target.handle_snapshot(fixture.now, &snapshot);
         fixture

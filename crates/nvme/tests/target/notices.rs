@@ -109,12 +109,12 @@ fn persistent_discovery_connection_learns_of_a_new_node() {
     let first_log = DiscoveryLog::decode(&fixture.fetch_log(discovery, log_id::DISCOVERY)).unwrap();
     fixture.send_event_request(discovery);
     fixture.apply_update(Update {
-        peers: vec![create_peer(NodeId(8)), create_peer(NodeId(9))],
+        peers: vec![create_peer(NodeId(8)).into(), create_peer(NodeId(9)).into()],
         ..Update::default()
     });
     assert_eq!(fixture.receive_pdu(discovery), None);
     let host = HostEntry { path_nodes: vec![NODE, NodeId(9)], ..create_host(HOST) };
-    fixture.apply_update(Update { hosts: vec![host], ..Update::default() });
+    fixture.apply_update(Update { hosts: vec![host.into()], ..Update::default() });
     assert_eq!(fixture.receive_notice(discovery), Notice::DiscoveryChanged);
     let log = DiscoveryLog::decode(&fixture.fetch_log(discovery, log_id::DISCOVERY)).unwrap();
     assert_ne!(log.generation, first_log.generation);

@@ -167,7 +167,7 @@ fn arbitrary_commands_stay_inside_the_volume_and_leave_the_target_working() {
         }
         fixture.advance_time(TRANSFER_TIMEOUT);
         fixture.apply_update(Update {
-            hosts: vec![create_host(HOST)],
+            hosts: vec![create_host(HOST).into()],
             ..assign_record(create_record(VOLUME, HOST, NSID))
         });
         let io = fixture.connect_host().io;

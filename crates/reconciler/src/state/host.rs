@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
 use voldrain_types::{NodeId, Timestamp, VolumeId};
 
 use crate::HostRecord;
@@ -16,7 +17,7 @@ pub(crate) struct Host {
     pub record: HostRecord,
     pub namespaces: BTreeMap<u32, VolumeId>,
     /// When it last connected to or disconnected from each node, as far as this leader has seen.
-    pub connection_change_times: BTreeMap<NodeId, Timestamp>,
+    pub connection_change_times: FxHashMap<NodeId, Timestamp>,
 }
 
 impl Host {

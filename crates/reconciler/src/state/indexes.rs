@@ -100,7 +100,7 @@ impl ClusterState {
         self.index.0.host_names.insert(record.host_nqn.clone(), id);
         self.hosts.0.insert(
             id,
-            Host { record, namespaces: BTreeMap::new(), connection_change_times: BTreeMap::new() },
+            Host { record, namespaces: BTreeMap::new(), connection_change_times: Default::default() },
         );
         self.index_host_secrets(id);
     }
@@ -182,7 +182,8 @@ impl ClusterState {
             .filter(|member| next.is_none_or(|next| next.find_member(member.node).is_none()))
         {
             let index = &mut self.get_node_mut(member.node).index;
-            for volumes in [&mut index.volumes, &mut index.pending_moves, &mut index.pending_retirements] {
+            index.volumes.remove(&record.id);
+            for volumes in [&mut index.pending_moves, &mut index.pending_retirements] {
                 volumes.remove(&record.id);
             }
             self.work.changed_nodes.insert(member.node);

@@ -66,7 +66,7 @@ pub(crate) enum MoveState {
     Abandoned(String),
     /// Its target is draining, and gets a destination when the wave is planned.
     AwaitingPlan,
-    Active(Move),
+    Active(Box<Move>),
 }
 
 impl ClusterState {
@@ -114,7 +114,7 @@ impl ClusterState {
             deadline: start_time,
             load_iops,
         };
-        self.set_move_state(id, MoveState::Active(planned));
+        self.set_move_state(id, MoveState::Active(Box::new(planned)));
         self.work.mark_dirty(id);
     }
 

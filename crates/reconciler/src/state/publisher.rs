@@ -8,87 +8,40 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use uuid::Uuid;
-use voldrain_types::control::{Assignment, ControllerMessage, DeletionOrder, HostEntry, Peer, Update};
+use voldrain_types::control::{Assignment, ControllerMessage, DeletionOrder, Peer, SharedEntry, Update};
 use voldrain_types::health::PeerDegradation;
-use voldrain_types::{HostAdmission, HostId, NodeId, ReplicaId, StoreRevision, VolumeId, VolumeRecord};
+use voldrain_types::{HostId, NodeId, ReplicaId, StoreRevision, VolumeId, VolumeRecord};
 
+use super::published_hosts::{HostProbe, PublishedHosts};
 use super::saved_records::{Recipients, SavedRecords};
-use crate::{HostRecord, NodeRecord, Output, Record, RecordKey, StreamId};
+use super::sorted_set::SortedSet;
+use crate::{NodeRecord, Output, Record, RecordKey, StreamId};
 
 #[derive(Default)]
 struct Selection {
-    volumes: BTreeSet<VolumeId>,
-    hosts: BTreeSet<HostId>,
+    volumes: SortedSet<VolumeId>,
+    hosts: SortedSet<HostId>,
     deletions: BTreeSet<DeletionOrder>,
     /// Shared records, which are sent or removed. `contents` has none.
     records: BTreeSet<RecordKey>,
-}
-
-/// Asks the nodes of a host's paths whether its initiator answers. Needs no commit, because it grants nothing.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct HostProbe {
-    pub number: u64,
-    /// The nodes admit nobody meanwhile, and answer once the initiator's writes have ended.
-    pub is_fence: bool,
-}
-
-#[derive(Default)]
-struct PublishedHost {
-    probe: Option<HostProbe>,
-    /// `None` unless the initiator is ambiguous.
-    evicted_nodes: Option<BTreeSet<NodeId>>,
-    record: Option<HostRecord>,
-    /// The revision of the update with its latest secrets. `None` until that update is built.
-    secret_revision: Option<StoreRevision>,
-    /// Sorted. Every path's node receives a copy, so it is contiguous.
-    path_nodes: Vec<NodeId>,
-    /// The number of attached volumes with a full replica on each of `path_nodes`.
-    volume_counts: Vec<u32>,
-}
-
-impl PublishedHost {
-    /// Returns whether the path to `node` is new.
-    fn add_volume(&mut self, node: NodeId) -> bool {
-        let position = self.path_nodes.binary_search(&node);
-        match position {
-            Ok(index) => self.volume_counts[index] += 1,
-            Err(index) => {
-                self.path_nodes.insert(index, node);
-                self.volume_counts.insert(index, 1);
-            }
-        }
-        position.is_err()
-    }
-
-    /// Returns whether the path to `node` is gone.
-    fn remove_volume(&mut self, node: NodeId) -> bool {
-        let index = self.path_nodes.binary_search(&node).expect("the previous record added this path");
-        self.volume_counts[index] -= 1;
-        let is_unused = self.volume_counts[index] == 0;
-        if is_unused {
-            self.path_nodes.remove(index);
-            self.volume_counts.remove(index);
-        }
-        is_unused
-    }
 }
 
 #[derive(Default)]
 pub(crate) struct Publisher {
     cluster: Uuid,
     revision: StoreRevision,
-    peers: BTreeMap<NodeId, Peer>,
-    hosts: FxHashMap<HostId, PublishedHost>,
+    peers: BTreeMap<NodeId, SharedEntry<Peer>>,
+    hosts: PublishedHosts,
     volumes: FxHashMap<VolumeId, Arc<VolumeRecord>>,
     deletions: FxHashMap<VolumeId, BTreeMap<ReplicaId, NodeId>>,
     /// What each node's snapshot contains.
     contents: FxHashMap<NodeId, Selection>,
     /// The destination that prepares each volume. Needs no commit, because it grants nothing.
     preparations: FxHashMap<VolumeId, NodeId>,
-    subscribers: BTreeMap<NodeId, StreamId>,
+    subscribers: FxHashMap<NodeId, StreamId>,
     changed_peers: BTreeSet<NodeId>,
     changed_hosts: BTreeSet<HostId>,
-    changes: BTreeMap<NodeId, Selection>,
+    changes: FxHashMap<NodeId, Selection>,
     pub saved: SavedRecords,
     has_shared_changes: bool,
 }
@@ -163,7 +116,7 @@ impl Publisher {
             }
             Record::Node(node) => self.replace_peer(node),
             Record::Host(host) => {
-                let published = self.hosts.entry(host.id).or_default();
+                let published = self.hosts.get_or_insert(host.id);
                 let previous = published.record.replace(host.clone());
                 if previous.as_ref().is_some_and(|previous| previous.initiator != host.initiator) {
                     published.probe = None;
@@ -237,15 +190,15 @@ impl Publisher {
             replication_endpoint: node.replication_endpoint.clone(),
             nvme_endpoint: node.nvme_endpoint.clone(),
         };
-        if self.peers.get(&node.id) != Some(&peer) {
-            self.peers.insert(node.id, peer);
+        if self.peers.get(&node.id).is_none_or(|previous| **previous != peer) {
+            self.peers.insert(node.id, peer.into());
             self.changed_peers.insert(node.id);
         }
     }
 
     pub fn set_online(&mut self, node: NodeId, is_online: bool) {
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.is_online != is_online) {
-            peer.is_online = is_online;
+            *peer = Peer { is_online, ..Peer::clone(peer) }.into();
             self.changed_peers.insert(node);
         }
     }
@@ -271,7 +224,7 @@ impl Publisher {
 
     pub fn set_degradation(&mut self, node: NodeId, degradation: Option<PeerDegradation>) {
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.degradation != degradation) {
-            peer.degradation = degradation;
+            *peer = Peer { degradation, ..Peer::clone(peer) }.into();
             self.changed_peers.insert(node);
         }
     }
@@ -312,7 +265,7 @@ impl Publisher {
             }
             // Adding before removing keeps the count of an unchanged path above zero.
             for (host, node) in list_paths(record) {
-                if self.hosts.entry(host).or_default().add_volume(node) {
+                if self.hosts.get_or_insert(host).add_volume(node) {
                     self.contents.entry(node).or_default().hosts.insert(host);
                     self.changed_hosts.insert(host);
                 }
@@ -326,7 +279,7 @@ impl Publisher {
             }
         }
         for (host, node) in list_paths(&previous) {
-            if self.hosts.entry(host).or_default().remove_volume(node) {
+            if self.hosts.get_or_insert(host).remove_volume(node) {
                 self.contents.entry(node).or_default().hosts.remove(&host);
                 self.changed_hosts.insert(host);
                 self.changes.entry(node).or_default().hosts.insert(host);
@@ -354,9 +307,9 @@ impl Publisher {
             self.saved.shared_revision = self.revision;
         }
         for host in std::mem::take(&mut self.changed_hosts) {
-            self.hosts.entry(host).or_default().secret_revision.get_or_insert(self.revision);
-            for node in self.hosts[&host].path_nodes.iter().filter(|node| self.subscribers.contains_key(node))
-            {
+            let published = self.hosts.get_or_insert(host);
+            published.secret_revision.get_or_insert(self.revision);
+            for node in published.path_nodes.iter().filter(|node| self.subscribers.contains_key(node)) {
                 self.changes.entry(*node).or_default().hosts.insert(host);
             }
         }
@@ -366,7 +319,9 @@ impl Publisher {
                 self.changes.entry(node).or_default();
             }
         }
-        for (node, selection) in std::mem::take(&mut self.changes) {
+        let mut changes = Vec::from_iter(self.changes.drain());
+        changes.sort_unstable_by_key(|(node, _)| *node);
+        for (node, selection) in changes {
             if let Some(&stream) = self.subscribers.get(&node) {
                 let update = self.build_update(node, &selection, changed_peers.iter());
                 outputs.push_back(Output::Send { stream, message: ControllerMessage::Update(update) });
@@ -400,6 +355,7 @@ impl Publisher {
                 update.removed_records.push(key.get_saved_key());
             }
         }
+        update.records.reserve_exact(needed.len());
         needed.into_iter().for_each(|key| self.add_saved_record(update, key));
         let removed_volumes = update.removed_volumes.iter().map(|id| RecordKey::Volume(*id));
         update.removed_records.extend(removed_volumes.map(RecordKey::get_saved_key));
@@ -413,6 +369,8 @@ impl Publisher {
     ) -> Update {
         let deletions = Vec::from_iter(selection.deletions.iter().copied());
         let mut update = Update { revision: self.revision, deletions, ..Update::default() };
+        update.hosts.reserve_exact(selection.hosts.len());
+        update.assignments.reserve_exact(selection.volumes.len());
         for id in peers {
             match self.peers.get(id) {
                 Some(peer) => update.peers.push(peer.clone()),
@@ -421,21 +379,8 @@ impl Publisher {
         }
         for id in &selection.hosts {
             let host = self.hosts.get(id).filter(|host| host.path_nodes.binary_search(&node).is_ok());
-            match host.and_then(|host| Some((host, host.record.as_ref()?))) {
-                Some((host, record)) => update.hosts.push(HostEntry {
-                    id: *id,
-                    host_nqn: record.host_nqn.clone(),
-                    subsystem_nqn: record.subsystem_nqn.clone(),
-                    secret: record.secret.clone(),
-                    secret_revision: record.secret_revision,
-                    path_nodes: host.path_nodes.clone(),
-                    admission: (record.initiator.clone())
-                        .filter(|_| host.probe.is_none_or(|probe| !probe.is_fence))
-                        .map_or(HostAdmission::Nobody, HostAdmission::Only),
-                    probe_number: host.probe.map(|probe| probe.number),
-                    is_initiator_ambiguous: host.evicted_nodes.is_some(),
-                    is_path_evicted: host.evicted_nodes.as_ref().is_some_and(|nodes| nodes.contains(&node)),
-                }),
+            match host.and_then(|host| host.get_entry(node)) {
+                Some(entry) => update.hosts.push(entry),
                 None => update.removed_hosts.push(*id),
             }
         }

@@ -21,7 +21,7 @@ use crate::{DeletedId, Record, RecordKey};
 #[derive(Default)]
 pub(crate) struct SavedRecords {
     volumes: FxHashMap<VolumeId, Bytes>,
-    shared: BTreeMap<RecordKey, Bytes>,
+    shared: FxHashMap<RecordKey, Bytes>,
     /// The keys of `shared` that every node saves.
     broadcast_keys: BTreeSet<RecordKey>,
     /// A holder has all shared records once it has applied this revision, and `shared_revision`.

@@ -135,7 +135,7 @@ impl Inventory {
         let mut has_changes = self.record_deletions(update);
         self.revision = update.revision;
         for peer in &update.peers {
-            let previous = self.peers.insert(peer.id, peer.clone());
+            let previous = self.peers.insert(peer.id, Peer::clone(peer));
             has_changes |= previous.is_none_or(|previous| !previous.has_same_identity(peer));
         }
         for id in &update.removed_peers {
@@ -143,7 +143,10 @@ impl Inventory {
         }
         // Paths follow from the volumes, and would take most of the space.
         self.hosts.extend(
-            update.hosts.iter().map(|host| (host.id, HostEntry { path_nodes: Vec::new(), ..host.clone() })),
+            update
+                .hosts
+                .iter()
+                .map(|host| (host.id, HostEntry { path_nodes: Vec::new(), ..HostEntry::clone(host) })),
         );
         for record in update.assignments.iter().map(|assignment| &assignment.record) {
             has_changes |= self.volumes.insert(record.id, record.clone()).as_ref() != Some(record);

@@ -84,19 +84,22 @@ impl ScriptedCluster {
         };
         let update = Update {
             revision: StoreRevision(epoch.0 * 100),
-            peers: streams.iter().zip(&node_ids).map(|(stream, id)| stream.build_peer(*id)).collect(),
-            hosts: vec![HostEntry {
-                id: HostId(6),
-                host_nqn: HOST_NQN.into(),
-                subsystem_nqn: "nqn.2027-01.example:subsystem".into(),
-                secret: None,
-                secret_revision: Default::default(),
-                admission: Default::default(),
-                probe_number: None,
-                is_initiator_ambiguous: false,
-                is_path_evicted: false,
-                path_nodes: node_ids.clone(),
-            }],
+            peers: streams.iter().zip(&node_ids).map(|(stream, id)| stream.build_peer(*id).into()).collect(),
+            hosts: vec![
+                HostEntry {
+                    id: HostId(6),
+                    host_nqn: HOST_NQN.into(),
+                    subsystem_nqn: "nqn.2027-01.example:subsystem".into(),
+                    secret: None,
+                    secret_revision: Default::default(),
+                    admission: Default::default(),
+                    probe_number: None,
+                    is_initiator_ambiguous: false,
+                    is_path_evicted: false,
+                    path_nodes: node_ids.clone(),
+                }
+                .into(),
+            ],
             assignments: vec![Assignment { record: Arc::new(record.clone()), should_prepare: false }],
             ..Default::default()
         };

@@ -23,7 +23,9 @@ pub fn convert_records(old_records: Records) -> Result<Records, StoreError> {
     for (key, value) in old_records {
         let value = if key.starts_with(v1::EVENT_PREFIX) {
             let events = serde_json::from_slice::<Vec<v1::Event>>(&value).ok();
-            events.map(|events| encode_events(events.into_iter().map(convert_event).collect()))
+            events.map(|events| {
+                encode_events(events.into_iter().map(|event| convert_event(event).into()).collect())
+            })
         } else {
             // Format 1 has no checksums, so this comparison is the only check of a record's identifier.
             (v1::decode_record(&value).map(|record| convert_record(record, &cluster)))

@@ -1,21 +1,22 @@
 //! The committed changes that the controller sends to a node.
 
-use voldrain_schema::define_schema;
+use bytes::Bytes;
+use voldrain_schema::{DecodeError, Scalar, Schema, define_schema};
 
 use super::disk::DeletionOrder;
 use super::host::HostEntry;
 use super::inventory::{SavedKey, SavedRecord};
 use super::peer::Peer;
 use super::volume::VolumeRecord;
-use crate::control;
+use crate::control::{self, SharedEntry};
 
 define_schema! {
     message Update for control::Update {
         1 => revision: u64,
         12 => recovery_revision: Option<u64>,
-        2 => peers: Vec<Peer>,
+        2 => peers: Vec<Bytes>,
         3 => removed_peers: Vec<u32>,
-        4 => hosts: Vec<HostEntry>,
+        4 => hosts: Vec<Bytes>,
         5 => assignments: Vec<Assignment>,
         6 => removed_volumes: Vec<u64>,
         13 => deleted_volumes: Vec<u64>,
@@ -31,3 +32,21 @@ define_schema! {
         2 => should_prepare: bool,
     }
 }
+
+macro_rules! implement_shared_entries {
+    ($($name:ident),*) => {$(
+        impl Scalar for SharedEntry<control::$name> {
+            type Wire = Bytes;
+
+            fn to_scalar(&self) -> Bytes {
+                self.encode::<$name>()
+            }
+
+            fn from_scalar(wire: Bytes) -> Result<Self, DecodeError> {
+                <$name as Schema<control::$name>>::decode_value(wire).map(Self::from)
+            }
+        }
+    )*};
+}
+
+implement_shared_entries!(Peer, HostEntry);
