@@ -66,7 +66,6 @@ macro_rules! implement_narrow_integers {
 
 implement_narrow_integers!(u8, u16);
 
-/// In nanoseconds. It saturates at 584 years.
 impl Scalar for std::num::NonZeroU64 {
     type Wire = u64;
 
@@ -80,6 +79,7 @@ impl Scalar for std::num::NonZeroU64 {
     }
 }
 
+/// In nanoseconds. It saturates at 584 years.
 impl Scalar for Duration {
     type Wire = u64;
 

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 
 use super::handles::{MemoryDirectory, MemoryFile, WHOLE_RANGE};
 use super::{AccessKind, MemoryDisk};
-use crate::{Completion, FileHandle, IoQueue, Operation, Output, Priority, Request};
+use crate::{Completion, FileHandle, IoQueue, Operation, Output, Request};
 
 enum Stage {
     /// A flush covers only the changes up to `last_change_number`, which were made before its submission.
@@ -31,7 +31,6 @@ enum Stage {
 pub struct StagedRequest {
     disk: MemoryDisk,
     tag: u64,
-    priority: Priority,
     stage: Stage,
 }
 
@@ -47,17 +46,9 @@ fn downcast<T: 'static>(handle: &dyn Any) -> &T {
 impl StagedRequest {
     /// Submits `request`, whose handles belong to `disk`.
     pub fn new(disk: &MemoryDisk, request: Request) -> Self {
-        let Request { tag, priority, operation } = request;
+        let Request { tag, operation, .. } = request;
         let stage = Stage::Submitted { operation, last_change_number: disk.0.lock().change_count };
-        Self { disk: disk.clone(), tag, priority, stage }
-    }
-
-    pub fn get_tag(&self) -> u64 {
-        self.tag
-    }
-
-    pub fn get_priority(&self) -> Priority {
-        self.priority
+        Self { disk: disk.clone(), tag, stage }
     }
 
     /// Returns the operation, if it has not taken its first step.

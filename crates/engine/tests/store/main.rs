@@ -10,5 +10,4 @@ mod scheduling;
 mod simulation;
 mod slow_disk;
 mod space;
-#[allow(dead_code, reason = "no test uses some of the helpers yet")]
 mod support;
