@@ -85,7 +85,7 @@ impl NetlinkSocket {
                 if matches!(header.kind.into(), libc::NLMSG_DONE | libc::NLMSG_ERROR) {
                     return match decode_prefix::<i32>(body)?.0 {
                         0 => Ok(bodies),
-                        negated_errno => Err(io::Error::from_raw_os_error(-negated_errno)),
+                        negated_errno => Err(io::Error::from_raw_os_error(negated_errno.wrapping_neg())),
                     };
                 }
                 bodies.push(body.to_vec());
