@@ -9,7 +9,7 @@ use voldrain_types::health::HealthSample;
 
 /// The consecutive samples in which a node must have finished late work.
 const MIN_SAMPLE_COUNT: u32 = 3;
-const MIN_BACKLOG_MS: u32 = 200;
+pub(super) const MIN_BACKLOG_MS: u32 = 200;
 
 /// Consecutive samples in which late work was finished.
 #[derive(Default)]

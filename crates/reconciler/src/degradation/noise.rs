@@ -92,11 +92,12 @@ impl FleetNoise {
     }
 
     /// Whether the disturbance of `id`, with a backlog of `wait_ms`, is neither much longer nor much worse than the
-    /// common ones. Those that fill a single round explain nothing.
+    /// common ones. Its own earlier ones extend the duration too. Those that fill a single round explain nothing.
     pub fn explains_symptom(&self, now: Timestamp, id: NodeId, wait_ms: u32) -> bool {
-        let start =
-            self.nodes.get(&id).and_then(|node| Some(node.disturbance.as_ref()?.start)).unwrap_or(now);
-        now - start < self.common_duration.saturating_sub(ROUND_DURATION) * DURATION_FACTOR
+        let Some(node) = self.nodes.get(&id) else { return false };
+        let start = node.disturbance.as_ref().map_or(now, |disturbance| disturbance.start);
+        let usual_duration = self.common_duration.max(node.peak_duration.get_delay(now));
+        now - start < usual_duration.saturating_sub(ROUND_DURATION) * DURATION_FACTOR
             && Duration::from_millis(wait_ms.into())
                 < (self.common_wait * WAIT_FACTOR).max(MIN_TOLERATED_WAIT)
     }

@@ -13,7 +13,7 @@ use voldrain_types::control::NodeStatistics;
 use voldrain_types::{DiskKey, NodeId, Timestamp};
 
 use super::Finding;
-use super::backlog::BacklogDetector;
+use super::backlog::{BacklogDetector, MIN_BACKLOG_MS};
 use super::light_load::LightLoadDetector;
 use super::noise::{DisturbedRound, FleetNoise};
 use super::starvation::{DiskRound, StarvationDetector, get_median};
@@ -139,6 +139,15 @@ struct NodeRound {
     received_segments: Traffic,
 }
 
+/// Noise explains only symptoms of its own kind.
+fn get_noise_index(evidence: Evidence) -> usize {
+    match evidence {
+        Evidence::LateReplies { .. } => 0,
+        _ if evidence.is_loss() => 1,
+        _ => 2,
+    }
+}
+
 fn is_cpu_bound(cpu_share: f64, evidence: Evidence) -> bool {
     match evidence {
         Evidence::LateReplies { .. } => cpu_share >= BUSY_CPU_SHARE,
@@ -251,7 +260,10 @@ impl SymptomPeriod {
         self.latest_evidence = Some(evidence);
         self.work.add(node.work.part, node.work.total);
         self.late_disk_time += node.late_disk_time.get_value();
-        self.severe_round_count = if evidence.is_severe() { self.severe_round_count + 1 } else { 0 };
+        // Late replies without a backlog are common under CPU steal, and cost little.
+        let is_keeping_up = matches!(evidence, Evidence::LateReplies { .. }) && node.wait_ms < MIN_BACKLOG_MS;
+        self.severe_round_count =
+            if evidence.is_severe() && !is_keeping_up { self.severe_round_count + 1 } else { 0 };
         self.round_count >= SEVERE_ROUND_COUNT
             && (!matches!(evidence, Evidence::SlowDisk { .. }) || self.late_disk_time >= MIN_LATE_DISK_TIME)
     }
@@ -308,8 +320,8 @@ pub(super) struct SymptomDetector {
     round: Round,
     /// Of the usual rates of the nodes that worked in the last round, if they were enough for a comparison.
     median_work_rate: Option<f64>,
-    /// That of late work, and that of loss.
-    noises: [FleetNoise; 2],
+    /// By `get_noise_index`.
+    noises: [FleetNoise; 3],
     backlogs: BacklogDetector,
     starvation: StarvationDetector,
     light_load: LightLoadDetector,
@@ -390,7 +402,7 @@ impl SymptomDetector {
             || work.get_value() > history.usual_work_rate * OVERLOAD_FACTOR
             || history.is_overloaded(evidence, work.get_value(), self.median_work_rate?)
             || is_cpu_bound(history.latest_cpu_share, evidence)
-            || self.noises[usize::from(evidence.is_loss())].explains_symptom(now, id, age_ms);
+            || self.noises[get_noise_index(evidence)].explains_symptom(now, id, age_ms);
         let is_sudden = now < history.last_normal_at + MAX_ONSET_DURATION;
         let has_collapsed = work.get_value() < history.usual_work_rate * COLLAPSED_WORK_SHARE
             && now < history.last_normal_at + MAX_COLLAPSE_DURATION;
@@ -436,12 +448,12 @@ impl SymptomDetector {
                     || is_cpu_bound(node.cpu_share, evidence)
                     || history.is_overloaded(evidence, node.work.get_value(), median_rate);
                 let wait = Duration::from_millis(node.wait_ms.into());
-                Some((evidence.is_loss(), DisturbedRound { wait, is_explained }))
+                Some((get_noise_index(evidence), DisturbedRound { wait, is_explained }))
             });
             (id, disturbance)
         }));
-        for (noise, is_loss) in self.noises.iter_mut().zip([false, true]) {
-            let select_kind = |(kind, round)| (kind == is_loss).then_some(round);
+        for (index, noise) in self.noises.iter_mut().enumerate() {
+            let select_kind = |(kind, round)| (kind == index).then_some(round);
             noise
                 .finish_round(now, disturbances.iter().map(|(id, round)| (*id, round.and_then(select_kind))));
         }
@@ -515,11 +527,7 @@ impl SymptomDetector {
                     history.overloaded_until = now + EXEMPTION_DURATION;
                 } else if !is_exempt && self.median_work_rate.is_some() {
                     let is_noise = !history.is_degraded
-                        && self.noises[usize::from(evidence.is_loss())].explains_symptom(
-                            now,
-                            id,
-                            node.wait_ms,
-                        );
+                        && self.noises[get_noise_index(evidence)].explains_symptom(now, id, node.wait_ms);
                     if is_noise || !history.symptoms.is_conclusive() {
                         continue;
                     }

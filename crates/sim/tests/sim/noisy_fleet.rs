@@ -9,7 +9,7 @@ use voldrain_sim::{Machine, World};
 use crate::gray_failures::{MILLISECOND, NODE_COUNT, check_fleet, send_requests};
 use crate::script::*;
 
-/// Each node has a spell of steal about every 10 s, of up to `max_step_count` steps of 10 ms, in which it runs for one
+/// Each node has a burst of steal about every 10 s, of up to `max_step_count` steps of 10 ms, in which it runs for one
 /// step in `period`. `slow_node` runs that little all the time.
 fn run_with_steal(
     world: &mut World,
@@ -20,8 +20,8 @@ fn run_with_steal(
     let state =
         RefCell::new((SmallRng::seed_from_u64(world.get_time().as_micros() as u64), [(0, 0); NODE_COUNT]));
     let outcome = send_requests(world, second_count, |world, step| {
-        let (random, spells) = &mut *state.borrow_mut();
-        for (node, (start, end)) in spells.iter_mut().enumerate() {
+        let (random, bursts) = &mut *state.borrow_mut();
+        for (node, (start, end)) in bursts.iter_mut().enumerate() {
             if step > *end + 50 && random.random_ratio(1, 1000) {
                 (*start, *end) = (step, step + random.random_range(max_step_count / 2..=max_step_count));
             }
@@ -34,7 +34,7 @@ fn run_with_steal(
 }
 
 #[test]
-fn spells_of_steal_on_all_nodes_exclude_only_a_node_that_stays_slow() {
+fn bursts_of_steal_on_all_nodes_exclude_only_a_node_that_stays_slow() {
     check_fleet(NODE_COUNT, |world| {
         run_with_steal(world, 20, (35, 5), None)?;
         run_with_steal(world, 10, (70, 5), None)?;
@@ -43,6 +43,16 @@ fn spells_of_steal_on_all_nodes_exclude_only_a_node_that_stays_slow() {
         run_with_steal(world, 15, (200, 5), Some(0))?;
         assert_eq!(world.list_degraded_nodes(), ["node-0"]);
         world.check_no_error_within(MILLISECOND * 1500)
+    });
+}
+
+#[test]
+fn first_burst_of_steal_on_one_node_excludes_nothing() {
+    check_fleet(NODE_COUNT, |world| {
+        send_requests(world, 3, |world, step| {
+            world.set_paused(Machine::Node(0), step < 150 && step % 7 != 6)
+        })?;
+        world.check_no_failure_handling()
     });
 }
 
