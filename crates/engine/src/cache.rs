@@ -9,7 +9,7 @@ use voldrain_types::SequenceNumber;
 use crate::StoreConfig;
 use crate::format::BLOCK_BYTES;
 use crate::format::pages::PagePointer;
-use crate::map::MapId;
+use crate::map_id::MapId;
 
 /// The memory of one cached block, with its key and bookkeeping.
 const ITEM_BYTES: u64 = BLOCK_BYTES + 192;

@@ -25,6 +25,7 @@ mod io;
 mod location;
 mod log;
 mod map;
+mod map_id;
 pub mod migration;
 mod open;
 mod page_repair;

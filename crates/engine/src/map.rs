@@ -12,11 +12,7 @@ use crate::devices::{Devices, PageKey, Pins};
 use crate::format::messages::{self, CatalogChange};
 use crate::format::pages::{PagePointer, REGION_ENTRY_BYTES, Region};
 use crate::format::{Address, GROUP_REGIONS};
-
-/// Identifies a map within a store. A replica's id would not do: a map outlives its replica until its
-/// blocks are freed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct MapId(pub u64);
+pub use crate::map_id::MapId;
 
 #[derive(Clone, Copy, Debug)]
 pub enum GroupBase {

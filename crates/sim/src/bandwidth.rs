@@ -5,12 +5,9 @@ use std::time::Duration;
 
 use voldrain_types::{DiskKey, Timestamp};
 
-use crate::network::{Machine, Socket};
+use crate::network::Machine;
+use crate::network::delays::{InterfaceBandwidth, get_transfer_time};
 use crate::{Failure, World};
-
-fn get_transfer_time(size_bytes: usize, bytes_per_second: u64) -> Duration {
-    Duration::from_secs_f64(size_bytes as f64 / bytes_per_second as f64)
-}
 
 /// A disk that transfers one request at a time, in the order of their arrival.
 #[derive(Default)]
@@ -40,28 +37,6 @@ impl IopsLimit {
     pub fn reserve(&mut self, now: Timestamp) -> Timestamp {
         self.busy_until = now.max(self.busy_until + self.interval);
         self.busy_until
-    }
-}
-
-/// One direction of a network interface, which its busy connections share equally.
-pub(crate) struct InterfaceBandwidth {
-    bytes_per_second: u64,
-    /// When everything that is queued has been transferred.
-    idle_at: Timestamp,
-    busy_until: BTreeMap<Socket, Timestamp>,
-}
-
-impl InterfaceBandwidth {
-    /// Returns when a message of `size_bytes` that is queued on `socket` at `now` has been transferred.
-    pub fn reserve(&mut self, now: Timestamp, socket: Socket, size_bytes: usize) -> Timestamp {
-        self.busy_until.retain(|_, end| *end > now);
-        let start = self.busy_until.remove(&socket).unwrap_or(now);
-        let connection_count = self.busy_until.len() + 1;
-        let transfer_time = get_transfer_time(size_bytes, self.bytes_per_second);
-        self.idle_at = self.idle_at.max(now) + transfer_time;
-        let end = self.idle_at.min(start + transfer_time * connection_count as u32);
-        self.busy_until.insert(socket, end);
-        end
     }
 }
 

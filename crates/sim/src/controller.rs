@@ -1,6 +1,6 @@
 //! A simulated controller: the production reconciler on a simulated store with a leadership lease.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
@@ -8,18 +8,11 @@ use voldrain_reconciler::{Config, Output, Reconciler, Record, RecordKey, StreamI
 use voldrain_types::Timestamp;
 
 use crate::network::{Machine, Message, Packet, Socket};
-use crate::process::{Environment, Process};
+use crate::process::{Environment, Process, Store};
 
 const LEASE_DURATION: Duration = Duration::from_secs(2);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 const UNIX_TIME_AT_START_MS: u64 = 1_800_000_000_000;
-
-#[derive(Default)]
-pub struct Store {
-    pub records: BTreeMap<RecordKey, Vec<u8>>,
-    term: u64,
-    lease_expiry: Timestamp,
-}
 
 enum PendingTransaction {
     Sent(Transaction),

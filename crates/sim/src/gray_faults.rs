@@ -1,39 +1,11 @@
 //! Packet loss, and the leader's verdicts on degraded nodes.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
-
-use rand::Rng;
-use rand::rngs::SmallRng;
-use voldrain_types::health::LinkSample;
 
 use voldrain_types::{DiskKey, Role};
 
 use crate::World;
 use crate::network::Machine;
-
-pub(crate) const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(10);
-const MAX_RETRANSMISSION_COUNT: u32 = 8;
-
-/// The loss probability and the segment counts of each pair of source and destination.
-#[derive(Default)]
-pub(crate) struct PacketLoss {
-    probabilities: BTreeMap<(Machine, Machine), f64>,
-    pub counts: BTreeMap<(Machine, Machine), LinkSample>,
-}
-
-impl PacketLoss {
-    /// Counts one segment, and returns the delay of its retransmissions.
-    pub fn transmit(&mut self, pair: (Machine, Machine), random: &mut SmallRng) -> Duration {
-        let lost_count = self.probabilities.get(&pair).map_or(0, |probability| {
-            (0..MAX_RETRANSMISSION_COUNT).take_while(|_| random.random_bool(*probability)).count() as u32
-        });
-        let counts = self.counts.entry(pair).or_default();
-        counts.segment_count = counts.segment_count.saturating_add(1 + lost_count);
-        counts.lost_segment_count += lost_count;
-        RETRANSMISSION_TIMEOUT * ((1 << lost_count) - 1)
-    }
-}
 
 impl World {
     pub fn set_packet_loss(&mut self, source: Machine, destination: Machine, probability: f64) {

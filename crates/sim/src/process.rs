@@ -6,14 +6,21 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use voldrain_api::ApiError;
-use voldrain_reconciler::{CommandId, Reply};
+use voldrain_reconciler::{CommandId, RecordKey, Reply};
 use voldrain_types::Timestamp;
 use voldrain_types::control::Endpoint;
 
 use crate::Settings;
-use crate::controller::Store;
 use crate::monitor::Monitor;
 use crate::network::{Machine, Network, Packet, Socket};
+
+/// The control store, with the lease of its leader.
+#[derive(Default)]
+pub struct Store {
+    pub records: BTreeMap<RecordKey, Vec<u8>>,
+    pub(crate) term: u64,
+    pub(crate) lease_expiry: Timestamp,
+}
 
 pub struct Environment {
     pub now: Timestamp,

@@ -9,13 +9,13 @@ use voldrain_engine::StoreError;
 use voldrain_reconciler::{CommandId, RecordKey};
 use voldrain_types::Timestamp;
 
-use crate::controller::{ControllerProcess, Store};
+use crate::controller::ControllerProcess;
 use crate::host::HostProcess;
 use crate::lifecycle::ForcedDetach;
 use crate::monitor::Monitor;
 use crate::network::{Machine, Network, Packet, Socket};
 use crate::node::{NodeDisk, NodeProcess};
-use crate::process::{Environment, Process};
+use crate::process::{Environment, Process, Store};
 use crate::retirement::RetirementCheck;
 use crate::{Coverage, Settings};
 

@@ -3,6 +3,8 @@
 //! A packet that cannot pass is held and arrives late, as TCP's retransmission would deliver it.
 //! Message loss is a reset that discards whatever is in flight.
 
+pub(crate) mod delays;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -16,8 +18,7 @@ use voldrain_storage::Extent;
 use voldrain_types::Timestamp;
 use voldrain_types::control::{ControllerMessage, NodeMessage};
 
-use crate::bandwidth::InterfaceBandwidth;
-use crate::gray_faults::RETRANSMISSION_TIMEOUT;
+use self::delays::{InterfaceBandwidth, PacketLoss, RETRANSMISSION_TIMEOUT};
 
 const HEADER_BYTES: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -105,7 +106,7 @@ pub struct Network {
     pub listening_machines: BTreeSet<Machine>,
     /// The outbound and the inbound direction of each machine whose bandwidth is finite.
     pub(crate) interfaces: BTreeMap<Machine, [InterfaceBandwidth; 2]>,
-    pub(crate) loss: crate::gray_faults::PacketLoss,
+    pub(crate) loss: PacketLoss,
     ends: BTreeMap<Socket, End>,
     arrivals: BTreeSet<(Timestamp, Socket)>,
     next_socket: u64,

@@ -1,0 +1,60 @@
+//! The delays of lost packets and of limited bandwidth.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use voldrain_types::Timestamp;
+use voldrain_types::health::LinkSample;
+
+use super::{Machine, Socket};
+
+pub(crate) const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(10);
+const MAX_RETRANSMISSION_COUNT: u32 = 8;
+
+/// The loss probability and the segment counts of each pair of source and destination.
+#[derive(Default)]
+pub(crate) struct PacketLoss {
+    pub probabilities: BTreeMap<(Machine, Machine), f64>,
+    pub counts: BTreeMap<(Machine, Machine), LinkSample>,
+}
+
+impl PacketLoss {
+    /// Counts one segment, and returns the delay of its retransmissions.
+    pub fn transmit(&mut self, pair: (Machine, Machine), random: &mut SmallRng) -> Duration {
+        let lost_count = self.probabilities.get(&pair).map_or(0, |probability| {
+            (0..MAX_RETRANSMISSION_COUNT).take_while(|_| random.random_bool(*probability)).count() as u32
+        });
+        let counts = self.counts.entry(pair).or_default();
+        counts.segment_count = counts.segment_count.saturating_add(1 + lost_count);
+        counts.lost_segment_count += lost_count;
+        RETRANSMISSION_TIMEOUT * ((1 << lost_count) - 1)
+    }
+}
+
+pub(crate) fn get_transfer_time(size_bytes: usize, bytes_per_second: u64) -> Duration {
+    Duration::from_secs_f64(size_bytes as f64 / bytes_per_second as f64)
+}
+
+/// One direction of a network interface, which its busy connections share equally.
+pub(crate) struct InterfaceBandwidth {
+    pub bytes_per_second: u64,
+    /// When everything that is queued has been transferred.
+    pub idle_at: Timestamp,
+    pub busy_until: BTreeMap<Socket, Timestamp>,
+}
+
+impl InterfaceBandwidth {
+    /// Returns when a message of `size_bytes` that is queued on `socket` at `now` has been transferred.
+    pub fn reserve(&mut self, now: Timestamp, socket: Socket, size_bytes: usize) -> Timestamp {
+        self.busy_until.retain(|_, end| *end > now);
+        let start = self.busy_until.remove(&socket).unwrap_or(now);
+        let connection_count = self.busy_until.len() + 1;
+        let transfer_time = get_transfer_time(size_bytes, self.bytes_per_second);
+        self.idle_at = self.idle_at.max(now) + transfer_time;
+        let end = self.idle_at.min(start + transfer_time * connection_count as u32);
+        self.busy_until.insert(socket, end);
+        end
+    }
+}
