@@ -109,7 +109,7 @@ threads that save had grown 3.5 times, and the controller's 1.3 to 1.8 times.
 ## Size
 
 `rollback/` first grew from 958 lines to 1,059, with the merge rule in 150 more. It now also adopts labels, rollouts, settings and
-deletions of nodes and hosts, and 72 lines convert the inventories of 0.2.0. It has 945 since these went: the bookkeeping of each
+deletions of nodes and hosts, and 72 lines convert the inventories of 0.2.0. It has 950 since these went: the bookkeeping of each
 tombstone that waits, a second test for a lost revision and for a complete set of nodes, the names of restarted nodes beside the streams
 that wait, a separate step that ended listening, and functions with one caller. About 20 lines of that are now in their callers, and
 the ranges added lines to `state/tombstones.rs`.

@@ -593,6 +593,35 @@ fn host_that_was_deleted_without_a_tombstone_returns_without_its_secret() {
 }
 
 #[test]
+fn range_of_deletions_survives_a_newer_tombstone_of_another_history_under_its_key() {
+    use voldrain_reconciler::{DeletedId, Tombstone};
+
+    for order in [[0, 1], [1, 0]] {
+        let mut model = Model::new(3, 3);
+        (0..4).for_each(|host| set_secret(&mut model, host));
+        let (backup, id) = (model.store.clone(), find_host(&model, 2).unwrap().id);
+        let mut tombstones = Vec::new();
+        for preceding_count in [2, 0] {
+            model.cordon(&[0], &format!("label-{preceding_count}"));
+            let revision = model.nodes[0].inventory.revision;
+            tombstones.push(Tombstone { id: DeletedId::Host(id), preceding_count, revision });
+        }
+        for (index, tombstone) in order.into_iter().zip(tombstones) {
+            let key = voldrain_types::control::SavedKey { kind: 7, id: id.0.into() };
+            model.nodes[index].inventory.records.insert(key, Record::Tombstone(tombstone).encode().into());
+        }
+        // The second restore has only the tombstones that the first has committed.
+        for _ in 0..2 {
+            lose_store(&mut model, Some(&backup));
+            assert_eq!(
+                [0, 1, 2, 3].map(|index| find_host(&model, index).is_some()),
+                [false, false, false, true]
+            );
+        }
+    }
+}
+
+#[test]
 fn no_removed_label_returns_however_many_removals_follow() {
     let mut model = Model::new(3, 3);
     ["kept", "removed"].into_iter().for_each(|label| model.cordon(&[0], label));
