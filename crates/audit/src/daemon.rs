@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -188,7 +189,7 @@ impl Daemon {
         self.wait_for_exit().await
     }
 
-    async fn wait_for_exit(&self) -> Result<()> {
+    pub async fn wait_for_exit(&self) -> Result<()> {
         let deadline = Instant::now() + EXIT_TIMEOUT;
         while self.is_running() {
             ensure!(Instant::now() < deadline, "{} did not exit within {EXIT_TIMEOUT:?}", self.name);
@@ -197,8 +198,18 @@ impl Daemon {
         Ok(())
     }
 
+    fn get_exit_status(&self) -> Option<ExitStatus> {
+        self.process.borrow_mut().as_mut()?.try_wait().ok()?
+    }
+
+    pub fn log_exit_status(&self) {
+        if let Some(status) = self.get_exit_status() {
+            report::log(format!("{} is not running ({status})", self.name));
+        }
+    }
+
     pub fn check_running(&self) {
-        if let Some(Ok(Some(status))) = self.process.borrow_mut().as_mut().map(Child::try_wait) {
+        if let Some(status) = self.get_exit_status() {
             let message = format!("{} exited by itself ({status}): see {:?}", self.name, self.log_file);
             report::add_violation("daemon-exited", message);
         }

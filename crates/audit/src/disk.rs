@@ -16,11 +16,26 @@ pub struct Disk {
     is_ext4: bool,
     /// Its data was erased or restored, and the cluster has not accepted it since.
     pub is_swapped: Cell<bool>,
+    /// It holds a restored copy, and the cluster has not accepted it since.
+    pub is_outdated: Cell<bool>,
+    /// It was erased, restored or unmounted since the last recovery check.
+    pub may_be_refused: Cell<bool>,
 }
 
 impl Disk {
     pub fn new(mount_point: String, is_ext4: bool) -> Self {
-        Self { mount_point, is_ext4, is_swapped: Cell::new(false) }
+        Self {
+            mount_point,
+            is_ext4,
+            is_swapped: Cell::default(),
+            is_outdated: Cell::default(),
+            may_be_refused: Cell::default(),
+        }
+    }
+
+    /// From now on, a refusal of this disk gets no remedy.
+    pub fn mark_accepted(&self) {
+        [&self.is_swapped, &self.is_outdated, &self.may_be_refused].iter().for_each(|flag| flag.set(false));
     }
 
     pub async fn create(&self) -> Result<()> {
@@ -44,6 +59,7 @@ impl Disk {
 
     /// Covers the mount point with an empty file system, as if the disk had not been mounted.
     pub async fn hide_data(&self) -> Result<()> {
+        self.may_be_refused.set(true);
         run_command(&["mount", "-t", "tmpfs", "tmpfs", &self.mount_point]).await
     }
 
@@ -76,7 +92,9 @@ impl Disk {
 
     pub async fn undo_fill(&self) -> Result<()> {
         if self.is_ext4 {
-            Ok(fs::remove_file(self.get_filler_file())?)
+            fs::remove_file(self.get_filler_file())?;
+            // Otherwise a power loss that follows brings the filler back.
+            run_command(&["sync", &self.mount_point]).await
         } else {
             self.resize_tmpfs(SIZE).await
         }
@@ -97,6 +115,8 @@ impl Disk {
 
     pub async fn erase_data(&self) -> Result<()> {
         self.is_swapped.set(true);
+        self.is_outdated.set(false);
+        self.may_be_refused.set(true);
         run_command(&["rm", "-rf", &self.get_data_directory()]).await?;
         self.create_data_directory().await
     }
@@ -108,6 +128,7 @@ impl Disk {
 
     pub async fn restore_data(&self) -> Result<()> {
         self.erase_data().await?;
+        self.is_outdated.set(true);
         fs::rename(self.get_backup_directory(), self.get_data_directory())?;
         self.sync_file_system().await
     }

@@ -237,13 +237,6 @@ impl Load {
         self.workers.borrow().iter().map(take_latency).max().unwrap_or_default()
     }
 
-    /// Leaves the completed requests of one host out of the next `take_max_latency`.
-    pub fn reset_host_latencies(&self, host_index: usize) {
-        let workers = self.workers.borrow();
-        let workers = workers.iter().filter(|worker| worker.device.host.config.index == host_index);
-        workers.for_each(|worker| worker.max_latency.set(Duration::ZERO));
-    }
-
     /// Writes every block of the named volumes in the largest requests. The writes continue if the
     /// future is dropped.
     pub async fn overwrite_volumes(&self, names: &[&str]) {

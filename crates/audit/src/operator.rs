@@ -172,7 +172,7 @@ async fn change_replicas(api: &Api, load: &Load, rng: &mut StdRng) -> Result<()>
             (format!("{volume_path}/move-replica"), json!({"from": source}))
         }
     };
-    // Status 503, which `Api` repeats, is also the answer while a replica is retired.
+    // Status 503, which `Api` repeats, can last as long as a fault.
     let response = timeout(Duration::from_secs(1), api.send(&path, Some(&request))).await.ok().transpose()?;
     let status = response.map(|response| response.status);
     report::log(format!("{path} {request}: status {status:?}"));

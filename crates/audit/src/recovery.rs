@@ -49,7 +49,7 @@ async fn find_incomplete_recovery(api: &Api, load: &Load, operator: &Operator) -
         }
         // Releases before 0.3.0 list no disks.
         let mut disks = node["disk_statuses"].as_array().into_iter().flatten();
-        if disks.any(|disk| disk["state"] != "working" && disk["state"] != "lost") {
+        if disks.any(|disk| disk["state"] != "working") {
             return Ok(Some(format!("a disk does not work: {node}")));
         }
     }

@@ -14,6 +14,8 @@ use tokio::time::{Instant, timeout};
 
 use crate::api::Api;
 use crate::cluster::{Cluster, Layout};
+use crate::daemon::Daemon;
+use crate::disk::Disk;
 use crate::faults::{Fault, accept_swapped_disks, inject_fault};
 use crate::load::Load;
 use crate::network::{Network, get_address, get_host_number};
@@ -67,6 +69,8 @@ pub struct Fixture {
     /// The selected faults that the cluster's layout allows.
     pub faults: Vec<Fault>,
     pub can_inject_disk_errors: bool,
+    /// The executable of `--upgrade-from`.
+    pub old_binary: Option<PathBuf>,
 }
 
 impl Fixture {
@@ -74,8 +78,7 @@ impl Fixture {
         self.cluster.list_daemons().for_each(|daemon| daemon.check_running());
         ensure!(!report::has_violations(), "the run ended at its first violation");
         check_recovery(&self.api, &self.load, &self.operator).await?;
-        let second_disks = self.cluster.nodes.iter().flat_map(|node| &node.second_disk);
-        second_disks.for_each(|disk| disk.is_swapped.set(false));
+        self.cluster.nodes.iter().flat_map(Daemon::list_disks).for_each(Disk::mark_accepted);
         Ok(())
     }
 }
@@ -122,12 +125,14 @@ pub async fn check_local_cluster(options: &RunOptions, seed: u64) -> Result<()> 
         operator: Operator::default(),
         faults,
         can_inject_disk_errors: !layout.uses_io_uring,
+        old_binary: options.upgrade_from.clone(),
     };
     let result = tokio::select! {
         result = run_episodes(&fixture, options, seed) => result,
         never = accept_swapped_disks(&fixture) => match never {},
     };
     if result.is_err() || report::has_violations() {
+        fixture.cluster.list_daemons().for_each(Daemon::log_exit_status);
         save_cluster_state(&fixture.api, directory).await?;
     }
     result

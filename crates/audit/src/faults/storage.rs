@@ -88,12 +88,11 @@ pub async fn accept_swapped_disks(fixture: &Fixture) -> Infallible {
                 && let Ok(view) = fixture.api.get(&format!("/v1/nodes/{}", node.name)).await
                 && find_disk_status(&view, disk, "refused").is_some()
             {
-                let result = send_disk_action(&fixture.api, node, disk, "replace").await;
-                report::add_count("replaced_second_disks", u64::from(result.is_ok()));
-                // Unlike `replace node`, it accepts an old disk only once that is erased.
-                if result.is_err_and(|error| error.to_string().contains("erase it"))
-                    && let Ok(_guard) = node.lock.try_lock()
-                {
+                if !disk.is_outdated.get() {
+                    let result = send_disk_action(&fixture.api, node, disk, "replace").await;
+                    report::add_count("replaced_second_disks", u64::from(result.is_ok()));
+                } else if let Ok(_guard) = node.lock.try_lock() {
+                    // `replace disk` accepts an empty disk. A disk that the check has not restored is never erased.
                     report::log(format!("erase {}: {:?}", disk.mount_point, disk.erase_data().await));
                 }
             }
@@ -161,12 +160,22 @@ pub async fn cut_power(
     try_join_all(restarts).await.map(drop)
 }
 
+/// A node may fail to start on a failing disk, but one that has started must keep running.
+async fn kill_after_disk_failure(node: &Daemon, failure: impl Future<Output = Result<()>>) -> Result<()> {
+    let has_started = node.fetch_metric("voldrain_node_connections").await? > 0.0;
+    failure.await?;
+    if has_started { node.stop(Signal::KILL).await } else { node.kill_if_running().await }
+}
+
 /// Fails all I/O under the running node, then reboots it with what had been synced.
 pub async fn fail_disk(node: &Daemon, disk: &Disk, duration: Duration) -> Result<()> {
     let _guard = node.lock.lock().await;
-    disk.shut_down().await?;
-    sleep(duration).await;
-    node.kill_if_running().await?;
+    let fail_io = async {
+        disk.shut_down().await?;
+        sleep(duration).await;
+        Ok(())
+    };
+    kill_after_disk_failure(node, fail_io).await?;
     disk.remount().await?;
     node.start()
 }
@@ -174,8 +183,8 @@ pub async fn fail_disk(node: &Daemon, disk: &Disk, duration: Duration) -> Result
 /// Ends with the documented remedy: restart the node. `selection` is strace's `when` expression.
 pub async fn fail_calls(node: &Daemon, calls: &str, selection: &str, duration: Duration) -> Result<()> {
     let _guard = node.lock.lock().await;
-    run_with_injection(node, calls, &format!("error=EIO:when={selection}"), sleep(duration)).await?;
-    node.kill_if_running().await?;
+    let action = format!("error=EIO:when={selection}");
+    kill_after_disk_failure(node, run_with_injection(node, calls, &action, sleep(duration))).await?;
     node.start()
 }
 

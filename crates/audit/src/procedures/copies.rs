@@ -49,7 +49,7 @@ pub async fn check_acknowledgements(fixture: &Fixture, rng: &mut StdRng) -> Resu
     };
     if let Some(action) = action {
         run_with_injection(node, WRITE_AND_SYNC_CALLS, action, check_no_write).await?;
-        node.kill_if_running().await?;
+        kill_daemons([node]).await?;
         node.start()?;
     } else {
         node.freeze().await?;

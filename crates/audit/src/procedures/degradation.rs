@@ -43,9 +43,6 @@ pub async fn check_drain_under_overload(fixture: &Fixture, rng: &mut StdRng) -> 
     };
     // Only host 0 has the timeout of Linux. The others would reset their own queues before these drain.
     tokio::try_join!(load.overload_volumes(0..1, OVERLOAD_DURATION), retire_nodes)?;
-    // Host 1 abandons each attempt after 1 s, so it starves behind a queue of that length, with or without a drain.
-    load.wait_for_progress(RECOVERY_TIMEOUT).await?;
-    load.reset_host_latencies(1);
     for event in api.list("/v1/events?last=500").await? {
         let is_verdict = ["node-offline", "node-degraded", "failover"].contains(&get_text(&event["kind"]));
         if is_verdict && event["sequence"].as_u64() > first_sequence {

@@ -5,12 +5,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::daemon::{Daemon, kill_daemons, list_names, start_daemons};
 use crate::disk::Disk;
 use crate::faults::storage::{find_disk_status, send_disk_action};
 use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
+
+/// The documented 2 s in which a node finds a new disk, and a margin.
+const DISK_DETECTION_DELAY: Duration = Duration::from_secs(3);
 
 fn get_second_disk(node: &Daemon) -> &Disk {
     node.second_disk.as_ref().expect("the layout has second disks")
@@ -45,8 +48,8 @@ pub async fn check_disk_replacement(fixture: &Fixture, rng: &mut StdRng) -> Resu
     })
     .await?;
     disk.erase_data().await?;
-    // It is refused until the node has noticed that the disk is empty.
-    super::retry_until_ok(async || send_disk_action(api, node, disk, "replace").await).await?;
+    sleep(DISK_DETECTION_DELAY).await;
+    send_disk_action(api, node, disk, "replace").await?;
     wait_for_disk_state(fixture, node, "working").await
 }
 

@@ -89,23 +89,30 @@ pub async fn check_unmounted_disk_in_rollout(fixture: &Fixture, rng: &mut StdRng
 /// and `replace node` must refuse to give up its data.
 pub async fn check_wrong_disks(fixture: &Fixture, are_swapped: bool, rng: &mut StdRng) -> Result<()> {
     let Fixture { api, cluster, load, .. } = fixture;
-    let mut nodes = cluster.shuffle_nodes(rng);
-    // During an upgrade, the older release exits on a disk of the newer one.
-    let program = nodes[0].program.clone();
-    nodes.retain(|node| !are_swapped || node.program == program);
-    let nodes = &nodes[..rng.random_range(2..=3)];
+    let nodes = &cluster.shuffle_nodes(rng)[..rng.random_range(2..=3)];
     let devices = load.create_volume(api, json!({"replica_nodes": list_names(nodes)})).await?;
     devices[0].write_all_blocks().await;
     load.start_workers(&devices);
     kill_daemons(nodes.iter().copied()).await?;
-    for (index, node) in nodes.iter().enumerate() {
+    let is_old = |node: &Daemon| Some(&*node.program.borrow()) == fixture.old_binary.as_ref();
+    let (mut running_nodes, mut upgrades) = (Vec::new(), Vec::new());
+    for (&node, &owner) in nodes.iter().zip(nodes.iter().cycle().skip(1)) {
         if are_swapped {
-            node.start_on_disk(&nodes[(index + 1) % nodes.len()].disk)?;
+            node.start_on_disk(&owner.disk)?;
         } else {
             start_without_disk(node).await?;
         }
+        // As the changelog says, the older release exits on a disk of the newer one. It must leave it intact.
+        if are_swapped && is_old(node) && !is_old(owner) {
+            node.wait_for_exit().await?;
+        } else {
+            running_nodes.push(node);
+        }
+        if is_old(owner) {
+            upgrades.push((owner, node.program.borrow().clone()));
+        }
     }
-    for node in nodes {
+    for node in &running_nodes {
         wait_for_refusal(fixture, node, if are_swapped { "foreign" } else { "empty" }).await?;
     }
     let mut read = std::pin::pin!(devices[1].read_all_blocks());
@@ -115,7 +122,9 @@ pub async fn check_wrong_disks(fixture: &Fixture, are_swapped: bool, rng: &mut S
         ensure!(response.status == 409, "replace node {} answered {}", node.name, response.body);
     }
     if are_swapped {
-        kill_daemons(nodes.iter().copied()).await?;
+        kill_daemons(running_nodes).await?;
+        // The changelog's remedy for a disk that the newer release has opened is to start that release.
+        upgrades.into_iter().for_each(|(owner, program)| drop(owner.program.replace(program)));
         start_daemons(nodes.iter().copied())?;
     } else {
         for node in nodes {

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::check_pause;
 use crate::api::{get_items, get_text};
+use crate::daemon::Daemon;
 use crate::faults::process::restart_daemon;
 use crate::report;
 use crate::scenario::Fixture;
@@ -52,8 +53,14 @@ pub async fn run_rollout(fixture: &Fixture, nodes: &[String], signal: Signal, id
             report::add_count("accepted_pause_holds", 1);
             api.send(&format!("{path}/actions"), Some(&json!({"action": "accept"}))).await?;
         }
-        // A disk that a fault has erased or unmounted stops the rollout until it is run again.
-        if rollout["state"] == "failed" && get_text(&rollout["message"]).contains("disk") {
+        // Only a disk that a fault has erased, restored or unmounted may stop it.
+        if rollout["state"] == "failed" {
+            let message = get_text(&rollout["message"]);
+            let is_cause = |node: &Daemon| node.disk.may_be_refused.get() && message.contains(&node.name);
+            ensure!(
+                message.contains("disk") && fixture.cluster.nodes.iter().any(is_cause),
+                "{label} failed: {message}"
+            );
             let response = api.send("/v1/rollouts", Some(&request)).await?;
             report::log(format!(
                 "run {label} again after {}: status {}",
