@@ -89,6 +89,14 @@ pub fn fuzz_round_trip<T: Debug + PartialEq>(
     });
 }
 
+/// Fuzzes a parser of UTF-8 text. `parse` returns the canonical form of a text that it accepts.
+pub fn fuzz_text(samples: &[&str], parse: impl Fn(&str) -> Option<String>) {
+    let samples = samples.iter().map(|sample| sample.as_bytes().to_vec()).collect();
+    fuzz_parser(5000, samples, mutate_text, |input| {
+        parse(&String::from_utf8_lossy(input)).map(String::into_bytes)
+    });
+}
+
 /// Fuzzes a TOML file, with and without each setting that `sample` has commented out.
 pub fn fuzz_config_file(sample: &str, is_accepted: impl Fn(&std::path::Path) -> bool) {
     let settings = String::from_iter(sample.split_inclusive('\n').filter(|line| !line.starts_with("# ")));

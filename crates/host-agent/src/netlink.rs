@@ -95,3 +95,38 @@ impl NetlinkSocket {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixDatagram;
+
+    use voldrain_fuzz::{fuzz_parser, mutate_bytes};
+
+    use super::*;
+
+    fn encode_message(kind: u16, body: &[u8]) -> Vec<u8> {
+        let length_bytes = (size_of::<Header>() + body.len()) as u32;
+        [Header { length_bytes, kind, flags: 0, sequence_and_port: [0; 2] }.as_bytes(), body].concat()
+    }
+
+    #[test]
+    fn fuzzed_replies_are_rejected_or_their_attributes_round_trip() {
+        let attributes = encode_attributes(&[(1, vec![10, 0, 0, 1]), (2, vec![7]), (3, Vec::new())].into());
+        let (message, end) = (
+            encode_message(libc::RTM_NEWROUTE, &attributes),
+            encode_message(libc::NLMSG_DONE as u16, &[0; 4]),
+        );
+        fuzz_parser(5000, vec![message.repeat(2), [&message[..], &end].concat()], mutate_bytes, |input| {
+            let (socket, mock_kernel) = UnixDatagram::pair().unwrap();
+            mock_kernel.send(input).and(mock_kernel.send(&end)).unwrap();
+            for body in NetlinkSocket(socket.into())
+                .exchange_request(libc::RTM_GETROUTE, libc::NLM_F_DUMP, &[])
+                .ok()?
+            {
+                let attributes = decode_attributes(&body).ok()?;
+                assert_eq!(decode_attributes(&encode_attributes(&attributes)).unwrap(), attributes);
+            }
+            Some(input.to_vec())
+        });
+    }
+}

@@ -185,3 +185,45 @@ pub(crate) fn update_routes(owner: RouteOwner, peers: &BTreeSet<IpAddr>) -> io::
     }
     result
 }
+
+#[cfg(test)]
+mod tests {
+    use voldrain_fuzz::{fuzz_parser, mutate_bytes};
+
+    use super::*;
+
+    fn decode_route(bytes: &[u8]) -> Option<Route> {
+        let (header, attributes) = decode_prefix(bytes).ok()?;
+        Route::new(header, decode_attributes(attributes).ok()?)
+    }
+
+    #[test]
+    fn copy_of_a_fuzzed_route_has_one_address_and_the_same_next_hops() {
+        let samples =
+            [(libc::AF_INET, "10.0.0.0/8"), (libc::AF_INET6, "fd00::/8")].map(|(family, network)| {
+                let header = RouteHeader {
+                    family: family as u8,
+                    destination_bits: 8,
+                    table: libc::RT_TABLE_MAIN,
+                    kind: libc::RTN_UNICAST,
+                    ..RouteHeader::default()
+                };
+                let metrics = encode_attributes(&[(RTAX_LOCK, vec![4, 0, 0, 0])].into());
+                let attributes = [(libc::RTA_OIF, vec![2, 0, 0, 0]), (RTA_METRICS, metrics)].into();
+                Route { header, destination: network.parse().unwrap(), attributes }.encode(true)
+            });
+        fuzz_parser(5000, samples.into(), mutate_bytes, |input| {
+            let routes = [decode_route(input)?];
+            let peer = routes[0].destination.addr();
+            let original = find_original(&routes, peer)?;
+            let copy =
+                decode_route(&original.create_copy(peer, RouteOwner::Agent).ok()?.encode(true)).unwrap();
+            assert!(copy.is_copy());
+            assert_eq!(copy.destination, IpNet::from(peer));
+            for kind in NEXT_HOP_ATTRIBUTES.iter().chain(&[RTA_NH_ID]) {
+                assert_eq!(copy.attributes.get(kind), original.attributes.get(kind));
+            }
+            Some(original.encode(true))
+        });
+    }
+}

@@ -152,3 +152,54 @@ impl Settings {
         Ok(options)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+    use voldrain_fuzz::fuzz_text;
+
+    use super::*;
+
+    #[test]
+    fn fuzzed_endpoints_are_rejected_or_round_trip() {
+        fuzz_text(&["10.0.0.1:4420", "[fd00::1]:4421", "fd00::1", "store-1.example:4420"], |text| {
+            let endpoint = parse_endpoint(text).ok()?;
+            let Endpoint { address, port } = &endpoint;
+            let canonical = if address.contains(':') {
+                format!("[{address}]:{port}")
+            } else {
+                format!("{address}:{port}")
+            };
+            let address = address.parse().map_or(address.clone(), |address: IpAddr| address.to_string());
+            assert_eq!(parse_endpoint(&canonical), Ok(Endpoint { address, ..endpoint }));
+            Some(canonical)
+        });
+    }
+
+    #[test]
+    fn fuzzed_identity_files_add_no_connect_option() {
+        let directory = tempfile::tempdir().unwrap();
+        let matches = RunArgs::augment_args(clap::Command::new("run"))
+            .get_matches_from(["run", "--discovery=127.0.0.1"]);
+        let args = RunArgs {
+            nvme_dir: directory.path().into(),
+            secret_file: Some(directory.path().join("secret")),
+            ..RunArgs::from_arg_matches(&matches).unwrap()
+        };
+        let sample = "nqn.2014-08.org.example:host|6ba7b810-9dad-11d1-80b4-00c04fd430c8|\
+                      DHHC-1:00:CQkJCQkJCQkJCQkJCQkJCQkJCQkJCQkJCQkJCQkJCQlGwA0N:|nqn.2014-08.org.example:subsystem";
+        fuzz_text(&[sample], |text| {
+            let mut parts = text.splitn(4, '|');
+            for name in ["hostnqn", "hostid", "secret"] {
+                // Overwriting a file would make ext4 flush it.
+                std::fs::remove_file(directory.path().join(name)).ok();
+                std::fs::write(directory.path().join(name), parts.next()?).unwrap();
+            }
+            let settings = Settings::load(args.clone()).ok()?;
+            let options =
+                settings.format_connect_options(parts.next()?, ([127, 0, 0, 1], DEFAULT_PORT).into()).ok()?;
+            assert_eq!(options.split([',', '\n', '\0']).count(), 11, "{options:?}");
+            Some(text.to_owned())
+        });
+    }
+}

@@ -238,3 +238,32 @@ impl Sysfs {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use voldrain_fuzz::fuzz_text;
+
+    use super::*;
+
+    #[test]
+    fn fuzzed_addresses_are_rejected_or_round_trip() {
+        fuzz_text(
+            &["traddr=10.0.0.1,trsvcid=4420,src_addr=10.0.0.9", "traddr=fd00::1,trsvcid=4420"],
+            |text| {
+                let address = parse_address(text)?;
+                let canonical = format!("traddr={},trsvcid={}", address.ip(), address.port());
+                assert_eq!(parse_address(&canonical), Some(address));
+                Some(canonical)
+            },
+        );
+    }
+
+    #[test]
+    fn fuzzed_path_names_give_a_device_without_a_controller() {
+        fuzz_text(&["nvme0c3n1", "nvme10c300n4294967295"], |text| {
+            let device = parse_device_name(text)?;
+            assert_eq!(device.replace(|character: char| character.is_ascii_digit(), ""), "nvmen");
+            Some(text.to_owned())
+        });
+    }
+}

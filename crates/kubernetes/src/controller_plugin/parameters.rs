@@ -89,7 +89,9 @@ impl SizeRange {
 
 #[cfg(test)]
 mod tests {
+    use prost::Message;
     use tonic::Code;
+    use voldrain_fuzz::{fuzz_parser, fuzz_text, mutate_message};
 
     use super::*;
 
@@ -117,5 +119,46 @@ mod tests {
         assert_eq!(parse("maxBandwidth", "200Mi").unwrap().max_bandwidth, Some(Size(200 << 20)));
         assert!(parse("replica", "2").unwrap_err().message().contains("\"replica\""));
         assert!(parse("replicas", "two").unwrap_err().message().contains("\"two\""));
+    }
+
+    #[test]
+    fn fuzzed_parameters_are_applied_or_rejected_as_invalid() {
+        fuzz_text(
+            &[
+                "replicas=3\nminCopies=2\nblockSize=512\nmaxIops=5000\nmaxBandwidth=200Mi",
+                "maxBandwidth=1.5 GB",
+            ],
+            |text| {
+                let pairs = text.lines().filter_map(|line| line.split_once('='));
+                let parameters =
+                    BTreeMap::from_iter(pairs.map(|(key, value)| (key.to_owned(), value.to_owned())));
+                let spec = parse_parameters(&parameters)
+                    .map_err(|status| assert_eq!(status.code(), Code::InvalidArgument))
+                    .ok()?;
+                let are_set = [
+                    spec.replicas.is_some(),
+                    spec.min_copies.is_some(),
+                    spec.logical_block_size.is_some(),
+                    spec.max_iops.is_some(),
+                    spec.max_bandwidth.is_some(),
+                ];
+                assert_eq!(are_set.into_iter().filter(|&is_set| is_set).count(), parameters.len());
+                Some(text.to_owned())
+            },
+        );
+    }
+
+    #[test]
+    fn fuzzed_capacity_ranges_give_whole_blocks_within_the_range() {
+        let sample = CapacityRange { required_bytes: 4097, limit_bytes: 1 << 40 };
+        fuzz_parser(5000, vec![sample.encode_to_vec()], mutate_message, |input| {
+            let range = CapacityRange::decode(input).ok()?;
+            let size_bytes = SizeRange::parse(range, 8 << 20).ok()?.preferred_bytes;
+            assert!(size_bytes.is_multiple_of(BLOCK_SIZE as u64));
+            assert!((8 << 20..=limits::MAX_VOLUME_SIZE_BYTES).contains(&size_bytes));
+            assert!(size_bytes as i64 >= range.required_bytes);
+            assert!(range.limit_bytes == 0 || size_bytes as i64 <= range.limit_bytes);
+            Some(range.encode_to_vec())
+        });
     }
 }

@@ -102,6 +102,9 @@ impl Access {
 
 #[cfg(test)]
 mod tests {
+    use prost::Message;
+    use voldrain_fuzz::{fuzz_parser, mutate_message};
+
     use super::*;
     use crate::csi::Empty;
 
@@ -125,5 +128,30 @@ mod tests {
         ] {
             assert!(parse(mount(), mode).unwrap_err().message().contains(mode.as_str_name()));
         }
+    }
+
+    #[test]
+    fn fuzzed_capabilities_share_only_raw_block() {
+        let mount = MountVolume { fs_type: "xfs".into(), mount_flags: vec!["noatime".into()] };
+        let samples =
+            [volume_capability::AccessType::Mount(mount), volume_capability::AccessType::Block(Empty {})]
+                .map(|access_type| {
+                    let access_mode =
+                        Some(volume_capability::AccessMode { mode: Mode::SingleNodeWriter.into() });
+                    VolumeCapability { access_type: Some(access_type), access_mode }.encode_to_vec()
+                });
+        fuzz_parser(5000, samples.into(), mutate_message, |input| {
+            let capability = VolumeCapability::decode(input).ok()?;
+            let access = Access::parse(Some(&capability)).ok()?;
+            assert_eq!(
+                access.is_shared(),
+                capability.access_mode.unwrap().mode().as_str_name().starts_with("MULTI_NODE")
+            );
+            assert!(
+                !access.is_shared()
+                    || matches!(capability.access_type, Some(volume_capability::AccessType::Block(_)))
+            );
+            Some(capability.encode_to_vec())
+        });
     }
 }

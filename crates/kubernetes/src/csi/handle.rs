@@ -40,6 +40,8 @@ impl VolumeHandle {
 
 #[cfg(test)]
 mod tests {
+    use voldrain_fuzz::fuzz_text;
+
     use super::*;
 
     #[test]
@@ -52,5 +54,17 @@ mod tests {
             assert_eq!(VolumeHandle::parse(&handle.reference).unwrap(), handle);
         }
         assert_eq!(convert_to_volume_name("pvc-1"), "pvc-1");
+    }
+
+    #[test]
+    fn fuzzed_names_give_valid_handles_and_fuzzed_handles_round_trip() {
+        fuzz_text(&["pvc-1=6ba7b810-9dad-11d1-80b4-00c04fd430c8", &"x".repeat(MAX_NAME_BYTES)], |text| {
+            let created = VolumeHandle::new(&convert_to_volume_name(text), Uuid::max());
+            assert!(created.reference.len() <= 128);
+            assert_eq!(VolumeHandle::parse(&created.reference).unwrap(), created);
+            let handle = VolumeHandle::parse(text).ok()?;
+            assert_eq!(VolumeHandle::parse(&handle.reference).unwrap(), handle);
+            Some(handle.reference)
+        });
     }
 }

@@ -73,6 +73,8 @@ pub async fn delete_unused_hosts_forever(operator: &Operator) {
 
 #[cfg(test)]
 mod tests {
+    use voldrain_fuzz::fuzz_text;
+
     use super::*;
     use crate::enrollment::HOST_NQN_PREFIX;
 
@@ -83,5 +85,18 @@ mod tests {
         let nqns = ["a".repeat(128), "a".repeat(252), "a".repeat(253)].map(format);
         assert!(nqns.iter().all(|nqn| nqn.len() <= voldrain_api::limits::MAX_NQN_BYTES));
         assert_eq!(HashSet::<_>::from_iter(&nqns).len(), 3);
+    }
+
+    #[test]
+    fn fuzzed_host_requests_name_only_a_host_of_their_node() {
+        fuzz_text(
+            &[r#"{"machine_id": "6ba7b810-9dad-11d1-80b4-00c04fd430c8", "secret": "DHHC-1:00:AAAA:"}"#],
+            |text| {
+                let request: HostRequest = serde_json::from_str(text).ok()?;
+                let host_nqn = format_host_nqn("nqn:", "node-1", request.machine_id);
+                assert_eq!(host_nqn.strip_prefix("nqn:node-1:").unwrap().parse(), Ok(request.machine_id));
+                serde_json::to_string(&request).ok()
+            },
+        );
     }
 }

@@ -133,6 +133,7 @@ pub fn build_router(operator: Arc<Operator>) -> Router {
 #[cfg(test)]
 mod tests {
     use serde_json::{Value, json};
+    use voldrain_fuzz::fuzz_text;
 
     use super::*;
 
@@ -157,5 +158,21 @@ mod tests {
             *status.pointer_mut(pointer).unwrap() = value;
             assert_eq!(parse(status), None, "{pointer}");
         }
+    }
+
+    #[test]
+    fn fuzzed_token_reviews_admit_only_an_authenticated_pod_of_the_release() {
+        let user_prefix = "system:serviceaccount:ns:vd-";
+        let user = json!({"username": format!("{user_prefix}storage"), "extra": {NODE_NAME_KEY: ["node-1"]}});
+        let sample = json!({"authenticated": true, "audiences": [TOKEN_AUDIENCE], "user": user});
+        fuzz_text(&[&format!("{sample:#}")], |text| {
+            let status: TokenReviewStatus = serde_json::from_str(text).ok()?;
+            let review = json!(status);
+            let caller = Caller::from_review(status, user_prefix)?;
+            assert_eq!(review["authenticated"], true);
+            assert!(review["audiences"].as_array().unwrap().contains(&json!(TOKEN_AUDIENCE)));
+            assert_eq!(review["user"]["username"], format!("{user_prefix}{}", caller.component));
+            Some(format!("{review:#}"))
+        });
     }
 }

@@ -136,3 +136,29 @@ async fn review_eviction(
 pub fn build_router(guard: Arc<Guard>) -> Router {
     Router::new().route("/v1/eviction", post(review_eviction)).with_state(guard)
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use voldrain_fuzz::fuzz_text;
+
+    use super::*;
+
+    #[test]
+    fn fuzzed_reviews_are_rejected_or_keep_their_dry_run() {
+        let sample = json!({"apiVersion": "admission.k8s.io/v1", "kind": "AdmissionReview", "request": {
+            "uid": "1", "name": "guard-1", "operation": "CREATE", "userInfo": {}, "dryRun": false,
+            "kind": {"group": "policy", "version": "v1", "kind": "Eviction"},
+            "resource": {"group": "", "version": "v1", "resource": "pods"},
+            "object": {"apiVersion": "policy/v1", "kind": "Eviction", "deleteOptions": {"dryRun": ["All"]}},
+        }});
+        fuzz_text(&[&format!("{sample:#}")], |text| {
+            let review: AdmissionReview<Eviction> = serde_json::from_str(text).ok()?;
+            let request: AdmissionRequest<Eviction> = review.try_into().ok()?;
+            let fields = json!(request);
+            let has_stage = fields.pointer("/object/deleteOptions/dryRun/0").is_some();
+            assert_eq!(is_dry_run(&request), fields["dryRun"] == true || has_stage);
+            Some(text.to_owned())
+        });
+    }
+}
