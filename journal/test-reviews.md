@@ -57,3 +57,29 @@ The same reviewer read these later commits.
   the others are scripts. The script of the salvage found that the fix was incomplete: a delta that existed already still ended the
   salvage in place of a full member.
 - **The monitor**: see [store-rollback.md](store-rollback.md).
+
+## Third review
+
+A third reviewer, who wrote neither the product nor these changes, read the independent check's own changes at d95878d. The check may
+make no exception for the product, and no repair beyond the documented commands.
+
+| Change | Verdict | Now |
+|---|---|---|
+| A drain under overload ignored the latency of the host with a 1 s timeout | An exception: P4 names no host timeout | Restored. All three hosts count. The overload still comes from one host, and the random fault's from all |
+| Disks were swapped only within one release | An exception, and it hid a finding: a refused 0.3.0 process converts a disk of 0.2.0, whose owner then exits | Restored. The old release may exit on a new disk, and the owner is then started on the new release, as the changelog says |
+| A refused second disk was erased whenever the error advised that | Too broad: it would also have erased a good disk that was refused by mistake. The step was not documented | Only a disk that the check has restored is erased, once. The manual has the step |
+| `replace disk` was repeated for 90 s, after any error | An exception. It hid that a node takes up to 2 s to find a new disk | One call, 3 s after the erasure. The manual states the 2 s |
+| A rollout that failed with the word "disk" was run again | The command is documented, but it also excused a rollout without faults | Only if the message names a node whose disk the check has erased, restored or unmounted in that episode. Any other failure ends the run |
+| libfaketime no longer alters `stat` | No exception: a clock that jumps does not change the times that files already have | Kept |
+
+The reviewer removed two more allowances. A node could exit while its disk failed, although the manual says that it keeps running. It may now
+exit only if it had not yet started. And a recovered cluster could still have a disk in the state `lost`.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 7840104 | `oldest_tombstones_expire_*` became two tests | Stricter: no deleted record may return after 18,000 deletions, and the count of tombstones is still exact. The lost secret keeps its assertion |
+| 330e53a | A spare controller that missed changes first reports "cannot tell whether" | As strict: the stall and the data are asserted as before, and the rollback event must follow. The product changed |
+| 330e53a | The independent check changes the mode of all `store-*` files | As strict: it follows the change time to the files that now carry it |
+| 330e53a | A third of the simulator's detected restores are only suspected | Stricter: the controller knows less, and the monitor excuses nothing more |
+| 25d5255 | `FragmentedDisk` has 264 MiB on a disk of 316, instead of 64 on 100 | Looser: with 16 MiB more free space, the same write needs that much less from the fragments. It still fails without them |
+| 580cf3e | The disk that must fail its probes does 240 IOPS instead of 120 | Stricter: a faster disk is harder to keep excluded. The test also passes with 120, at 25d5255 |
