@@ -30,6 +30,8 @@ impl LatePeriod {
 #[derive(Default)]
 struct ShardPeriods {
     disk: Option<LatePeriod>,
+    /// It finished nothing in the last sample. A throttled disk works in bursts, which one sample may miss.
+    is_disk_stalled: bool,
     /// By peer.
     links: FxHashMap<NodeId, LatePeriod>,
 }
@@ -46,10 +48,12 @@ impl BacklogDetector {
     /// Returns the nodes that `sample` of `reporter` shows falling behind, each with its backlog in milliseconds.
     pub fn record_sample(&mut self, reporter: NodeId, sample: &HealthSample) -> Vec<(NodeId, u32)> {
         let shard = self.0.entry(reporter).or_default().entry(sample.shard_index).or_default();
-        if sample.disk_request_count > 0 && sample.late_disk_time_us >= sample.duration_us / 3 {
-            shard.disk.get_or_insert_default().sample_count += 1;
-        } else {
+        let is_late = sample.late_disk_time_us >= sample.duration_us / 3;
+        let was_stalled = std::mem::replace(&mut shard.is_disk_stalled, sample.disk_request_count == 0);
+        if !is_late || (was_stalled && shard.is_disk_stalled) {
             shard.disk = None;
+        } else if !shard.is_disk_stalled {
+            shard.disk.get_or_insert_default().sample_count += 1;
         }
         let (mut previous_links, mut nodes) = (std::mem::take(&mut shard.links), Vec::new());
         for link in sample.links.iter().filter(|link| link.late_round_trip_count > link.round_trip_count / 2)

@@ -399,7 +399,7 @@ impl SymptomDetector {
         let mut work = symptoms.work;
         work.add(node.work.part, node.work.total);
         let is_explained = history.is_exempt(now)
-            || work.get_value() > history.usual_work_rate * OVERLOAD_FACTOR
+            || work.get_value() > history.usual_work_rate * SUSTAINED_WORK_SHARE
             || history.is_overloaded(evidence, work.get_value(), self.median_work_rate?)
             || is_cpu_bound(history.latest_cpu_share, evidence)
             || self.noises[get_noise_index(evidence)].explains_symptom(now, id, age_ms);
