@@ -74,6 +74,13 @@ impl World {
                 Ok(Record::Volume(volume)) => Some(volume.record),
                 _ => None,
             });
+            // The rollback undoes a deletion that no member has applied, unless another node has saved it.
+            for record in restored_records.clone() {
+                if saved_records.clone().filter(|saved| saved.id == record.id).count() >= record.members.len()
+                {
+                    monitor.records.entry(record.id).or_insert(record);
+                }
+            }
             // The nodes that know better may stay away only where a loss is allowed.
             let revealing_records = saved_records.filter(|_| !monitor.allows_data_loss);
             let surviving_records = Vec::from_iter(restored_records.chain(revealing_records));
