@@ -35,12 +35,14 @@ impl StoreDriver {
         }
     }
 
-    /// Starts the requests of `store` with one system call.
+    /// Starts the requests of `store`. Those that hosts wait for reach the disk before background work is planned.
     pub fn submit_requests(&mut self, store: &mut Store) {
-        while let Some(request) = store.poll_request() {
-            self.queue.push(request);
+        for poll_request in [Store::poll_ready_request, Store::poll_request] {
+            while let Some(request) = poll_request(store) {
+                self.queue.push(request);
+            }
+            self.queue.submit();
         }
-        self.queue.submit();
     }
 
     /// Returns when `store` must run again, unless a completion wakes the event loop earlier.
