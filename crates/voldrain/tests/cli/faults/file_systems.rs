@@ -76,12 +76,13 @@ async fn get_disk_mib(workspace: &Workspace, field: &str) -> u64 {
 }
 
 /// Starts one node, whose only disk has the default capacity.
-async fn start_node(file_system: &str) -> (Workspace, LoopDisk) {
+async fn start_node(file_system: &str, extra_config: &str) -> (Workspace, LoopDisk) {
     let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 1")).await;
     workspace.run_ok("cluster kill --dir cluster node-0").await;
     let config = workspace.read_file("cluster/node-0/config.toml");
     let lines = config.split_inclusive('\n').filter(|line| !line.starts_with("capacity"));
-    workspace.write_file("cluster/node-0/config.toml", String::from_iter(lines));
+    workspace
+        .write_file("cluster/node-0/config.toml", String::from_iter([extra_config].into_iter().chain(lines)));
     workspace.run_ok("cluster start --dir cluster node-0").await;
     let disk = LoopDisk::new(&workspace, file_system);
     add_disks(&workspace, &["node-0"], &[DISK]).await;
@@ -89,7 +90,7 @@ async fn start_node(file_system: &str) -> (Workspace, LoopDisk) {
 }
 
 async fn check_capacity(file_system: &str) {
-    let (workspace, _disk) = start_node(file_system).await;
+    let (workspace, _disk) = start_node(file_system, "").await;
     let size_mib = get_disk_mib(&workspace, "placeable_bytes").await / 16;
     let mut hosts = Vec::new();
     for index in 0..16 {
@@ -122,7 +123,7 @@ async fn check_capacity(file_system: &str) {
 #[tokio::test]
 #[ignore = "needs root"]
 async fn privileged_capacity_follows_a_file_system_that_grows() {
-    let (workspace, disk) = start_node("xfs").await;
+    let (workspace, disk) = start_node("xfs", "").await;
     let capacity_mib = get_disk_mib(&workspace, "capacity_bytes").await;
     let LoopDisk { image, device, mount_point } = &disk;
     run_script(&format!("truncate -s 2G {image}; losetup -c {device}; xfs_growfs {mount_point}"));
@@ -132,8 +133,35 @@ async fn privileged_capacity_follows_a_file_system_that_grows() {
     .await;
 }
 
+#[tokio::test]
+#[ignore = "needs root"]
+async fn privileged_overcommitted_disk_fills_and_resumes_after_a_discard() {
+    let (workspace, _disk) = start_node("ext4", "overcommit = 3\n").await;
+    let first = create_volume(&workspace, "first", 700).await;
+    let second = create_volume(&workspace, "second", 400).await;
+    for index in 0..700 {
+        write_bytes(&first, index * MIB, MIB, 1).await;
+    }
+    let written_mib = std::cell::Cell::new(0);
+    let fill_disk = async {
+        for index in 0..400 {
+            write_bytes(&second, index * MIB, MIB, 2).await;
+            written_mib.set(index + 1);
+        }
+    };
+    let free_space = async {
+        wait_until("the disk is full", async || get_disk_mib(&workspace, "free_bytes").await < 2).await;
+        write_bytes(&first, 0, BLOCK_BYTES, 1).await;
+        assert!(written_mib.get() < 400);
+        first.volume.deallocate(100 * MIB, 600 * MIB).await.unwrap();
+    };
+    tokio::join!(fill_disk, free_space);
+    check_bytes(&first, 100, 1).await;
+    check_bytes(&second, 400, 2).await;
+}
+
 async fn check_full_disk(file_system: &str) {
-    let (workspace, disk) = start_node(file_system).await;
+    let (workspace, disk) = start_node(file_system, "").await;
     let host = create_volume(&workspace, "v", 256).await;
     for index in 0..128 {
         write_bytes(&host, index * MIB, MIB, 1).await;
