@@ -249,16 +249,11 @@ impl Log {
     }
 
     pub fn start_requests(&mut self, io: &mut Io) {
-        self.start_frame(io);
-        self.start_growth(io);
-    }
-
-    /// Starts to write the next frame, if one is due and none is in flight.
-    pub fn start_frame(&mut self, io: &mut Io) {
         if self.closed_frames.is_empty() && self.write_time.is_some_and(|time| time <= io.now) {
             self.close_frame(false);
         }
         self.start_write(io);
+        self.start_growth(io);
     }
 
     fn start_write(&mut self, io: &mut Io) {

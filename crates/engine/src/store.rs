@@ -95,19 +95,9 @@ impl Store {
         self.has_new_time = true;
     }
 
-    /// Returns the requests of `poll_request` that precede the planning of background work, such as the hosts' reads
-    /// and the next log frame. A caller that submits them first keeps writeback out of their latency.
-    pub fn poll_ready_request(&mut self) -> Option<Request> {
-        let Context { log, devices, .. } = &mut self.context;
-        // Waiting records are admitted first, so that they join the frame.
-        if matches!(self.lifecycle, Lifecycle::Running) && self.admission.get_waiting_replica_count() == 0 {
-            log.start_frame(&mut devices.io);
-        }
-        devices.io.poll_request()
-    }
-
     pub fn poll_request(&mut self) -> Option<Request> {
-        if let Some(request) = self.poll_ready_request() {
+        // Reads go out before any background work is planned.
+        if let Some(request) = self.context.devices.io.poll_request() {
             return Some(request);
         }
         if std::mem::take(&mut self.has_input) | std::mem::take(&mut self.has_new_time) {

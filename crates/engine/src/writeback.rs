@@ -30,9 +30,6 @@ use crate::map::{Group, GroupBase, GroupLookup, MapId};
 
 /// Bounds the time of one call of `advance`, in regions and ranges of groups.
 const MAX_UNITS_PER_CALL: usize = 16;
-/// Steps become due in multiples of this much work, which is 8 single blocks. They then share their system calls,
-/// and most log writes find no writeback in the device's queue.
-const BATCH_WORK: u64 = 16;
 /// Larger writes are not worth a place in the cache until they are read.
 const MAX_CACHED_WRITE_BLOCKS: u64 = 16;
 
@@ -118,13 +115,11 @@ impl Writeback {
     /// about as many writes are queued.
     pub fn advance(&mut self, context: &mut Context, target_progress: f64, depth: usize) {
         self.required_block_count = 0;
-        let due_work = ((target_progress.min(1.0) * self.total_work.max(1) as f64).ceil() as u64)
-            .next_multiple_of(BATCH_WORK);
         for _ in 0..MAX_UNITS_PER_CALL {
             if context.devices.get_queued_write_count() >= depth {
                 return;
             }
-            let is_due = target_progress >= 1.0 || self.started_work < due_work;
+            let is_due = target_progress >= 1.0 || self.get_progress() < target_progress;
             if self.ready_steps.is_empty()
                 && !(is_due && self.steps.len() < depth && self.start_step(context))
             {

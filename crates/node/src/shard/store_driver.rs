@@ -35,14 +35,12 @@ impl StoreDriver {
         }
     }
 
-    /// Starts the requests of `store`. Those that hosts wait for reach the disk before background work is planned.
+    /// Starts the requests of `store` with one system call.
     pub fn submit_requests(&mut self, store: &mut Store) {
-        for poll_request in [Store::poll_ready_request, Store::poll_request] {
-            while let Some(request) = poll_request(store) {
-                self.queue.push(request);
-            }
-            self.queue.submit();
+        while let Some(request) = store.poll_request() {
+            self.queue.push(request);
         }
+        self.queue.submit();
     }
 
     /// Returns when `store` must run again, unless a completion wakes the event loop earlier.
