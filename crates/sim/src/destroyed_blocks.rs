@@ -51,14 +51,18 @@ impl World {
         record.map_or(0, |record| self.note_blocks_without_copy(&mut self.open_store_copies(), &record))
     }
 
-    /// Notes the blocks whose other copies are lost to rollbacks, once a store has given up its log or a disk has changed.
+    /// Notes the blocks whose other copies are lost to rollbacks, once a store has given up its log, a disk has changed
+    /// or a replica has opened, as on an empty disk that was accepted.
     pub(crate) fn observe_lost_logs(&mut self, has_disk_changed: bool) {
         if !self.environment.monitor.allows_data_loss {
             return;
         }
         let failed_count = self.nodes.values().filter(|node| node.has_failed_store()).count();
-        if std::mem::replace(&mut self.failed_store_count, failed_count) <= failed_count && !has_disk_changed
-        {
+        let has_store_resumed = std::mem::replace(&mut self.failed_store_count, failed_count) > failed_count;
+        self.has_any_store_resumed |= has_store_resumed;
+        let open_count = self.nodes.values().map(|node| node.replica_statuses.len()).sum();
+        let has_replica_opened = std::mem::replace(&mut self.open_replica_count, open_count) < open_count;
+        if !(has_store_resumed || has_disk_changed || (has_replica_opened && self.has_any_store_resumed)) {
             return;
         }
         let mut stores = self.open_store_copies();

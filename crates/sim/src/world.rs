@@ -67,6 +67,8 @@ pub struct World {
     pub(crate) retirements: RetirementCheck,
     /// The nodes that had a failed store after the last step.
     pub(crate) failed_store_count: usize,
+    pub(crate) has_any_store_resumed: bool,
+    pub(crate) open_replica_count: usize,
     pub(crate) forced_detaches: Vec<ForcedDetach>,
     pub(crate) store_backup: Option<BTreeMap<RecordKey, Vec<u8>>>,
     /// The store was restored, so its list of volumes may be incomplete.
@@ -103,6 +105,8 @@ impl World {
             label_commands: BTreeMap::new(),
             retirements: RetirementCheck::default(),
             failed_store_count: 0,
+            has_any_store_resumed: false,
+            open_replica_count: 0,
             forced_detaches: Vec::new(),
             store_backup: None,
             is_recovering_store: false,
