@@ -7,6 +7,7 @@ mod active_reads;
 mod admission;
 mod allocator;
 mod block_punching;
+mod budget;
 mod cache;
 mod catalog;
 mod changes;

@@ -7,12 +7,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_disk_io::Output;
-use voldrain_storage::{Extent, ExtentContent, ScanMode, ScanResult, StoreEvent};
-use voldrain_types::{BLOCK_SIZE, ReplicaId, SequenceNumber};
+use voldrain_storage::{Extent, ExtentContent, ScanMode, ScanResult, StoreEvent, Urgency};
+use voldrain_types::{BLOCK_SIZE, ReplicaId, SequenceNumber, Timestamp};
 
 use crate::admission::Admission;
 use crate::changes::ChangeMap;
@@ -20,7 +21,7 @@ use crate::context::Context;
 use crate::devices::{Devices, LoadedPage, PageKey, Pins, Waiter};
 use crate::format::checksum::{compute_data_checksum, has_data_checksum};
 use crate::format::{Address, get_length};
-use crate::io::{Lane, Purpose};
+use crate::io::{Io, Lane, Purpose};
 use crate::map::MapId;
 use crate::read_retry::IMMEDIATE_READ_ATTEMPTS;
 use crate::view::{Lookup, Piece, Source, View};
@@ -34,6 +35,10 @@ const MAX_SCAN_LEAVES: usize = 128;
 const MAX_SCAN_PAGE_LOADS: usize = 32;
 const MAX_SCAN_ROUNDS: u32 = 6;
 const MAX_RUNNING_SCANS: usize = 8;
+/// The data of a deferrable scan while hosts use the disk.
+const MAX_DEFERRABLE_SCAN_BYTES: usize = 64 << 10;
+/// One deferrable scan starts in this time, however much other work uses the budget.
+const MAX_DEFERRABLE_SCAN_INTERVAL: Duration = Duration::from_millis(500);
 /// The largest read of a scan. A host's request can be queued behind it.
 const MAX_SCAN_READ_BLOCKS: u64 = 64;
 /// A scan reads across a gap of this many blocks, which costs less than another request.
@@ -42,7 +47,7 @@ const MAX_SCAN_GAP_BLOCKS: u64 = 4;
 #[derive(Clone, Copy)]
 pub enum QueryKind {
     Read,
-    Scan { mode: ScanMode, max_bytes: usize },
+    Scan { mode: ScanMode, max_bytes: usize, urgency: Urgency },
 }
 
 /// The versions of a prefix of a query's blocks.
@@ -199,7 +204,7 @@ impl Query {
         let view = View::new(map, changes, blocks, &context.devices, &self.pins);
         match self.kind {
             QueryKind::Read => select_for_read(view),
-            QueryKind::Scan { mode, max_bytes } => {
+            QueryKind::Scan { mode, max_bytes, .. } => {
                 select_for_scan(view, mode, max_bytes, self.round_count < MAX_SCAN_ROUNDS)
             }
         }
@@ -395,6 +400,8 @@ impl Query {
 pub struct Queries {
     running: FxHashMap<u64, Query>,
     waiting_scans: VecDeque<Query>,
+    deferred_scans: VecDeque<Query>,
+    last_deferred_start_at: Timestamp,
     running_scan_count: usize,
     next_id: u64,
     pub cached_read_count: u64,
@@ -429,7 +436,9 @@ impl Queries {
             fetched: BTreeMap::new(),
             failed_versions: FxHashSet::default(),
         };
-        if matches!(kind, QueryKind::Scan { .. }) {
+        if matches!(kind, QueryKind::Scan { urgency: Urgency::Deferrable, .. }) {
+            self.deferred_scans.push_back(query);
+        } else if matches!(kind, QueryKind::Scan { .. }) {
             self.waiting_scans.push_back(query);
         } else if self.start_query(context, admission, query) {
             self.cached_read_count += 1;
@@ -457,7 +466,35 @@ impl Queries {
         {
             self.start_query(context, admission, query);
             context.has_more_work |= !self.waiting_scans.is_empty();
+        } else if let Some(query) = self.take_deferred_scan(&context.devices.io) {
+            let (disk, now) = (context.devices.io.disk.clone(), context.devices.io.now);
+            // A scan of blocks in memory starts no read that would be charged.
+            if self.start_query(context, admission, query) {
+                disk.charge_optional_work(now, 0);
+            }
         }
+    }
+
+    /// Returns when the next deferrable scan may start, unless there is none or it waits for a running scan.
+    pub fn get_deferred_start_time(&self, io: &Io) -> Option<Timestamp> {
+        self.deferred_scans.front().filter(|_| self.running_scan_count < MAX_RUNNING_SCANS)?;
+        let deadline = self.last_deferred_start_at + MAX_DEFERRABLE_SCAN_INTERVAL;
+        Some(match self.running_scan_count > 0 && io.disk.has_host_io(io.now) {
+            true => deadline,
+            false => deadline.min(io.disk.get_start_time(io.now, Urgency::Deferrable)),
+        })
+    }
+
+    fn take_deferred_scan(&mut self, io: &Io) -> Option<Query> {
+        self.get_deferred_start_time(io).filter(|time| *time <= io.now)?;
+        self.last_deferred_start_at = io.now;
+        let mut query = self.deferred_scans.pop_front()?;
+        if let QueryKind::Scan { max_bytes, .. } = &mut query.kind
+            && io.disk.has_host_io(io.now)
+        {
+            *max_bytes = MAX_DEFERRABLE_SCAN_BYTES.min(*max_bytes);
+        }
+        Some(query)
     }
 
     fn advance_query(
@@ -516,6 +553,7 @@ impl Queries {
 
     pub fn cancel_queries(&mut self, is_cancelled: impl Fn(ReplicaId, QueryKind) -> bool) {
         self.waiting_scans.retain(|query| !is_cancelled(query.replica, query.kind));
+        self.deferred_scans.retain(|query| !is_cancelled(query.replica, query.kind));
         self.running.retain(|_, query| !is_cancelled(query.replica, query.kind));
         self.running_scan_count =
             self.running.values().filter(|query| query.get_lane() == Lane::Paced).count();

@@ -9,7 +9,7 @@ use std::io;
 use std::time::Duration;
 
 use voldrain_disk_io::{Completion, DirectoryLock, IoQueue, Output, Request};
-use voldrain_storage::{LogIndex, Record, ReplicaState, ReplicaStore, StoreEvent};
+use voldrain_storage::{LogIndex, Record, ReplicaState, ReplicaStore, StoreEvent, Urgency};
 use voldrain_types::{ReplicaId, SequenceNumber, Timestamp};
 
 use crate::admission::{Admission, log_action};
@@ -121,11 +121,15 @@ impl Store {
             devices.containers.get_next_deadline(),
             log.get_next_deadline(),
             self.checkpointer.get_next_deadline(&self.context),
-            self.is_copy_paced.then(|| devices.io.disk.get_start_time(devices.io.now)),
+            self.is_copy_paced.then(|| self.get_budget_deadline()).flatten(),
         ];
         // A failed store still reads.
         let deadline = deadlines.into_iter().flatten().min().filter(|_| self.get_failure().is_none());
-        let deadline = deadline.into_iter().chain(devices.io.get_next_deadline()).min()?;
+        let deadline = deadline
+            .into_iter()
+            .chain(devices.io.get_next_deadline())
+            .chain(self.queries.get_deferred_start_time(&devices.io))
+            .min()?;
         Some(deadline.saturating_sub(devices.io.now))
     }
 
@@ -169,8 +173,15 @@ impl Store {
             context.disk_load.has_full_store,
         );
         context.log.start_requests(&mut devices.io);
-        self.is_copy_paced =
-            self.is_copy_paced && devices.io.disk.get_start_time(devices.io.now) > devices.io.now;
+        self.is_copy_paced = self.is_copy_paced && self.get_budget_deadline().is_some();
+    }
+
+    /// Returns the next time at which the disk's budget admits copies that it refuses now.
+    fn get_budget_deadline(&self) -> Option<Timestamp> {
+        let io = &self.context.devices.io;
+        let times =
+            [Urgency::Normal, Urgency::Deferrable].map(|urgency| io.disk.get_start_time(io.now, urgency));
+        times.into_iter().find(|time| *time > io.now)
     }
 
     pub fn handle_completion(&mut self, completion: Completion) {

@@ -61,7 +61,7 @@ pub struct Config {
 pub enum ShardCommand {
     Snapshot { cluster: Uuid, node: NodeId, snapshot_number: u64, update: Arc<Update> },
     Update(Arc<Update>),
-    Verify { request_id: u64, volume: VolumeId },
+    Verify { request_id: u64, volume: VolumeId, is_deferrable: bool },
 }
 
 /// A write to the data directory. Several may run at once, but never two on the same file.

@@ -102,8 +102,8 @@ impl NodeCore {
                     ShardCommand::Snapshot { cluster, node, snapshot_number, update }
                 }
                 ControllerMessage::Update(update) => ShardCommand::Update(Arc::new(update)),
-                ControllerMessage::Verify { request_id, volume } => {
-                    ShardCommand::Verify { request_id, volume }
+                ControllerMessage::Verify { request_id, volume, is_deferrable } => {
+                    ShardCommand::Verify { request_id, volume, is_deferrable }
                 }
                 message => unreachable!("{message:?} is not for the shards"),
             };

@@ -131,8 +131,8 @@ pub trait ShardDriver {
                 core.replicator.handle_update(now, &update);
                 update
             }
-            ShardCommand::Verify { request_id, volume } => {
-                return self.get_core().replicator.start_verify(now, request_id, volume);
+            ShardCommand::Verify { request_id, volume, is_deferrable } => {
+                return self.get_core().replicator.start_verify(now, request_id, volume, is_deferrable);
             }
         };
         self.drain_replicator_outputs();

@@ -88,6 +88,7 @@ impl MemoryCluster {
             members: Vec::new(),
             attachments: vec![Attachment { host: self.host.id, nsid }],
             lifecycle: Lifecycle::Active,
+            deferrable_replica: None,
             history_epoch: Default::default(),
             revision: Default::default(),
             is_shared: false,

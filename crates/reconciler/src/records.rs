@@ -252,7 +252,10 @@ impl StoredVolume {
     }
 
     /// Replaces the record, and updates the history with what changed.
-    pub(crate) fn replace_record(&mut self, record: VolumeRecord) {
+    pub(crate) fn replace_record(&mut self, mut record: VolumeRecord) {
+        record.deferrable_replica.take_if(|replica| {
+            record.members.iter().all(|member| member.replica != *replica || member.role == Role::InSync)
+        });
         let previous_target = self.record.target_node;
         if record.target_node != previous_target && !self.previous_targets.contains(&previous_target) {
             self.previous_targets.push(previous_target);

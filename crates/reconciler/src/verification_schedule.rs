@@ -21,6 +21,16 @@ pub(crate) struct VerificationSchedule {
     mismatched_volumes: BTreeSet<VolumeId>,
 }
 
+fn get_verification_age(cluster: &ClusterState, volume: &Volume) -> Duration {
+    Duration::from_millis(cluster.get_unix_time_ms().abs_diff(volume.stored.verified_at_ms))
+}
+
+/// Whether the schedule is half a `verify_interval` behind. A volume of an earlier release has no time yet.
+pub fn is_verification_overdue(cluster: &ClusterState, volume: &Volume) -> bool {
+    volume.stored.verified_at_ms > 0
+        && get_verification_age(cluster, volume) / 3 > cluster.config.verify_interval / 2
+}
+
 impl VerificationSchedule {
     pub fn new(cluster: &ClusterState) -> Self {
         Self {
@@ -61,7 +71,7 @@ impl VerificationSchedule {
         for (index, (name, id)) in cluster.index.volume_names.range(range).take(VOLUMES_PER_STEP).enumerate()
         {
             let stored = &cluster.volumes[id].stored;
-            let age = Duration::from_millis(cluster.get_unix_time_ms().abs_diff(stored.verified_at_ms));
+            let age = get_verification_age(cluster, &cluster.volumes[id]);
             let members = &stored.record.members;
             let can_start = members.iter().all(|member| {
                 member.role == Role::InSync

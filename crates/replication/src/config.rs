@@ -88,9 +88,9 @@ pub struct ReplicationConfig {
     /// The copies that are being written, when the shard has no other traffic. Otherwise half as many. Twice as
     /// many are requested ahead, and four times as many of the smaller ones.
     pub copy_count: usize,
-    /// Limits the copies to new replicas of volumes that have all their replicas in sync, which lowers the hosts'
-    /// tail latency meanwhile. Off by default, because it also delays evacuations and the drains that need a copy.
-    /// Set it where latency matters more than the time to fill a node (journal/replica-moves.md).
+    /// Limits the copies to new replicas of volumes that have all their replicas in sync. Background moves then run at
+    /// this rate instead of being deferrable. Off by default, because hosts feel a high rate, and a low one delays
+    /// evacuations. Set it to fill a node by a given time (journal/replica-moves.md).
     pub move_bytes_per_second: Option<std::num::NonZeroU64>,
     /// With any value the replicator loses data or returns stale reads.
     #[cfg(removable_safeguards)]

@@ -9,9 +9,10 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use voldrain_storage::{Extent, LogIndex};
-use voldrain_types::{BLOCK_SIZE, ReplicaId, Role, Timestamp, VolumeId};
+use voldrain_storage::{Extent, LogIndex, Urgency};
+use voldrain_types::{BLOCK_SIZE, ReplicaId, Timestamp, VolumeId};
 
+use crate::catch_up::{get_copy_urgency, is_additional_replica};
 use crate::context::Context;
 use crate::message::ScanReply;
 use crate::volume::Volume;
@@ -71,23 +72,20 @@ pub(crate) struct CopyScheduler {
     undurable_indexes: VecDeque<(ReplicaId, LogIndex)>,
 }
 
-fn count_in_sync_members(volume: &Volume) -> usize {
-    volume.record.count_in_sync_members()
+fn get_urgency(context: &Context, volume: &Volume) -> Urgency {
+    get_copy_urgency(context, &volume.record, volume.replica.id)
 }
 
 /// Returns the limit on the volume's copies, which applies only while they restore no redundancy.
 fn find_bandwidth_limit(context: &Context, volume: &Volume) -> Option<NonZeroU64> {
-    context.config.move_bytes_per_second.filter(|_| {
-        let mut members = volume.record.members.iter();
-        members.any(|member| member.replica == volume.replica.id && member.role == Role::Syncing)
-            && count_in_sync_members(volume) >= usize::from(volume.record.replica_count)
-    })
+    context.config.move_bytes_per_second.filter(|_| is_additional_replica(&volume.record, volume.replica.id))
 }
 
 impl CopyScheduler {
     pub fn enqueue(&mut self, context: &Context, volume: &Volume) {
         if volume.catch_up.has_work(context, &volume.replica) && !volume.catch_up.is_blocked() {
-            let priority = if volume.catch_up.has_repairs() { 0 } else { 1 + count_in_sync_members(volume) };
+            let priority =
+                if volume.catch_up.has_repairs() { 0 } else { 1 + volume.record.count_in_sync_members() };
             self.queue.insert((priority, volume.catch_up.get_copy_count(), volume.record.id));
         }
     }
@@ -149,6 +147,27 @@ impl CopyScheduler {
         changed_volumes
     }
 
+    fn take_installable_copy(
+        &mut self,
+        context: &Context,
+        volumes: &FxHashMap<VolumeId, Volume>,
+        limits: &Limits,
+    ) -> Option<ReceivedCopy> {
+        let is_congested = |volume: &Volume| {
+            volume
+                .replica
+                .disk
+                .is_some_and(|disk| context.store.is_disk_congested(disk, get_urgency(context, volume)))
+        };
+        let index = self.received_copies.iter().position(|copy| {
+            copy.is_urgent
+                || (self.undurable_indexes.len() < limits.install_count
+                    && (context.now >= self.last_install_at + MAX_INSTALL_INTERVAL
+                        || !volumes.get(&copy.volume).is_some_and(is_congested)))
+        })?;
+        self.received_copies.remove(index)
+    }
+
     fn install_copies(
         &mut self,
         context: &mut Context,
@@ -156,13 +175,7 @@ impl CopyScheduler {
         limits: &Limits,
         changed_volumes: &mut Vec<VolumeId>,
     ) {
-        while let Some(copy) = self.received_copies.pop_front_if(|copy| {
-            let disk = volumes.get(&copy.volume).and_then(|volume| volume.replica.disk);
-            copy.is_urgent
-                || (self.undurable_indexes.len() < limits.install_count
-                    && (!disk.is_some_and(|disk| context.store.is_disk_congested(disk))
-                        || context.now >= self.last_install_at + MAX_INSTALL_INTERVAL))
-        }) {
+        while let Some(copy) = self.take_installable_copy(context, volumes, limits) {
             self.requested_tags.retain(|requested| *requested != copy.tag);
             let Some(volume) = volumes.get_mut(&copy.volume) else { continue };
             if let Some((limit, reply)) = find_bandwidth_limit(context, volume).zip(copy.reply.as_ref()) {
@@ -206,7 +219,11 @@ impl CopyScheduler {
             let is_paced = find_bandwidth_limit(context, volume).is_some();
             let copy_bytes =
                 if is_paced { limits.copy_bytes.min(PACED_COPY_BYTES) } else { limits.copy_bytes };
+            // More requests would hold the slots of volumes that lack a replica.
+            let is_at_depth_limit =
+                get_urgency(context, volume) == Urgency::Deferrable && volume.catch_up.get_copy_count() > 0;
             if context.now < volume.catch_up.retry_at
+                || is_at_depth_limit
                 || (is_paced
                     && (context.now < self.next_paced_request_at || volume.catch_up.get_copy_count() > 0))
             {

@@ -107,6 +107,8 @@ pub struct ScanRequest {
     pub accepts_holes: bool,
     /// Asks for `ScanMode::Hashes` instead of `mode`. A reply without `committed` has ignored it.
     pub prefers_hashes: bool,
+    /// Asks for `Urgency::Deferrable`.
+    pub is_deferrable: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -24,6 +24,8 @@ pub(crate) struct Verification {
     /// Whether a member runs release 0.2.0, which has only CRC-32C, and whether this round asks for hashes.
     has_old_member: bool,
     prefers_hashes: bool,
+    /// Cleared by a queued request, which waits for this comparison.
+    is_deferrable: bool,
     next_block: u64,
     round_sequence: SequenceNumber,
     /// The tag and the result of each member's scan in this round.
@@ -37,6 +39,7 @@ impl Verification {
         record: &VolumeRecord,
         committed: Position,
         request_ids: Vec<u64>,
+        is_deferrable: bool,
     ) -> Self {
         let members: Vec<Member> =
             record.members.iter().filter(|member| member.role == Role::InSync).copied().collect();
@@ -49,6 +52,7 @@ impl Verification {
             queued_request_ids: Vec::new(),
             members,
             prefers_hashes: true,
+            is_deferrable,
             has_old_member: false,
             next_block: 0,
             round_sequence: committed.sequence,
@@ -61,6 +65,7 @@ impl Verification {
 
     pub fn queue_request(&mut self, request_id: u64) {
         self.queued_request_ids.push(request_id);
+        self.is_deferrable = false;
     }
 
     fn start_round(&mut self, context: &mut Context, record: &VolumeRecord, committed: Position) {
@@ -69,6 +74,7 @@ impl Verification {
             blocks: self.next_block..get_block_count(record),
             mode: ScanMode::Checksums,
             prefers_hashes: self.prefers_hashes,
+            is_deferrable: self.is_deferrable,
             known_committed: committed,
             accepts_holes: false,
             max_bytes: context.config.copy_bytes as u32,

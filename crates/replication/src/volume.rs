@@ -213,14 +213,24 @@ impl Volume {
         }
     }
 
-    pub fn start_verification(&mut self, context: &mut Context, request_id: u64) -> Result<(), String> {
+    pub fn start_verification(
+        &mut self,
+        context: &mut Context,
+        request_id: u64,
+        is_deferrable: bool,
+    ) -> Result<(), String> {
         let committed = self.target.as_ref().and_then(|target| target.get_committed());
         let committed = committed.ok_or("the volume's target is not serving on this node")?;
         match &mut self.verification {
             Some(verification) => verification.queue_request(request_id),
             None => {
-                self.verification =
-                    Some(Box::new(Verification::start(context, &self.record, committed, vec![request_id])))
+                self.verification = Some(Box::new(Verification::start(
+                    context,
+                    &self.record,
+                    committed,
+                    vec![request_id],
+                    is_deferrable,
+                )))
             }
         }
         Ok(())
@@ -236,7 +246,7 @@ impl Volume {
         {
             let request_ids = verification.finish(context, result);
             self.verification = (!request_ids.is_empty())
-                .then(|| Box::new(Verification::start(context, &self.record, committed, request_ids)));
+                .then(|| Box::new(Verification::start(context, &self.record, committed, request_ids, false)));
         }
     }
 

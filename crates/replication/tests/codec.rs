@@ -35,6 +35,7 @@ fn create_requests() -> Vec<Request> {
         known_committed: POSITION,
         max_bytes: 1,
         prefers_hashes: false,
+        is_deferrable: false,
         accepts_holes: false,
     };
     vec![

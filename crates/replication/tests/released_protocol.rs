@@ -54,6 +54,7 @@ fn build_requests() -> Vec<Request> {
             known_committed: build_position(23),
             max_bytes: 24,
             prefers_hashes: false,
+            is_deferrable: false,
             accepts_holes: false,
         },
     });

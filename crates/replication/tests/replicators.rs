@@ -79,6 +79,7 @@ fn build_record(id: u64) -> VolumeRecord {
         members: (0..NODE_COUNT).map(build_member).collect(),
         attachments: vec![Attachment { host: HostId(1), nsid: 1 }],
         lifecycle: Lifecycle::Creating,
+        deferrable_replica: None,
         history_epoch: Default::default(),
         revision: Default::default(),
         is_shared: false,
@@ -329,6 +330,7 @@ fn node_that_is_no_member_reads_no_block() {
             known_committed: Position::default(),
             max_bytes: 4096,
             prefers_hashes: false,
+            is_deferrable: false,
             accepts_holes: false,
         };
         let request = Request::Scan { address: build_address(1), tag: 1, scan };
@@ -417,12 +419,12 @@ fn second_verify_finds_corruption_in_blocks_that_the_first_has_compared() {
     cluster.run_for(MILLISECOND);
     // The first comparison has read node 1 and waits for node 2.
     cluster.stalled_index = Some(2);
-    cluster.replicators[0].start_verify(cluster.now, 1, VolumeId(0));
+    cluster.replicators[0].start_verify(cluster.now, 1, VolumeId(0), false);
     cluster.run_for(10 * MILLISECOND);
     let store = cluster.replicators[1].get_store();
     let location = store.locate_block(cluster.records[0].members[1].replica, 0).unwrap().data;
     cluster.disks[1].corrupt_bit(&location.file_name, location.offset, 0);
-    cluster.replicators[0].start_verify(cluster.now, 2, VolumeId(0));
+    cluster.replicators[0].start_verify(cluster.now, 2, VolumeId(0), false);
     cluster.stalled_index = None;
     cluster.run_for(100 * MILLISECOND);
     let reports = cluster.verify_reports.iter();

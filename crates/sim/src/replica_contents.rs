@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use voldrain_engine::{Disk, Store, StoreConfig};
-use voldrain_storage::{Extent, ExtentContent, ReplicaStore, ScanMode, StoreEvent};
+use voldrain_storage::{Extent, ExtentContent, ReplicaStore, ScanMode, StoreEvent, Urgency};
 use voldrain_types::{BLOCK_SIZE, ReplicaId, Role, SequenceNumber, VolumeRecord};
 
 use crate::{Failure, World};
@@ -24,7 +24,7 @@ pub(crate) fn scan_replica(
     let mut extents = Vec::new();
     let (mut next_block, end) = (0, record.size_bytes / BLOCK_SIZE as u64);
     while next_block < end {
-        store.start_scan(0, replica, next_block..end, ScanMode::Contents, 1 << 20);
+        store.start_scan(0, replica, next_block..end, ScanMode::Contents, 1 << 20, Urgency::Normal);
         store.run_requests();
         let result = std::iter::from_fn(|| store.poll_event()).find_map(|event| match event {
             StoreEvent::ScanFinished { result, .. } => Some(result),

@@ -2,12 +2,14 @@
 //!
 //! Replication depends on this alone. `voldrain-engine` implements [`ReplicaStore`].
 
+mod latency_controller;
 mod lineage;
 mod log_damage;
 mod state;
 mod store;
 mod store_set;
 
+pub use latency_controller::*;
 pub use lineage::Lineage;
 pub use log_damage::LogDamage;
 pub use state::*;

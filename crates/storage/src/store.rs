@@ -76,6 +76,15 @@ pub enum StoreEvent {
 /// The latency within which a disk that is not faulty finishes some of its writes, whatever its load.
 pub const FAST_WRITE_LATENCY: Duration = Duration::from_millis(50);
 
+/// How soon work that no host waits for must finish.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// Redundancy or an operator waits for it.
+    Normal,
+    /// While hosts use the disk, it gets small requests and a small part of the budget.
+    Deferrable,
+}
+
 /// What a store's disk has done since the store was opened. It tells a backlog from a faulty disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DiskActivity {
@@ -132,10 +141,11 @@ pub trait ReplicaStore {
         blocks: Range<u64>,
         mode: ScanMode,
         max_bytes: usize,
+        urgency: Urgency,
     );
 
-    /// Whether unwritten data is so far behind that background copying should wait.
-    fn is_congested(&self) -> bool;
+    /// Whether a copy of `urgency` should wait, for the disk's budget or for unwritten data.
+    fn is_congested(&self, urgency: Urgency) -> bool;
 
     fn get_activity(&self) -> DiskActivity;
 
@@ -170,8 +180,8 @@ pub trait ReplicaStore {
         DiskKey::DataDirectory
     }
 
-    fn is_disk_congested(&self, _disk: DiskKey) -> bool {
-        self.is_congested()
+    fn is_disk_congested(&self, _disk: DiskKey, urgency: Urgency) -> bool {
+        self.is_congested(urgency)
     }
 
     fn get_disk_activity(&self, _disk: DiskKey) -> DiskActivity {

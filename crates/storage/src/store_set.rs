@@ -9,7 +9,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use voldrain_types::{DiskKey, ReplicaId, VolumeId};
 
-use crate::{DiskActivity, LogIndex, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent};
+use crate::{DiskActivity, LogIndex, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent, Urgency};
 
 pub struct StoreSet<S> {
     /// The first is that of the data directory.
@@ -132,12 +132,13 @@ impl<S: ReplicaStore> ReplicaStore for StoreSet<S> {
         blocks: Range<u64>,
         mode: ScanMode,
         max_bytes: usize,
+        urgency: Urgency,
     ) {
-        self.get_store_mut(replica).start_scan(tag, replica, blocks, mode, max_bytes);
+        self.get_store_mut(replica).start_scan(tag, replica, blocks, mode, max_bytes, urgency);
     }
 
-    fn is_congested(&self) -> bool {
-        self.is_disk_congested(DiskKey::DataDirectory)
+    fn is_congested(&self, urgency: Urgency) -> bool {
+        self.is_disk_congested(DiskKey::DataDirectory, urgency)
     }
 
     fn get_activity(&self) -> DiskActivity {
@@ -152,8 +153,8 @@ impl<S: ReplicaStore> ReplicaStore for StoreSet<S> {
         self.stores[self.get_index(replica)].0
     }
 
-    fn is_disk_congested(&self, disk: DiskKey) -> bool {
-        self.find_store(disk).is_some_and(S::is_congested)
+    fn is_disk_congested(&self, disk: DiskKey, urgency: Urgency) -> bool {
+        self.find_store(disk).is_some_and(|store| store.is_congested(urgency))
     }
 
     fn get_disk_activity(&self, disk: DiskKey) -> DiskActivity {

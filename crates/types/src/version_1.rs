@@ -77,6 +77,7 @@ impl VolumeRecord {
                 Vec::new(),
             )),
             rate_limits: Default::default(),
+            deferrable_replica: None,
             history_epoch: Default::default(),
             revision,
         }

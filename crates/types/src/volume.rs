@@ -116,6 +116,8 @@ pub struct VolumeRecord {
     /// Several hosts may be attached. Otherwise at most one is, and no other has had access in `epoch`.
     pub is_shared: bool,
     pub rate_limits: RateLimits,
+    /// The destination of a background replica move for which nothing waits.
+    pub deferrable_replica: Option<ReplicaId>,
     pub lifecycle: Lifecycle,
     /// The epoch in which the current history began, after the latest decision that may have lost acknowledged
     /// writes. It is 0 for the first history.

@@ -48,6 +48,7 @@ fn build_volume(id: u64) -> Record {
         is_shared: false,
         rate_limits: RateLimits::default(),
         lifecycle: Lifecycle::Active,
+        deferrable_replica: None,
         history_epoch: Epoch(0),
         revision: StoreRevision(1),
     }))

@@ -341,14 +341,14 @@ impl<'a> Driver<'a> {
 
     fn start_copies(&mut self, copy: &mut Copy, next_blocks: &FxHashMap<ReplicaId, u64>) {
         while self.scans.len() + self.copies.len() < COPY_DEPTH
-            && !self.store.is_congested()
+            && !self.store.is_congested(Urgency::Normal)
             && let Some(source) = copy.sources.pop_front()
         {
             self.next_tag += 1;
             self.scans.insert(self.next_tag, source);
             let mode = ScanMode::Changes { after: SequenceNumber(0), through: SequenceNumber(u64::MAX) };
             let blocks = next_blocks.get(&source).copied().unwrap_or(0)..ALL_BLOCKS.end;
-            self.store.start_scan(self.next_tag, source, blocks, mode, MAX_COPY_BYTES);
+            self.store.start_scan(self.next_tag, source, blocks, mode, MAX_COPY_BYTES, Urgency::Normal);
         }
     }
 

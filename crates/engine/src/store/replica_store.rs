@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use voldrain_storage::{DiskActivity, LogIndex, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent};
+use voldrain_storage::{
+    DiskActivity, LogIndex, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent, Urgency,
+};
 use voldrain_types::{DiskKey, ReplicaId, VolumeId};
 
 use super::{Lifecycle, Store};
@@ -58,7 +60,7 @@ impl ReplicaStore for Store {
         let io = &self.context.devices.io;
         if let Record::Install { extents, progress, .. } = &record {
             let data_bytes = extents.iter().map(|extent| extent.get_data_length() as u64).sum();
-            io.disk.charge_optional_work(io.now, 1, data_bytes);
+            io.disk.charge_optional_work(io.now, data_bytes);
             self.is_copy_paced = true;
             // A copy into a gap has only some of the writes.
             if progress.is_none() {
@@ -80,6 +82,7 @@ impl ReplicaStore for Store {
         blocks: Range<u64>,
         mode: ScanMode,
         max_bytes: usize,
+        urgency: Urgency,
     ) {
         self.has_input = true;
         self.queries.submit_query(
@@ -88,14 +91,14 @@ impl ReplicaStore for Store {
             tag,
             replica,
             blocks,
-            QueryKind::Scan { mode, max_bytes },
+            QueryKind::Scan { mode, max_bytes, urgency },
         );
     }
 
-    fn is_congested(&self) -> bool {
+    fn is_congested(&self, urgency: Urgency) -> bool {
         let io = &self.context.devices.io;
         self.get_failure().is_none()
-            && (io.disk.get_start_time(io.now) > io.now
+            && (io.disk.get_start_time(io.now, urgency) > io.now
                 || self.context.log.has_full_frame(io.now)
                 || self.admission.is_writeback_behind(&self.context))
     }

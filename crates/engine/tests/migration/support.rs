@@ -8,7 +8,9 @@ use serde::Deserialize;
 use voldrain_disk_io::{Buffer, Directory, DirectoryHandle, MemoryDisk, MemoryQueue, OpenMode};
 use voldrain_engine::migration::{Migration, MigrationError, check_free_space};
 use voldrain_engine::{Disk, Store, StoreConfig, StoreError};
-use voldrain_storage::{ALL_BLOCKS, Extent, ExtentContent, ReplicaState, ReplicaStore, ScanMode, StoreEvent};
+use voldrain_storage::{
+    ALL_BLOCKS, Extent, ExtentContent, ReplicaState, ReplicaStore, ScanMode, StoreEvent, Urgency,
+};
 use voldrain_types::{BLOCK_SIZE, ReplicaId, SequenceNumber};
 
 #[derive(Deserialize)]
@@ -75,7 +77,7 @@ pub fn run_migration(disk: &MemoryDisk, seed: u64) -> Result<(), MigrationError>
 fn scan_all_blocks(store: &mut Store, replica: ReplicaId, mode: ScanMode) -> Result<Vec<Extent>, String> {
     let (mut extents, mut block) = (Vec::new(), 0);
     while block < ALL_BLOCKS.end {
-        store.start_scan(0, replica, block..ALL_BLOCKS.end, mode, 1 << 20);
+        store.start_scan(0, replica, block..ALL_BLOCKS.end, mode, 1 << 20, Urgency::Normal);
         store.run_requests();
         let result = std::iter::from_fn(|| store.poll_event()).find_map(|event| match event {
             StoreEvent::ScanFinished { result, .. } => Some(result),

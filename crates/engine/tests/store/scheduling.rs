@@ -43,7 +43,7 @@ fn heavy_writer_waits_for_writeback_while_a_light_one_goes_on() {
         held.extend(run_requests_except(&mut store, is_container_write));
         (!is_durable(&take_events(&mut store), REPLICA, index)).then_some(index)
     });
-    assert!(store.is_congested());
+    assert!(store.is_congested(Urgency::Normal));
     assert!(store.get_statistics().dirty_bytes < config.max_log_bytes);
     for block in 0..4 {
         let index = commit_write(&mut store, OTHER_REPLICA, block, 2);
@@ -52,7 +52,7 @@ fn heavy_writer_waits_for_writeback_while_a_light_one_goes_on() {
     }
     held.into_iter().for_each(|request| store.handle_completion(request.execute()));
     assert!(is_durable(&run_until_idle(&mut store), REPLICA, blocked_index.unwrap()));
-    assert!(!store.is_congested());
+    assert!(!store.is_congested(Urgency::Normal));
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn scan_waits_for_the_budget_only_while_hosts_use_the_disk() {
             run_until_idle(store);
         }
         let read_bytes = store.get_statistics().io.read_bytes;
-        store.start_scan(0, REPLICA, 0..2048, ScanMode::Checksums, 2048 * BLOCK_SIZE);
+        store.start_scan(0, REPLICA, 0..2048, ScanMode::Checksums, 2048 * BLOCK_SIZE, Urgency::Normal);
         store.run_requests();
         store.get_statistics().io.read_bytes - read_bytes
     };
@@ -146,7 +146,7 @@ fn scan_waits_for_the_budget_while_a_slow_host_write_is_in_flight() {
     assert_eq!(held.len(), 1);
     store.set_time(Duration::from_secs(1));
     let read_bytes = store.get_statistics().io.read_bytes;
-    store.start_scan(0, REPLICA, 0..2048, ScanMode::Checksums, 2048 * BLOCK_SIZE);
+    store.start_scan(0, REPLICA, 0..2048, ScanMode::Checksums, 2048 * BLOCK_SIZE, Urgency::Normal);
     store.run_requests();
     assert!(store.get_statistics().io.read_bytes - read_bytes <= MIB);
 }
@@ -180,4 +180,39 @@ fn slow_punches_are_small_and_rare_only_while_hosts_use_the_disk() {
     assert!(store.get_statistics().space.allocated_bytes > 100 * MIB);
     run_for(&mut store, &mut now, Duration::from_millis(300));
     assert!(store.get_statistics().space.allocated_bytes < 50 * MIB);
+}
+
+#[test]
+fn deferrable_scans_get_a_small_share_only_while_hosts_use_the_disk() {
+    // Returns the blocks that one scan after another covers in a second, and the most in one scan.
+    let measure_scans = |urgency, has_host_writes: bool| {
+        let mut store = create_paced_store(StoreConfig::default());
+        commit_operation(&mut store, REPLICA, build_write(0, 64, 1));
+        run_until_idle(&mut store);
+        let (mut is_scanning, mut total_count, mut max_count) = (false, 0, 0);
+        for millisecond in 1000..2000 {
+            store.set_time(Duration::from_millis(millisecond));
+            if has_host_writes {
+                commit_write(&mut store, REPLICA, 1 << 20, 2);
+            }
+            store.run_requests();
+            for event in take_events(&mut store) {
+                let StoreEvent::ScanFinished { result, .. } = event else { continue };
+                (is_scanning, max_count) = (false, result.next_block.max(max_count));
+                total_count += result.next_block;
+            }
+            if !std::mem::replace(&mut is_scanning, true) {
+                store.start_scan(0, REPLICA, 0..64, ScanMode::Hashes, 64 * BLOCK_SIZE, urgency);
+            }
+        }
+        (total_count, max_count)
+    };
+    assert_eq!(measure_scans(Urgency::Deferrable, false), measure_scans(Urgency::Normal, false));
+    let ((normal_count, _), (deferrable_count, max_count)) =
+        (measure_scans(Urgency::Normal, true), measure_scans(Urgency::Deferrable, true));
+    assert!(
+        (normal_count / 50..normal_count / 3).contains(&deferrable_count),
+        "{deferrable_count} of {normal_count}"
+    );
+    assert_eq!(max_count, 16);
 }

@@ -171,7 +171,14 @@ impl Simulation {
         if is_read {
             self.store.start_read(tag, replica, blocks.clone());
         } else {
-            self.store.start_scan(tag, replica, blocks.clone(), select_changes_after(after), 3 * BLOCK_SIZE);
+            self.store.start_scan(
+                tag,
+                replica,
+                blocks.clone(),
+                select_changes_after(after),
+                3 * BLOCK_SIZE,
+                Urgency::Normal,
+            );
         }
         let history_index = self.histories[replica.0 as usize].states.len() - 1;
         self.queries.insert(tag, Query { replica, blocks, after, history_index });

@@ -144,7 +144,7 @@ pub fn scan_prefix(
     mode: ScanMode,
     max_bytes: usize,
 ) -> ScanResult {
-    store.start_scan(0, replica, blocks, mode, max_bytes);
+    store.start_scan(0, replica, blocks, mode, max_bytes, Urgency::Normal);
     let get_result = |event| match event {
         StoreEvent::ScanFinished { result, .. } => Some(result),
         _ => None,

@@ -75,6 +75,7 @@ pub fn create_record(id: VolumeId, host: HostId, nsid: u32) -> VolumeRecord {
         }],
         attachments: vec![Attachment { host, nsid }],
         lifecycle: Lifecycle::Active,
+        deferrable_replica: None,
         history_epoch: Default::default(),
         revision: Default::default(),
         is_shared: false,

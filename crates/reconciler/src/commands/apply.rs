@@ -299,6 +299,7 @@ fn create_volume(
         members,
         attachments: Vec::new(),
         lifecycle: Lifecycle::Creating,
+        deferrable_replica: None,
         history_epoch: Default::default(),
         revision: cluster.record.revision,
         is_shared: spec.shared.unwrap_or(false),

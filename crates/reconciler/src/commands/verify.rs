@@ -10,6 +10,7 @@ use voldrain_types::{NodeId, Timestamp, VerifyReport, VolumeId};
 use super::Reply;
 use crate::moves::destinations::is_movable;
 use crate::state::{ClusterState, Priority};
+use crate::verification_schedule::is_verification_overdue;
 use crate::views::blockers::describe_volume;
 use crate::{CommandId, Output};
 
@@ -60,7 +61,8 @@ impl Verifications {
         let pending =
             PendingVerification { command, node, volume: volume_id, deadline: cluster.now + VERIFY_TIMEOUT };
         self.0.insert(request_id, pending);
-        Ok((node, ControllerMessage::Verify { request_id, volume: volume_id }))
+        let is_deferrable = command.is_none() && !is_verification_overdue(cluster, volume);
+        Ok((node, ControllerMessage::Verify { request_id, volume: volume_id, is_deferrable }))
     }
 
     pub fn finish(

@@ -8,7 +8,7 @@ use voldrain_types::{Timestamp, VolumeId};
 use super::balance::MovePlanner;
 use super::move_replica;
 use crate::placement::count_shared_domains;
-use crate::state::{ClusterState, Node, Volume};
+use crate::state::{ClusterState, Node, Priority, Volume};
 
 /// Also how long a volume shares a failure domain before its first repair.
 pub const RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -108,6 +108,11 @@ impl BackgroundMoves {
             && self.plan_all_moves(cluster).moves.is_empty();
         for planned in moves {
             move_replica(cluster, planned.volume, planned.source, planned.destination, None, planned.reason);
+            let destination =
+                cluster.volumes[&planned.volume].stored.replica_move.map(|planned| planned.destination);
+            cluster.update_volume(planned.volume, Priority::Planned, |record| {
+                record.deferrable_replica = destination
+            });
             self.moving_volumes.insert(planned.volume);
         }
         if has_finished {

@@ -99,9 +99,26 @@ pub fn list_nodes_without_space(
 }
 
 pub fn reconcile_volume(cluster: &mut ClusterState, id: VolumeId) {
+    end_deferral(cluster, id);
     move_target_from_source(cluster, id);
     apply_pending_redundancy(cluster, id);
     apply_pending_size(cluster, id);
+}
+
+/// Lets a background move copy at the pace of a catch-up once a drain, an evacuation or a command may wait for it.
+fn end_deferral(cluster: &mut ClusterState, id: VolumeId) {
+    let stored = &cluster.volumes[&id].stored;
+    let is_leaving = |member: &Member| {
+        let node = &cluster.nodes[&member.node];
+        node.is_draining() || node.record.evacuating_disks.contains(&member.disk)
+    };
+    if stored.record.deferrable_replica.is_some()
+        && (stored.pending_redundancy.is_some()
+            || stored.pending_size_bytes.is_some()
+            || stored.record.members.iter().any(is_leaving))
+    {
+        cluster.update_volume(id, Priority::Planned, |record| record.deferrable_replica = None);
+    }
 }
 
 fn move_target_from_source(cluster: &mut ClusterState, id: VolumeId) {

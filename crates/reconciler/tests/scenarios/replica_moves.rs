@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_api::{self as api, Condition, NodeState, VolumeHealth};
-use voldrain_reconciler::{Command, Config, Reply};
+use voldrain_reconciler::{Command, Config, Record, Reply};
 use voldrain_types::control::NodeMessage;
 use voldrain_types::{Role, VerifyReport};
 
@@ -107,6 +107,22 @@ fn delta_is_not_placed_on_a_fully_allocated_node() {
     assert_eq!(model.get_role(4), Some(Role::Delta));
 }
 
+#[test]
+fn background_move_is_deferrable_until_a_node_of_its_volume_drains() {
+    let is_deferrable = |model: &Model| {
+        model.store.values().any(|bytes| {
+            matches!(Record::decode(bytes), Ok(Record::Volume(volume)) if volume.record.deferrable_replica.is_some())
+        })
+    };
+    let mut model = Model::new(4, 3);
+    model.create_volume(&[0, 1, 3]);
+    model.is_copying_stalled = true;
+    model.wait_until("the repair starts", is_deferrable);
+    model.drain(&[1], "patch", false);
+    model.wait_until("the deferral ends", |model| !is_deferrable(model));
+    assert_eq!(model.get_role(2), Some(Role::Syncing));
+}
+
 /// Repairs a fleet of `node_count` nodes, and then adds a tenth more.
 fn repair_and_grow_fleet(node_count: usize, volume_count: usize) {
     const DOMAIN_COUNT: usize = 10;
@@ -196,11 +212,9 @@ fn volume_of_release_0_2_0_is_compared_soon_after_the_upgrade() {
     assert!(model.verify_requests.is_empty());
     // That release stored no time of a comparison.
     for bytes in model.store.values_mut() {
-        if let Ok(voldrain_reconciler::Record::Volume(mut volume)) =
-            voldrain_reconciler::Record::decode(bytes)
-        {
+        if let Ok(Record::Volume(mut volume)) = Record::decode(bytes) {
             volume.verified_at_ms = 0;
-            *bytes = voldrain_reconciler::Record::Volume(volume).encode();
+            *bytes = Record::Volume(volume).encode();
         }
     }
     model.restart_controller();

@@ -15,8 +15,8 @@ mod task;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use voldrain_storage::{ALL_BLOCKS, CopySource, Extent, LogIndex, Record, ReplicaState};
-use voldrain_types::{BLOCK_SIZE, Backoff, Member, Role, SequenceNumber, Timestamp, VolumeRecord};
+use voldrain_storage::{ALL_BLOCKS, CopySource, Extent, LogIndex, Record, ReplicaState, Urgency};
+use voldrain_types::{BLOCK_SIZE, Backoff, Member, ReplicaId, Role, SequenceNumber, Timestamp, VolumeRecord};
 
 use self::salvage::Salvage;
 use self::sources::SourceHistory;
@@ -24,7 +24,7 @@ use self::stride::{Stride, find_unrequested_range};
 use self::task::{PendingCopy, Task};
 use crate::Safeguard;
 use crate::context::Context;
-use crate::message::ScanReply;
+use crate::message::{ScanReply, ScanRequest};
 use crate::replica::Replica;
 
 /// Further corrupt ranges are found again by the next read or verification.
@@ -157,7 +157,9 @@ impl CatchUp {
             self.schedule_retry(context.now, task, is_corrupt.then_some(first_block));
             return None;
         };
-        let tag = context.request_scan(record.id, epoch, source, task.build_scan(blocks.clone(), max_bytes));
+        let is_deferrable = get_copy_urgency(context, record, replica.id) == Urgency::Deferrable;
+        let scan = ScanRequest { is_deferrable, ..task.build_scan(blocks.clone(), max_bytes) };
+        let tag = context.request_scan(record.id, epoch, source, scan);
         let index = self.copies.partition_point(|copy| copy.blocks.start < first_block);
         let copy =
             PendingCopy { tag, task, source: source.replica, destination: replica.id, blocks, max_bytes };
@@ -274,6 +276,20 @@ impl CatchUp {
         replica.check_completion(context);
         Some(index)
     }
+}
+
+/// Whether the copies into `replica` restore no redundancy.
+pub(crate) fn is_additional_replica(record: &VolumeRecord, replica: ReplicaId) -> bool {
+    record.members.iter().any(|member| member.replica == replica && member.role == Role::Syncing)
+        && record.count_in_sync_members() >= usize::from(record.replica_count)
+}
+
+/// `move_bytes_per_second` replaces the deferral.
+pub(crate) fn get_copy_urgency(context: &Context, record: &VolumeRecord, replica: ReplicaId) -> Urgency {
+    let is_deferrable = record.deferrable_replica == Some(replica)
+        && context.config.move_bytes_per_second.is_none()
+        && is_additional_replica(record, replica);
+    if is_deferrable { Urgency::Deferrable } else { Urgency::Normal }
 }
 
 /// Removes the blocks below `next_block` from the first of `ranges`.

@@ -52,6 +52,7 @@ impl Salvage {
             known_committed: self.gap_end,
             max_bytes: max_bytes as u32,
             prefers_hashes: false,
+            is_deferrable: false,
             accepts_holes: true,
         };
         self.cursor = Some((source.replica, first_block));

@@ -47,6 +47,7 @@ impl Task {
             known_committed,
             max_bytes: max_bytes as u32,
             prefers_hashes: false,
+            is_deferrable: false,
             accepts_holes: false,
         }
     }

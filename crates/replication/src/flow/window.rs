@@ -3,8 +3,10 @@
 //! The size follows the measured latency, as in delay-based congestion control, so that any number of senders
 //! keep a shared disk's queue short without knowing of each other. journal/flow-control.md has the measurements.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use voldrain_storage::{LatencyController, LatencyPolicy, LatencyRound, MAX_QUEUE_DELAY};
 use voldrain_types::{BLOCK_SIZE, Timestamp};
 
 use super::CONTENTION_DURATION;
@@ -13,12 +15,15 @@ use super::grants::DEFAULT_GRANT_BYTES;
 const MAX_WINDOW_BYTES: usize = 32 << 20;
 /// The first size, as a multiple of the smallest.
 const INITIAL_FACTOR: usize = 4;
-/// The latency target is the unloaded latency and a queueing delay of this multiple of it.
 const QUEUE_DELAY_FACTOR: f64 = 1.5;
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// The lowest target beside light requests, and otherwise.
 const MIN_CONTENDED_TARGET: Duration = Duration::from_millis(1);
 const MIN_TARGET: Duration = Duration::from_millis(50);
+/// Heavy requests that are in flight for this long are a sustained load, and not a burst.
+const SUSTAINED_DURATION: Duration = Duration::from_millis(100);
+const MAX_HEAVY_GAP: Duration = Duration::from_millis(2);
+/// Divides the smallest size for a sustained load beside light requests, down to `MIN_LOCAL_BYTES_PER_SECOND`.
+const SUSTAINED_DIVISOR: usize = 4;
 /// The window of this shard's own disk, which all its targets share, allows this rate at any latency up to
 /// `MAX_QUEUE_DELAY`. A disk that is slow at a lower rate is kept busy by others, and a smaller window would not help.
 const MIN_LOCAL_BYTES_PER_SECOND: f64 = 12e6;
@@ -72,16 +77,15 @@ struct Round {
 pub(crate) struct Window {
     min_bytes: usize,
     /// The limit on heavy requests, as `min_bytes` is on light ones. The last one admitted may exceed it.
-    size_bytes: usize,
+    controller: LatencyController,
     /// The receiver's limit on light and heavy requests together. `None` for this shard's own disk.
     pub granted_bytes: Option<usize>,
     /// By `Class`.
     in_flight_bytes: [usize; 3],
-    /// The moving average of the latency in rounds without heavy requests. A loaded round only lowers it, or
-    /// senders that share a disk would each take the others' queue for the disk's own latency.
-    unloaded_latency: Option<Duration>,
     round: Round,
     last_progress_at: Timestamp,
+    /// The latest period with heavy requests in flight, apart from gaps up to `MAX_HEAVY_GAP`.
+    heavy_period: Range<Timestamp>,
     contended_until: Timestamp,
     /// Until when the window counts as the bottleneck of some volume's writes.
     saturated_until: Timestamp,
@@ -93,12 +97,12 @@ impl Window {
     pub(super) fn new(min_bytes: usize, is_remote: bool) -> Self {
         Self {
             min_bytes,
-            size_bytes: min_bytes * INITIAL_FACTOR,
+            controller: LatencyController::new(min_bytes * INITIAL_FACTOR),
             granted_bytes: is_remote.then_some(DEFAULT_GRANT_BYTES),
             in_flight_bytes: [0; 3],
-            unloaded_latency: None,
             round: Round::default(),
             last_progress_at: Timestamp::ZERO,
+            heavy_period: Range::default(),
             contended_until: Timestamp::ZERO,
             saturated_until: Timestamp::ZERO,
             is_overflowing: false,
@@ -124,8 +128,11 @@ impl Window {
     /// transferred while the other is logged.
     pub fn get_part_bytes(&self) -> usize {
         let small_grant = self.granted_bytes.filter(|granted_bytes| *granted_bytes < DEFAULT_GRANT_BYTES);
-        let limit_bytes = small_grant.unwrap_or(usize::MAX).min(self.size_bytes);
-        (limit_bytes / self.min_bytes).max(1) * (self.min_bytes / 2)
+        let limit_bytes = small_grant.unwrap_or(usize::MAX).min(self.controller.get_size_bytes());
+        let is_reduced = self.controller.get_size_bytes() < self.min_bytes;
+        let unit_bytes = (self.min_bytes / if is_reduced { SUSTAINED_DIVISOR } else { 1 })
+            .next_multiple_of(2 * BLOCK_SIZE);
+        (limit_bytes / unit_bytes).max(1) * (unit_bytes / 2)
     }
 
     /// Returns the class in which there is room for a request of `class`, if there is one.
@@ -140,7 +147,7 @@ impl Window {
         if turn == Turn::Unscheduled || heavy_bytes >= (granted_bytes - granted_bytes / 4) / divisor {
             return None;
         }
-        let has_room = heavy_bytes < self.size_bytes / divisor;
+        let has_room = heavy_bytes < self.controller.get_size_bytes() / divisor;
         self.round.has_refused |= !has_room;
         has_room.then_some(Class::Heavy)
     }
@@ -156,11 +163,16 @@ impl Window {
 
     pub(super) fn add_charge(&mut self, charge: Charge, is_unawaited_over_limit: bool) {
         self.last_progress_at = self.get_stall_start().unwrap_or(charge.sent_at);
+        if self.in_flight_bytes[Class::Heavy as usize] == 0
+            && charge.sent_at > self.heavy_period.end + MAX_HEAVY_GAP
+        {
+            self.heavy_period = charge.sent_at..charge.sent_at;
+        }
         self.in_flight_bytes[charge.class as usize] += charge.cost_bytes;
         let [_, heavy_bytes, unawaited_bytes] = self.in_flight_bytes;
         self.round.max_heavy_bytes = self.round.max_heavy_bytes.max(heavy_bytes);
-        self.is_overflowing |=
-            is_unawaited_over_limit && unawaited_bytes > self.granted_bytes.unwrap_or(self.size_bytes);
+        self.is_overflowing |= is_unawaited_over_limit
+            && unawaited_bytes > self.granted_bytes.unwrap_or(self.controller.get_size_bytes());
     }
 
     pub(super) fn remove_charge(&mut self, charge: Charge, finished_at: Option<Timestamp>) {
@@ -168,6 +180,9 @@ impl Window {
         self.is_overflowing &= self.in_flight_bytes[Class::Unawaited as usize] > 0;
         let Some(now) = finished_at else { return };
         self.last_progress_at = now;
+        if charge.class == Class::Heavy {
+            self.heavy_period.end = now;
+        }
         self.round.latency_sum += now.saturating_sub(charge.sent_at);
         self.round.sample_count += 1;
         if charge.sent_at > self.round.start {
@@ -181,23 +196,22 @@ impl Window {
             std::mem::replace(&mut self.round, Round { start: now, max_heavy_bytes, ..Round::default() });
         let latency = round.latency_sum / round.sample_count;
         let is_contended = now < self.contended_until;
-        let unloaded_latency = self.unloaded_latency.get_or_insert(latency);
-        if latency < *unloaded_latency || (round.max_heavy_bytes == 0 && !is_contended) {
-            *unloaded_latency = (*unloaded_latency * 15 + latency) / 16;
-        }
-        let target = *unloaded_latency + unloaded_latency.mul_f64(QUEUE_DELAY_FACTOR).min(MAX_QUEUE_DELAY);
-        let target = target.max(if is_contended { MIN_CONTENDED_TARGET } else { MIN_TARGET });
-        let size_bytes = match round.has_refused {
-            _ if latency > target && round.max_heavy_bytes > 0 => {
-                (self.size_bytes as f64 * target.div_duration_f64(latency).max(0.5)) as usize
-            }
-            // The latency is that of the previous size, so a larger step would overshoot the target.
-            true if latency < target / 2 => self.size_bytes + self.size_bytes / 2,
-            true => self.size_bytes + self.min_bytes / 4,
-            false => self.size_bytes,
+        let is_sustained = self.heavy_period.end >= self.heavy_period.start + SUSTAINED_DURATION;
+        let min_bytes = self.min_bytes / if is_contended && is_sustained { SUSTAINED_DIVISOR } else { 1 };
+        let min_rate_bytes =
+            (latency.min(MAX_QUEUE_DELAY).as_secs_f64() * MIN_LOCAL_BYTES_PER_SECOND) as usize;
+        let min_rate_bytes = min_rate_bytes.min(self.granted_bytes.map_or(usize::MAX, |_| self.min_bytes));
+        let policy = LatencyPolicy {
+            min_bytes: min_bytes.max(min_rate_bytes),
+            max_bytes: MAX_WINDOW_BYTES,
+            step_bytes: min_bytes / 4,
+            queue_delay_factor: QUEUE_DELAY_FACTOR,
+            min_target: if is_contended { MIN_CONTENDED_TARGET } else { MIN_TARGET },
         };
-        let min_rate = if self.granted_bytes.is_none() { MIN_LOCAL_BYTES_PER_SECOND } else { 0.0 };
-        let size_bytes = size_bytes.max((latency.min(MAX_QUEUE_DELAY).as_secs_f64() * min_rate) as usize);
-        self.size_bytes = size_bytes.clamp(self.min_bytes, MAX_WINDOW_BYTES);
+        let has_limited_work = round.max_heavy_bytes > 0;
+        let is_unloaded = !has_limited_work && !is_contended;
+        let round =
+            LatencyRound { latency, is_unloaded, has_limited_work, has_reached_limit: round.has_refused };
+        self.controller.adjust_size(&policy, round);
     }
 }

@@ -1,6 +1,6 @@
 //! Serves scans of a replica's blocks to other nodes.
 
-use voldrain_storage::{SEQUENCE_JUMP, ScanMode, ScanResult};
+use voldrain_storage::{SEQUENCE_JUMP, ScanMode, ScanResult, Urgency};
 use voldrain_types::Epoch;
 
 use super::Replica;
@@ -72,7 +72,8 @@ impl Replica {
             ServedScan { volume: self.volume, connection, request_tag, covered_through, mode: scan.mode },
         );
         let max_bytes = context.config.copy_bytes.min(scan.max_bytes as usize);
-        context.store.start_scan(tag, self.id, scan.blocks, scan.mode, max_bytes);
+        let urgency = if scan.is_deferrable { Urgency::Deferrable } else { Urgency::Normal };
+        context.store.start_scan(tag, self.id, scan.blocks, scan.mode, max_bytes, urgency);
         true
     }
 }

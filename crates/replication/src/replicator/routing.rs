@@ -29,10 +29,11 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
     }
 
     /// Compares the in-sync replicas of a volume whose target is here. `Output::VerifyFinished` follows.
-    pub fn start_verify(&mut self, now: Timestamp, request_id: u64, volume: VolumeId) {
+    pub fn start_verify(&mut self, now: Timestamp, request_id: u64, volume: VolumeId, is_deferrable: bool) {
         self.context.now = now;
-        let result =
-            self.with_volume(volume, |volume, context| volume.start_verification(context, request_id));
+        let result = self.with_volume(volume, |volume, context| {
+            volume.start_verification(context, request_id, is_deferrable)
+        });
         if let Err(reason) =
             result.unwrap_or_else(|| Err("this node has no replica of the volume".to_owned()))
         {

@@ -77,6 +77,7 @@ impl ScriptedCluster {
             members: node_ids.iter().map(build_member).collect(),
             attachments: vec![Attachment { host: HostId(6), nsid: 1 }],
             lifecycle: if epoch > Epoch(1) { Lifecycle::Active } else { Lifecycle::Creating },
+            deferrable_replica: None,
             history_epoch: Default::default(),
             revision: Default::default(),
             is_shared: false,

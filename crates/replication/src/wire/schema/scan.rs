@@ -13,6 +13,7 @@ define_schema! {
         4 => max_bytes: u32,
         5 => accepts_holes: bool,
         6 => prefers_hashes: bool,
+        10 => is_deferrable: bool,
     }
 
     message BlockRange for std::ops::Range<u64> {

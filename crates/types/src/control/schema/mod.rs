@@ -52,6 +52,7 @@ define_schema! {
         6 => Verify {
             1 => request_id: u64,
             2 => volume: u64,
+            3 => is_deferrable: bool,
         },
         7 => AdvanceGeneration,
         8 => DiskSuperseded,

@@ -22,6 +22,7 @@ define_schema! {
         20 => revision: u64,
         21 => rate_limits: RateLimits,
         30 => history_epoch: u64,
+        40 => deferrable_replica: Option<u64>,
         flatten lifecycle {
             15 => is_initialized: bool,
             16 => requires_full_comparison: bool,
