@@ -31,6 +31,26 @@ No option wins everywhere. A store cannot tell its own queue from a shared disk'
 
 On the real disk, 48c503a paused 243, 1,614 and 22 ms, alternating with 7,605, 4,323 and 19 ms for bfadbf9. The disk's slow episodes differ from run to run, so three runs are weak evidence. The goal of 1 s is missed in one.
 
-## One controller
+## A disk far slower than its load
 
-The budget (`engine/src/disk.rs`) and the windows (`replication/src/flow/window.rs`) both follow latency, and were not merged. A window is at the sender and covers a link, a peer's CPU and its disk, and it limits hosts. The budget is at the disk and limits only work that can wait. The copy scheduler has no controller, and asks the budget. The engine's five separate depths are now multiples of one, in `engine/src/depth.rs`.
+The real disk's slow episodes cannot be repeated, so a blkio cgroup limited all writes of `bench patch-cycle --scenario soak --layout uneven --nodes 8 --iops 6400` for 10 s, to a part of their 220 MB/s. That broke the promise of 5 s. These are trial builds on a busy machine, with the worst pause and the slowest write in seconds.
+
+| | 60%: pause | Slowest | 30%: pause |
+|---|---|---|---|
+| Before | 3.2 | 9.2 | 5.5, 6.0, 5.9, 5.2, 4.7 |
+| Link windows up to 3 MiB | 2.3, with a failover | 7.5 | |
+| Any record passes the share after 500 ms, with the next two rows | 2.2 | 8.7 | |
+| At most three frames that are not durable | | | 5.9 |
+| And all replicas follow writeback | | | 4.3, 4.8 |
+| And a starved volume uses the light requests' room | 3.0 | 10.0 | 5.2, 6.3, 5.3 |
+| **And it has room of its own instead** | 1.8 | 8.7 | 3.1, 4.7, 2.9, 4.0, 5.7, and 4.3 with failovers |
+| The same without the limit on frames | | | 4.9, 3.2, both with dropped replicas |
+| The same with 1.5 frames | | | 3.5, 7.7, both with failovers |
+
+The last two rows ran at a load average near 150, which may be the cause of their failures.
+
+**Wrong guess: the pause is in the store.** No record waited there for over 2.7 s in a run that paused for 5.3 s. A volume first waits for credit, which the busy volumes' throttled records hold, and only then for its turn in the store.
+
+The slowest write stays near the length of the episode in every option. The load is open-loop, and fair shares leave the whole deficit to the busiest volumes. The pause still grows with the deficit: it is at least one record of every waiting replica at the disk's rate.
+
+[background-budget.md](background-budget.md) has the merger of the two latency controllers.

@@ -28,6 +28,8 @@ use crate::view::{Lookup, Source, View};
 /// A replica with a large share of the generation may fill it up to a fraction that rises between these
 /// two as the previous generation is written back. The rest is kept for the other replicas.
 const HEAVY_WRITER_SHARES: Range<f64> = 0.1..0.7;
+/// The same for any replica. Once the generation is full, all would wait for the end of the checkpoint.
+const ANY_WRITER_SHARES: Range<f64> = 0.3..0.85;
 /// A replica that has got nothing for this long may use that rest for one record, because the others can fill the
 /// generation faster than the fraction rises.
 const MAX_THROTTLE_DURATION: Duration = Duration::from_millis(500);
@@ -302,6 +304,15 @@ impl Admission {
     fn is_throttled(&self, context: &Context, id: ReplicaId, cost: Cost) -> bool {
         let generation_bytes = context.get_generation_bytes();
         let max_bytes = context.config.get_max_generation_bytes();
+        let Range { start, end } = ANY_WRITER_SHARES;
+        let is_ahead = |progress: f64| {
+            progress < 1.0 && generation_bytes as f64 >= (start + (end - start) * progress) * max_bytes as f64
+        };
+        if self.writeback_progress.is_some_and(is_ahead)
+            || context.log.has_full_backlog(context.devices.io.now)
+        {
+            return true;
+        }
         let writer_count = context.replicas.generation.changed_replicas.len() as u64;
         let own_bytes =
             context.replicas.get_replica(id).and_then(|replica| replica.generation_bytes).unwrap_or(0);

@@ -15,6 +15,10 @@ const REQUEST_COST_BYTES: u64 = 16 << 10;
 const MIN_RATE: f64 = 16e6;
 const INITIAL_RATE: f64 = 128e6;
 const MAX_RATE: f64 = 8e9;
+/// One round lowers the rate at most to this fraction, so that a single slow round does not stop a short catch-up.
+const MIN_RATE_RATIO: f64 = 0.25;
+/// A larger rise would return at once to the rate that hosts have just felt.
+const MAX_RATE_RATIO: f64 = 2.0;
 const POLICY: LatencyPolicy = LatencyPolicy {
     min_bytes: 64 << 10,
     max_bytes: 4 << 20,
@@ -172,7 +176,9 @@ impl Budget {
             }))
         });
         if let Some([rate, min_window_rate]) = rates.reduce(|a, b| [a[0].min(b[0]), a[1].min(b[1])]) {
-            (self.optional_rate, self.deferrable_rate) = (rate, min_window_rate * DEFERRABLE_SHARE);
+            self.optional_rate =
+                rate.clamp(self.optional_rate * MIN_RATE_RATIO, self.optional_rate * MAX_RATE_RATIO);
+            self.deferrable_rate = min_window_rate * DEFERRABLE_SHARE;
         }
     }
 }
@@ -217,7 +223,7 @@ mod tests {
             let get_latency = |_, bytes| if bytes > limit_bytes { 5000 } else { 500 };
             run_load(&disk, index * 10_000..index * 10_000 + 5000, get_latency);
             let rate = run_load(&disk, index * 10_000 + 5000..(index + 1) * 10_000, get_latency);
-            assert!((limit_bytes * 400..limit_bytes * 1200).contains(&rate), "{rate} for {limit_bytes}");
+            assert!((limit_bytes * 400..limit_bytes * 1100).contains(&rate), "{rate} for {limit_bytes}");
         }
     }
 
@@ -235,7 +241,7 @@ mod tests {
         };
         run_load(&disk, 1000..10_000, &mut get_latency);
         let rate = run_load(&disk, 10_000..30_000, &mut get_latency);
-        assert!(rate > 6 * MIN_RATE as u64, "{rate} bytes a second");
+        assert!(rate > 4 * MIN_RATE as u64, "{rate} bytes a second");
     }
 
     #[test]

@@ -26,6 +26,7 @@ pub const FILE_NAMES: [&str; 2] = ["journal-0", "journal-1"];
 const GROWTH_BYTES: u64 = 256 << 10;
 /// Holds any write that does not bypass the log, so that overwrites go on when the disk is full.
 pub const MIN_FILE_BYTES: u64 = 2 * GROWTH_BYTES;
+const MAX_BACKLOG_FRAMES: u64 = 3;
 const URGENT_GROWTH_BYTES: u64 = 2 << 20;
 /// Room for the padding of a record's frame, and for the frame that ends the generation.
 const SLACK_BYTES: u64 = 4 * BLOCK_BYTES;
@@ -179,6 +180,11 @@ impl Log {
         !self.is_idle()
             && closed_bytes + self.open_frame.get_size_bytes()
                 >= self.max_frame_bytes * self.get_depth_factor(now)
+    }
+
+    /// Whether all replicas must wait. They then take turns, whereas the log is written in order of arrival.
+    pub fn has_full_backlog(&self, now: Timestamp) -> bool {
+        self.get_backlog_bytes() > MAX_BACKLOG_FRAMES * self.max_frame_bytes * self.get_depth_factor(now)
     }
 
     pub fn get_allocated_bytes(&self) -> u64 {

@@ -93,3 +93,9 @@ fn every_replica_makes_progress_on_a_disk_with_too_little_bandwidth() {
         );
     }
 }
+
+#[test]
+fn no_replica_pauses_for_5_s_on_a_disk_with_a_fifth_of_the_bandwidth() {
+    let waits = measure_waits(Duration::from_millis(10), 5e6, Duration::from_secs(25));
+    assert!(waits.max_pause < Duration::from_millis(4500), "{waits:?}");
+}

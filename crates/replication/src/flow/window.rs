@@ -24,6 +24,8 @@ const SUSTAINED_DURATION: Duration = Duration::from_millis(100);
 const MAX_HEAVY_GAP: Duration = Duration::from_millis(2);
 /// Divides the smallest size for a sustained load beside light requests, down to `MIN_LOCAL_BYTES_PER_SECOND`.
 const SUSTAINED_DIVISOR: usize = 4;
+/// Up to this latency, that smaller window would cost more throughput than it gains.
+const MIN_SUSTAINED_LATENCY: Duration = Duration::from_micros(2500);
 /// The window of this shard's own disk, which all its targets share, allows this rate at any latency up to
 /// `MAX_QUEUE_DELAY`. A disk that is slow at a lower rate is kept busy by others, and a smaller window would not help.
 const MIN_LOCAL_BYTES_PER_SECOND: f64 = 12e6;
@@ -37,6 +39,9 @@ pub(crate) enum Class {
     /// An entry for a member that the target does not wait for, if it is light or the member has stalled. It
     /// needs no credit.
     Unawaited,
+    /// The only entry of a volume that has waited long for credit. It has room of its own, because on a slow disk
+    /// the backlogs of busy volumes hold the rest for seconds.
+    Starved,
 }
 
 /// With which priority a volume asks for credit.
@@ -81,7 +86,7 @@ pub(crate) struct Window {
     /// The receiver's limit on light and heavy requests together. `None` for this shard's own disk.
     pub granted_bytes: Option<usize>,
     /// By `Class`.
-    in_flight_bytes: [usize; 3],
+    in_flight_bytes: [usize; 4],
     round: Round,
     last_progress_at: Timestamp,
     /// The latest period with heavy requests in flight, apart from gaps up to `MAX_HEAVY_GAP`.
@@ -99,7 +104,7 @@ impl Window {
             min_bytes,
             controller: LatencyController::new(min_bytes * INITIAL_FACTOR),
             granted_bytes: is_remote.then_some(DEFAULT_GRANT_BYTES),
-            in_flight_bytes: [0; 3],
+            in_flight_bytes: [0; 4],
             round: Round::default(),
             last_progress_at: Timestamp::ZERO,
             heavy_period: Range::default(),
@@ -137,14 +142,21 @@ impl Window {
 
     /// Returns the class in which there is room for a request of `class`, if there is one.
     pub fn find_room(&mut self, class: Class, turn: Turn) -> Option<Class> {
-        let [light_bytes, heavy_bytes, _] = self.in_flight_bytes;
+        let [light_bytes, heavy_bytes, _, starved_bytes] = self.in_flight_bytes;
         let divisor = if turn == Turn::Overtaking { 2 } else { 1 };
         let granted_bytes = self.granted_bytes.unwrap_or(usize::MAX);
         // Light requests get at most a quarter of the grant and heavy ones the rest, so neither starves the other.
         if class == Class::Light && light_bytes < self.min_bytes.min(granted_bytes / 4) {
             return Some(Class::Light);
         }
-        if turn == Turn::Unscheduled || heavy_bytes >= (granted_bytes - granted_bytes / 4) / divisor {
+        let has_starved_room =
+            |grant: usize| starved_bytes < (grant / 4).min(self.min_bytes * INITIAL_FACTOR);
+        if class == Class::Starved && self.granted_bytes.is_none_or(has_starved_room) {
+            return Some(Class::Starved);
+        }
+        if turn == Turn::Unscheduled
+            || heavy_bytes + starved_bytes >= (granted_bytes - granted_bytes / 4) / divisor
+        {
             return None;
         }
         let has_room = heavy_bytes < self.controller.get_size_bytes() / divisor;
@@ -158,7 +170,7 @@ impl Window {
     }
 
     pub(super) fn get_stall_start(&self) -> Option<Timestamp> {
-        (self.in_flight_bytes != [0; 3]).then_some(self.last_progress_at)
+        (self.in_flight_bytes != [0; 4]).then_some(self.last_progress_at)
     }
 
     pub(super) fn add_charge(&mut self, charge: Charge, is_unawaited_over_limit: bool) {
@@ -169,7 +181,7 @@ impl Window {
             self.heavy_period = charge.sent_at..charge.sent_at;
         }
         self.in_flight_bytes[charge.class as usize] += charge.cost_bytes;
-        let [_, heavy_bytes, unawaited_bytes] = self.in_flight_bytes;
+        let [_, heavy_bytes, unawaited_bytes, _] = self.in_flight_bytes;
         self.round.max_heavy_bytes = self.round.max_heavy_bytes.max(heavy_bytes);
         self.is_overflowing |= is_unawaited_over_limit
             && unawaited_bytes > self.granted_bytes.unwrap_or(self.controller.get_size_bytes());
@@ -197,7 +209,11 @@ impl Window {
         let latency = round.latency_sum / round.sample_count;
         let is_contended = now < self.contended_until;
         let is_sustained = self.heavy_period.end >= self.heavy_period.start + SUSTAINED_DURATION;
-        let min_bytes = self.min_bytes / if is_contended && is_sustained { SUSTAINED_DIVISOR } else { 1 };
+        let min_bytes = match is_contended && is_sustained {
+            true if latency > MIN_SUSTAINED_LATENCY => self.min_bytes / SUSTAINED_DIVISOR,
+            true => self.min_bytes.min(self.controller.get_size_bytes()),
+            false => self.min_bytes,
+        };
         let min_rate_bytes =
             (latency.min(MAX_QUEUE_DELAY).as_secs_f64() * MIN_LOCAL_BYTES_PER_SECOND) as usize;
         let min_rate_bytes = min_rate_bytes.min(self.granted_bytes.map_or(usize::MAX, |_| self.min_bytes));
@@ -213,5 +229,44 @@ impl Window {
         let round =
             LatencyRound { latency, is_unloaded, has_limited_work, has_reached_limit: round.has_refused };
         self.controller.adjust_size(&policy, round);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIN_BYTES: usize = 256 << 10;
+
+    #[test]
+    fn starved_volume_has_bounded_room_in_a_full_window() {
+        let mut window = Window::new(MIN_BYTES, true);
+        for class in [Class::Heavy, Class::Light, Class::Starved] {
+            assert_eq!(window.find_room(class, Turn::First), Some(class));
+            window.add_charge(Charge::new(Timestamp::ZERO, class, DEFAULT_GRANT_BYTES), false);
+            assert_eq!(window.find_room(class, Turn::First), None);
+        }
+    }
+
+    #[test]
+    fn only_a_sustained_load_beside_light_requests_gets_less_than_the_smallest_size() {
+        for (is_contended, gap_ms, expected_bytes) in [
+            (true, 1, MIN_BYTES / SUSTAINED_DIVISOR),
+            (true, 10, MIN_BYTES),
+            (false, 1, MIN_BYTES * INITIAL_FACTOR),
+        ] {
+            let (mut window, mut now) = (Window::new(MIN_BYTES, true), Timestamp::ZERO);
+            for index in 0..100 {
+                now += Duration::from_millis(gap_ms);
+                if is_contended {
+                    window.mark_contended(now);
+                }
+                let charge = Charge::new(now, Class::Heavy, BLOCK_SIZE);
+                window.add_charge(charge, false);
+                now += Duration::from_millis(if index == 0 { 1 } else { 5 });
+                window.remove_charge(charge, Some(now));
+            }
+            assert_eq!(window.controller.get_size_bytes(), expected_bytes);
+        }
     }
 }

@@ -31,6 +31,10 @@ pub(super) struct Flow {
 }
 
 impl Flow {
+    fn get_wait_start(&self, now: Timestamp) -> Timestamp {
+        self.waiting_since.unwrap_or(now).max(self.usage.served_at)
+    }
+
     /// Every window refuses a heavy request that is out of turn, so that refusal does not show a full one.
     pub fn record_refusal(&mut self, turn: Turn, resource: Resource) {
         if turn != Turn::Unscheduled {
@@ -61,9 +65,23 @@ impl Target {
     /// follow by the usage that they will have after their next request.
     pub fn get_rank(&self, direction: Direction, now: Timestamp) -> (Timestamp, u64) {
         let flow = &self.flows[direction as usize];
-        let wait_start = flow.waiting_since.unwrap_or(now).max(flow.usage.served_at);
+        let wait_start = flow.get_wait_start(now);
         let usage_bytes = flow.usage.get_bytes(now) + self.queues.get_next_length(direction);
         (now.min(wait_start + MAX_OVERTAKE_DURATION), usage_bytes)
+    }
+
+    /// Whether the volume has no entry in flight, and has waited long for windows that all make progress.
+    pub(super) fn is_starved(&self, env: &TargetEnv) -> bool {
+        let wait_start = self.flows[Direction::Write as usize].get_wait_start(env.context.now);
+        let mut awaited_members = self.members.iter().filter(|member| member.is_awaited());
+        self.log.entries.is_empty()
+            && env.context.now >= wait_start + 2 * MAX_OVERTAKE_DURATION
+            && awaited_members.all(|member| {
+                env.context
+                    .credits
+                    .get_stall_start(member.get_resource())
+                    .is_none_or(|start| start > wait_start)
+            })
     }
 
     /// Starts the requests that need not wait for other volumes, and lists the volume if any remain.

@@ -240,7 +240,7 @@ impl MemberState {
                 && self.failure.is_none()
                 && stall_start.is_none_or(|start| context.get_age(start) <= context.config.member_timeout / 4)
         };
-        self.is_awaited() || (class == Class::Heavy && is_responsive())
+        self.is_awaited() || (class != Class::Light && is_responsive())
     }
 
     /// Returns the class in which the member's window has room for an entry of `class`, if there is one.
