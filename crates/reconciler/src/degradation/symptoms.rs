@@ -528,7 +528,10 @@ impl SymptomDetector {
                 } else if !is_exempt && self.median_work_rate.is_some() {
                     let is_noise = !history.is_degraded
                         && self.noises[get_noise_index(evidence)].explains_symptom(now, id, node.wait_ms);
-                    if is_noise || !history.symptoms.is_conclusive() {
+                    if !history.symptoms.is_conclusive() {
+                        continue;
+                    } else if is_noise {
+                        findings.insert(id, Finding::Suspected(evidence));
                         continue;
                     }
                     findings.insert(id, Finding::Confirmed(evidence));
