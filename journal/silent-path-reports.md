@@ -7,6 +7,8 @@
 
 **A wrong guess: only late requests need a report.** The benchmark's host cut took 2,629 ms where 700 were expected. A host that was idle towards the node dropped its association at the 5 s admin timeout, without a report. Its next request had no path to be late on, and waited for the node to notice. Now that timeout also reports the node.
 
+**The agent's abort** waited for the same threshold. A frozen target once paused a Linux guest for 2.29 s, which fits the largest threshold of 2 s plus a Keep Alive interval of 250 ms (inferred, not reproduced). Once another node serves the volume, the agent now waits at most 750 ms, like the client library.
+
 ## A report outlived the node's restart
 
 In a guest test a host reported a node 160 ms before that node's new run connected. The host had a live path again 12 s

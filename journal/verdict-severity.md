@@ -57,4 +57,4 @@ down to 15 to 30. The rest came from nodes declared offline, so such links no lo
   Targets now report the age of the backlog for each peer.
 - That a long backlog is always a fault. After slow disks across the fleet, the last one still has one.
 - That the rest of the fleet is a fair reference for loss. A loss in both directions raised its own reference, and was missed among six nodes.
-- That a thread's CPU time excludes steal. Nodes on machines with steal looked busy, which exempts them. That is not fixed.
+- That a thread's CPU time excludes steal. Nodes on machines with steal looked busy, which exempts them. It is [subtracted now](backlog-and-noise.md).
