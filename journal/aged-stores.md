@@ -53,12 +53,38 @@ depth 8. After 1 MiB overwrites it took 7, and gave 451 and 603 (one run, 8 core
 | Give a region an extent once it has 16 blocks | A volume that is 6% written would take its full size |
 | Rewrite a region when it becomes full | A read and a write for each block, in competition with catch-up, also if nobody reads it in order |
 | Rewrite what a large read has just fetched | It helps only the second read, and leaves single free blocks |
+| Rewrite a full region in writeback, within a share of its work | Under uniform writes all regions become full together, so most would never get a turn |
 
 ## A discard that returns less than nine tenths
 
-[The independent check](independent-check.md) fails this in some runs, and the cause is unknown. Two guesses were examined:
+**Problem.** [The independent check](independent-check.md) discards 256 MiB, and in 2 of 9 runs the files shrank by only 77 to 89%. At a
+load average of 100 it failed 3 of 3 runs, with 85 to 87%.
 
-| Guess | Result |
+*Wrong guess:* that a 1 MiB write takes a whole extent, and so shares none. That holds in the engine, and its test passed. But a target
+splits a write that exceeds its window, and the parts fill gaps between other replicas' blocks. A trace of the allocator showed those
+gaps falling from 33 to 6 MiB while the volume was written. After the discard, 23 MiB of data held 37 MiB of free blocks, which were
+punched only on a full disk. Space reserved for writes in flight, the other guess, explained at most 14 MiB.
+
+| Option | Result |
 |---|---|
-| The volume shares extents with other replicas' small writes | By the allocator's code, a 1 MiB write takes a whole extent while one is free. Not measured |
-| Space reserved for other volumes' writes in flight hides the gain | Pausing the load for 40 s shrank the files by 0 to 14 MiB on six nodes. All six had freed at least 251 of 256 MiB, so the failure did not occur |
+| An open extent for each replica | Up to 450 partly used extents, and small writes still share. Not built |
+| Compaction | Needs a map from addresses to blocks. Not built |
+| Punch every free run | An aged store would have holes in 92% of its extents, which each start allocates again. Not built |
+| **Punch the emptiest extents once their free blocks exceed a quarter of the used ones, down to an eighth** | Chosen in 25d5255. One node went from 22 to 2 MiB of such blocks |
+
+Seeds 20000 to 20005 then passed, with 13 discards at a load average of 90 to 190. Three of them also had the
+[writeback batches](engine-goals.md#where-the-latency-goes). The limit of 4,096 extents with holes bounds the next start. So a large
+store returns at most 4 GiB this way in one run, and the rest only when its disk is full.
+
+## On real processes
+
+One run each of a release build with the change of b7ede74, on ext4 and a 32-core machine with a load average above 100.
+
+| Steps | Result |
+|---|---|
+| 30,000 discards of one block, each in another unwritten MiB | 37 MiB of containers after 12 s, and 7 MiB after 35 s |
+| Fill 8 GiB, and restart until the volume is healthy, three times | 0.48 to 0.63 s, 10 MiB of anonymous memory |
+| The same after discarding 1% of the blocks one by one | 0.17 to 0.22 s, 9 to 11 MiB. After a kill: 0.18 s, 13 MiB |
+| Catch-up of 180,000 scattered writes to one idle volume | 2.4 s |
+| Catch-up of as many to 450 volumes, beside 6,700 IOPS | 21 s, where a review of 0.2.0 measured 51 to 66 |
+| Create 10,000 volumes on six nodes in tmpfs, with d95878d, twice | 2.8 and 3.2 s, against 2.1 and 2.5 for 0.2.0. No function dominates the profile |

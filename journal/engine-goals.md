@@ -54,6 +54,47 @@ Release 0.1.0 timed out while writing this layout, in all seven attempts whose r
 and under 4 GiB of free memory it saturated at 40,100 and 25,200 IOPS with a write p99 of 62 and 73 ms, against 41,200 and 46,000 with
 14 and 13 ms. Its page cache saved it two thirds of the device reads. A third pair was cut off under 28% steal.
 
+## Where the latency goes
+
+This ran d95878d, which has the timer that fd89f4a restored, for 18 s a row on an idle 32-core machine. fio ran in between, with Poisson
+arrivals of 13,100 reads, 10,500 writes and 4,800 durable writes a second, which is about what the three nodes issue.
+
+| 6,700 IOPS, in ms | Read p50 | Read p99 | Write p50 | Write p99 | Cores of three nodes |
+|---|---|---|---|---|---|
+| fio, three runs | 0.10 to 0.12 | 0.29 to 0.38 | 0.24 to 0.31 | 0.57 to 0.74 | |
+| One shard; the first and last run under `perf`, the third with four load workers like the last two rows | 0.58 to 0.68 | 2.6, 2.2, 4.4, 4.9 | 1.2 to 1.5 | 4.7, 3.9, 6.5, 7.7 | 1.8 |
+| The same on tmpfs | 0.39 | 1.6 | 0.50 | 1.9 | 1.4 |
+| `busy_poll`; the device stalled for 11 ms in the first run | 0.42 | 3.5, 6.1 | 0.94 | 5.0, 17 | 2.9 |
+| Four shards, the default for 32 cores | 0.71 | 1.7 | 1.3 | 2.7 | 2.9 |
+
+*Wrong guess:* that the disk sets the p99. In the first run's block trace, reads, writes and flushes each had a p99 under 0.27 ms. Three
+reads in series put the disk's roofline near 0.6 ms for a read, and one durable write at 0.6 to 0.7. Even tmpfs misses the read goal.
+
+The time is spent queueing for the shards' CPU. A request costs 270 µs over the three nodes, so each shard is 60% busy. An iteration takes
+61 µs at the median, 523 at p99 and 1,047 at p99.9, and a request needs several on several nodes. On a busy machine, long iterations had the
+same profile as short ones, so no periodic job causes them. System calls are 54% of it: `io_uring_enter` 21% and `sendmsg` 17%. Checkpoints are 10%.
+
+The attempts were switched at run time within one cluster, in three alternating rounds of 2 to 6 s. The second machine's host was
+contended: fio's read p99 was 0.5 to 1.3 ms, and three durable writers took 416 µs. The skew is log-uniform over 2 GiB.
+
+| Attempt | Read p99, ms | Write p99, ms | Depth 1, p50, µs | Skewed writes, thousands a second |
+|---|---|---|---|---|
+| None | 6.7, 4.4, 4.9 | 11.8, 7.6, 8.6 | 1,607, 627, 803 | 12.4, 12.3, 14.4 |
+| Submit the log frame before writeback is planned | 4.2, 3.5, 7.3 | 7.3, 5.8, 11.7 | 1,295, 631, 647 | |
+| Writeback in batches of 8 blocks | | | 827, 643, 711 | |
+| Both (b7ede74) | 6.3, 2.6, 4.9 | 9.5, 5.2, 8.0 | 1,431, 647, 847 | 12.8, 12.2, 9.5 |
+| Both, with batches of 32 | | | 767, 667, 739 | |
+| Both, with 3 regions an iteration instead of 16 | 6.3, 4.4, 3.7 | 12.0, 7.4, 6.2 | | |
+| Both, and writeback to new blocks | | | | 15.4, 14.4, 12.8 |
+| Both, and `IORING_SETUP_SQPOLL`; not alternated | 10.8, 6.5, 8.6 | 17.2, 10.8, 14.7 | | 23.5, 17.9, 23.1 |
+
+**Decision.** None is kept, and 21c7ef4 removes b7ede74. Twelve more rounds on a busy machine showed no gain at depth 1 either, but both
+machines were too noisy to show the 5% that its goal lacks. Writing to new blocks cuts the device writes from 1.6 to between 0.3 and 1.0
+for each write, and gains a fifth, but fragments every volume. A submission thread may help deep writes most. It takes a second
+core for each shard and disk, and when other work shared those cores, the rate fell from 22,700 to 4,500.
+
+Four shards for 60 s on the contended machine gave 4.6 and 2.4 ms for reads and 8.6 and 5.3 for writes. SPDK was not measured again on an idle machine.
+
 ## Hole punches stalled the neighbours
 
 **Problem.** While 1 TiB was discarded, another volume's worst write took 113 and 39 ms, and 420 ms under steal. A trace showed punches of

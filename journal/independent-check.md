@@ -94,7 +94,7 @@ abandoned history with wrong blocks, the ephemeral disks, the secret and the sec
 | A node that lost a tenth of its packets was not named in 90 s | Fixed: in a small fleet, its loss raised the reference that it was compared with |
 | `move-replica` answered 503 for as long as another replica was retired | Fixed: it answers 409 |
 | A node with two disks had no capacity for a leader that had not heard from it, so its volumes could not grow | Fixed in d52350e |
-| A discard returned 77 to 89% of a volume that was written slowly beside small writes, or the next volume took up to 15% more | **Open**, and not diagnosed. It failed 2 of 9 runs at 61093d6 |
+| A discard returned 77 to 89% of a volume that was written slowly beside small writes, or the next volume took up to 15% more | It failed 2 of 9 runs at 61093d6. [Fixed](aged-stores.md#a-discard-that-returns-less-than-nine-tenths) in 25d5255 |
 | A healthy disk was degraded on a machine at a load average of 130 to 200, once for over 90 s | Mild symptoms must now last longer. It did not end a run on a machine with one cluster |
 | A node exits if a file of each copy of the catalog is exchanged with the other | Fixed: a file's first frame decides its role |
 | 0.2.0 calls a disk of 0.3.0 corrupt, and advises replacing it | The changelog warns of it |
