@@ -143,3 +143,13 @@ The two columns marked "about" ran that commit before its rebase.
 
 For the second row, a store that never lets a copy replace an unreadable stamp was rejected: repairs and restores need that.
 The second and third fixes kept their state in memory, and [were replaced](copy-sources.md).
+
+## After the copies logged their sources
+
+34,400 fresh seeds of all nine scenarios ran on builds from about d027098 to 5cf8936, with no wrong result. One of them failed, and so did
+one seed of the tests under another order of disk requests. Both were faults of the monitor:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 50020890, `--several-disks` | A rollback in place undid a deletion that no node or client had heard of. The volume was healthy, but the monitor had dropped its record | It takes the record back if every member still has it (5cf8936) |
+| 105, `--recovery-commands` | A replica had given up its log, and `replace node --accept-data-loss` then gave up the other copies. Reads failed as they must, but the monitor had not looked for destroyed blocks at that moment | It also looks when a replica opens (e4c346f) |
