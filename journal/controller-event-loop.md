@@ -75,5 +75,47 @@ The benchmark had used the C library's allocator and not the binary's. This tabl
 ## Release 0.1.0, for comparison
 
 On an idle 32-core machine, at 300 and 1,000 nodes, a drain resumed 2.9 and 5.1 s after the leader was killed, a cold start took
-up to 1.0 and 6.1 s, and the leader peaked at 142 and 356 MiB. [Today's figures](../docs/benchmarks.md#control-plane) are from 8 cores
-with steal, so only the memory is comparable. It has grown by 35 to 45%, and the cause was not profiled.
+up to 1.0 and 6.1 s, and the leader peaked at 142 and 356 MiB. A development version of 0.3.0, on 8 cores
+with steal, took 3.5 and 8.8 to 15 s after the kill, and peaked at 192 and 515 MiB. Only the memory is comparable.
+
+## Paying for the saved records
+
+**Problem.** With 0.3.0's features, creation took 4.0 s against 3.2 s for bfadbf9, a cold start 1.22 s against 0.83 s, and the leader 213 MiB against 180.
+Flat profiles had shown no cause. Profiles with call stacks, by thread and by phase, and a heap profile did.
+
+| Finding | Change in 35dfcf1 |
+|---|---|
+| A host's entry was cloned and encoded for each of its 78 or so paths, and a peer for every node. Queued snapshots were a quarter of a cold start's heap | `SharedEntry` is built and encoded once. The bytes on the wire are the same |
+| Commits shared two threads with every node's stream | The streams have four threads of their own. Two could not be told apart from four |
+| B-tree insertions were 16% of the reconciler's thread in a cold start of 1,000 nodes | A node's volumes and hosts are sorted vectors |
+| redb's cache held 16 MiB of records that are read once | 2 MiB |
+| A page of 10,000 volumes took 14 MB | The client asks for 2,000 |
+| Events were cloned for each chunk, and channel slots and `MoveState` were as large as their largest value | Pointers |
+
+One or two runs of each step, with 300 nodes on redb and tmpfs. The load average was 130 to 175, so the times do not separate the steps.
+
+| Step, with those above it | Peak, MiB | Peak of a cold start | Its CPU seconds |
+|---|---|---|---|
+| Before | 227 | 226 | 2.4 |
+| Shared entries and events, stream threads | 218 to 225 | 208 to 214 | 1.8 |
+| Sorted vectors, smaller pages | 200 to 203 | 201 to 211 | 1.5 to 1.8 |
+| Smaller cache, boxed messages, the scan freed as it is copied | 181 | 178 | 1.9 |
+
+Medians and ranges of three alternating runs with `--waves 1`. The 300 nodes ran fd26322 with redb on ext4 (synced write 0.12 to 0.16 ms), on 12 cores of an
+idle AMD EPYC. The 1,000 ran 35dfcf1 before its last rebase, with etcd on tmpfs, on 12 cores of a machine with a load average of 110 to 135.
+
+| | 300: bfadbf9 | After | 1,000: bfadbf9 | After |
+|---|---|---|---|---|
+| Creation, s | 3.14 (2.71 to 3.74) | 3.20 (2.95 to 3.43) | 31 (20 to 33) | 32 (19 to 33) |
+| Listing, s | 0.41 (0.40 to 0.60) | 0.52 (0.52 to 0.56) | | |
+| Retirement, s | 0.31 (0.29 to 0.33) | 0.33 (0.29 to 0.34) | 1.3 (0.8 to 1.3) | 1.2 (0.8 to 1.7) |
+| Restart of a wave, s | 0.31 (0.31 to 0.37) | 0.35 (0.29 to 0.36) | 3.0 (1.7 to 3.1) | 1.9 (1.8 to 2.4) |
+| Leader killed, s | | | 8.7 (6.7 to 9.3) | 7.1 (6.4 to 8.5) |
+| Cold start, s | 0.77 (0.73 to 0.97) | 0.75 (0.75 to 0.85) | 5.7 (5.2 to 6.3) | 6.0 (5.6 to 6.6) |
+| Peak, MiB | 185 | 176 | 416 | 457 |
+| Peak of a cold start, MiB | 186 | 173 | 365 | 451 |
+| Idle leader, cores | | | 0.14 | 0.19 |
+
+**What is left.** The fixed savings cover the larger volumes at 300 nodes, and not at 1,000: the leader keeps each record's saved form, and a `Volume` has
+600 bytes. The smaller pages are the likely cost in the listing. A takeover is mostly cache misses, in loading the records and in the first reports. A standby
+that kept a loaded reconciler would save the first part, and was not built. **Wrong guess:** that sharing the entries would bring the memory back. It was about half of the difference at most.

@@ -26,6 +26,21 @@ controller's `Role` in `daemon.rs`, the reading of records in `standby.rs`, the 
 function that names a disk, in a file of views, tied 19 files of the reconciler together. Most remaining groups are
 types that refer to each other, such as a host and its volumes, or one state machine in several files.
 
+a88dab3 and 49e2bbc brought the count to 12. The reconciler's state had imported the components that judge nodes and paths, for the types of their verdicts.
+Those now live in `state/`, which imports no component. Of the 12, two are in the independent check, where constants and the fixture tie 14 files together.
+The other ten are of the two kinds above.
+
+## Size
+
+The goal of fewer lines was not met. These are the lines of Rust under `src/`, unit tests included, with the features of 0.3.0.
+
+| | `reconciler` | `controller` | `node` | `node-core` | All crates |
+|---|---|---|---|---|---|
+| bfadbf9 | 12,755 | 7,298 | 4,869 | 1,350 | 86,653 |
+| 49e2bbc | 20,590 | 10,341 | 6,585 | 1,820 | 111,686 |
+
+A search for public items whose name occurs once found two, which were deleted. The identical runs of six lines or more that we read are signatures, not logic.
+
 ## Reviewed and kept
 
 | Candidate | Why it stays |

@@ -63,7 +63,7 @@ idle 32-core AMD EPYC machine, in two comparisons.
 
 A comparison of profiles showed no single cause. Placement by disk was a seventh of the leader's additional samples, and
 the records that members now save add copying. 2b243b2 skips the disks of nodes that cannot win, with the same choices.
-Its gain is within the variation of these runs.
+Its gain is within the variation of these runs. [controller-event-loop.md](controller-event-loop.md#paying-for-the-saved-records) has what won the time back.
 
 ## Removed switches
 

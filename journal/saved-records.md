@@ -102,6 +102,7 @@ bfadbf9 on an idle 32-core AMD EPYC, on ext4 with a synced write of 0.12 to 0.19
 |---|---|---|---|
 | 78101d0 | 154 ms (137 to 156) | 125 ms (118 to 134) | 4 |
 | a7c2bf6: a save appends the updates, and no longer clones and compares the whole inventory | 130 ms (128 to 159) | 115 ms (104 to 130) | 5 |
+| fd26322: a record is encoded once (8003a28), and commits do not queue behind node streams (35dfcf1) | 132 ms (110 to 144) | 120 ms (120 to 137) | 3 |
 
 Each row also has the other changes since the one above it. *Wrong guess:* that sending each record twice was the cost. In a profile, the
 threads that save had grown 3.5 times, and the controller's 1.3 to 1.8 times.
