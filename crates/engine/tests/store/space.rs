@@ -261,7 +261,7 @@ fn discard_of_scattered_blocks_on_a_full_disk_fits_in_the_catalog() {
     assert_deletion_frees_all_space(store, Timestamp::ZERO);
 }
 
-/// Two stores on one disk of 316 MiB. The first has 264 MiB, of which 48 are freed in runs of 64 KiB. That is too
+/// Two stores on one disk of 311 MiB. The first has 264 MiB, of which 48 are freed in runs of 64 KiB. That is too
 /// few to return to the file system before it is full.
 struct FragmentedDisk {
     disk: MemoryDisk,
@@ -280,7 +280,7 @@ impl FragmentedDisk {
 
     fn new(seed: u64) -> Self {
         let disk = MemoryDisk::new(seed);
-        disk.set_capacity(Some(316 * MIB));
+        disk.set_capacity(Some(311 * MIB));
         let mut fixture = Self { stores: Self::open_stores(&disk), disk, now: Timestamp::ZERO };
         fixture.stores.iter_mut().for_each(|store| store.create_replica(REPLICA, VolumeId(1)));
         assert!(write_sequentially(&mut fixture.stores[0], REPLICA, 264, 7));
