@@ -35,3 +35,5 @@ The controller marks what nothing waits for. A node cannot tell that alone: an e
 | **A 48th** | 256 MiB | 4.0, 3.7 | 3.6, 3.7 | 23 + 41 |
 
 That is about 2 MB/s into one disk here, or six days for a TiB. By calculation, a disk with a latency of 0.1 ms gets 11 MB/s. So `move_bandwidth` replaces the deferral, and so does any reason to wait for the move. A verification that is half an interval late gets the whole budget, or a large disk would never be read in time.
+
+c962b0d then gave ratios of 0.93 to 1.19 for moves in two runs. Its one uncached catch-up had a ratio of 2.5, so the trials' gain over d95878d is not confirmed. Verification's effect on hosts was not measured. [The benchmarks](../docs/benchmarks.md#overload) have these runs.

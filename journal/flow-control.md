@@ -71,6 +71,7 @@ Three windows of 256 KiB hold 192 small writes, which is 8 ms at 25,000 a second
 | 32 KiB | 17,516; 4.3 | 12,684; 7.6 | 252; 4.2 | 214; 4.7 | 19,258; 15 |
 | 16 KiB | 17,198; 3.5 | 15,795; 32 | 219; 3.8 | 260; 5.5 | 25,832; 10.0 |
 
-64 KiB halves the p99 for up to a fifth of the busy volumes' throughput. A lower floor loses up to half, and does not remove the tail of small writes in overload, so that has another cause, which was not found. The floor changes nothing for 150 hosts. A target of 1.5 times the unloaded latency, on a busy machine, left 18 large writes a second.
+In these runs 64 KiB halves the p99 for up to a fifth of the busy volumes' throughput. A lower floor loses up to half, and does not remove the tail of small writes in overload, so that has another cause, which was not found. The floor changes nothing for 150 hosts. A target of 1.5 times the unloaded latency, on a busy machine, left 18 large writes a second.
 
 Nearly every real link has light requests, so the lower floor applies only after 100 ms of continuous heavy ones. Otherwise one write of 256 KiB would take four round trips.
+It also needs a latency above 2.5 ms: without that, a simulated link of 128 MB/s was only 86% used. With both conditions (c962b0d), p99 at the peak of small writes was 3.9 and 6.3 ms, but in overload 27 and 18 ms, and 6.1 and 7.6 ms beside large writes. Three earlier runs of the old floor had 15 to 32 and 5.6 to 6.3 ms, so **no gain is shown in overload**.

@@ -44,6 +44,8 @@ events. A ratio below 1 only shows that the control had more steal.
   repair's p99.9 from 15 and 24 ms to 3 and 4, for six times the duration. It is off by default: at 4 MiB/s a node with 20 TiB would
   fill in two months, and a drain that needs a copy would wait too.
 
+[Deferrable work](background-budget.md) later met the goal by default.
+
 ## Sparse volumes
 
 Balancing planned nothing, silently, when volumes were larger than an overcommitted disk's free space. The controller does not know a
