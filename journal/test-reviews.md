@@ -81,5 +81,20 @@ exit only if it had not yet started. And a recovered cluster could still have a 
 | 330e53a | A spare controller that missed changes first reports "cannot tell whether" | As strict: the stall and the data are asserted as before, and the rollback event must follow. The product changed |
 | 330e53a | The independent check changes the mode of all `store-*` files | As strict: it follows the change time to the files that now carry it |
 | 330e53a | A third of the simulator's detected restores are only suspected | Stricter: the controller knows less, and the monitor excuses nothing more |
-| 25d5255 | `FragmentedDisk` has 264 MiB on a disk of 316, instead of 64 on 100 | Looser: with 16 MiB more free space, the same write needs that much less from the fragments. It still fails without them |
+| 25d5255, 2fc042b | `FragmentedDisk` has 264 MiB on a disk of 311, instead of 64 on 100 | As strict since 2fc042b: without the fragments, 25 of the required 55 MiB are writable, as originally. On the disk of 316 MiB in 25d5255, 30 were |
 | 580cf3e | The disk that must fail its probes does 240 IOPS instead of 120 | Stricter: a faster disk is harder to keep excluded. The test also passes with 120, at 25d5255 |
+
+## Fourth review
+
+A fourth reviewer, who wrote none of these changes, read the tests' changes from d95878d to 24dc1bd, and ran nothing.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 5cf8936 | The monitor takes a volume's record back when a rollback in place undoes its deletion | As strict on data: the old monitor could never find that volume healed, and the record subjects it to P1 and the comparison of replicas again. The condition is wider than the case: it counts any disks that list the volume, not its members', and does not check that the deletion was unanswered |
+| e4c346f | Once any store has given up its log, destroyed blocks are also noted whenever a replica opens | **Looser.** The old check was wrong to miss a loss accepted by `replace node`. The criterion is the same, it applies only where a loss is accepted, and returned data is still checked. But any restart now triggers it, and a noted block stays excused after a repair, and is overwritten before the final comparison. So a later loss or an unread difference in that block can pass. A narrower check would run only after the accepted replacement, and end the excuse at the block's next acknowledged write |
+| 564fc43, d027098 | `copy_is_repeated_if_a_rollback_*` removes `SourcePositions` instead of `SourceLineage` | Stricter: the steps are the same, less is removed and must still cause a violation, and a second script restarts the destination |
+| 564fc43 | The unit test of `RecentWrites` went with its code | As strict on the promise: the engine's tests read the block after a stale copy, a replay and a checkpoint. They do not combine a lost stamp with truncated or skipped entries, which the old test had |
+| 41270fb, c962b0d | Under unrelated latency, the budget must exceed 64 MB/s instead of 128 (96 in between) | **Looser, and the old check was right:** the product fell to 79 MB/s, [a recorded cost](background-budget.md). It is no fault test and checks no data, but catch-ups on a noisy machine can take longer. The limit on overshoot rose from 10% to 20% in 41270fb, and is 10% again |
+| a512638 | The catch-up faults also switch sources, and a removed safeguard must fail in 3,000 seeds instead of 500 | As strict on safety: 100 seeds must still pass, with a workload that exposes more. Looser on the test's sensitivity, although [8 and 16 of 500](copy-sources.md) fail |
+| 330e53a | The watermark's copy in place includes its seal file, and no longer resets the modification time | As strict: the seal uses the change time, and a new test restores only the files that differ |
+| d396215, 9444138, 6919534, b3ebe42, 00cfa9e | Verdicts and silent paths | No existing assertion, limit or workload changed, apart from names and a new parameter |
