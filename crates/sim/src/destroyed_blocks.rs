@@ -8,16 +8,26 @@ use std::collections::BTreeMap;
 use voldrain_engine::Store;
 use voldrain_history::Operation;
 use voldrain_storage::{ExtentContent, ReplicaStore};
-use voldrain_types::{BLOCK_SIZE, Member, VolumeRecord};
+use voldrain_types::{BLOCK_SIZE, Member, Timestamp, VolumeRecord};
 
 use crate::operator::SETTLE_TIMEOUT;
+use crate::process::get_node_name;
 use crate::replica_contents::scan_replica;
 use crate::{Failure, Machine, World};
+
+/// The time in which requests for a destroyed block may fail.
+#[derive(Clone, Copy)]
+pub struct DestroyedBlock {
+    pub noted_at: Timestamp,
+    /// When a later write of the whole block was acknowledged.
+    pub rewritten_at: Option<Timestamp>,
+}
 
 impl World {
     /// Notes each block of the volume whose latest version is corrupt in a replica with lost records, and intact
     /// in no member. Returns their number. It notes none unless the loss of data is allowed.
     fn note_blocks_without_copy(&mut self, stores: &mut [Store], record: &VolumeRecord) -> usize {
+        let destroyed = DestroyedBlock { noted_at: self.environment.now, rewritten_at: None };
         let monitor = &mut self.environment.monitor;
         if !monitor.allows_data_loss {
             return 0;
@@ -40,7 +50,9 @@ impl World {
             }
         }
         latest_versions.retain(|_, (_, is_readable)| !*is_readable);
-        monitor.destroyed_blocks.extend(latest_versions.keys().map(|block| (record.uuid, *block)));
+        monitor
+            .destroyed_blocks
+            .extend(latest_versions.keys().map(|block| ((record.uuid, *block), destroyed)));
         latest_versions.len()
     }
 
@@ -52,7 +64,7 @@ impl World {
     }
 
     /// Notes the blocks whose other copies are lost to rollbacks, once a store has given up its log, a disk has changed
-    /// or a replica has opened, as on an empty disk that was accepted.
+    /// or a replica has opened on a node for which the operator has accepted a loss.
     pub(crate) fn observe_lost_logs(&mut self, has_disk_changed: bool) {
         if !self.environment.monitor.allows_data_loss {
             return;
@@ -60,7 +72,10 @@ impl World {
         let failed_count = self.nodes.values().filter(|node| node.has_failed_store()).count();
         let has_store_resumed = std::mem::replace(&mut self.failed_store_count, failed_count) > failed_count;
         self.has_any_store_resumed |= has_store_resumed;
-        let open_count = self.nodes.values().map(|node| node.replica_statuses.len()).sum();
+        let open_count = (self.nodes.iter())
+            .filter(|(index, _)| self.nodes_with_accepted_loss.contains(&get_node_name(**index)))
+            .map(|(_, node)| node.replica_statuses.len())
+            .sum();
         let has_replica_opened = std::mem::replace(&mut self.open_replica_count, open_count) < open_count;
         if !(has_store_resumed || has_disk_changed || (has_replica_opened && self.has_any_store_resumed)) {
             return;
@@ -83,7 +98,8 @@ impl World {
         self.set_loading(false);
         self.wait_for_idle_hosts()?;
         self.attach_detached_volumes()?;
-        for (uuid, block) in self.environment.monitor.destroyed_blocks.clone() {
+        self.environment.monitor.destroyed_blocks.retain(|_, destroyed| destroyed.rewritten_at.is_none());
+        for (uuid, block) in self.environment.monitor.destroyed_blocks.clone().into_keys() {
             let find_namespace =
                 |index| Some((index, self.list_namespaces(index).into_iter().find(|(_, id)| *id == uuid)?));
             let Some((index, namespace)) = (0..self.hosts.len()).find_map(find_namespace) else { continue };

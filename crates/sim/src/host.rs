@@ -204,12 +204,18 @@ impl HostProcess {
         monitor.failed_request_count += u64::from(result.is_err());
         let is_retryable = matches!(result, Ok(_) | Err(Error::Timeout(_)));
         let is_revoked = monitor.revoked_attachments.contains(&(self.index, volume));
-        let mut logical_blocks = request.first_block..request.first_block + u64::from(request.block_count);
-        let is_destroyed = logical_blocks.any(|block| {
-            monitor
-                .destroyed_blocks
-                .contains(&(volume, block / (voldrain_types::BLOCK_SIZE / block_size) as u64))
-        });
+        let block_ratio = (voldrain_types::BLOCK_SIZE / block_size) as u64;
+        let (start, end) = (request.first_block, request.first_block + u64::from(request.block_count));
+        let is_acknowledged_write = !request.operation.is_read() && result.is_ok();
+        let mut is_destroyed = false;
+        let keys = (volume, start / block_ratio)..(volume, end.div_ceil(block_ratio));
+        for ((_, block), destroyed) in monitor.destroyed_blocks.range_mut(keys) {
+            is_destroyed |= destroyed.rewritten_at.is_none_or(|rewritten_at| started_at <= rewritten_at);
+            let is_whole_block = (start.div_ceil(block_ratio)..end / block_ratio).contains(block);
+            if is_acknowledged_write && is_whole_block && started_at > destroyed.noted_at {
+                destroyed.rewritten_at.get_or_insert(environment.now);
+            }
+        }
         monitor.require(is_retryable || is_revoked || is_destroyed, || {
             format!("P4: {request:?} ended with {:?}", result.as_ref().err())
         });

@@ -85,7 +85,7 @@ pub struct Monitor {
     /// The operator has accepted a loss, or several disks of a volume were rolled back.
     pub allows_data_loss: bool,
     /// The blocks, with their volumes, that an accepted loss has left without an intact copy.
-    pub destroyed_blocks: BTreeSet<(Uuid, u64)>,
+    pub destroyed_blocks: BTreeMap<(Uuid, u64), crate::destroyed_blocks::DestroyedBlock>,
     pub max_latency: Duration,
     pub failed_request_count: u64,
     violation: Option<String>,

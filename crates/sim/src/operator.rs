@@ -65,6 +65,11 @@ impl World {
     }
 
     pub(crate) fn submit_command(&mut self, command: Command) -> Option<CommandId> {
+        if let Command::ReplaceNode { node, request } = &command
+            && request.accept_data_loss
+        {
+            self.nodes_with_accepted_loss.push(node.clone());
+        }
         let index = self.find_leader()?;
         self.command_count += 1;
         let id = CommandId(self.command_count);

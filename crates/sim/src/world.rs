@@ -68,6 +68,8 @@ pub struct World {
     /// The nodes that had a failed store after the last step.
     pub(crate) failed_store_count: usize,
     pub(crate) has_any_store_resumed: bool,
+    /// The nodes that a `replace node --accept-data-loss` has named, and their open replicas after the last step.
+    pub(crate) nodes_with_accepted_loss: Vec<String>,
     pub(crate) open_replica_count: usize,
     pub(crate) forced_detaches: Vec<ForcedDetach>,
     pub(crate) store_backup: Option<BTreeMap<RecordKey, Vec<u8>>>,
@@ -106,6 +108,7 @@ impl World {
             retirements: RetirementCheck::default(),
             failed_store_count: 0,
             has_any_store_resumed: false,
+            nodes_with_accepted_loss: Vec::new(),
             open_replica_count: 0,
             forced_detaches: Vec::new(),
             store_backup: None,
