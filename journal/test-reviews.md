@@ -98,3 +98,11 @@ A fourth reviewer, who wrote none of these changes, read the tests' changes from
 | a512638 | The catch-up faults also switch sources, and a removed safeguard must fail in 3,000 seeds instead of 500 | As strict on safety: 100 seeds must still pass, with a workload that exposes more. Looser on the test's sensitivity, although [8 and 16 of 500](copy-sources.md) fail |
 | 330e53a | The watermark's copy in place includes its seal file, and no longer resets the modification time | As strict: the seal uses the change time, and a new test restores only the files that differ |
 | d396215, 9444138, 6919534, b3ebe42, 00cfa9e | Verdicts and silent paths | No existing assertion, limit or workload changed, apart from names and a new parameter |
+
+## Fifth review
+
+A model that did not write the change read it, and ran nothing.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| ac78000 | Answers the finding on e4c346f. A destroyed block's exemption ends at its next acknowledged write, and an opened replica triggers the scan only on a node named by `replace node --accept-data-loss` | **Stricter than before e4c346f on the exemption, still slightly looser on the trigger.** After a whole-block write that began after the block was noted, new requests must succeed, and the block is no longer overwritten before the final comparison. But `nodes_with_accepted_loss` gains the node at submission, even if the command is refused or finds no leader, and never loses it. Once any store has resumed, each later restart of that node, or new replica on it, scans all volumes, and can exempt a block whose loss that command did not accept. This needs `allows_data_loss` and the unchanged criterion, and returned data is still checked. To be as strict, add the node only if the command takes effect, and remove it once its replicas have opened |
