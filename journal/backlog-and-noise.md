@@ -22,6 +22,32 @@ to 750 ms caused 5 switchovers in 60 s. Both are now 0.
 - That any late work is noise. The prefill and the drain taught the controller to wait, and a slow disk then took 0.9 to 1.1 s. What load explains no longer counts.
 - That noise is of one kind. Steal delayed the verdict on a slow disk to 9 s, and late work delayed one on packet loss to 1.8 s.
 
+## On one machine
+
+`scripts/measure-faults VOLDRAIN fault,fault-mid-wave FAULT --iops RATE --control 4s --recovery 2s`, on 32 virtual cores that ran nothing else, with disks in tmpfs.
+A first version of d396215, with 8 s of fault. Slowest request in ms, and the control's:
+
+| Fault | 75,000 IOPS | The same in mid wave | 30,000 IOPS |
+|---|---|---|---|
+| `packet-loss` | 102 (42) | 73 (26) | |
+| `slow-disk` | 1,135 (261) | 937 (23) | 432 (17) |
+| `slow-cpu` | 569 (75) | 763 (46) | 404 (14) |
+| `send-loss` | 113 (93) | 283 (57) | 205 (22) |
+| `receive-loss` | 109 (36) | 103 (55) | |
+| `power-loss` | 350 (26) | 328 (72) | |
+| `node-cut` | 591 (164) | 583 (49) | 672 (14) |
+| `host-cut` | 758 (23) | 737 (39) | |
+
+Six traced runs at 80,000 IOPS met a machine with much steal: 0.16 to 12.5 s, with controls of 0.09 to 9.6 s.
+
+[The table of 5ed396c](../docs/benchmarks.md#faults) has one or two runs a cell, not three. What it leaves open:
+
+- **Slow disk and CPU.** Their verdicts came after 0.69 to 0.87 s, so the immediate verdict gained nothing at 77,000 IOPS. Which of its conditions held it back was not traced.
+- **Packet loss.** Linear timeouts show no gain. In the runs of 467 and 148 ms the slowest request waited in a queue; flow control had changed too. They were not separated.
+- **24.8 s** with a slow disk, despite a verdict at 0.73 s. The control's p99 was already 1.6 s, while the virtual CPUs waited for their host. The fault's was 14 s, probably because the open-loop load exceeded what 15 nodes could serve.
+- **p99** was not normal within 5 s in the two overloaded runs, in one of packet loss, and in mid wave with a slow disk (16 s), sent loss (15.9 against 8.8 ms) and a host cut (9.7 against 6.4 ms).
+- **Saturation**, 4 s at 160,000 requested IOPS: 128,686, 118,784 and 130,798, against 139,863, 142,110 and 124,667 for 0.2.0. Not profiled.
+
 ## On 16 machines
 
 Two virtual cores and one shard each, 2,400 volumes of 256 KiB, 32 MiB of cache, ext4 on loop devices. A 17th machine ran the controller and 80 hosts. Two nodes were

@@ -51,4 +51,4 @@ e33b261 and 0.2.0 alternately, with `--iops 10000 --duration 4s --control 2s --r
 | `node-cut` | 750 | 666 (578); 827 (25) | 670 (127); 719 (13) | 1,607 (329); 1,497 (21) |
 | `host-cut` | 1,200 | 1,180 (1,214); 735 (10) | 1,343 (260); 736 (7) | 4,473 (300); 4,474 (21) |
 
-With a noisy control, verdicts took up to 4.1 s instead of 0.6 to 0.8 s, and the worst run had none. Runs of 30 s at 60% of saturation on a quiet machine are still missing.
+With a noisy control, verdicts took up to 4.1 s instead of 0.6 to 0.8 s, and the worst run had none. [Later runs](backlog-and-noise.md#on-one-machine) had a machine to themselves.

@@ -19,3 +19,5 @@
 **Not covered.** The handshake's 1 s timeout, since paths are connected before they are needed. etcd's own sockets from 6.15, unless `peer-routes --always` runs there. Storage pods on kernels before 6.15.
 
 **Linear timeouts.** At 75,000 IOPS, 0.1% loss still cost 73 and 102 ms, with controls of 26 and 42. At that rate some segment is lost twice, and the timeout doubles. From Linux 6.15 sockets therefore set `TCP_THIN_LINEAR_TIMEOUTS`. Some older kernels ignore the minimum RTO in that mode. A link counts seven linear timeouts as three. One comparison on a busy machine was inconclusive: 32 ms (control 23) with it, and 88 (71) without.
+
+The later [runs at 77,000 IOPS](backlog-and-noise.md#on-one-machine) took 98 to 467 ms, so no gain is shown.
