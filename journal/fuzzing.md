@@ -12,3 +12,8 @@ flipped bytes never reach its parser.
 The property is that a parser rejects an input or returns a value that survives another encoding. The first run found three
 overflows behind valid checksums: a reversed address range in the log, an extent index in the catalog, and the highest sequence number in the store's head.
 Each is an error now. A run of 21.9 million cases in the 20 tests then found nothing. The test does not open a whole store from a catalog whose entries contradict each other.
+
+Thirteen more tests cover the host agent (netlink replies, routes, sysfs, endpoints, identity files) and Kubernetes (StorageClass parameters,
+capacity ranges, capabilities, handles, token reviews, host requests, admission reviews). About 10 million cases found one panic: the negation of
+the lowest netlink error number, which no kernel sends. 1856ff7 fixes it. The operator's settings file and the publish context, which serde alone
+parses, are not fuzzed. Several other formats had gained fields by fd26322, where 23 tests passed with 20 times their usual cases.

@@ -115,7 +115,11 @@ virtual machines. The table counts only runs that reported.
 | 684bd9c | 2,624 | 416 | 36, 11 | 312 |
 | 6658662 | 132 | 20 | 3, 1 | 18 |
 | cb9646e | 564 | 82 | 4, 1 | 78 |
-| **61093d6, after the last fix** | **1,500** | **216** | **35, 7** | **212** |
+| 61093d6 | 1,500 | 216 | 35, 7 | 212 |
+| d95878d, and a build shortly after it | 887 | 140 | 9, 2 | 133 |
+| 25d5255 | 481 | 75 | 4, 2 | 61 |
+| fd26322 | 352 | 54 | 4, 2 | 42 |
+| **[24dc1bd, after the last fix](#the-last-build)** | **742** | **108** | **6, 2** | **136** |
 
 At 61093d6, 16 three-core virtual machines ran one cluster each, two of them across the rolling upgrade from bfadbf9. All 40 interface
 scenarios and both upgrades from 0.1.0 passed. The longest request in planned work took 460 ms, and 2.9 s under overload. Five runs failed:
@@ -125,11 +129,12 @@ scenarios and both upgrades from 0.1.0 passed. The longest request in planned wo
 | 20000, 20005 | A discard returned 89% and 88% |
 | 30021 | The exchanged catalog files |
 | 11002 | The rollout that was paused after a clock jump |
-| 1, on the shared machine | A node died 0.8 s after SIGSTOP and before SIGCONT. That takes a SIGKILL, and the check logged none. The sender is unknown |
+| 1, on the shared machine | A node died 0.8 s after SIGSTOP and before SIGCONT. That takes a SIGKILL, and the check logged none. A replay has the same 1.42 s between the two signals, so the node had stopped at once and was not crashing. The kernel counted no OOM kill. The sender, probably outside the PID namespace, is unknown |
 
 On the shared machine, at load averages of about 200, four drains under overload had a request of 5.6 to 7.8 s. The check's own thread
 was stalled for 0.4 to 1.2 s at a time in those runs. No machine with one cluster exceeded 2.9 s. One run at 684bd9c ended on a disk that
-was full two minutes after a full-disk fault and a power cut had overlapped. Whether the check's filler or the node held the space is unknown.
+was full two minutes after a full-disk fault and a power cut had overlapped. The check did not sync the removal of its filler. By hand, that
+sequence brings the filler back, and a sync prevents it. The check now syncs. That run's logs were not found, so the cause is likely but not proven.
 
 **Power losses.** Six one-core virtual machines had ext4 on loop devices, TLS and `cache_size = 0`. Three had `buffered_log`, and three also
 ran etcd and a controller. `observe` ran on a seventh.
@@ -138,6 +143,8 @@ ran etcd and a controller. `observe` ran on a seventh.
 |---|---|---|---|---|
 | 8f04622 | 51 | 23 | 5.8 | No wrong data until a `verify` timed out, so there was no final comparison |
 | 61093d6 | 91 | 47 | 4.8 | No violation. The final recovery check took 51 s |
+| 25d5255 | 13 | 2 | 1.2 | No violation |
+| 24dc1bd, with four cores a machine | 24 | 4 | 6.0 | No violation |
 
 **Soaks.** Each ran for an hour on a two-core virtual machine with ext4, with `--settle-time 1s`. None had an I/O error, a violation or a
 failover, and `check-soak` passed. Memory is the median by quarter, in MiB, of the two nodes that never restart.
@@ -152,12 +159,26 @@ The growth is the block cache, which fills with a node's 45 MiB of replicas: wit
 1 to 2 MiB that failed an earlier soak did not recur. A node now returns free pages periodically, which fits
 [the earlier explanation](node-memory.md) but does not prove it.
 
+### The last build
+
+From 25d5255 on, the check ran [without its earlier exceptions](test-reviews.md#third-review). At 24dc1bd its clusters shared one machine, at load
+averages of about 35 to 90, and two ran across the rolling upgrade from bfadbf9. All 40 interface scenarios and both upgrades from 0.1.0 passed. So did
+seeds 50005 and 50032, whose discards had returned 84% and 79% at d95878d. The longest request in planned work took 501 ms, but
+**4.9 s in a drain under overload**, now that the host with a 1 s timeout counts. The limit is 5 s. Two runs failed, with no wrong data until then:
+
+| Seed | Open finding |
+|---|---|
+| 61023 | A node returned with an old second disk, which was refused. `grow` of a volume with a replica there answered 409 with "0 B of free capacity", instead of succeeding or naming the refusal. `estimate_disk_capacity` gives 0 for a disk that its node's report omits |
+| 70017 | A node with I/O threads on tmpfs, and no injected disk fault, was degraded for a late disk and failed two probes, the second after about 65 s. Its replicas were not in sync within 90 s. Whether CPU starvation or the probe's own reads made it late is not established |
+
+The goal of 5,000 faults and 200 power losses is met only by the sum over all builds.
+
 ### Mistakes of the check
 
 - **A wrong guess hid a finding.** The refused growth was put down to the full-disk fault and excused. The logs of those runs had no
   full disk, so the excuse was reverted.
 - **Overload from a host that gives up after 1 s** gave pauses of 5 to 13 s, because that host reset its queue before it drained.
-  The procedure now overloads from the host with the timeout of Linux, and leaves out the latency of the 1 s host. The random fault
+  The procedure now overloads from the host with the timeout of Linux, and for a while also left out the latency of the 1 s host. The random fault
   still overloads from all three.
 - **libfaketime also alters `stat`**, which seemed to explain a store that was taken for a copy. It recurred with `NO_FAKE_STAT`.
 - **A call to a machine that had lost power** lasted for curl's whole timeout. That probably ended the first run on separate
