@@ -54,3 +54,5 @@ In 0.3.0 the worst pause at 300 nodes came in the catch-up each time. A profile 
 Every node saves the record of a node that a label retires. The label's end removes that record, and any removal made the next save a complete one, of both files. The end of a delta did the same to its node. A frame of the inventory's log now lists removed records and volumes, so a patch cycle only appends, until the log is full.
 
 The same profile's excess in the drain was the kernel clearing new pages for the first checkpoint in tmpfs. The steady state has no function of voldrain above 3%.
+
+One run afterwards, at 5ed396c on an idle machine, had a worst pause of 36 ms (control: 16), against 76 to 119 ms at 13bc989. The runs did not alternate, and other changes lie between them, so the gain of this one is unknown.
