@@ -17,7 +17,7 @@ const INITIAL_RATE: f64 = 128e6;
 const MAX_RATE: f64 = 8e9;
 /// One round lowers the rate at most to this fraction, so that a single slow round does not stop a short catch-up.
 const MIN_RATE_RATIO: f64 = 0.25;
-/// A larger rise would return at once to the rate that hosts have just felt.
+/// A larger rise would return at once to the rate that has just raised host latency.
 const MAX_RATE_RATIO: f64 = 2.0;
 const POLICY: LatencyPolicy = LatencyPolicy {
     min_bytes: 64 << 10,

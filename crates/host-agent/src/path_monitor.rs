@@ -47,8 +47,8 @@ impl KeepAlive {
         self.silent_at.min(self.sent_at + MAX_ABORT_DELAY)
     }
 
-    fn is_overdue(&self) -> bool {
-        Instant::now() >= self.get_abort_time() && !self.task.is_finished()
+    fn has_missed_deadline(&self, deadline: Instant) -> bool {
+        Instant::now() >= deadline && !self.task.is_finished()
     }
 }
 
@@ -146,13 +146,15 @@ impl<K: Kernel> PathMonitor<K> {
     }
 
     fn is_overdue(&self, controller: &NvmeController) -> bool {
-        self.keep_alives.get(&controller.name).is_some_and(KeepAlive::is_overdue)
+        self.keep_alives
+            .get(&controller.name)
+            .is_some_and(|keep_alive| keep_alive.has_missed_deadline(keep_alive.get_abort_time()))
     }
 
     fn is_silent(&self, controller: &NvmeController) -> bool {
-        self.keep_alives.get(&controller.name).is_some_and(|keep_alive| {
-            Instant::now() >= keep_alive.silent_at && !keep_alive.task.is_finished()
-        })
+        self.keep_alives
+            .get(&controller.name)
+            .is_some_and(|keep_alive| keep_alive.has_missed_deadline(keep_alive.silent_at))
     }
 
     /// Names each silent node to the other nodes of the volumes that it serves, so that these switch over.

@@ -89,7 +89,7 @@ pub struct ReplicationConfig {
     /// many are requested ahead, and four times as many of the smaller ones.
     pub copy_count: usize,
     /// Limits the copies to new replicas of volumes that have all their replicas in sync. Background moves then run at
-    /// this rate instead of being deferrable. Off by default, because hosts feel a high rate, and a low one delays
+    /// this rate instead of being deferrable. Off by default, because a high rate delays hosts, and a low one delays
     /// evacuations. Set it to fill a node by a given time (journal/replica-moves.md).
     pub move_bytes_per_second: Option<std::num::NonZeroU64>,
     /// With any value the replicator loses data or returns stale reads.

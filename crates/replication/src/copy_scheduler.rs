@@ -220,12 +220,11 @@ impl CopyScheduler {
             let copy_bytes =
                 if is_paced { limits.copy_bytes.min(PACED_COPY_BYTES) } else { limits.copy_bytes };
             // More requests would hold the slots of volumes that lack a replica.
-            let is_at_depth_limit =
-                get_urgency(context, volume) == Urgency::Deferrable && volume.catch_up.get_copy_count() > 0;
+            let is_at_depth_limit = (is_paced || get_urgency(context, volume) == Urgency::Deferrable)
+                && volume.catch_up.get_copy_count() > 0;
             if context.now < volume.catch_up.retry_at
                 || is_at_depth_limit
-                || (is_paced
-                    && (context.now < self.next_paced_request_at || volume.catch_up.get_copy_count() > 0))
+                || (is_paced && context.now < self.next_paced_request_at)
             {
                 deferred_keys.push(key);
                 continue;

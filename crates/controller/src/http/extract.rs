@@ -14,6 +14,7 @@ use voldrain_reconciler::{Command, Reply};
 
 use super::ServerState;
 use super::access::Caller;
+use super::error::{HttpError, HttpResult};
 use crate::leader::{LeaderHandle, LeaderState};
 use crate::role::Role;
 
@@ -136,5 +137,4 @@ macro_rules! respond_to_command {
         }
     };
 }
-use super::error::{HttpError, HttpResult};
 pub(super) use respond_to_command;

@@ -24,9 +24,11 @@ pub fn recover_volume(
     request: &api::RecoverRequest,
 ) -> Result<Accepted, ApiError> {
     let (id, source) = (find_volume(cluster, &name)?, find_node(cluster, &request.from_node)?);
-    let orphans = collect_orphans(cluster);
-    if request.accept_data_loss && orphans.contains_key(&id) {
-        adopt_orphans(cluster, id, &orphans);
+    if request.accept_data_loss {
+        let orphans = collect_orphans(cluster);
+        if orphans.contains_key(&id) {
+            adopt_orphans(cluster, id, &orphans);
+        }
     }
     let volume = &cluster.volumes[&id];
     let record = volume.stored.record.clone();

@@ -93,10 +93,6 @@ impl PublishedHosts {
         self.0.get(id)
     }
 
-    pub fn get_mut(&mut self, id: &HostId) -> Option<&mut PublishedHost> {
-        self.0.contains_key(id).then(|| self.get_or_insert(*id))
-    }
-
     pub fn get_or_insert(&mut self, id: HostId) -> &mut PublishedHost {
         let host = self.0.entry(id).or_default();
         host.entry.take();

@@ -204,16 +204,16 @@ impl Publisher {
     }
 
     pub fn set_host_probe(&mut self, id: HostId, probe: Option<HostProbe>) {
-        if let Some(host) = self.hosts.get_mut(&id).filter(|host| host.probe != probe) {
-            host.probe = probe;
+        if self.hosts.get(&id).is_some_and(|host| host.probe != probe) {
+            self.hosts.get_or_insert(id).probe = probe;
             self.changed_hosts.insert(id);
         }
     }
 
     /// Needs no commit, because it grants nothing.
     pub fn set_initiator_ambiguous(&mut self, id: HostId, evicted_nodes: Option<BTreeSet<NodeId>>) {
-        if let Some(host) = self.hosts.get_mut(&id).filter(|host| host.evicted_nodes != evicted_nodes) {
-            host.evicted_nodes = evicted_nodes;
+        if self.hosts.get(&id).is_some_and(|host| host.evicted_nodes != evicted_nodes) {
+            self.hosts.get_or_insert(id).evicted_nodes = evicted_nodes;
             self.changed_hosts.insert(id);
         }
     }
