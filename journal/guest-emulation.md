@@ -10,3 +10,5 @@ cause is that multi-threaded emulation ran stale code while the kernel patched i
 | One emulation thread | **Chosen.** Ten guest tests and two Kubernetes scenarios passed, the latter in 295 s against 253 s |
 
 One passing run does not show that the crash is gone.
+
+**Open: the emulated network card can hang.** Once, under Linux 6.1, `fio_and_postgres_survive_a_rollout_and_a_killed_target` timed out with all four controllers reconnecting. The guest reported `virtio_net: TX timeout` for nine minutes, so it could reach no node. The cause was not traced, and one repetition passed.

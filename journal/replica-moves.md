@@ -44,7 +44,9 @@ events. A ratio below 1 only shows that the control had more steal.
   repair's p99.9 from 15 and 24 ms to 3 and 4, for six times the duration. It is off by default: at 4 MiB/s a node with 20 TiB would
   fill in two months, and a drain that needs a copy would wait too.
 
-[Deferrable work](background-budget.md) later met the goal by default.
+[Deferrable work](background-budget.md) later met the goal by default. Before it, 330 nodes in memory needed 4,031 repairs and 15,529 balancing moves, and the rollout no delta.
+With it (24dc1bd, on a busy machine) they needed 4,064 repairs in 4.3 s, again the least, and 15,168 moves in 18.5 s. A time limit of 480 s ended that run in
+its rollout, so it has no report.
 
 ## Sparse volumes
 

@@ -152,4 +152,4 @@ one seed of the tests under another order of disk requests. Both were faults of 
 | Seed | Cause | Change |
 |---|---|---|
 | 50020890, `--several-disks` | A rollback in place undid a deletion that no node or client had heard of. The volume was healthy, but the monitor had dropped its record | It takes the record back if every member still has it (5cf8936) |
-| 105, `--recovery-commands` | A replica had given up its log, and `replace node --accept-data-loss` then gave up the other copies. Reads failed as they must, but the monitor had not looked for destroyed blocks at that moment | It also looks when a replica opens (e4c346f) |
+| 105, `--recovery-commands` | A replica had given up its log, and `replace node --accept-data-loss` then gave up the other copies. Reads failed as they must, but the monitor had not looked for destroyed blocks at that moment | It also looks when a replica opens (e4c346f). [A review](test-reviews.md#fifth-review) narrowed that to nodes with an accepted loss (ac78000) |
