@@ -16,6 +16,11 @@ async fn store_of_commit_8422b84_is_readable_and_writable() {
     check_store("8422b84", &["scratch-1"]).await;
 }
 
+#[tokio::test]
+async fn store_of_release_0_3_0_is_readable_and_writable() {
+    check_store("0.3.0", &["scratch-1"]).await;
+}
+
 /// `shared_volumes` are those with several hosts.
 async fn check_store(name: &str, shared_volumes: &[&str]) {
     let directory = TempDir::new().unwrap();
