@@ -1,5 +1,6 @@
 //! The records of the control store and their encoding: a format version byte, then Protocol Buffers.
 
+mod format;
 mod history;
 mod rollout;
 mod rollout_progress;
@@ -11,29 +12,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+pub use self::format::LoadError;
 pub use self::history::{SkippedRange, StoreHistory, StoreOrigin, StoreRecovery};
 pub use self::rollout::{HealthBaseline, RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
 use uuid::Uuid;
-use voldrain_schema::{DecodeError, Schema};
 use voldrain_types::control::{AcceptedSecrets, Endpoint, Hello};
 use voldrain_types::{
     HostId, MembershipVersion, NodeDisks, NodeId, ReplicaId, Role, RunId, StoreRevision, VolumeId,
     VolumeRecord,
 };
-
-/// New fields and kinds of record do not change it. A later release raises it in the records that this
-/// release must not load, because it would ignore their new fields and drop them when it rewrites them.
-const FORMAT_VERSION: u8 = 2;
-
-#[derive(Debug, thiserror::Error)]
-pub enum LoadError {
-    #[error("store record has format version {0}, but this controller reads only version {FORMAT_VERSION}")]
-    UnknownVersion(u8),
-    #[error("store record cannot be decoded: {0}")]
-    Corrupt(#[from] DecodeError),
-    #[error("store is inconsistent: {0}")]
-    Inconsistent(String),
-}
 
 /// Part of every transaction.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -45,6 +32,8 @@ pub struct ClusterRecord {
     pub last_volume: VolumeId,
     pub last_replica: ReplicaId,
     pub last_rollout: u64,
+    /// The highest feature level that all nodes have had at one time. Controllers of a lower level refuse to lead.
+    pub common_feature_level: u32,
     /// An operator has paused repair, balancing and scheduled verification.
     pub is_background_paused: bool,
     /// An operator has asked for even allocation, which is not reached yet.
@@ -400,30 +389,5 @@ impl Record {
             Self::Rollout(rollout) => RecordKey::Rollout(rollout.id),
             Self::Tombstone(tombstone) => RecordKey::Tombstone(tombstone.id),
         }
-    }
-
-    pub fn encode(&self) -> Vec<u8> {
-        [&[FORMAT_VERSION], &schema::Record::encode_value(self)[..]].concat()
-    }
-
-    pub(crate) fn get_encoded_size(&self) -> usize {
-        1 + schema::Record::get_encoded_size(self)
-    }
-
-    pub fn decode(bytes: &[u8]) -> Result<Self, LoadError> {
-        Ok(schema::Record::decode_value(strip_format_version(bytes)?)?)
-    }
-
-    /// Returns `None` for a kind of record that a newer release added.
-    pub fn decode_known(bytes: &[u8]) -> Result<Option<Self>, LoadError> {
-        Ok(schema::Record::decode_known_value(strip_format_version(bytes)?)?)
-    }
-}
-
-fn strip_format_version(bytes: &[u8]) -> Result<&[u8], LoadError> {
-    match bytes.split_first() {
-        Some((&FORMAT_VERSION, payload)) => Ok(payload),
-        Some((&version, _)) => Err(LoadError::UnknownVersion(version)),
-        None => Err(LoadError::Inconsistent("a record is empty".into())),
     }
 }

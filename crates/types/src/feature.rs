@@ -11,8 +11,8 @@ pub enum Feature {
     AdditionalDisks,
 }
 
-/// The level of this release. Release 0.2.0 sends none, which is 0.
-pub const FEATURE_LEVEL: u32 = 1;
+/// The level of this release. Release 0.3.0 has 1. Release 0.2.0 sends none, which is 0.
+pub const FEATURE_LEVEL: u32 = 2;
 
 impl Feature {
     pub const fn get_level(self) -> u32 {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use voldrain_types::control::DiskHealth;
+use voldrain_types::control::{DiskHealth, Hello};
 use voldrain_types::{
     AdditionalDisk, DiskClaim, DiskKey, DiskOrigin, DiskRecord, Feature, FoundDisk,
     MAX_ADDITIONAL_DISK_COUNT, MAX_DISK_PATH_BYTES, NodeDisks, NodeId,
@@ -111,6 +111,21 @@ pub fn record_found_disks(cluster: &mut ClusterState, id: NodeId, found_disks: V
 /// Returns a node that would drop the disks of members from its inventory.
 pub(super) fn find_outdated_node(cluster: &ClusterState) -> Option<NodeId> {
     cluster.iter_nodes_without(Feature::AdditionalDisks).next()
+}
+
+/// Refuses a process of release 0.2.0 once a disk is recorded, unless node `id` has joined with that release already.
+pub fn check_disk_support(cluster: &ClusterState, id: Option<NodeId>, hello: &Hello) -> Result<(), String> {
+    if hello.feature_level >= Feature::AdditionalDisks.get_level()
+        || id.is_some_and(|id| !cluster.nodes[&id].has_feature(Feature::AdditionalDisks))
+        || cluster.nodes.values().all(|node| node.record.disks.additional.is_empty())
+    {
+        return Ok(());
+    }
+    let Hello { name, software_version, .. } = hello;
+    Err(format!(
+        "node {name} runs version {software_version}, which cannot record the additional disks of this cluster; \
+         upgrade it"
+    ))
 }
 
 fn admit_found_disks(cluster: &mut ClusterState, id: NodeId) {

@@ -168,6 +168,7 @@ impl ClusterRecord {
             last_volume,
             last_replica,
             last_rollout,
+            common_feature_level: other.common_feature_level,
             history,
             ..self.clone()
         }

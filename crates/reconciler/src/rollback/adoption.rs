@@ -6,7 +6,7 @@ use voldrain_api::limits::MAX_NQN_BYTES;
 use voldrain_types::control::Inventory;
 use voldrain_types::{MAX_NAME_BYTES, NodeId, Role, StoreRevision, VolumeRecord};
 
-use super::reported::list_reported_records;
+use super::reported::{copy_member_disks, get_version, list_reported_records};
 use super::{HOST_MARGIN, MAX_CONTROLLER_ID, NODE_MARGIN, pause_rollout, skip_namespace_ids};
 use crate::state::{ClusterState, Priority};
 use crate::{DeletedId, HostRecord, NodeRecord, Record, RecordKey, StoredVolume, Tombstone};
@@ -166,8 +166,6 @@ fn adopt_host(cluster: &mut ClusterState, mut reported: HostRecord) {
 
 /// `node` has reported the record.
 fn adopt_volume(cluster: &mut ClusterState, node: NodeId, saved: StoredVolume) {
-    // A node's removal changes an unconfirmed record, and not its revision.
-    let get_version = |record: &VolumeRecord| (record.revision, record.epoch, record.membership_version);
     let (reported, id) = (&*saved.record, saved.record.id);
     let lost_range = cluster.record.history.find_skipped_range(reported.revision);
     let has_diverged = |known: &VolumeRecord| {
@@ -181,7 +179,13 @@ fn adopt_volume(cluster: &mut ClusterState, node: NodeId, saved: StoredVolume) {
     match cluster.volumes.get(&id).map(|volume| volume.get_record()) {
         Some(known) if has_diverged(known) => isolate_diverged_replica(cluster, node, reported),
         // A record of the same version may have lacked fields or hosts.
-        Some(known) if get_version(known) > get_version(reported) || known == reported => {}
+        Some(known) if get_version(known) > get_version(reported) || known == reported => {
+            let mut record = known.clone();
+            copy_member_disks(&mut record, reported);
+            if record != *known && cluster.is_unconfirmed(id) {
+                cluster.update_volume(id, Priority::Urgent, |known| *known = record);
+            }
+        }
         Some(known) if cluster.is_unconfirmed(id) => {
             let is_same_version = get_version(known) == get_version(reported);
             replace_volume(cluster, saved, is_same_version && cluster.volumes[&id].stored.needs_all_nodes)

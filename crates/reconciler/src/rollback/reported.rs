@@ -1,7 +1,7 @@
 //! Turns a node's inventory into store records. Release 0.2.0 saves none, so they are derived from the rest.
 
 use voldrain_types::control::{HostEntry, HostSecret, Inventory, Peer};
-use voldrain_types::{StoreRevision, VolumeRecord};
+use voldrain_types::{DiskKey, StoreRevision, VolumeRecord};
 
 use crate::state::ClusterState;
 use crate::{HostRecord, NodeRecord, Record, RecordKey, StoredVolume};
@@ -65,8 +65,30 @@ fn convert_host(cluster: &ClusterState, inventory: &Inventory, entry: &HostEntry
 /// Keeps what the store knows of the fields that the node has dropped.
 fn convert_volume(cluster: &ClusterState, reported: &VolumeRecord) -> StoredVolume {
     let Some(known) = cluster.volumes.get(&reported.id) else { return StoredVolume::new(reported.clone()) };
-    let VolumeRecord { rate_limits, history_epoch, .. } = *known.get_record();
-    let mut stored = known.stored.clone();
-    stored.replace_record(VolumeRecord { rate_limits, history_epoch, ..reported.clone() });
+    let (mut record, mut stored) = (known.get_record().clone(), known.stored.clone());
+    if get_version(&record) == get_version(reported) {
+        // The store may have lacked the nodes and hosts that these refer to.
+        (record.members, record.attachments) = (reported.members.clone(), reported.attachments.clone());
+        record.target_node = reported.target_node;
+    } else {
+        let VolumeRecord { rate_limits, history_epoch, .. } = record;
+        record = VolumeRecord { rate_limits, history_epoch, ..reported.clone() };
+    }
+    copy_member_disks(&mut record, known.get_record());
+    stored.replace_record(record);
     stored
+}
+
+/// Orders the records of one volume. A node's removal changes an unconfirmed record, and not its revision.
+pub(super) fn get_version(record: &VolumeRecord) -> impl Ord + use<> {
+    (record.revision, record.epoch, record.membership_version)
+}
+
+/// Gives `record` the disks that release 0.2.0 has dropped from it. A replica never changes its disk, so `source` may
+/// have any version.
+pub(super) fn copy_member_disks(record: &mut VolumeRecord, source: &VolumeRecord) {
+    for member in record.members.iter_mut().filter(|member| member.disk == DiskKey::DataDirectory) {
+        let known = source.members.iter().find(|other| other.replica == member.replica);
+        member.disk = known.map_or(member.disk, |known| known.disk);
+    }
 }

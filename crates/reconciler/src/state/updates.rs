@@ -24,6 +24,12 @@ impl ClusterState {
         self.index_node(record);
     }
 
+    /// Notes the feature level that all nodes have reached.
+    pub fn raise_common_feature_level(&mut self) {
+        let level = self.nodes.values().map(|node| node.record.feature_level).min().unwrap_or_default();
+        self.record.common_feature_level = self.record.common_feature_level.max(level);
+    }
+
     /// Changes a node's record, and reconsiders its volumes if anything changed. Returns whether it did.
     pub fn update_node(&mut self, id: NodeId, change: impl FnOnce(&mut NodeRecord)) -> bool {
         let before = &self.nodes[&id].record;
@@ -94,6 +100,7 @@ impl ClusterState {
         let node = self.nodes.0.remove(&id).expect("checked above");
         self.index.0.node_ids.retain(|&other| other != id);
         self.index.0.node_names.remove(&node.record.name);
+        self.raise_common_feature_level();
         self.writes.enqueue_last(RecordKey::Node(id), Priority::Command);
     }
 

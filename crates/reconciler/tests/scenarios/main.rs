@@ -11,6 +11,7 @@ mod fuzzed_records;
 mod hosts;
 mod hung_disks;
 mod model;
+mod older_releases;
 mod operator;
 mod planning;
 mod random_commands;

@@ -31,6 +31,12 @@ pub struct ModelNode {
     pub is_running: bool,
     /// It runs release 0.2.0.
     pub is_old_release: bool,
+    /// Replaces the feature level that `is_old_release` implies.
+    pub feature_level: Option<u32>,
+    /// Each is found and open.
+    pub additional_disks: Vec<FoundDisk>,
+    /// Replaces the condition that it reports for each of its replicas.
+    pub replica_condition: Option<ReplicaCondition>,
     pub frozen_since: Option<Timestamp>,
     /// Cannot reach the controller.
     pub is_cut_off: bool,
@@ -71,6 +77,20 @@ pub struct ModelNode {
     reported: BTreeMap<VolumeId, TargetStatus>,
     dirty_volumes: BTreeSet<VolumeId>,
     pub report: Option<Report>,
+}
+
+impl ModelNode {
+    fn list_disk_statistics(&self) -> Vec<DiskStatistics> {
+        let space = DiskSpace {
+            capacity_bytes: NODE_CAPACITY,
+            usable_bytes: NODE_CAPACITY,
+            storable_bytes: NODE_CAPACITY,
+            used_bytes: 0,
+            free_bytes: NODE_CAPACITY,
+        };
+        let claims = self.additional_disks.iter().filter_map(|found| found.claim.as_ref());
+        claims.map(|claim| DiskStatistics { id: claim.id, space, health: DiskHealth::Working }).collect()
+    }
 }
 
 /// Returns the usual disk of node `index`. It keeps its token, so every start has the same generation.
@@ -458,7 +478,7 @@ impl Model {
             node.stream = Some(stream);
             node.report = None;
             let hello = Hello {
-                found_disks: Vec::new(),
+                found_disks: node.additional_disks.clone(),
                 secret_keys: Vec::new(),
                 name: node.name.clone(),
                 run: node.run,
@@ -472,7 +492,11 @@ impl Model {
                 nvme_endpoint: Endpoint::default(),
                 software_version: "model".into(),
                 is_record_holder: node.inventory.is_record_holder(),
-                feature_level: if node.is_old_release { 0 } else { FEATURE_LEVEL },
+                feature_level: node.feature_level.unwrap_or(if node.is_old_release {
+                    0
+                } else {
+                    FEATURE_LEVEL
+                }),
                 disks: vec![node.disk.clone().unwrap_or_else(|| build_disk(index, node.cluster))],
                 has_ephemeral_disks: node.has_ephemeral_disks,
                 inventory: node.refusal.is_some().then(|| node.inventory.clone().into()),
@@ -493,6 +517,7 @@ impl Model {
                 health_samples: Vec::from_iter(sample),
                 disk_health: self.nodes[index].disk_health,
                 disk_space: self.nodes[index].disk_space,
+                additional_disks: self.nodes[index].list_disk_statistics(),
                 ..Default::default()
             };
             self.send_message(index, NodeMessage::Heartbeat(statistics));
@@ -516,7 +541,7 @@ impl Model {
                 condition: if node.has_failed_storage {
                     ReplicaCondition::Failed
                 } else {
-                    ReplicaCondition::Trusted
+                    node.replica_condition.unwrap_or(ReplicaCondition::Trusted)
                 },
             });
             if *should_prepare && self.frozen_host.is_none_or(|host| !record.is_attached(host)) {
@@ -545,7 +570,9 @@ impl Model {
                 MemberHealth::Failed(FailureReason::Timeout)
             } else if node.has_failed_storage {
                 MemberHealth::Failed(FailureReason::Refused)
-            } else if member.role == Role::Syncing && member.is_full() && self.is_copying_stalled {
+            } else if member.role == Role::Syncing && member.is_full() && self.is_copying_stalled
+                || matches!(node.replica_condition, Some(ReplicaCondition::Incomplete { .. }))
+            {
                 MemberHealth::Behind
             } else {
                 MemberHealth::Ready

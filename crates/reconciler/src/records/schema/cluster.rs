@@ -14,6 +14,7 @@ define_schema! {
         20 => is_background_paused: bool,
         40 => is_balancing_replicas: bool,
         51 => settings_revision: u64,
+        120 => common_feature_level: u32,
         8 => history: StoreHistory,
     }
 
