@@ -72,7 +72,3 @@ first. It also ignores the mean of fewer than five requests, which is one wait.
 The settle time applies only under load, and the reconciler learned of load once a second. In one test a rollout began
 right after the load, its canary was back within that second, and the next wave started at once. The baseline had the
 same gap. The leader now measures when a rollout starts. Always waiting would delay every wave of an idle fleet.
-
-## Open: a noisy fleet can release a wave beside a slow disk
-
-On a machine at load averages of 30 to 45, `one_of_30_nodes_that_returns_with_a_slow_disk_holds_the_rollout_and_is_named` failed once with the code of c962b0d. The rollout named the disk, and then started the next wave while the disk was still slow. The five-node test had failed once before, at a load of 130, without naming it. Neither is diagnosed. The guess is that the fleet's noise keeps the symptom from a verdict ([backlog-and-noise.md](backlog-and-noise.md)), and that the suspicion which holds the wave expires between two samples.

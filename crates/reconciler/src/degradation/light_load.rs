@@ -14,7 +14,7 @@ use crate::state::Evidence;
 const MIN_DURATION: Duration = Duration::from_secs(4);
 /// On a quiet disk, a few unrelated latency spikes can be consecutive rounds.
 const MIN_ROUND_COUNT: u32 = 8;
-const MIN_LATE_TIME_PER_REQUEST_US: f64 = 2000.0;
+pub(super) const MIN_LATE_TIME_PER_REQUEST_US: f64 = 2000.0;
 /// In bytes per microsecond. Above it, load may explain the latency.
 const MAX_WORK_RATE: f64 = 1.0;
 const OUTLIER_FACTOR: f64 = 8.0;

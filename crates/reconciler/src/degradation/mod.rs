@@ -5,6 +5,7 @@
 //! a catch-up and never data. Verdicts are not stored: a new leader finds the fault again.
 
 mod backlog;
+mod late_disks;
 mod light_load;
 pub(crate) mod links;
 pub(crate) mod noise;
@@ -18,6 +19,7 @@ use voldrain_api::DiskFault;
 use voldrain_types::control::NodeStatistics;
 use voldrain_types::{DiskKey, Member, NodeId, Timestamp};
 
+use self::late_disks::LateDiskDetector;
 use self::links::{degrade_link, expire_link_verdicts};
 use self::noise::ROUND_DURATION;
 use self::symptoms::SymptomDetector;
@@ -63,6 +65,7 @@ enum Finding {
 #[derive(Default)]
 pub(crate) struct DegradationMonitor {
     symptoms: SymptomDetector,
+    late_disks: LateDiskDetector,
     round_end: Timestamp,
     hang_starts: BTreeMap<NodeId, Timestamp>,
     last_exclusions: BTreeMap<NodeId, Exclusion>,
@@ -89,19 +92,13 @@ impl DegradationMonitor {
         expire_link_verdicts(cluster);
         let is_reachable = |id| cluster.nodes.get(&id).is_some_and(Node::is_reachable);
         let lossy_links = self.symptoms.find_lossy_links(is_reachable);
+        let disks = self.symptoms.list_disks();
         let findings = self.symptoms.finish_round(now, is_reachable);
         for (&id, &finding) in &findings {
             match finding {
                 Finding::Confirmed(evidence) => self.apply_evidence(cluster, id, evidence),
-                Finding::Suspected(evidence)
-                    if cluster.nodes[&id].observed.symptom.is_none_or(|symptom| !symptom.is_confirmed) =>
-                {
-                    cluster.set_symptom(
-                        id,
-                        Some(Symptom { evidence, is_confirmed: false, until: now + SUSPICION_LIFETIME }),
-                    )
-                }
-                _ => {}
+                Finding::Suspected(evidence) => suspect_node(cluster, id, evidence),
+                Finding::Inconclusive => {}
             }
         }
         for (ends, percent) in lossy_links {
@@ -114,6 +111,9 @@ impl DegradationMonitor {
                 cluster.set_symptom(id, None);
             }
             advance_stage(cluster, id, findings.contains_key(&id));
+        }
+        for (id, evidence) in self.late_disks.finish_round(cluster, &disks) {
+            suspect_node(cluster, id, evidence);
         }
     }
 
@@ -189,6 +189,13 @@ impl DegradationMonitor {
         let scope = single_disk.map(|disk| format!("only {}: ", describe_disk(&cluster.nodes[&id], disk)));
         let message = format!("{}{evidence}; the next probe is in {duration:?}", scope.unwrap_or_default());
         cluster.log_node_event("node-degraded", id, message);
+    }
+}
+
+fn suspect_node(cluster: &mut ClusterState, id: NodeId, evidence: Evidence) {
+    if cluster.nodes[&id].observed.symptom.is_none_or(|symptom| !symptom.is_confirmed) {
+        let until = cluster.now + SUSPICION_LIFETIME;
+        cluster.set_symptom(id, Some(Symptom { evidence, is_confirmed: false, until }));
     }
 }
 

@@ -29,7 +29,7 @@ const MAX_GAP_ROUND_COUNT: u32 = 2;
 const LINK_ROUND_COUNT: u32 = 8;
 /// The fewest late round trips or lost segments in a round.
 const MIN_EVENT_COUNT: u64 = 3;
-const MIN_LATE_DISK_SHARE: f64 = 0.3;
+pub(super) const MIN_LATE_DISK_SHARE: f64 = 0.3;
 /// In rounds. A shorter stall of a disk may touch enough rounds, and is over by then.
 const MIN_LATE_DISK_TIME: f64 = 2.0;
 const MIN_LATE_ROUND_TRIP_SHARE: f64 = 0.25;
@@ -43,7 +43,7 @@ const BACKLOG_DISK_FACTOR: f64 = 2.0;
 /// The fewest other nodes with work that make a comparison meaningful.
 const MIN_REFERENCE_COUNT: usize = 2;
 /// A node that does over this many times the median node's work is overloaded.
-const OVERLOAD_FACTOR: f64 = 1.5;
+pub(super) const OVERLOAD_FACTOR: f64 = 1.5;
 /// It is not if it has fallen below this share of its own usual work.
 const SUSTAINED_WORK_SHARE: f64 = 0.8;
 /// A shard that runs for this share of the time is busy with its own work, and not short of CPU.
@@ -437,6 +437,11 @@ impl SymptomDetector {
             percent.is_some() && !is_confirmed && ends.into_iter().all(&is_reachable)
         });
         lossy_links
+    }
+
+    /// Returns the nodes that had work in this round. Call it before `finish_round`.
+    pub fn list_disks(&self) -> Vec<DiskRound> {
+        self.round.list_disks()
     }
 
     fn record_noise(&mut self, now: Timestamp, round: &Round, median_rate: f64) {

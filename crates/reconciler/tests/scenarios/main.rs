@@ -20,6 +20,7 @@ mod random_rollouts;
 mod replica_moves;
 mod retirement;
 mod rollout;
+mod rollout_evidence;
 mod rollout_gate;
 mod rollout_waves;
 mod saved_records;

@@ -21,13 +21,13 @@ pub fn build_request(wave_size: u32, settings: RolloutSettings) -> api::RolloutR
     }
 }
 
-fn create_model() -> Model {
+pub fn create_model() -> Model {
     let mut model = Model::new(6, 6);
     model.create_fleet(60);
     model
 }
 
-fn measure_slow_volume(mean_latency_ms: u64, longest_wait_ms: u64) -> FleetMeasurements {
+pub fn measure_slow_volume(mean_latency_ms: u64, longest_wait_ms: u64) -> FleetMeasurements {
     let volume = SlowVolume {
         name: "volume-7".into(),
         mean_latency: Duration::from_millis(mean_latency_ms),
