@@ -5,23 +5,20 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use slab::Slab;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, Sleep};
 use voldrain_types::Timestamp;
 
-use crate::machine::{ConnectionId, Event, HostMachine, Operation, VolumeKey};
+use crate::machine::{ConnectionId, Event, HostMachine, VolumeKey};
+use crate::requests::{Request, Requests};
 use crate::socket::{ReadyList, Socket};
-use crate::{DiscoveredNodes, Error, HostStatus, VolumeInfo};
+use crate::{DiscoveredNodes, HostStatus, VolumeInfo};
 
 const MAX_MESSAGES_PER_TURN: usize = 256;
 
-type ResultSender = oneshot::Sender<Result<Bytes, Error>>;
-
 pub(crate) enum Message {
-    Submit { volume: VolumeKey, operation: Operation, reply: ResultSender },
+    Submit(Request),
     GetStatus(oneshot::Sender<HostStatus>),
     HasPath(VolumeKey, oneshot::Sender<bool>),
     RefreshDiscovery,
@@ -44,7 +41,7 @@ pub(crate) struct Driver {
     sockets: FxHashMap<ConnectionId, Socket>,
     ready_list: Arc<ReadyList>,
     ready_connections: Vec<ConnectionId>,
-    replies: Slab<ResultSender>,
+    requests: Requests,
     timer: Pin<Box<Sleep>>,
     topology: watch::Sender<Topology>,
     /// Declared after `sockets`, so that `Host::close` returns only after they are closed.
@@ -64,7 +61,7 @@ impl Driver {
             sockets: FxHashMap::default(),
             ready_list: Arc::default(),
             ready_connections: Vec::new(),
-            replies: Slab::new(),
+            requests: Requests::default(),
             timer: Box::pin(tokio::time::sleep_until(origin)),
             topology,
             messages,
@@ -89,9 +86,8 @@ impl Driver {
             match self.messages.poll_recv(context) {
                 Poll::Pending => return Poll::Pending,
                 Poll::Ready(None | Some(Message::Close)) => return Poll::Ready(()),
-                Poll::Ready(Some(Message::Submit { volume, operation, reply })) => {
-                    let tag = self.replies.insert(reply) as u64;
-                    self.machine.submit(now, tag, volume, operation);
+                Poll::Ready(Some(Message::Submit(request))) => {
+                    self.requests.start_request(now, &mut self.machine, request);
                 }
                 Poll::Ready(Some(Message::RefreshDiscovery)) => self.machine.refresh_discovery(now),
                 Poll::Ready(Some(Message::HasPath(volume, reply))) => {
@@ -124,8 +120,7 @@ impl Driver {
                 Event::Close { connection } => drop(self.sockets.remove(&connection)),
                 Event::Transmit { connection } => self.transmit(now, connection),
                 Event::Completed { tag, result } => {
-                    // The caller may have dropped its future.
-                    let _ = self.replies.remove(tag as usize).send(result);
+                    self.requests.complete_command(now, &mut self.machine, tag, result);
                 }
                 Event::VolumeChanged { volume, info } => self.topology.send_modify(|topology| {
                     topology.volumes.insert(volume, info);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use voldrain_client::{Error, Host, HostConfig, Volume};
 use voldrain_nvme_fixture::{HOST_NQN, SocketCluster, VOLUME_SIZE_BYTES};
@@ -61,6 +62,32 @@ async fn split_request_stops_at_its_first_error() {
     cluster.update_cluster(|cluster| cluster.failing_volumes.insert(1, HostError::UnrecoverableRead));
     assert_eq!(volume.read(0, 16 << 20).await, Err(Error::Status(0x281)));
     assert_eq!(cluster.update_cluster(|cluster| cluster.request_count), 4);
+}
+
+#[tokio::test]
+async fn split_write_completes_after_its_future_is_dropped() {
+    let (cluster, _host, volume) = start_host().await;
+    let data = create_data(1, 9 << 20);
+    assert!(volume.write(0, data.clone()).now_or_never().is_none());
+    wait_until(async || cluster.update_cluster(|cluster| cluster.get_data(1)[..data.len()] == data)).await;
+}
+
+#[tokio::test]
+async fn split_write_at_the_request_limit_is_written_wholly_or_not_at_all() {
+    let cluster = SocketCluster::start(1).await.unwrap();
+    cluster.update_cluster(|cluster| (1..=2).for_each(|nsid| cluster.add_volume(nsid, &[0], 512)));
+    let mut config = HostConfig::new(HOST_NQN, cluster.endpoints.clone());
+    config.io_timeout = Duration::from_secs(3600);
+    let host = Host::start(config).unwrap();
+    let (volume, stalled_volume) = (host.open_volume(1).await.unwrap(), host.open_volume(2).await.unwrap());
+    cluster.update_cluster(|cluster| cluster.hold_requests(2));
+    let start_stalled_read = || assert!(stalled_volume.read(0, 512).now_or_never().is_none());
+    (0..65_535).for_each(|_| start_stalled_read());
+    let data = create_data(1, 6 << 20);
+    assert_eq!(volume.write(0, data.clone()).await, Ok(()));
+    start_stalled_read();
+    assert_eq!(volume.write(0, create_data(2, 6 << 20)).await, Err(Error::Overloaded(65_536)));
+    cluster.update_cluster(|cluster| assert!(cluster.get_data(1)[..data.len()] == data));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -37,6 +37,8 @@ pub struct MemoryCluster {
 fn create_target(node: usize) -> NvmeServer {
     NvmeServer::new(ServerConfig {
         node: NodeId(node as u32),
+        shard_index: 0,
+        shard_count: 1,
         random_seed: [node as u8; 32],
         buffer_bytes: 512 << 20,
     })
@@ -138,6 +140,18 @@ impl MemoryCluster {
     pub fn recreate_host(&mut self) {
         self.host.id = self.host.id.next();
         self.host.subsystem_nqn = format!("{SUBSYSTEM_NQN}-{}", self.host.id);
+    }
+
+    /// Detaches the volume, deletes the host, and attaches the volume again, which gives it the same NSID.
+    pub fn reattach_to_recreated_host(&mut self, nsid: u32) {
+        let mut volume = self.volumes.remove(&nsid).expect("the test added the volume");
+        self.publish_state();
+        self.recreate_host();
+        volume.record.attachments[0].host = self.host.id;
+        let node = volume.record.target_node.0 as usize;
+        self.volumes.insert(nsid, volume);
+        self.publish_state();
+        self.fail_over(nsid, node);
     }
 
     pub fn set_secret(&mut self, secret: &str) {

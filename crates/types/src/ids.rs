@@ -79,6 +79,13 @@ impl VolumeId {
     }
 }
 
+impl HostId {
+    /// Returns the index of the shard that owns this host's association on a node with `shard_count` shards.
+    pub fn get_shard_index(self, shard_count: u16) -> u16 {
+        (self.0 % u32::from(shard_count.max(1))) as u16
+    }
+}
+
 impl RunId {
     /// The `target_run` of a record that release 0.1.0 quarantined.
     pub(crate) const VERSION_1_QUARANTINE: Self = Self(0);

@@ -29,6 +29,7 @@ mod transmit;
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::rngs::SmallRng;
@@ -67,7 +68,7 @@ impl ConnectionId {
     }
 }
 
-/// Identifies one volume of one host: an NSID together with its UUID.
+/// Identifies one volume of one host: an NSID together with its UUID and its subsystem.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct VolumeKey(usize);
 
@@ -110,7 +111,8 @@ pub struct HostMachine {
     peers: Slab<Peer>,
     discovery: Discovery,
     volumes: Vec<VolumeState>,
-    volume_keys: FxHashMap<(u32, Uuid), VolumeKey>,
+    /// A host that was deleted and created again has a new subsystem, whose NSIDs start over.
+    volume_keys: FxHashMap<(Option<Arc<str>>, u32, Uuid), VolumeKey>,
     /// Volumes whose paths or waiting requests changed during the current input.
     changed_volumes: Vec<VolumeKey>,
     requests: Slab<Request>,
@@ -180,6 +182,14 @@ impl HostMachine {
     ///
     /// `operation` must not be empty or longer than [`Operation::get_max_length_bytes`].
     pub fn submit(&mut self, now: Timestamp, tag: u64, volume: VolumeKey, operation: Operation) {
+        match self.check_request_limit() {
+            Ok(()) => self.submit_part(now, tag, volume, operation),
+            Err(error) => self.shared.events.push_back(Event::Completed { tag, result: Err(error) }),
+        }
+    }
+
+    /// Like `submit`, for a part of a request that has passed `check_request_limit` as a whole.
+    pub(crate) fn submit_part(&mut self, now: Timestamp, tag: u64, volume: VolumeKey, operation: Operation) {
         self.shared.now = now;
         if let Err(error) = self.enqueue_request(tag, volume, operation) {
             self.shared.events.push_back(Event::Completed { tag, result: Err(error) });

@@ -86,6 +86,14 @@ impl HostMachine {
         &mut self.volumes[key.volume.0].lanes[usize::from(key.is_large)]
     }
 
+    pub(crate) fn check_request_limit(&self) -> Result<(), Error> {
+        if self.requests.len() < MAX_REQUEST_COUNT {
+            Ok(())
+        } else {
+            Err(Error::Overloaded(MAX_REQUEST_COUNT))
+        }
+    }
+
     pub(super) fn enqueue_request(
         &mut self,
         tag: u64,
@@ -98,9 +106,6 @@ impl HostMachine {
             (operation.get_length_bytes(), operation.get_max_length_bytes(info));
         if !(1..=max_length_bytes).contains(&length_bytes) {
             return Err(Error::InvalidLength { length_bytes, max_length_bytes });
-        }
-        if self.requests.len() >= MAX_REQUEST_COUNT {
-            return Err(Error::Overloaded(MAX_REQUEST_COUNT));
         }
         let lane = LaneKey { volume, is_large: operation.get_transfer_bytes() > MAX_DATA_PDU_BYTES };
         let submitted_at = self.shared.now;
@@ -277,7 +282,9 @@ impl HostMachine {
     }
 
     pub(super) fn update_path(&mut self, peer_index: usize, info: VolumeInfo, access: PathAccess) {
-        let key = *self.volume_keys.entry((info.nsid, info.uuid)).or_insert_with(|| {
+        let subsystem_nqn =
+            self.peers[peer_index].association.as_ref().and_then(|path| path.subsystem_nqn.clone());
+        let key = *self.volume_keys.entry((subsystem_nqn, info.nsid, info.uuid)).or_insert_with(|| {
             self.volumes.push(VolumeState { info, paths: SmallVec::new(), lanes: Default::default() });
             VolumeKey(self.volumes.len() - 1)
         });

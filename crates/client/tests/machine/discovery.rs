@@ -136,3 +136,14 @@ fn configured_subsystem_is_never_replaced() {
     network.run_for(Duration::from_secs(10));
     assert_eq!(network.host.get_status().volumes, []);
 }
+
+#[test]
+fn request_of_a_detached_volume_never_reaches_its_attachment_to_the_recreated_host() {
+    let mut network = Network::start();
+    let former_key = network.volumes[&1].0;
+    network.cluster.reattach_to_recreated_host(1);
+    let tag = network.submit_write(1, 0, create_blocks(1, 4096));
+    assert!(matches!(network.wait_for_result(tag), Err(Error::Timeout(_))));
+    assert_ne!(network.volumes[&1].0, former_key);
+    assert_eq!(network.read(1, 0, 4096).unwrap(), vec![0; 4096]);
+}

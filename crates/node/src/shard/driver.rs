@@ -38,6 +38,8 @@ impl ShardDriver for Shard {
     fn create_nvme_server(&mut self, node: NodeId) -> nvme::NvmeServer {
         nvme::NvmeServer::new(ServerConfig {
             node,
+            shard_index: self.core.index,
+            shard_count: self.shards.get_shard_count(),
             random_seed: rand::random(),
             buffer_bytes: self.buffer_bytes,
         })

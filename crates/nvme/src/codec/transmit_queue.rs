@@ -43,6 +43,14 @@ impl TransmitQueue {
         !self.has_remaining()
     }
 
+    /// Frees the allocations of an empty queue. Returns whether it is empty.
+    pub(crate) fn release_buffers(&mut self) -> bool {
+        if self.is_empty() {
+            (self.chunks, self.tail, self.deferred_pdus) = Default::default();
+        }
+        self.is_empty()
+    }
+
     #[inline]
     pub fn push(&mut self, pdu: Pdu) {
         let empty = Bytes::new();

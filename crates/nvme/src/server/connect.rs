@@ -50,6 +50,8 @@ impl NvmeServer {
         if !self.has_snapshot {
             return Err(Status::CONNECT_CONTROLLER_BUSY);
         }
+        // The connection's first Connect selected the shard. It may have named another host, or one that was unknown.
+        let owned_host = self.host_ids.get(&request.host_nqn).copied().filter(|id| self.owns_host(*id));
         let Some(connection) = self.connections.get_mut(&key) else { return Ok(()) };
         connection.host_identifier = request.host_id;
         connection.queue_id = queue_id;
@@ -63,10 +65,8 @@ impl NvmeServer {
             return Ok(());
         }
 
-        let host = self
-            .host_ids
-            .get(&request.host_nqn)
-            .and_then(|id| self.hosts.get_mut(id))
+        let host = owned_host
+            .and_then(|id| self.hosts.get_mut(&id))
             .filter(|host| host.is_assigned && host.entry.subsystem_nqn == request.subsystem_nqn)
             .ok_or(Status::CONNECT_INVALID_HOST)?;
         let has_secret = host.entry.secret.is_some();

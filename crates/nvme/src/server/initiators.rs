@@ -245,6 +245,9 @@ impl NvmeServer {
 
     /// Continues the controller's probe and the held Connects of a host, and reports the result.
     pub(super) fn advance_admission(&mut self, now: Timestamp, host_id: HostId) {
+        if !self.owns_host(host_id) {
+            return;
+        }
         self.contested_hosts.remove(&host_id);
         let Some(host) = self.hosts.get_mut(&host_id) else { return };
         host.initiators.conflict.take_if(|(_, expires_at)| now >= *expires_at);

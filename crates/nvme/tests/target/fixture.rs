@@ -118,9 +118,16 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new_without_snapshot() -> Self {
+        Self::new_shard(0, 1)
+    }
+
+    /// Creates the target of one shard, without a snapshot.
+    pub fn new_shard(shard_index: u16, shard_count: u16) -> Self {
         Self {
             target: NvmeServer::new(ServerConfig {
                 node: NODE,
+                shard_index,
+                shard_count,
                 random_seed: [0; 32],
                 buffer_bytes: BUFFER_BYTES,
             }),
@@ -139,10 +146,14 @@ impl Fixture {
     /// Creates a target with `HOST` and the inaccessible `VOLUME`.
     pub fn new() -> Self {
         let mut fixture = Self::new_without_snapshot();
-        let (peers, hosts) = (vec![create_peer(NODE).into()], vec![create_host(HOST).into()]);
-        let snapshot = Update { peers, hosts, ..assign_record(create_record(VOLUME, HOST, NSID)) };
-        fixture.target.handle_snapshot(fixture.now, &snapshot);
+        fixture.apply_snapshot(create_host(HOST));
         fixture
+    }
+
+    pub fn apply_snapshot(&mut self, host: HostEntry) {
+        let (peers, hosts) = (vec![create_peer(NODE).into()], vec![host.into()]);
+        let snapshot = Update { peers, hosts, ..assign_record(create_record(VOLUME, HOST, NSID)) };
+        self.target.handle_snapshot(self.now, &snapshot);
     }
 
     /// Creates a target that serves `VOLUME` in epoch 1 to the connected `HOST`.

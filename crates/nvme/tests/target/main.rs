@@ -6,4 +6,6 @@ mod fixture;
 mod io;
 mod notices;
 mod random_input;
+mod shards;
+mod unauthenticated;
 mod write_fencing;

@@ -109,15 +109,15 @@ pub fn detach_volume(
 ) -> Result<Accepted, ApiError> {
     let id = find_volume(cluster, &name)?;
     validate_host_nqn(&request.host_nqn)?;
-    let Some(&host) = cluster.index.host_names.get(&request.host_nqn) else { return accept_volume(id, name) };
+    let host = cluster.index.host_names.get(&request.host_nqn).copied();
     let record = cluster.volumes[&id].get_record();
-    let is_attached = record.is_attached(host);
+    let is_attached = host.is_some_and(|host| record.is_attached(host));
     // A shared volume is fenced also after an earlier detach, which a target that is cut off may not
     // have seen. Any other was fenced then, and may be in use by its next host.
     let needs_fence = if record.is_shared { request.force } else { is_attached };
     if is_attached {
         cluster.update_volume(id, Priority::Command, |record| {
-            record.attachments.retain(|attachment| attachment.host != host)
+            record.attachments.retain(|attachment| Some(attachment.host) != host)
         });
         let kind = if request.force { "forced-detach" } else { "detach" };
         cluster.log_event(kind, Some(actor), None, Some(id), format!("detached from {}", request.host_nqn));

@@ -61,6 +61,17 @@ fn end_of_sharing_fences_the_hosts_that_were_detached_without_force() {
     assert_eq!((model.get_volume().epoch, model.get_volume().shared), (epoch + 1, false));
 }
 
+#[test]
+fn forced_detach_fences_a_shared_volume_after_the_host_was_deleted() {
+    let mut model = create_attached_volume(&[0, 1, 2]);
+    model.apply(build_spec_with_hosts(&[1], Some(true))).unwrap();
+    model.execute(build_detach(false)).unwrap();
+    model.execute(Command::DeleteHost { host_nqn: get_host_nqn(0), force: false }).unwrap();
+    let epoch = model.get_volume().epoch;
+    model.execute(build_detach(true)).unwrap();
+    assert_eq!(model.get_volume().epoch, epoch + 1);
+}
+
 fn set_secret(model: &mut Model, key: u8) {
     let secret = Some(api::HostSecret(Secret::from_key([key; 32]).to_text()));
     let request = api::HostSecretRequest { host_nqn: get_host_nqn(0), secret, revoke_previous: false };

@@ -101,7 +101,9 @@ impl NodeProcess {
         let Some(Machine::Host(host_index)) = environment.network.find_peer_machine(socket) else {
             return environment.network.close(socket);
         };
-        let index = host_index % environment.settings.host_count % self.shards.len();
+        let host_nqn = crate::host::get_host_nqn(host_index % environment.settings.host_count);
+        let host = self.core.get_inventory().hosts.values().find(|host| host.host_nqn == host_nqn);
+        let index = usize::from(host.map_or(0, |host| host.id.get_shard_index(self.shards.len() as u16)));
         let (shard, options) = (&mut self.shards[index], ConnectionOptions::TRUSTED_LOOPBACK);
         let key = shard.core.get_nvme().accept_connection(environment.now, Handshake::new(), options);
         shard.host_sockets.insert(key, socket);
@@ -151,7 +153,9 @@ impl ShardDriver for Driver<'_> {
 
     fn create_nvme_server(&mut self, node: NodeId) -> NvmeServer {
         let buffer_bytes = if has_tight_limits(self.environment) { 128 << 10 } else { 512 << 20 };
-        let mut server = NvmeServer::new(ServerConfig { node, random_seed: [0; 32], buffer_bytes });
+        let (shard_index, shard_count) = (self.index as u16, self.node.shards.len() as u16);
+        let config = ServerConfig { node, shard_index, shard_count, random_seed: [0; 32], buffer_bytes };
+        let mut server = NvmeServer::new(config);
         server.skips_round_trip =
             self.environment.settings.removed_safeguard == Some(Safeguard::WriteRoundTrip);
         server
