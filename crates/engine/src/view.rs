@@ -8,7 +8,7 @@ use voldrain_types::{BLOCK_SIZE, SequenceNumber};
 use crate::cache::PageKind;
 use crate::changes::{Change, ChangeMap, Content, get_checksum};
 use crate::devices::{Devices, PageKey, Pins};
-use crate::format::pages::{BlockContent, BlockEntry, LeafSummary, Region};
+use crate::format::pages::{BlockContent, BlockEntry, LeafSummary, MAX_STAMP, Region};
 use crate::format::{Address, GROUP_BLOCKS, REGION_BLOCKS, get_unit_blocks};
 use crate::map::{BlockMap, GroupLookup};
 
@@ -92,9 +92,10 @@ impl<'a> View<'a> {
         };
         match lookup {
             Lookup::Missing(..) => return (lookup, end),
-            // The page that could not be read, or is corrupt, may hold a newer version.
+            // The page that could not be read, or is corrupt, may hold a newer version. A salvage's copy has no source
+            // that rules this out, so it replaces only a corrupt page.
             Lookup::Found(SequenceNumber(0), Source::Corrupt)
-                if self.pins.has_read_error
+                if (self.pins.has_read_error && change.covered_through >= MAX_STAMP)
                     || !change.replaces_lost_stamp(self.get_max_lost_stamp(block)) =>
             {
                 return (lookup, end);

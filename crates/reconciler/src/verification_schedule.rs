@@ -1,4 +1,5 @@
-//! Has every volume's replicas compared once in each `verify_interval`, with one comparison on a node at a time.
+//! Has every volume's replicas compared once in each `verify_interval`, and before it is lowered to one replica, with one
+//! comparison on a node at a time.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use voldrain_types::{Role, Timestamp, VolumeId};
 
+use crate::moves::destinations::is_movable;
 use crate::replica_moves::background::is_background_work_suspended;
 use crate::state::{ClusterState, Volume};
 
@@ -19,6 +21,8 @@ pub(crate) struct VerificationSchedule {
     next_step_at: Timestamp,
     last_visited_name: String,
     mismatched_volumes: BTreeSet<VolumeId>,
+    /// The volumes for which `Volume::awaits_verification` holds.
+    waiting_volumes: BTreeSet<VolumeId>,
 }
 
 fn get_verification_age(cluster: &ClusterState, volume: &Volume) -> Duration {
@@ -37,6 +41,7 @@ impl VerificationSchedule {
             next_step_at: cluster.now + START_DELAY.min(cluster.config.verify_interval),
             last_visited_name: String::new(),
             mismatched_volumes: BTreeSet::new(),
+            waiting_volumes: BTreeSet::new(),
         }
     }
 
@@ -45,6 +50,10 @@ impl VerificationSchedule {
         match cluster.volumes.get(&id).is_some_and(|volume| volume.stored.mismatched_block_count > 0) {
             true => self.mismatched_volumes.insert(id),
             false => self.mismatched_volumes.remove(&id),
+        };
+        match cluster.volumes.get(&id).is_some_and(|volume| volume.awaits_verification()) {
+            true => self.waiting_volumes.insert(id),
+            false => self.waiting_volumes.remove(&id),
         };
     }
 
@@ -58,16 +67,26 @@ impl VerificationSchedule {
         cluster: &ClusterState,
         running_volumes: impl Iterator<Item = VolumeId>,
     ) -> Vec<VolumeId> {
+        let running = Vec::from_iter(running_volumes.filter_map(|id| cluster.volumes.get(&id)));
+        // A scheduled comparison can take days, so these wait only for each other.
+        let awaited = running.iter().filter(|volume| volume.awaits_verification());
+        let mut busy_targets = FxHashSet::from_iter(awaited.map(|volume| volume.get_record().target_node));
+        let mut due_volumes = Vec::from_iter(self.waiting_volumes.iter().copied().filter(|id| {
+            cluster.volumes.get(id).is_some_and(|volume| {
+                is_movable(cluster, volume) && busy_targets.insert(volume.get_record().target_node)
+            })
+        }));
         let interval = cluster.config.verify_interval;
         if interval.is_zero() || cluster.now < self.next_step_at || is_background_work_suspended(cluster) {
-            return Vec::new();
+            return due_volumes;
         }
         self.next_step_at = cluster.now + STEP_INTERVAL;
-        let running = running_volumes.filter_map(|id| cluster.volumes.get(&id));
-        let mut busy_nodes: FxHashSet<_> =
-            running.flat_map(|volume| &volume.get_record().members).map(|member| member.node).collect();
+        let mut busy_nodes: FxHashSet<_> = running
+            .iter()
+            .flat_map(|volume| &volume.get_record().members)
+            .map(|member| member.node)
+            .collect();
         let range = (Bound::Excluded(std::mem::take(&mut self.last_visited_name)), Bound::Unbounded);
-        let mut due_volumes = Vec::new();
         for (index, (name, id)) in cluster.index.volume_names.range(range).take(VOLUMES_PER_STEP).enumerate()
         {
             let stored = &cluster.volumes[id].stored;
@@ -78,7 +97,7 @@ impl VerificationSchedule {
                     && !busy_nodes.contains(&member.node)
                     && cluster.nodes[&member.node].is_healthy()
             });
-            if age >= interval && can_start {
+            if age >= interval && can_start && !self.waiting_volumes.contains(id) {
                 busy_nodes.extend(members.iter().map(|member| member.node));
                 due_volumes.push(*id);
             }

@@ -27,7 +27,7 @@ pub enum Safeguard {
     TailTruncation,
     /// I8: a new target's first writes wait for a round trip with their host, in the NVMe target.
     WriteRoundTrip,
-    /// I9: a starting replica is fenced at the store's epoch.
+    /// I9: a starting replica is fenced at the store's epoch. Its removal includes the refusal of an epoch before the record's.
     StartupFence,
     /// I9: a restarted replica is not trusted alone.
     Verification,

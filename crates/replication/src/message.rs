@@ -82,6 +82,8 @@ pub enum SessionRequest {
     },
     Commit(SequenceNumber),
     Close,
+    /// The target's lineage rejects the replica's committed position. Releases before 0.4.0 ignore it.
+    MarkDiverged,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -188,6 +190,17 @@ pub struct LogSummary {
 impl LogSummary {
     pub fn get_last_position(&self) -> Position {
         self.tail_positions.last().copied().unwrap_or(self.committed)
+    }
+
+    /// Whether `position` is committed beyond this log's committed position, and is not in its tail.
+    pub(crate) fn lacks_committed(&self, position: Position) -> bool {
+        position > self.committed && !self.tail_positions.contains(&position)
+    }
+
+    /// Returns the positions of the log with `lineage` and `committed` that prove a part of this tail committed.
+    pub(crate) fn list_tail_proofs(&self, lineage: &Lineage, committed: Position) -> Vec<Position> {
+        let is_in_tail = |end: &Position| self.tail_positions.iter().any(|entry| entry.epoch == end.epoch);
+        lineage.epoch_ends.iter().copied().chain([committed]).filter(is_in_tail).collect()
     }
 }
 

@@ -87,6 +87,12 @@ impl Replica {
         self.has_status_change = true;
     }
 
+    /// Ends the session of a replica that a lineage has shown to be diverged.
+    fn mark_forked(&mut self, context: &mut Context) {
+        self.mark_diverged(true);
+        self.revoke_session(context, Revocation::StorageFailed);
+    }
+
     /// Opens the replica after its disk has returned. The disk may be old, so it is fenced at every epoch that
     /// it has answered in this run.
     pub fn reopen(
@@ -131,7 +137,7 @@ impl Replica {
         let may_be_abandoned = is_ahead_in_older_epoch
             && !may_be_chosen
             && context.config.has_safeguard(Safeguard::SourceLineage);
-        !may_be_abandoned && !state.lineage.excludes_position(state.committed, source)
+        !may_be_abandoned && !state.lineage.rejects_position(state.committed, source)
     }
 
     /// Whether its blocks were copied from a history that its log has left.

@@ -152,8 +152,11 @@ fn compare_results(
             }
             _ => None,
         };
-        if extents.iter().flatten().any(|extent| extent.content == ExtentContent::Corrupt) {
+        let corrupt_count =
+            extents.iter().flatten().filter(|extent| extent.content == ExtentContent::Corrupt).count();
+        if corrupt_count > 0 {
             report.corrupt_block_count += 1;
+            report.unrepairable_block_count += u64::from(corrupt_count == extents.len());
         } else if extents.iter().flatten().any(|extent| extent.stamp > round_sequence) {
             continue;
         } else if extents.iter().all(|extent| get_checksum(extent) == get_checksum(&extents[0])) {

@@ -9,7 +9,7 @@ use voldrain_types::{
     ReplicaStatus, Timestamp, VolumeId, VolumeRecord,
 };
 
-use crate::catch_up::CatchUp;
+use crate::catch_up::{CatchUp, is_repair_scan};
 use crate::context::Context;
 use crate::flow::Resource;
 use crate::message::{Revocation, ScanReply};
@@ -26,7 +26,7 @@ pub(crate) struct Volume {
     pub startup_fence: Epoch,
     /// Kept when stopped, until the record has a newer epoch, so that it never starts twice (I1).
     target: Option<Box<Target>>,
-    /// When a target that the record has replaced stops waiting for the handoff request.
+    /// When a target whose members or hosts the record has changed stops waiting for the handoff request.
     handoff_deadline: Option<Timestamp>,
     /// The barrier that confirms the links of a requested preparation.
     prepare_barrier: Option<u64>,
@@ -118,11 +118,12 @@ impl Volume {
         self.target.as_ref().map(|target| target.get_epoch())
     }
 
-    /// Returns the nodes with a member in the record, or in the older record that the target follows.
+    /// Returns the nodes with a member, also an abandoned one, in the record or in the older one that the target follows.
     pub fn list_nodes(&self) -> Vec<NodeId> {
         let records = self.target.iter().map(|target| target.get_record()).chain([&*self.record]);
-        let mut nodes: Vec<_> =
-            records.flat_map(|record| &record.members).map(|member| member.node).collect();
+        let members =
+            records.flat_map(|record| record.members.iter().chain(record.lifecycle.get_abandoned_members()));
+        let mut nodes = Vec::from_iter(members.map(|member| member.node));
         nodes.sort_unstable();
         nodes.dedup();
         nodes
@@ -170,8 +171,15 @@ impl Volume {
                 }
             });
         } else if record.handoff_node == Some(context.node) && record.target_node != context.node {
-            // The old target serves until the new one is ready, whichever hears of the epoch first.
-            self.handoff_deadline.get_or_insert(context.now + context.config.link_timeout);
+            // The old target serves until the new one is ready, whichever hears of the epoch first. The new one may
+            // hear of it only from the next leader, so there is no deadline while the old record is equivalent.
+            let is_equivalent = self.get_target().map(Target::get_record).is_none_or(|old| {
+                (old.size_bytes, &old.members, &old.attachments)
+                    == (record.size_bytes, &record.members, &record.attachments)
+            });
+            if !is_equivalent {
+                self.handoff_deadline.get_or_insert(context.now + context.config.link_timeout);
+            }
         } else {
             self.remove_target(context);
             if record.target_node == context.node && is_own_run {
@@ -259,7 +267,7 @@ impl Volume {
     /// Queues the repair of the blocks that a scan of this replica found corrupt, and removes those beyond
     /// the end of the volume from `result`.
     pub fn handle_corrupt_blocks(&mut self, now: Timestamp, mode: ScanMode, result: &mut ScanResult) {
-        let is_suppressed = mode == ScanMode::Contents && now < self.catch_up.repairs_suppressed_until;
+        let is_suppressed = is_repair_scan(mode) && now < self.catch_up.repairs_suppressed_until;
         for extent in
             result.extents.iter().filter(|extent| !is_suppressed && extent.content == ExtentContent::Corrupt)
         {
@@ -284,6 +292,7 @@ impl Volume {
             target.advance(env);
             target.get_urgent_deadline(env)
         });
+        self.catch_up.lost_blocks.clear();
         let state = match self.target.as_ref().filter(|target| !target.is_stopped()) {
             Some(target) => target.get_path_state(),
             None if self.is_prepared(context) => PathState::NonOptimized,
@@ -337,8 +346,10 @@ impl Volume {
 
     /// Applies all timeouts. Returns whether any is still running.
     pub fn handle_tick(&mut self, context: &mut Context) -> bool {
-        let is_replaced = self.target.as_ref().is_none_or(|target| target.is_stopped());
-        if self.handoff_deadline.is_some_and(|deadline| is_replaced || context.now >= deadline) {
+        let is_replaced = self
+            .get_target()
+            .is_some_and(|target| target.is_stopped() && target.get_epoch() < self.record.epoch);
+        if is_replaced || self.handoff_deadline.is_some_and(|deadline| context.now >= deadline) {
             self.remove_target(context);
         }
         self.replica.report_progress(context);

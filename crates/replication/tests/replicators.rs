@@ -1,5 +1,9 @@
 //! Three replicators on an instant network: flow control, links, and who may send requests.
 
+#[path = "replicators/corrupt_blocks.rs"]
+mod corrupt_blocks;
+#[path = "replicators/epochs.rs"]
+mod epochs;
 #[path = "replicators/flow_control.rs"]
 mod flow_control;
 #[path = "replicators/waits.rs"]
@@ -87,36 +91,44 @@ fn build_record(id: u64) -> VolumeRecord {
     }
 }
 
+fn build_config() -> ReplicationConfig {
+    ReplicationConfig::new(RunId(1), 0, 1)
+}
+
+fn start_replicator(node: u32, config: ReplicationConfig, store: Store) -> Replicator<Store> {
+    let build_peer = |node| Peer {
+        id: NodeId(node),
+        name: String::new(),
+        run: RunId(1),
+        is_online: true,
+        degradation: None,
+        disks: Default::default(),
+        shard_count: 1,
+        replication_endpoint: Default::default(),
+        nvme_endpoint: Default::default(),
+    };
+    let snapshot = Update {
+        peers: (0..NODE_COUNT).map(|index| build_peer(index).into()).collect(),
+        ..Default::default()
+    };
+    let mut replicator = Replicator::new(config, store);
+    replicator.handle_snapshot(Timestamp::ZERO, NodeId(node), &snapshot);
+    (0..=NODE_COUNT)
+        .for_each(|source| replicator.handle_connection_opened(ConnectionId(source.into()), NodeId(source)));
+    replicator
+}
+
 impl Cluster {
     fn start() -> Self {
-        let build_peer = |node| Peer {
-            id: NodeId(node),
-            name: String::new(),
-            run: RunId(1),
-            is_online: true,
-            degradation: None,
-            disks: Default::default(),
-            shard_count: 1,
-            replication_endpoint: Default::default(),
-            nvme_endpoint: Default::default(),
-        };
-        let snapshot = Update {
-            peers: (0..NODE_COUNT).map(|index| build_peer(index).into()).collect(),
-            ..Default::default()
-        };
+        Self::start_with_config(&build_config())
+    }
+
+    fn start_with_config(config: &ReplicationConfig) -> Self {
         let disks: Vec<_> = (0..NODE_COUNT).map(|_| MemoryDisk::new(1)).collect();
-        let start_replicator = |node: u32| {
-            let store = open_store(&disks[node as usize]);
-            let config = ReplicationConfig::new(RunId(1), 0, 1);
-            let mut replicator = Replicator::new(config, store);
-            replicator.handle_snapshot(Timestamp::ZERO, NodeId(node), &snapshot);
-            (0..=NODE_COUNT).for_each(|source| {
-                replicator.handle_connection_opened(ConnectionId(source.into()), NodeId(source))
-            });
-            replicator
-        };
         let mut cluster = Self {
-            replicators: (0..NODE_COUNT).map(start_replicator).collect(),
+            replicators: (0..NODE_COUNT)
+                .map(|node| start_replicator(node, config.clone(), open_store(&disks[node as usize])))
+                .collect(),
             disks,
             records: [0, 1].map(build_record),
             now: Timestamp::ZERO,
@@ -246,6 +258,16 @@ impl Cluster {
         self.submit_request(node, epoch, 0, operation);
         self.run_for(MILLISECOND);
         self.responses.drain(..).any(|response| response.result.is_ok())
+    }
+
+    /// Runs a request to volume 0 on its target for up to a second, and returns its result if it has one by then.
+    fn run_request(&mut self, operation: HostOperation) -> Option<Result<Bytes, HostError>> {
+        let record = &self.records[0];
+        self.submit_request(record.target_node.0 as usize, record.epoch.0, 0, operation);
+        (0..1000).find_map(|_| {
+            self.run_for(MILLISECOND);
+            self.responses.pop().map(|response| response.result)
+        })
     }
 
     fn move_target(&mut self, node: u32, handoff_node: Option<NodeId>) {
@@ -401,7 +423,7 @@ fn unassigned_replica_is_kept_and_reported() {
         }
 
         let store = open_store(&disk);
-        let mut replicator = Replicator::new(ReplicationConfig::new(RunId(1), 0, 1), store);
+        let mut replicator = Replicator::new(build_config(), store);
         let snapshot = Update::default();
         replicator.handle_snapshot(Timestamp::ZERO, NodeId(0), &snapshot);
         let mut outputs = std::iter::from_fn(|| replicator.poll_output());

@@ -212,6 +212,14 @@ impl World {
         self.wait_for_volume(|volume| volume.target_node == get_node_name(node) && volume.ready)
     }
 
+    /// Requests `replica_count` replicas for the first volume, and waits until it has exactly that many.
+    pub fn set_replica_count(&mut self, replica_count: u8) -> Result<(), Failure> {
+        let request = api::SetVolumeRequest { replicas: Some(replica_count), ..Default::default() };
+        let command = Command::SetVolume { volume: get_volume_name(0), request };
+        self.run_command(|world| world.submit_command(command.clone()))?;
+        self.wait_for_volume(|volume| volume.replicas.len() == usize::from(replica_count))
+    }
+
     /// Applies the operator's override: the first volume continues from its replica on `node`.
     pub fn recover_volume(&mut self, node: usize) -> Result<(), Failure> {
         let request = api::RecoverRequest { from_node: get_node_name(node), accept_data_loss: true };

@@ -88,6 +88,12 @@ impl World {
         self.environment.monitor.allows_data_loss = true;
     }
 
+    /// Fails if any read so far has missed an acknowledged write, also one whose loss was allowed.
+    pub fn check_no_lost_write(&self) -> Result<(), Failure> {
+        let violation = self.environment.monitor.checker.get_summary().violations.first();
+        violation.map_or(Ok(()), |violation| Err(self.build_failure(true, format!("history: {violation:?}"))))
+    }
+
     fn run_recovery_step(&mut self, step: Step) -> Result<(), Failure> {
         let (node_count, allows_loss) =
             (self.environment.settings.node_count, self.environment.monitor.allows_data_loss);

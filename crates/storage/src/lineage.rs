@@ -5,8 +5,11 @@
 
 use voldrain_types::Position;
 
-/// A replica that has missed more epochs is compared by its sequence number alone.
-const MAX_EPOCH_COUNT: usize = 32;
+/// A replica that has missed more epochs is diverged.
+const MAX_EPOCH_COUNT: usize = 256;
+
+/// The limit of release 0.3.0. A lineage of this length may have dropped epochs.
+const MIN_TRUNCATED_EPOCH_COUNT: usize = 32;
 
 /// The last committed position of each recent epoch before the current one, ascending. Release 0.2.0 kept none.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,6 +37,15 @@ impl Lineage {
         let end = self.epoch_ends.get(index).unwrap_or(&committed);
         let is_epoch_omitted = end.epoch > other.epoch && index > 0;
         is_epoch_omitted || other.sequence > end.sequence
+    }
+
+    /// Whether a replica that has committed `other` must not join or supply the log that has reached `committed`:
+    /// that log excludes `other`, or has dropped the epoch that would prove it included.
+    pub fn rejects_position(&self, committed: Position, other: Position) -> bool {
+        let is_unproven = self.epoch_ends.len() >= MIN_TRUNCATED_EPOCH_COUNT
+            && other != Position::default()
+            && other.epoch < self.epoch_ends[0].epoch;
+        is_unproven || self.excludes_position(committed, other)
     }
 }
 
@@ -67,10 +79,12 @@ mod tests {
     }
 
     #[test]
-    fn forgotten_epochs_exclude_no_earlier_position() {
+    fn position_in_a_dropped_epoch_is_rejected_although_not_excluded() {
         let (mut lineage, mut committed) = (Lineage::default(), Position::default());
-        (1..=100).for_each(|epoch| lineage.advance_position(&mut committed, build_position((epoch, epoch))));
+        (1..=1000).for_each(|epoch| lineage.advance_position(&mut committed, build_position((epoch, epoch))));
         assert_eq!(lineage.epoch_ends.len(), MAX_EPOCH_COUNT);
-        assert_eq!(list_excluded(&lineage, committed, &[(1, 1), (1, 90), (90, 90)]), [(1, 90)]);
+        assert_eq!(list_excluded(&lineage, committed, &[(1, 1), (1, 900), (900, 900)]), [(1, 900)]);
+        let is_rejected = |other| lineage.rejects_position(committed, build_position(other));
+        assert_eq!([(0, 0), (1, 1), (900, 900)].map(is_rejected), [false, true, false]);
     }
 }

@@ -2,7 +2,7 @@
 
 use voldrain_schema::Flatten;
 
-use crate::ReplicaId;
+use crate::{Member, ReplicaId};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lifecycle {
@@ -22,6 +22,8 @@ pub enum Lifecycle {
     /// all that remain, and continues although writes may be missing.
     Salvaging {
         uncompared_replicas: Vec<ReplicaId>,
+        /// The former members on offline nodes. The target fences those that it reaches.
+        abandoned_members: Vec<Member>,
     },
 }
 
@@ -38,9 +40,16 @@ impl Lifecycle {
     pub fn get_uncompared_replicas(&self) -> Option<&[ReplicaId]> {
         match self {
             Self::Creating | Self::Active => None,
-            Self::Comparing { uncompared_replicas, .. } | Self::Salvaging { uncompared_replicas } => {
+            Self::Comparing { uncompared_replicas, .. } | Self::Salvaging { uncompared_replicas, .. } => {
                 Some(uncompared_replicas)
             }
+        }
+    }
+
+    pub fn get_abandoned_members(&self) -> &[Member] {
+        match self {
+            Self::Salvaging { abandoned_members, .. } => abandoned_members,
+            Self::Creating | Self::Active | Self::Comparing { .. } => &[],
         }
     }
 
@@ -55,14 +64,17 @@ impl Lifecycle {
     /// A salvage stays one.
     pub fn start_comparison(&mut self, uncompared_replicas: Vec<ReplicaId>) {
         *self = match self {
-            Self::Salvaging { .. } => Self::Salvaging { uncompared_replicas },
+            Self::Salvaging { abandoned_members, .. } => {
+                Self::Salvaging { uncompared_replicas, abandoned_members: std::mem::take(abandoned_members) }
+            }
             _ => Self::Comparing { is_initialized: self.is_initialized(), uncompared_replicas },
         };
     }
 
     /// A volume that is not initialized has acknowledged no write, so it starts again.
-    pub fn start_salvage(&mut self) {
-        let salvaging = Self::Salvaging { uncompared_replicas: Vec::new() };
+    pub fn start_salvage(&mut self, offline_members: &[Member]) {
+        let abandoned_members = [self.get_abandoned_members(), offline_members].concat();
+        let salvaging = Self::Salvaging { uncompared_replicas: Vec::new(), abandoned_members };
         *self = if self.is_initialized() { salvaging } else { Self::Creating };
     }
 
@@ -71,10 +83,10 @@ impl Lifecycle {
     }
 }
 
-/// The released formats have the fields `is_initialized`, `requires_full_comparison`, `is_salvaging` and
-/// `uncompared_replicas`.
+/// The released formats have the fields `is_initialized`, `requires_full_comparison`, `is_salvaging`,
+/// `uncompared_replicas` and `abandoned_members`.
 impl Flatten for Lifecycle {
-    type Parts = (bool, bool, bool, Vec<ReplicaId>);
+    type Parts = (bool, bool, bool, Vec<ReplicaId>, Vec<Member>);
 
     fn split_into_parts(&self) -> Self::Parts {
         let uncompared = self.get_uncompared_replicas();
@@ -83,12 +95,15 @@ impl Flatten for Lifecycle {
             uncompared.is_some(),
             self.is_salvaging(),
             uncompared.unwrap_or_default().to_vec(),
+            self.get_abandoned_members().to_vec(),
         )
     }
 
-    fn join_parts((is_initialized, is_comparing, is_salvaging, uncompared_replicas): Self::Parts) -> Self {
+    fn join_parts(
+        (is_initialized, is_comparing, is_salvaging, uncompared_replicas, abandoned_members): Self::Parts,
+    ) -> Self {
         match (is_initialized, is_comparing, is_salvaging) {
-            (_, _, true) => Self::Salvaging { uncompared_replicas },
+            (_, _, true) => Self::Salvaging { uncompared_replicas, abandoned_members },
             (_, true, false) => Self::Comparing { is_initialized, uncompared_replicas },
             (true, false, false) => Self::Active,
             (false, false, false) => Self::Creating,
@@ -110,8 +125,12 @@ mod tests {
             (Lifecycle::Active, (true, false, false, Vec::new())),
             (compare(false), (false, true, false, replicas())),
             (compare(true), (true, true, false, replicas())),
-            (Lifecycle::Salvaging { uncompared_replicas: replicas() }, (true, true, true, replicas())),
+            (
+                Lifecycle::Salvaging { uncompared_replicas: replicas(), abandoned_members: Vec::new() },
+                (true, true, true, replicas()),
+            ),
         ] {
+            let parts = (parts.0, parts.1, parts.2, parts.3, Vec::new());
             assert_eq!(state.split_into_parts(), parts);
             assert_eq!(Lifecycle::join_parts(parts), state);
         }

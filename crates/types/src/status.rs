@@ -199,6 +199,8 @@ pub struct VerifyReport {
     pub mismatched_block_count: u64,
     /// Blocks that failed their checksum on some replica. Each is queued for repair.
     pub corrupt_block_count: u64,
+    /// Those of the corrupt blocks that failed on every compared replica. Releases before 0.4.0 report 0.
+    pub unrepairable_block_count: u64,
     /// The lowest block index that is mismatched or corrupt.
     pub first_bad_block: Option<u64>,
 }

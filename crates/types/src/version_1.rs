@@ -75,6 +75,7 @@ impl VolumeRecord {
                 self.requires_full_comparison,
                 false,
                 Vec::new(),
+                Vec::new(),
             )),
             rate_limits: Default::default(),
             deferrable_replica: None,

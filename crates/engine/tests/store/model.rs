@@ -82,6 +82,17 @@ impl ModelReplica {
         Some(Self { state, blocks })
     }
 
+    /// Makes `CopySource::covered_through` true: it ends before any write that is later than its copied block.
+    pub fn limit_source_coverage(&self, record: &mut Record) {
+        let Record::Install { extents, source: Some(source), .. } = record else { return };
+        for extent in extents {
+            let stamps = self.blocks.range(extent.blocks.clone()).map(|(_, (stamp, _))| *stamp);
+            if let Some(later) = stamps.filter(|stamp| *stamp > extent.stamp.0).min() {
+                source.covered_through = source.covered_through.min(SequenceNumber(later - 1));
+            }
+        }
+    }
+
     pub fn apply_record(&mut self, record: &Record) {
         self.state.apply(record, |entry| {
             for (block, version) in self.blocks.range_mut(entry.operation.get_blocks()) {

@@ -153,7 +153,8 @@ impl Simulation {
                 model = None;
             }
             Some(model) => {
-                let record = generate_record(&mut self.random, &model.state);
+                let mut record = generate_record(&mut self.random, &model.state);
+                model.limit_source_coverage(&mut record);
                 model.apply_record(&record);
                 is_awaited = !matches!(record, Record::Commit(_));
                 assert_eq!(self.store.submit_record(replica, record), self.last_index);

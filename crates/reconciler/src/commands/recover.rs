@@ -63,6 +63,9 @@ pub fn recover_volume(
     }
     check_recoverable(cluster, volume, source, &abandoned)?;
     members.iter_mut().filter(|member| member.node == source).for_each(|member| member.role = Role::InSync);
+    let offline_members = Vec::from_iter(
+        abandoned.iter().copied().filter(|member| !cluster.nodes[&member.node].is_reachable()),
+    );
     cluster.cancel_move(id);
     cluster.confirm_volume(id);
     cluster.update_volume(id, Priority::Urgent, |record| {
@@ -71,7 +74,7 @@ pub fn recover_volume(
         if is_source_diverged {
             record.history_epoch = Default::default();
         }
-        record.lifecycle.start_salvage();
+        record.lifecycle.start_salvage(&offline_members);
     });
     cluster.start_epoch(id, source, None, Priority::Urgent);
     let message = match cluster.join_node_names(abandoned.iter().map(|member| member.node)) {

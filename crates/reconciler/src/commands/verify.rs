@@ -23,6 +23,8 @@ struct PendingVerification {
     node: NodeId,
     volume: VolumeId,
     deadline: Timestamp,
+    /// It started while `Volume::awaits_verification`.
+    is_awaited: bool,
 }
 
 #[derive(Default)]
@@ -58,10 +60,10 @@ impl Verifications {
             ));
         }
         let node = volume.get_record().target_node;
-        let pending =
-            PendingVerification { command, node, volume: volume_id, deadline: cluster.now + VERIFY_TIMEOUT };
+        let (deadline, is_awaited) = (cluster.now + VERIFY_TIMEOUT, volume.awaits_verification());
+        let pending = PendingVerification { command, node, volume: volume_id, deadline, is_awaited };
         self.0.insert(request_id, pending);
-        let is_deferrable = command.is_none() && !is_verification_overdue(cluster, volume);
+        let is_deferrable = command.is_none() && !is_awaited && !is_verification_overdue(cluster, volume);
         Ok((node, ControllerMessage::Verify { request_id, volume: volume_id, is_deferrable }))
     }
 
@@ -75,7 +77,7 @@ impl Verifications {
         self.0.get(&request_id).filter(|pending| pending.node == node)?;
         let pending = self.0.remove(&request_id)?;
         if let Ok(report) = &result {
-            record_comparison(cluster, pending.volume, report);
+            record_comparison(cluster, &pending, report);
         }
         let id = pending.command?;
         let result = match (cluster.volumes.get(&pending.volume).map(|volume| volume.get_record()), result) {
@@ -136,12 +138,19 @@ impl Verifications {
 }
 
 /// A mismatch stays recorded until a comparison of all replicas finds none.
-fn record_comparison(cluster: &mut ClusterState, id: VolumeId, report: &VerifyReport) {
+fn record_comparison(cluster: &mut ClusterState, pending: &PendingVerification, report: &VerifyReport) {
+    let id = pending.volume;
     let Some(volume) = cluster.volumes.get(&id).filter(|_| !cluster.is_unconfirmed(id)) else { return };
     let mut members = volume.get_record().members.iter().filter(|member| member.is_full());
     let VerifyReport { mismatched_block_count, corrupt_block_count, .. } = *report;
-    if mismatched_block_count > 0 || members.all(|member| report.compared_replicas.contains(&member.replica))
-    {
+    let is_complete = members.all(|member| report.compared_replicas.contains(&member.replica));
+    let is_repaired =
+        corrupt_block_count == 0 || (is_complete && corrupt_block_count == report.unrepairable_block_count);
+    if pending.is_awaited && is_repaired {
+        cluster.observe_volume(id).is_verified_for_one_replica = true;
+        cluster.work.set_timer(id, cluster.now);
+    }
+    if mismatched_block_count > 0 || is_complete {
         let time_ms = cluster.get_unix_time_ms();
         cluster.update_volume_intent(id, Priority::Planned, |stored| {
             (stored.verified_at_ms, stored.mismatched_block_count) = (time_ms, mismatched_block_count);

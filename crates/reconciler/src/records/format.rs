@@ -37,7 +37,7 @@ impl Record {
                 node.feature_level >= PROTECTED_FEATURE_LEVEL && !node.disks.additional.is_empty()
             }
             Self::Host(_) => false,
-            Self::Volume(_) => false,
+            Self::Volume(volume) => !volume.record.lifecycle.get_abandoned_members().is_empty(),
             Self::Rollout(_) => false,
             Self::Deletion(_) | Self::Tombstone(_) => false,
         }

@@ -138,7 +138,13 @@ fn move_target_from_source(cluster: &mut ClusterState, id: VolumeId) {
 /// The record gets a higher replica count only when the replicas exist, so the volume never waits for them.
 fn apply_pending_redundancy(cluster: &mut ClusterState, id: VolumeId) {
     let volume = &cluster.volumes[&id];
-    let Some(pending) = volume.stored.pending_redundancy else { return };
+    if volume.observed.is_verified_for_one_replica && !volume.is_lowering_to_one_replica() {
+        cluster.observe_volume(id).is_verified_for_one_replica = false;
+    }
+    let volume = &cluster.volumes[&id];
+    let Some(pending) = volume.stored.pending_redundancy.filter(|_| !volume.awaits_verification()) else {
+        return;
+    };
     let is_in_sync =
         |member: &&Member| member.role == Role::InSync && is_member_usable(cluster, volume, member);
     let in_sync_count = volume.get_record().members.iter().filter(is_in_sync).count();

@@ -74,6 +74,8 @@ pub(crate) struct VolumeObservation {
     pub unprepared_destination: Option<NodeId>,
     /// Since when its hosts reach another replica and not the target.
     pub unserved_since: Option<Timestamp>,
+    /// A comparison that started during the pending change to one replica has left no block to repair.
+    pub is_verified_for_one_replica: bool,
 }
 
 impl VolumeObservation {
@@ -143,6 +145,17 @@ impl Volume {
 
     pub fn is_diverged(&self, member: &Member) -> bool {
         self.find_replica_status(member).is_some_and(|status| status.is_diverged())
+    }
+
+    /// Whether it is about to keep only one of several replicas.
+    pub fn is_lowering_to_one_replica(&self) -> bool {
+        self.get_record().replica_count > 1
+            && self.stored.pending_redundancy.is_some_and(|pending| pending.replica_count == 1)
+    }
+
+    /// Whether that change waits, because the other replicas may hold the only intact copy of a block.
+    pub fn awaits_verification(&self) -> bool {
+        self.is_lowering_to_one_replica() && !self.observed.is_verified_for_one_replica
     }
 
     pub fn get_record(&self) -> &VolumeRecord {

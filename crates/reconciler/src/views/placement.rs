@@ -151,6 +151,10 @@ pub fn describe_replica_change(cluster: &ClusterState, volume: &Volume) -> Optio
         format!("a replica is moving from {from} to {to}")
     } else if let Some(size_bytes) = stored.pending_size_bytes {
         format!("it grows to {} once each replica is on a node with that much capacity", ByteSize(size_bytes))
+    } else if volume.awaits_verification() {
+        "it keeps one replica once a comparison finds no corrupt block that another could repair; start or delete \
+         the nodes of absent replicas if `voldrain verify` keeps reporting one"
+            .to_owned()
     } else if let Some(pending) = stored.pending_redundancy {
         let cause =
             if volume.placement_failure.for_replica { ", and no node is eligible for one" } else { "" };

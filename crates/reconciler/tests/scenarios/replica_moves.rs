@@ -70,6 +70,15 @@ fn replica_count_changes_without_making_the_volume_unavailable() {
     for (replica_count, min_copies) in [(3, 2), (2, 2), (1, 1)] {
         let request = api::SetVolumeRequest { replicas: Some(replica_count), ..Default::default() };
         model.execute(Command::SetVolume { volume: "volume".into(), request }).unwrap();
+        if replica_count == 1 {
+            for corrupt_block_count in [1, 0] {
+                model.wait_until("a comparison", |model| !model.verify_requests.is_empty());
+                assert_eq!(model.get_volume().replica_count, 2);
+                let (_, request_id) = model.verify_requests.pop().unwrap();
+                let result = Ok(VerifyReport { corrupt_block_count, ..Default::default() });
+                model.send_message(0, NodeMessage::VerifyFinished { request_id, result });
+            }
+        }
         model.wait_until("the replica count", |model| {
             let volume = model.get_volume();
             assert_eq!(volume.health, VolumeHealth::Healthy);

@@ -21,11 +21,12 @@ use voldrain_types::{BLOCK_SIZE, Backoff, Member, ReplicaId, Role, SequenceNumbe
 use self::salvage::Salvage;
 use self::sources::SourceHistory;
 use self::stride::{Stride, find_unrequested_range};
+pub(crate) use self::task::is_repair_scan;
 use self::task::{PendingCopy, Task};
-use crate::Safeguard;
 use crate::context::Context;
 use crate::message::{ScanReply, ScanRequest};
 use crate::replica::Replica;
+use crate::{LinkClass, Safeguard};
 
 /// Further corrupt ranges are found again by the next read or verification.
 const MAX_REPAIR_COUNT: usize = 1024;
@@ -38,6 +39,8 @@ pub(crate) struct CatchUp {
     /// Until then another member's repair starts none here. Otherwise the repairs of a block that is corrupt
     /// on every replica would start each other without end.
     pub repairs_suppressed_until: Timestamp,
+    /// The blocks that repairs have found on no member, since the volume last advanced.
+    pub lost_blocks: Vec<u64>,
     /// Sorted by their first block.
     copies: Vec<PendingCopy>,
     /// Set while copies may run concurrently.
@@ -56,16 +59,27 @@ pub(crate) struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn request_repair(&mut self, blocks: Range<u64>) {
+    /// Returns false if the queue has no room for `blocks`.
+    pub fn request_repair(&mut self, blocks: Range<u64>) -> bool {
         if self.repairs.iter().any(|repair| repair.start <= blocks.start && blocks.end <= repair.end) {
-            return;
+            return true;
         }
         let is_full = self.repairs.len() >= MAX_REPAIR_COUNT;
         match self.repairs.back_mut() {
             Some(last) if last.end == blocks.start => last.end = blocks.end,
-            _ if is_full => {}
+            _ if is_full => return false,
             _ => self.repairs.push_back(blocks),
         }
+        true
+    }
+
+    /// Whether the queue has room for the corrupt blocks of any one read.
+    pub fn has_repair_capacity(&self) -> bool {
+        self.repairs.len() <= MAX_REPAIR_COUNT / 2
+    }
+
+    pub fn is_repairing(&self, blocks: &Range<u64>) -> bool {
+        self.repairs.iter().any(|repair| repair.start < blocks.end && blocks.start < repair.end)
     }
 
     pub fn set_backfilling(&mut self, is_backfilling: bool) {
@@ -132,28 +146,39 @@ impl CatchUp {
         let (task, blocks) = self.select_task(state, record.size_bytes.div_ceil(BLOCK_SIZE as u64))?;
         let (first_block, epoch) = (blocks.start, record.epoch.max(state.fenced_epoch));
         if matches!(task, Task::Repair { .. })
-            && self.sources.is_corrupt_on_full_members(record, replica.id, first_block)
+            && self.sources.is_repair_impossible(record, replica.id, first_block)
         {
             tracing::error!(volume = %record.name, block = first_block, "block is corrupt on every replica");
-            self.sources.forget_failures();
-            self.sources.forget_corrupt_blocks();
+            self.sources = SourceHistory::default();
+            self.lost_blocks.push(first_block);
             self.repairs_suppressed_until = context.now + REPAIR_SUPPRESSION_DURATION;
             advance_first_range(&mut self.repairs, first_block + 1);
             return None;
         }
         let get_rank = |member: &Member| {
+            let link = context.links.get_key(member.node, record.id, LinkClass::Live);
             (
-                !context.links.is_peer_online(member.node),
+                !context.links.is_peer_online(member.node) || context.links.has_failed(link),
                 member.role != Role::InSync,
+                member.replica == replica.id,
                 self.copies.iter().filter(|copy| copy.source == member.replica).count(),
                 member.node == record.target_node,
             )
         };
         let is_corrupt = self.sources.is_corrupt_on_any(first_block);
+        let write = self.sources.get_corrupt_write(first_block);
+        // A member that is not in sync is asked for one stamp, which this replica knows if no other tells it.
+        let needs_stamp = matches!(task, Task::Repair { .. })
+            && write.is_none()
+            && record.members.iter().any(|member| member.role != Role::InSync);
         let candidates = (record.members.iter())
-            .filter(|member| member.replica != replica.id && !self.sources.has_failed(member.replica))
-            .filter_map(|member| Some((member, task.limit_blocks(member, blocks.clone(), is_corrupt)?)));
-        let Some((source, blocks)) = candidates.min_by_key(|(member, _)| get_rank(member)) else {
+            .filter(|member| member.replica != replica.id || (needs_stamp && member.role == Role::InSync))
+            .filter(|member| !self.sources.has_failed(member.replica))
+            .filter_map(|member| {
+                let task = task.adapt_to_source(member, write);
+                Some((member, task, task.limit_blocks(member, blocks.clone(), is_corrupt)?))
+            });
+        let Some((source, task, blocks)) = candidates.min_by_key(|(member, ..)| get_rank(member)) else {
             self.schedule_retry(context.now, task, is_corrupt.then_some(first_block));
             return None;
         };
@@ -200,7 +225,7 @@ impl CatchUp {
                 self.backfill_ranges.push_back(block..block + 1);
             }
             (Task::Backfill { .. }, None) => {}
-            (Task::FillGap { .. } | Task::Repair { .. }, _) => {
+            (Task::FillGap { .. } | Task::Repair { .. } | Task::RepairWrite { .. }, _) => {
                 self.first_gap_block = corrupt_block.map_or(0, |block| block + 1);
             }
         }
@@ -235,9 +260,10 @@ impl CatchUp {
         self.sources.has_session = replica.has_session();
         let is_required = record.iter_required_members().any(|member| member.replica == copy.source);
         let source = reply.as_ref().map(|reply| CopySource {
-            covered_through: match context.config.has_safeguard(Safeguard::LostStampCoverage) {
-                true => reply.covered_through,
-                false => SequenceNumber(u64::MAX),
+            covered_through: match copy.task {
+                _ if !context.config.has_safeguard(Safeguard::LostStampCoverage) => SequenceNumber(u64::MAX),
+                Task::RepairWrite { write, .. } => write.covered_through,
+                _ => reply.covered_through,
             },
             positions: reply.source_positions.iter().copied().chain(reply.committed).collect(),
         });
@@ -255,13 +281,13 @@ impl CatchUp {
         self.backoff.reset();
         self.stride = match copy.task {
             Task::FillGap { .. } => Stride::adapt(self.stride, &copy.blocks, copy.max_bytes, &result),
-            Task::Repair { .. } | Task::Backfill { .. } => None,
+            Task::Repair { .. } | Task::RepairWrite { .. } | Task::Backfill { .. } => None,
         };
         let data_bytes = result.extents.iter().map(Extent::get_data_length).sum::<usize>() as u64;
         let index = replica.submit(context, Record::Install { extents: result.extents, progress, source });
         match copy.task {
             Task::FillGap { .. } => context.statistics.catch_up_bytes += data_bytes,
-            Task::Repair { .. } => {
+            Task::Repair { .. } | Task::RepairWrite { .. } => {
                 context.statistics.repaired_block_count += result.next_block - copy.blocks.start;
                 advance_first_range(&mut self.repairs, result.next_block);
             }

@@ -1,8 +1,16 @@
 //! What the sources of a replica's copies have answered since the last progress.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use voldrain_types::{ReplicaId, SequenceNumber, VolumeRecord};
+use voldrain_types::{Member, ReplicaId, Role, SequenceNumber, VolumeRecord};
+
+/// The latest write of a block that a complete replica has reported corrupt.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct CorruptWrite {
+    pub stamp: SequenceNumber,
+    /// The block has no later write up to this number.
+    pub covered_through: SequenceNumber,
+}
 
 #[derive(Default)]
 pub(super) struct SourceHistory {
@@ -10,10 +18,11 @@ pub(super) struct SourceHistory {
     failed_sources: Vec<ReplicaId>,
     /// Each source that has reported a corrupt block, with that block.
     corrupt_blocks: BTreeSet<(ReplicaId, u64)>,
-    /// Likewise, each that has reported that it lacks the first write of a block's gap.
+    /// Likewise, each that has reported that it lacks the first write of a block's gap, or its `CorruptWrite`.
     lacking_blocks: BTreeSet<(ReplicaId, u64)>,
     /// Those of `corrupt_blocks` whose last read failed, so that they may be intact.
     unreadable_blocks: BTreeSet<(ReplicaId, u64)>,
+    corrupt_writes: BTreeMap<u64, CorruptWrite>,
     /// A target uses the replica. Otherwise the record may be from a restored store, and lack members.
     pub has_session: bool,
 }
@@ -35,12 +44,17 @@ impl SourceHistory {
         self.lacking_blocks.insert((source, block));
     }
 
-    pub fn forget_failures(&mut self) {
-        self.failed_sources.clear();
+    pub fn note_corrupt_write(&mut self, block: u64, write: CorruptWrite) {
+        let latest = self.corrupt_writes.entry(block).or_insert(write);
+        *latest = write.max(*latest);
     }
 
-    pub fn forget_corrupt_blocks(&mut self) {
-        self.corrupt_blocks.clear();
+    pub fn get_corrupt_write(&self, block: u64) -> Option<CorruptWrite> {
+        self.corrupt_writes.get(&block).copied()
+    }
+
+    pub fn forget_failures(&mut self) {
+        self.failed_sources.clear();
     }
 
     pub fn has_failed(&self, source: ReplicaId) -> bool {
@@ -51,21 +65,34 @@ impl SourceHistory {
         self.corrupt_blocks.iter().any(|(_, corrupt_block)| *corrupt_block == block)
     }
 
-    /// Whether every full member other than `destination` has reported `block` corrupt.
-    pub fn is_corrupt_on_full_members(
-        &self,
-        record: &VolumeRecord,
-        destination: ReplicaId,
-        block: u64,
-    ) -> bool {
-        (record.members.iter())
-            .filter(|member| member.replica != destination && member.is_full())
-            .all(|member| self.corrupt_blocks.contains(&(member.replica, block)))
+    /// Whether `member` has reported `block` corrupt or lacking, or is a delta that starts after the write `stamp`.
+    fn lacks_write(&self, member: &Member, block: u64, stamp: SequenceNumber) -> bool {
+        self.corrupt_blocks.contains(&(member.replica, block))
+            || self.lacking_blocks.contains(&(member.replica, block))
+            || member.get_delta_start().is_some_and(|start| start.sequence >= stamp)
     }
 
-    /// Whether every member other than `destination` has reported `block` corrupt or lacking, or is a delta
-    /// that starts after the write `stamp`. An absent or unreadable member may have the last intact copy, and would be
-    /// removed once `destination` is in sync.
+    /// Whether no member other than `destination` can repair `block`. A delta can only if the block's stamp is known.
+    pub fn is_repair_impossible(&self, record: &VolumeRecord, destination: ReplicaId, block: u64) -> bool {
+        let stamp = self.get_corrupt_write(block).map(|write| write.stamp);
+        // The destination is the last to be asked for the stamp.
+        let is_stamp_pending = stamp.is_none()
+            && !self.has_failed(destination)
+            && record
+                .members
+                .iter()
+                .any(|member| member.replica == destination && member.role == Role::InSync);
+        let mut sources = (record.members.iter()).filter(|member| {
+            member.replica != destination && (member.is_full() || member.get_delta_start().is_some())
+        });
+        sources.all(|member| {
+            (member.is_full() || !is_stamp_pending)
+                && self.lacks_write(member, block, stamp.unwrap_or_default())
+        })
+    }
+
+    /// Whether every member other than `destination` lacks the write `stamp` of `block`. An absent or unreadable member
+    /// may have the last intact copy, and would be removed once `destination` is in sync.
     pub fn is_write_lost(
         &self,
         record: &VolumeRecord,
@@ -75,10 +102,10 @@ impl SourceHistory {
     ) -> bool {
         self.has_session
             && self.unreadable_blocks.iter().all(|(_, unreadable_block)| *unreadable_block != block)
-            && record.members.iter().filter(|member| member.replica != destination).all(|member| {
-                self.corrupt_blocks.contains(&(member.replica, block))
-                    || self.lacking_blocks.contains(&(member.replica, block))
-                    || member.get_delta_start().is_some_and(|start| start.sequence >= stamp)
-            })
+            && record
+                .members
+                .iter()
+                .filter(|member| member.replica != destination)
+                .all(|member| self.lacks_write(member, block, stamp))
     }
 }

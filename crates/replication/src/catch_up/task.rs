@@ -1,11 +1,11 @@
-//! The three kinds of copy: what each requests, from which members, and what it accepts of a reply.
+//! The kinds of copy: what each requests, from which members, and what it accepts of a reply.
 
 use std::ops::Range;
 
 use voldrain_storage::{Extent, ExtentContent, Gap, ScanMode, ScanResult};
 use voldrain_types::{Member, Position, ReplicaId, Role, SequenceNumber, VolumeRecord};
 
-use super::sources::SourceHistory;
+use super::sources::{CorruptWrite, SourceHistory};
 use crate::message::{ScanReply, ScanRequest};
 
 #[derive(Clone, Copy)]
@@ -14,12 +14,32 @@ pub(super) enum Task {
     FillGap { after: SequenceNumber, end: Position },
     /// Copies corrupt blocks from a complete replica that has reached `committed`.
     Repair { committed: Position },
+    /// Copies the latest write of one corrupt block from a member that is not in sync, and may lack it.
+    RepairWrite { committed: Position, write: CorruptWrite, accepts_holes: bool },
     /// Copies the writes up to `end`, the start of this delta. No gap records its progress, so one
     /// source must cover all of them.
     Backfill { end: Position },
 }
 
+/// Whether `mode` is that of `Task::Repair` or `Task::RepairWrite`.
+pub(crate) fn is_repair_scan(mode: ScanMode) -> bool {
+    match mode {
+        ScanMode::Changes { after, through } => after.next() == through,
+        _ => mode == ScanMode::Contents,
+    }
+}
+
 impl Task {
+    /// Returns the task with which to ask `source`, given the latest write of the first block if that is corrupt.
+    pub fn adapt_to_source(self, source: &Member, write: Option<CorruptWrite>) -> Self {
+        match (self, write) {
+            (Self::Repair { committed }, Some(write)) if source.role != Role::InSync => {
+                Self::RepairWrite { committed, write, accepts_holes: source.role == Role::Syncing }
+            }
+            _ => self,
+        }
+    }
+
     /// Returns the part of `blocks` that `source` may supply. `is_corrupt` says that some source has
     /// reported the first block corrupt.
     pub fn limit_blocks(self, source: &Member, blocks: Range<u64>, is_corrupt: bool) -> Option<Range<u64>> {
@@ -29,6 +49,7 @@ impl Task {
             Self::Backfill { .. } if source.role != Role::InSync => {
                 is_corrupt.then(|| blocks.start..blocks.start + 1)
             }
+            Self::RepairWrite { .. } => Some(blocks.start..blocks.start + 1),
             _ => Some(blocks),
         }
     }
@@ -37,6 +58,9 @@ impl Task {
         let (mode, known_committed) = match self {
             Self::FillGap { after, end } => (ScanMode::Changes { after, through: end.sequence }, end),
             Self::Repair { committed } => (ScanMode::Contents, committed),
+            Self::RepairWrite { committed, write: CorruptWrite { stamp, .. }, .. } => {
+                (ScanMode::Changes { after: SequenceNumber(stamp.0 - 1), through: stamp }, committed)
+            }
             Self::Backfill { end } => {
                 (ScanMode::Changes { after: SequenceNumber(0), through: end.sequence }, end)
             }
@@ -48,7 +72,7 @@ impl Task {
             max_bytes: max_bytes as u32,
             prefers_hashes: false,
             is_deferrable: false,
-            accepts_holes: false,
+            accepts_holes: matches!(self, Self::RepairWrite { accepts_holes: true, .. }),
         }
     }
 }
@@ -93,7 +117,17 @@ impl PendingCopy {
                 }
                 Some(Gap { blocks: block..result.next_block, after: covered_through.min(end.sequence) })
             }
-            Task::Repair { .. } => None,
+            Task::Repair { .. } => {
+                if let Some(stamp) = corrupt_stamp.filter(|stamp| stamp.0 > 0) {
+                    sources.note_corrupt_write(block, CorruptWrite { stamp, covered_through });
+                }
+                None
+            }
+            Task::RepairWrite { .. } if result.extents.is_empty() && corrupt_stamp.is_none() => {
+                sources.note_lacking_block(self.source, block);
+                return None;
+            }
+            Task::RepairWrite { .. } => None,
             Task::Backfill { end } if covered_through < end.sequence => return None,
             Task::Backfill { .. } => {
                 if let Some(stamp) = corrupt_stamp.filter(|stamp| stamp.0 > 0) {

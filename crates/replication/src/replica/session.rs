@@ -117,12 +117,13 @@ impl Replica {
                 self.submit(context, Record::Truncate(if has_truncation { keep_through } else { last }));
                 self.start_accepting(context, keep_through, complete_at);
             }
+            SessionRequest::MarkDiverged => self.mark_forked(context),
+            // A target of release 0.3.0 leaves the comparison to the replica.
             SessionRequest::Skip { to, lineage, .. }
-                if lineage.excludes_position(to, committed_position)
+                if lineage.rejects_position(to, committed_position)
                     && context.config.has_safeguard(Safeguard::Lineage) =>
             {
-                self.mark_diverged(true);
-                self.revoke_session(context, Revocation::StorageFailed);
+                self.mark_forked(context);
             }
             SessionRequest::Skip { to, delta_start, known_committed, complete_at, lineage }
                 if committed <= to.sequence =>
@@ -229,8 +230,7 @@ impl Replica {
             return;
         };
         if self.has_abandoned_source(context) {
-            self.mark_diverged(true);
-            return self.revoke_session(context, Revocation::StorageFailed);
+            return self.mark_forked(context);
         }
         let Some(state) = self.get_state(context) else { return };
         if state.gaps.is_empty() && state.get_last_position().sequence >= complete_at {

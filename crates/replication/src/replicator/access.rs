@@ -1,13 +1,14 @@
 //! Restricts a node's requests to the volumes of which it is a member, according to the record here.
 //!
 //! A new target may contact a replica before that has the record of its epoch. It was a full member
-//! before, so any full member may claim a later epoch, and no pause waits for a record.
+//! before, so any full member may claim a later epoch, and no pause waits for a record. Only the source of a
+//! switchover opens a session in an earlier one.
 
 use voldrain_storage::ReplicaStore;
 
 use super::Replicator;
 use crate::message::SessionRequest;
-use crate::{ConnectionId, Request};
+use crate::{ConnectionId, Request, Safeguard};
 
 impl<S: ReplicaStore + 'static> Replicator<S> {
     pub(super) fn is_permitted(&self, connection: ConnectionId, request: &Request) -> bool {
@@ -28,6 +29,15 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             return false;
         };
         let record = &volume.record;
+        if let Request::Session { address, body: SessionRequest::Open(_), .. } = request
+            && address.epoch < record.epoch
+            && record.handoff_node != Some(source)
+            && self.context.config.has_safeguard(Safeguard::StartupFence)
+            // The replica refuses this one itself, with the reply that stops a replaced target.
+            && self.context.store.get_state(volume.replica.id).is_some_and(|state| state.fenced_epoch <= address.epoch)
+        {
+            return false;
+        }
         record.find_member(source).is_some_and(|member| match target_epoch {
             Some(epoch) if epoch == record.epoch => source == record.target_node,
             Some(_) => member.is_full(),

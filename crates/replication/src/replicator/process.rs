@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use voldrain_storage::{LogIndex, ReplicaStore, StoreEvent};
 use voldrain_types::{ReplicaId, Timestamp, VolumeId};
 
@@ -138,7 +139,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                 StoreEvent::ReadFinished { tag, result } => {
                     if let Some((id, charge)) = self.context.reads.remove(&tag) {
                         self.context.credits.release(Resource::LocalReads, charge, Some(self.context.now));
-                        self.with_target(id, |target, env| target.handle_read_result(env, tag, result));
+                        self.handle_read_result(id, tag, result);
                     }
                 }
                 StoreEvent::ScanFinished { tag, mut result } => {
@@ -167,6 +168,17 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                 }
                 StoreEvent::Failed { replica, reason } => self.handle_replica_failure(replica, &reason),
             }
+        }
+    }
+
+    fn handle_read_result(&mut self, id: VolumeId, tag: u64, result: Result<Bytes, Vec<u64>>) {
+        let mut failure = None;
+        self.with_target(id, |target, env| {
+            failure =
+                target.handle_read_result(env, tag, result).err().map(|reason| (env.replica.id, reason));
+        });
+        if let Some((replica, reason)) = failure {
+            self.handle_replica_failure(replica, &reason);
         }
     }
 

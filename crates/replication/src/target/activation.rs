@@ -13,8 +13,9 @@ use voldrain_types::{Member, TargetPhase};
 
 use super::log::Log;
 use super::member::{MemberState, SessionState};
-use super::salvage::plan_salvage;
+use super::salvage::{list_forked_replicas, plan_salvage};
 use super::{Admission, Stage, Target, TargetEnv};
+use crate::Safeguard;
 use crate::flow::Class;
 use crate::message::{LogSummary, OpenMode};
 
@@ -66,7 +67,22 @@ impl Target {
             }
         }
         if self.record.is_salvaging() {
-            if have_all_answered && !logs.is_empty() {
+            // A diverged member describes an empty log, and a restart would erase its mark. The new log has no
+            // lineage to mark it again, so the salvage waits until the record drops that member.
+            let has_diverged_member = self.members.iter().any(|member| {
+                member.is_closed()
+                    && member.failed_log.as_ref().is_some_and(|log| !log.has_gaps && !is_usable(log))
+            });
+            if !have_all_answered || logs.is_empty() || has_diverged_member {
+                return;
+            }
+            let mut forked_replicas = list_forked_replicas(&logs);
+            forked_replicas.retain(|_| env.context.config.has_safeguard(Safeguard::Lineage));
+            if !forked_replicas.is_empty() {
+                let is_forked = |member: &&mut MemberState| forked_replicas.contains(&member.record.replica);
+                self.members.iter_mut().filter(is_forked).for_each(|member| member.reject_history(env));
+                self.has_status_change = true;
+            } else {
                 let start;
                 (start, self.salvaged_positions) = plan_salvage(&logs);
                 self.adopt_log(env, Log::new(start, Default::default(), Default::default()));
@@ -87,8 +103,11 @@ impl Target {
             !self.record.requires_full_comparison()
                 && (usable_logs.clone().count() >= 2 || usable_logs.clone().any(|summary| summary.is_trusted))
         };
+        // An old disk can have the latest epoch in its tail, and lack an entry that another member has committed.
+        let candidates =
+            answers.filter(|summary| !logs.iter().any(|(_, other)| summary.lacks_committed(other.committed)));
         let Some(source) =
-            answers.max_by_key(|summary| summary.get_last_position()).filter(|_| is_conclusive)
+            candidates.max_by_key(|summary| summary.get_last_position()).filter(|_| is_conclusive)
         else {
             return;
         };
@@ -131,24 +150,35 @@ impl Target {
         {
             return self.abandon_log(env, summary);
         }
+        if !summary.is_resumed
+            && self.log.lineage.rejects_position(self.log.committed, summary.committed)
+            && env.context.config.has_safeguard(Safeguard::Lineage)
+        {
+            return self.members[index].reject_history(env);
+        }
         let is_salvaged = self.record.is_salvaging()
             && self.salvaged_replicas.contains(&self.members[index].record.replica);
         if is_salvaged && summary.get_last_position().epoch < self.record.epoch {
             // It may be on another disk than the one that was merged. The next epoch merges all members again.
             return self.stop(env);
         }
-        let known_committed =
-            self.record.iter_delta_starts().chain(self.salvaged_positions.iter().copied()).collect();
+        let mut known_committed = summary.list_tail_proofs(&self.log.lineage, self.log.committed);
+        known_committed
+            .extend(self.record.iter_delta_starts().chain(self.salvaged_positions.iter().copied()));
         self.members[index].start_streaming(env, summary, &self.log, known_committed);
     }
 
-    /// Stops, because a member has committed beyond the chosen log. The members that took that log skip to the
-    /// position in `summary`: with this epoch's first entry they would otherwise win the next comparison.
+    /// Stops, because a member has committed beyond the chosen log. The members that lack the position in `summary`
+    /// skip to it: with the first entry of this epoch or an earlier one they would otherwise win the next comparison.
     fn abandon_log(&mut self, env: &mut TargetEnv, summary: &LogSummary) {
         tracing::warn!(volume = %self.record.name, committed = ?summary.committed, "a member has committed beyond this target's log");
         let log = Log::new(summary.committed, summary.lineage.clone(), Default::default());
-        let has_taken_log = |member: &&MemberState| matches!(member.state, SessionState::Streaming { .. });
-        for member in self.members.iter().filter(has_taken_log) {
+        let lacks_position = |member: &&MemberState| match &member.state {
+            SessionState::Streaming { .. } => true,
+            SessionState::Described { summary: other, .. } => other.lacks_committed(summary.committed),
+            SessionState::Closed | SessionState::Opening { .. } => false,
+        };
+        for member in self.members.iter().filter(lacks_position) {
             member.send(env, member.build_skip(&log, Vec::new()));
         }
         env.replica.set_trusted(false);

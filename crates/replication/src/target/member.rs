@@ -397,6 +397,13 @@ impl MemberState {
         };
     }
 
+    /// Ends the session of a member whose history the volume's log does not include.
+    pub fn reject_history(&mut self, env: &mut TargetEnv) {
+        self.send(env, SessionRequest::MarkDiverged);
+        self.send(env, SessionRequest::Close);
+        self.reset(env.context, Some(FailureReason::Refused));
+    }
+
     /// Whether the session has been reset so often that the cause is unlikely to be a race.
     pub fn has_exhausted_retries(&self) -> bool {
         self.backoff.is_at_maximum()

@@ -41,6 +41,8 @@ impl Target {
                 self.members.push(MemberState::new(*listed, record.epoch, env.context.now));
             }
         }
+        self.unfenced_members
+            .retain(|member| record.lifecycle.get_abandoned_members().contains(&member.record));
         self.rate_limiter.set_limits(record.rate_limits);
         env.context.credits.request_schedule(Direction::Write);
         self.record = record;
@@ -62,11 +64,12 @@ impl Target {
             member.try_open(env, mode);
             self.has_status_change = true;
         }
+        self.unfenced_members.iter_mut().for_each(|member| member.try_open(env, OpenMode::Describe));
     }
 
     pub fn handle_session_reply(&mut self, env: &mut TargetEnv, id: SessionId, reply: SessionReply) {
         let Some(index) = self.members.iter().position(|member| member.get_session_id() == Some(id)) else {
-            return;
+            return self.handle_abandoned_reply(env, id, &reply);
         };
         let now = env.context.now;
         let member = &mut self.members[index];

@@ -3,6 +3,7 @@
 //! Handlers only record what happened. `advance` then commits, acknowledges and reports, once for a
 //! whole batch of events.
 
+mod abandoned;
 mod activation;
 mod admission;
 mod env;
@@ -69,6 +70,8 @@ pub(crate) struct Target {
     /// The members whose blocks that salvage merges.
     salvaged_replicas: Vec<ReplicaId>,
     members: Vec<MemberState>,
+    /// The members that the salvage has given up, until they have answered.
+    unfenced_members: Vec<MemberState>,
     queues: HostQueues,
     /// When all members last stalled together, if that is recent.
     shared_stall_at: Option<Timestamp>,
@@ -97,6 +100,10 @@ impl Target {
             salvaged_positions: Vec::new(),
             salvaged_replicas: Vec::new(),
             members: Vec::new(),
+            unfenced_members: (record.lifecycle.get_abandoned_members().iter())
+                .filter(|member| member.node != context.node)
+                .map(|member| MemberState::new(*member, epoch, context.now))
+                .collect(),
             queues: HostQueues::default(),
 
             shared_stall_at: None,
@@ -200,7 +207,7 @@ impl Target {
 
     pub fn handle_link_down(&mut self, env: &mut TargetEnv, key: LinkKey) {
         let is_affected = |member: &&mut MemberState| member.link == Some(key) && !member.is_closed();
-        for member in self.members.iter_mut().filter(is_affected) {
+        for member in self.members.iter_mut().chain(&mut self.unfenced_members).filter(is_affected) {
             member.reset(env.context, Some(FailureReason::Unreachable));
             self.has_status_change = true;
         }
@@ -255,7 +262,7 @@ impl Target {
                 self.commit(env, durable);
             }
             let is_serving = durable.is_some() && !self.is_restoring();
-            if is_serving && self.activation_time.is_none() {
+            if is_serving && self.activation_time.is_none() && !self.awaits_abandoned_member(env) {
                 self.finish_activation(env);
             }
             if admission == Admission::Stalled
@@ -388,6 +395,7 @@ impl Target {
             Stage::Running(_) => self.open_sessions(env),
         }
         let mut is_waiting = self.check_member_timeouts(env);
+        is_waiting |= !self.unfenced_members.is_empty();
         is_waiting |= self.probe_lagging_members(env);
         is_waiting |= self.check_request_timeouts(env);
         let committed = self.log.committed.sequence;

@@ -4,18 +4,36 @@
 //! whatever the others have (`catch_up::salvage`), and the others fill theirs from the target.
 
 use voldrain_storage::SEQUENCE_JUMP;
-use voldrain_types::{Member, Position, SequenceNumber};
+use voldrain_types::{Member, Position, ReplicaId, SequenceNumber};
 
 use crate::message::LogSummary;
+
+/// Returns the members whose committed entries the latest history lacks. Their stamps name other writes.
+pub(super) fn list_forked_replicas(logs: &[(&Member, &LogSummary)]) -> Vec<ReplicaId> {
+    let Some((_, latest)) = logs.iter().max_by_key(|(_, summary)| summary.committed) else {
+        return Vec::new();
+    };
+    let is_forked = |position: Position| {
+        // Such a position is the start of an interrupted salvage, not an entry.
+        let has_skipped = position.sequence.0 > latest.committed.sequence.0 + SEQUENCE_JUMP / 2;
+        !has_skipped && latest.lineage.rejects_position(latest.committed, position)
+    };
+    logs.iter()
+        .filter(|(_, summary)| is_forked(summary.committed))
+        .map(|(member, _)| member.replica)
+        .collect()
+}
 
 /// Returns the position at which the new log starts, and the positions that count as committed.
 ///
 /// A member learns of a commit late, so its tail may hold acknowledged writes. An entry there counts as
-/// committed unless a more advanced member has a say about its number.
+/// committed if another member's lineage includes it, or if no more advanced member has a say about its number.
 pub(super) fn plan_salvage(logs: &[(&Member, &LogSummary)]) -> (Position, Vec<Position>) {
     let find_last_kept = |(_, summary): &(&Member, &LogSummary)| {
-        let advanced_logs =
-            logs.iter().filter(|(_, other)| other.get_last_position() > summary.get_last_position());
+        let advanced_logs = logs.iter().filter(|(_, other)| {
+            other.get_last_position() > summary.get_last_position()
+                && !other.lacks_committed(summary.committed)
+        });
         let limit =
             advanced_logs.map(|(member, _)| member.get_delta_start().unwrap_or_default().sequence).min();
         summary
@@ -30,5 +48,11 @@ pub(super) fn plan_salvage(logs: &[(&Member, &LogSummary)]) -> (Position, Vec<Po
         epoch: last_positions.max().unwrap_or_default().epoch,
         sequence: SequenceNumber(last_sequence.0 + SEQUENCE_JUMP),
     };
-    (start, logs.iter().filter_map(find_last_kept).collect())
+    let mut positions = Vec::from_iter(logs.iter().filter_map(find_last_kept));
+    for (_, summary) in logs {
+        positions.extend(
+            logs.iter().flat_map(|(_, other)| summary.list_tail_proofs(&other.lineage, other.committed)),
+        );
+    }
+    (start, positions)
 }

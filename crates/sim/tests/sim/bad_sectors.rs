@@ -180,3 +180,24 @@ fn recovery_of_a_single_replica_volume_resumes_its_store_without_the_unreadable_
         world.wait_for_healthy_volumes()
     });
 }
+
+#[test]
+fn lowering_to_one_replica_first_repairs_the_replica_that_remains() {
+    check_three_nodes(&[0, 1, 2], |world| {
+        world.run_for(seconds(2))?;
+        corrupt_block(world, 0);
+        world.set_replica_count(1)?;
+        world.run_for(seconds(1))?;
+        read_blocks(world)
+    });
+}
+
+#[test]
+fn block_that_is_corrupt_everywhere_does_not_prevent_lowering_to_one_replica() {
+    check_three_nodes(&[0, 1, 2], |world| {
+        world.run_for(seconds(2))?;
+        (0..3).for_each(|node| corrupt_block(world, node));
+        world.set_replica_count(1)?;
+        write_blocks(world, 0..BLOCK_COUNT)
+    });
+}

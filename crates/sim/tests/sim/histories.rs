@@ -14,7 +14,7 @@ fn list_orphans(world: &World) -> Vec<(String, u64)> {
     world.list_orphans().into_iter().map(|orphan| (orphan.node, orphan.replica_id)).collect()
 }
 
-fn wait_for_orphan(world: &mut World, node: usize) -> Outcome {
+pub fn wait_for_orphan(world: &mut World, node: usize) -> Outcome {
     world.wait_for_healthy_volumes()?;
     world.run_for(seconds(2))?;
     world.compare_replica_contents()?;

@@ -3,6 +3,7 @@
 mod backfill;
 mod bad_sectors;
 mod disk_loss;
+mod forks;
 mod gray_failures;
 mod histories;
 mod host_clones;
@@ -11,6 +12,7 @@ mod noisy_fleet;
 mod overload;
 mod random;
 mod safeguards;
+mod salvage;
 mod scenarios;
 mod script;
 mod silent_nodes;

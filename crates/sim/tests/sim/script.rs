@@ -139,6 +139,11 @@ pub fn write_blocks(world: &mut World, blocks: std::ops::Range<u64>) -> Outcome 
     })
 }
 
+pub fn read_blocks(world: &mut World) -> Outcome {
+    (0..BLOCK_COUNT).for_each(|block| world.submit_request(0, 0, Operation::Read, block));
+    world.wait_for_idle_hosts()
+}
+
 pub fn corrupt_block(world: &mut World, node: usize) {
     let location = world.locate_block(node, CORRUPT_BLOCK).data;
     corrupt_page(world, node, &location);

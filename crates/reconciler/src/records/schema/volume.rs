@@ -60,6 +60,7 @@ define_schema! {
             16 => requires_full_comparison: bool,
             18 => is_salvaging: bool,
             19 => uncompared_replicas: Vec<u64>,
+            80 => abandoned_members: Vec<Member>,
         }
     }
 

@@ -26,6 +26,7 @@ define_schema! {
         5 => Commit(u64),
         6 => Close,
         // 7 is reserved.
+        8 => MarkDiverged,
     }
 
     oneof OpenMode for message::OpenMode {

@@ -1,0 +1,133 @@
+//! A read fails exactly when no replica has one of its blocks.
+
+use std::ops::Range;
+
+use voldrain_disk_io::{AccessKind, Fault};
+use voldrain_engine::BlockLocation;
+
+use super::*;
+
+const BLOCKS_PER_REQUEST: u64 = 256;
+
+fn build_data(blocks: Range<u64>) -> Bytes {
+    Bytes::from_iter(blocks.flat_map(|block| [block as u8 | 1; BLOCK_SIZE]))
+}
+
+fn build_read(blocks: Range<u64>) -> HostOperation {
+    let length_bytes = (blocks.end - blocks.start) as u32 * BLOCK_SIZE as u32;
+    HostOperation::Read { offset_bytes: blocks.start * BLOCK_SIZE as u64, length_bytes }
+}
+
+impl Cluster {
+    /// Writes `blocks` of volume 0, and leaves them in the containers and in no cache.
+    fn store_blocks(&mut self, blocks: Range<u64>) {
+        for start in blocks.clone().step_by(BLOCKS_PER_REQUEST as usize) {
+            let data = build_data(start..blocks.end.min(start + BLOCKS_PER_REQUEST));
+            let write = HostOperation::Write { offset_bytes: start * BLOCK_SIZE as u64, data };
+            assert_eq!(self.run_request(write), Some(Ok(Bytes::new())));
+        }
+        self.run_for(2000 * MILLISECOND);
+        self.replicators.iter_mut().for_each(|replicator| replicator.get_store_mut().request_checkpoint());
+        self.run_for(10 * MILLISECOND);
+        self.replicators.iter_mut().for_each(|replicator| replicator.get_store_mut().evict_caches());
+    }
+
+    fn locate_block(&self, node: usize, block: u64) -> BlockLocation {
+        self.replicators[node].get_store().locate_block(ReplicaId(node as u64), block).unwrap()
+    }
+
+    fn corrupt_block(&self, node: usize, block: u64) {
+        let location = self.locate_block(node, block).data;
+        (0..8)
+            .for_each(|index| self.disks[node].corrupt_bit(&location.file_name, location.offset + index, 0));
+    }
+
+    fn set_role(&mut self, node: usize, role: Role) {
+        let record = &mut self.records[0];
+        (record.members[node].role, record.membership_version) = (role, record.membership_version.next());
+        self.send_records();
+    }
+}
+
+#[test]
+fn reads_succeed_with_more_corrupt_ranges_than_the_repair_queue_holds() {
+    // The window admits all reads at once.
+    let config = ReplicationConfig { min_window_bytes: 8 << 20, ..build_config() };
+    let (mut cluster, request_count) = (Cluster::start_with_config(&config), 32);
+    cluster.store_blocks(0..request_count * BLOCKS_PER_REQUEST);
+    (0..request_count * BLOCKS_PER_REQUEST).step_by(2).for_each(|block| cluster.corrupt_block(0, block));
+    let get_blocks = |tag: u64| tag * BLOCKS_PER_REQUEST..(tag + 1) * BLOCKS_PER_REQUEST;
+    for tag in 0..request_count {
+        let request = HostRequest { tag, ..cluster.build_request(1, 0, build_read(get_blocks(tag))) };
+        cluster.replicators[0].handle_host_request(cluster.now, request);
+    }
+    cluster.run_for(5000 * MILLISECOND);
+    assert_eq!(cluster.responses.len() as u64, request_count);
+    for HostResponse { tag, result } in cluster.responses {
+        assert_eq!(result.map(|data| data == build_data(get_blocks(tag))), Ok(true), "request {tag}");
+    }
+}
+
+#[test]
+fn read_succeeds_while_its_map_page_is_unreadable() {
+    let mut cluster = Cluster::start();
+    cluster.store_blocks(0..8);
+    // The page has a higher stamp than the copy of block 1.
+    cluster.store_blocks(4..8);
+    let leaf = cluster.locate_block(0, 0).leaf;
+    cluster.disks[0].set_bad_sector(&leaf.file_name, leaf.offset);
+    assert_eq!(cluster.run_request(build_read(1..2)), Some(Ok(build_data(1..2))));
+}
+
+#[test]
+fn disk_that_cannot_read_its_repaired_blocks_gives_up_its_target() {
+    let (mut cluster, blocks) = (Cluster::start(), 0..BLOCKS_PER_REQUEST);
+    cluster.store_blocks(blocks.clone());
+    cluster.disks[0].set_fault_rule(|access| (access.kind == AccessKind::Read).then_some(Fault::Fail));
+    assert_eq!(cluster.run_request(build_read(blocks.clone())), Some(Err(HostError::Inaccessible)));
+    cluster.records[0].members[0].role = Role::Stale;
+    cluster.move_target(1, None);
+    assert_eq!(cluster.run_request(build_read(blocks.clone())), Some(Ok(build_data(blocks))));
+}
+
+/// Returns the result of reading block 0 while node 2 is stale, after `rewritten_blocks` were written without it.
+fn read_beside_stale_member(
+    rewritten_blocks: Range<u64>,
+    corrupt_nodes: Range<usize>,
+) -> Option<Result<Bytes, HostError>> {
+    let mut cluster = Cluster::start();
+    cluster.store_blocks(0..2);
+    cluster.set_role(2, Role::Stale);
+    cluster.store_blocks(rewritten_blocks);
+    corrupt_nodes.for_each(|node| cluster.corrupt_block(node, 0));
+    cluster.run_request(READ)
+}
+
+#[test]
+fn read_fails_if_a_stale_member_has_the_block_corrupt_too() {
+    assert_eq!(read_beside_stale_member(1..2, 0..3), Some(Err(HostError::UnrecoverableRead)));
+}
+
+#[test]
+fn read_fails_if_a_stale_member_has_only_an_earlier_write() {
+    assert_eq!(read_beside_stale_member(0..1, 0..2), Some(Err(HostError::UnrecoverableRead)));
+}
+
+#[test]
+fn stale_member_repairs_a_block_of_which_it_has_the_only_intact_copy() {
+    assert_eq!(read_beside_stale_member(1..2, 0..2), Some(Ok(build_data(0..1))));
+}
+
+#[test]
+fn unaligned_write_replaces_a_corrupt_block_that_it_covers() {
+    let mut cluster = Cluster::start();
+    cluster.records[0].logical_block_size = 512;
+    cluster.send_records();
+    cluster.store_blocks(0..3);
+    (0..3).for_each(|node| cluster.corrupt_block(node, 1));
+    let write = HostOperation::Write { offset_bytes: 512, data: vec![8; 2 * BLOCK_SIZE].into() };
+    assert_eq!(cluster.run_request(write), Some(Ok(Bytes::new())));
+    let mut expected = build_data(0..3).to_vec();
+    expected[512..][..2 * BLOCK_SIZE].fill(8);
+    assert_eq!(cluster.run_request(build_read(0..3)), Some(Ok(expected.into())));
+}

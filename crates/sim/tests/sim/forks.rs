@@ -1,0 +1,72 @@
+//! A replica whose committed writes were abandoned is recognized however late it returns, and by a salvage too.
+
+use voldrain_api::Role;
+use voldrain_sim::World;
+
+use crate::histories::wait_for_orphan;
+use crate::script::*;
+
+/// Leaves node 2 without power, with committed writes that the other members have lost.
+fn fork_node_2(world: &mut World) -> Outcome {
+    world.allow_data_loss();
+    (0..2).for_each(|node| world.copy_disk(node));
+    (0..3).try_for_each(|_| write_blocks(world, 0..8))?;
+    world.run_for(seconds(2))?;
+    world.cut_power(2);
+    wait_for_role(world, 2, Role::Stale)?;
+    (0..2).for_each(|node| world.cut_power(node));
+    (0..2).for_each(|node| world.roll_back_disk(node));
+    (0..2).for_each(|node| world.start_node(node));
+    world.run_for(seconds(5))?;
+    world.wait_for_volume(|volume| volume.ready)
+}
+
+fn run_switchovers(world: &mut World, count: usize) -> Outcome {
+    (0..count).try_for_each(|index| world.move_volume(index % 2))
+}
+
+#[test]
+fn forked_member_is_kept_as_an_orphan_after_any_number_of_epochs() {
+    for switchover_count in [40, 300] {
+        let result = run_script(create_settings(0), |world| {
+            fork_node_2(world)?;
+            write_blocks(world, 8..BLOCK_COUNT)?;
+            run_switchovers(world, switchover_count)?;
+            world.start_node(2);
+            wait_for_orphan(world, 2)
+        });
+        result.unwrap_or_else(|failure| panic!("{switchover_count} switchovers: {failure}"));
+    }
+}
+
+#[test]
+fn member_that_has_missed_200_epochs_resynchronizes() {
+    let result = run_script(create_settings(0), |world| {
+        world.kill_node(2);
+        wait_for_role(world, 2, Role::Stale)?;
+        write_blocks(world, 0..8)?;
+        run_switchovers(world, 200)?;
+        world.start_node(2);
+        wait_for_role(world, 2, Role::InSync)?;
+        assert_eq!(world.list_orphans().len(), 0);
+        Ok(())
+    });
+    result.unwrap_or_else(|failure| panic!("{failure}"));
+}
+
+#[test]
+fn salvage_does_not_merge_a_forked_member_that_no_target_has_contacted() {
+    check_script(|world| {
+        fork_node_2(world)?;
+        // The abandoned writes of these blocks have higher stamps.
+        write_blocks(world, 0..8)?;
+        world.run_for(seconds(2))?;
+        (0..2).for_each(|node| world.cut_power(node));
+        (1..3).for_each(|node| world.start_node(node));
+        world.run_for(seconds(15))?;
+        world.recover_volume(1)?;
+        read_blocks(world)?;
+        world.check_no_lost_write()?;
+        wait_for_orphan(world, 2)
+    });
+}

@@ -1,0 +1,11 @@
+# Lowering to one replica deleted the only intact copies of a block
+
+**Found by** a model that tested the production part: `production/lowering-to-one-replica-keeps-corrupt-copy`. The block then failed with a media error.
+
+**Cause.** Nothing read the replica that became the last one.
+
+**Fix.** The change stays pending until a comparison that started after the request finds no corrupt block, apart from those that are corrupt on every full replica. A new leader compares again. A mismatch does not block it, because lowering is the remedy for one.
+
+**Cost.** The command reads every replica once, or twice after a repair. A corrupt block beside an absent replica makes it wait.
+
+**Tests.** `lowering_to_one_replica_first_repairs_the_replica_that_remains` and `block_that_is_corrupt_everywhere_does_not_prevent_lowering_to_one_replica` in the simulator.
