@@ -1,5 +1,6 @@
 //! The CSI Node service. Its state is the kernel's: devices in sysfs, and mounts.
 
+mod formatting;
 mod host;
 mod mounts;
 mod registration;

@@ -1,24 +1,19 @@
-//! File systems and mounts. Every function blocks, and can be repeated after an interruption.
+//! Mounts. Every function blocks, and can be repeated after an interruption.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Read};
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Command, Output};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use procfs::process::{MountInfo, Process};
 use rustix::mount::{UnmountFlags, unmount};
 
+use super::formatting::prepare_file_system;
 use crate::csi::FileSystem;
 
-/// The exit code with which blkid reports that it found no signature.
-const BLKID_NOT_FOUND: i32 = 2;
-/// Exit codes of e2fsck below this mean that the file system is, or was made, consistent.
-const E2FSCK_UNCORRECTED: i32 = 4;
-const PROBED_BYTES: usize = 1 << 20;
-
-fn run_program(command: &mut Command, is_success: impl Fn(i32) -> bool) -> Result<Output> {
+pub(super) fn run_program(command: &mut Command, is_success: impl Fn(i32) -> bool) -> Result<Output> {
     let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
     let message =
         String::from_utf8_lossy(if output.stderr.is_empty() { &output.stdout } else { &output.stderr });
@@ -31,7 +26,7 @@ fn run_program(command: &mut Command, is_success: impl Fn(i32) -> bool) -> Resul
     Ok(output)
 }
 
-fn run_checked(command: &mut Command) -> Result<()> {
+pub(super) fn run_checked(command: &mut Command) -> Result<()> {
     run_program(command, |code| code == 0).map(drop)
 }
 
@@ -96,19 +91,6 @@ pub fn remove_mount_point(path: &Path) -> Result<()> {
     }
 }
 
-/// Returns the type of the signature or partition table on `device`.
-fn probe_device(device: &Path) -> Result<Option<String>> {
-    // blkid reports an unreadable device like an empty one.
-    (File::open(device).and_then(|mut file| file.read_exact(&mut vec![0; PROBED_BYTES])))
-        .with_context(|| format!("cannot read {}", device.display()))?;
-    let mut command = Command::new("blkid");
-    command
-        .args(["--probe", "--match-tag", "TYPE", "--match-tag", "PTTYPE", "--output", "value"])
-        .arg(device);
-    let output = run_program(&mut command, |code| code == 0 || code == BLKID_NOT_FOUND)?;
-    Ok(output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned()))
-}
-
 /// Mounts `device`, after creating the file system if the device has no signature of any kind.
 pub fn mount_device(device: &Path, path: &Path, file_system: FileSystem, flags: &[String]) -> Result<()> {
     if is_mounted(path, device)? {
@@ -116,19 +98,7 @@ pub fn mount_device(device: &Path, path: &Path, file_system: FileSystem, flags: 
     }
     unmount_all(path)?;
     let (name, is_read_only) = (file_system.get_name(), flags.iter().any(|flag| flag == "ro"));
-    match (probe_device(device)?, file_system) {
-        (Some(found), _) if found != name => bail!("the volume holds {found:?}, and {name} was requested"),
-        (None, _) if is_read_only => bail!("the volume has no file system, and is requested read-only"),
-        // A new volume holds no blocks to discard.
-        (None, FileSystem::Ext4) => {
-            run_checked(Command::new("mkfs.ext4").args(["-q", "-m0", "-Enodiscard"]).arg(device))?
-        }
-        (None, FileSystem::Xfs) => run_checked(Command::new("mkfs.xfs").args(["-q", "-K"]).arg(device))?,
-        (Some(_), FileSystem::Ext4) if !is_read_only => {
-            run_program(Command::new("e2fsck").arg("-p").arg(device), |code| code < E2FSCK_UNCORRECTED)?;
-        }
-        (Some(_), _) => {}
-    }
+    prepare_file_system(device, file_system, is_read_only)?;
     // XFS refuses the UUID of a dead mount that a process still holds.
     let own_flags = if file_system == FileSystem::Xfs { "nouuid" } else { "defaults" };
     let options = [&[own_flags.to_owned()], flags].concat().join(",");

@@ -197,6 +197,8 @@ impl Guard {
                 .map(str::to_owned)
                 .collect(),
             is_retired: storage_node.is_some_and(|node| node.state == api::NodeState::Retired),
+            is_deletion_unsafe: self.is_leaving(node)
+                && (self.is_store_node(node) || storage_node.is_some_and(|node| node.replica_count > 0)),
         }
     }
 

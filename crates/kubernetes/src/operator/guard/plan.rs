@@ -1,6 +1,7 @@
 //! Decides which guard pods a storage node needs, and when its drain labels may be removed.
 //!
-//! Invariant: a node has a guard that blocks `kubectl drain`, or it is retired under one of our labels.
+//! Invariant: a node has a guard that blocks `kubectl drain`, or it is retired under one of our labels and,
+//! if it is marked for deletion, has nothing to lose.
 //!
 //! Each guard has a drain label of its own, which the first attempt to evict it adds. That makes the guard
 //! *used*. A label is removed only after an unused guard is in place and the node is then seen uncordoned.
@@ -38,6 +39,8 @@ pub struct NodeState {
     /// The guards whose labels the node has. Empty if voldrain does not answer.
     pub used_ids: Vec<String>,
     pub is_retired: bool,
+    /// It is marked for deletion, and has a replica or the control store. A retirement is not enough for that.
+    pub is_deletion_unsafe: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,7 +60,8 @@ fn derive_guard_id(node: &NodeState) -> String {
 
 pub fn plan_actions(node: &NodeState) -> Vec<Action> {
     let is_used = |guard: &GuardState| node.used_ids.contains(&guard.id);
-    let is_drained = node.is_cordoned && node.is_retired && !node.used_ids.is_empty();
+    let is_drained =
+        node.is_cordoned && node.is_retired && !node.is_deletion_unsafe && !node.used_ids.is_empty();
     let (exited, guards): (Vec<_>, Vec<_>) =
         node.guards.iter().partition(|guard| guard.phase == GuardPhase::Exited);
     let mut actions: Vec<_> = exited.iter().map(|guard| Action::DeleteGuard(guard.id.clone())).collect();
@@ -111,6 +115,14 @@ mod tests {
         ] {
             assert!(matches!(plan_actions(&node)[..], [Action::CreateGuard(_)]));
         }
+    }
+
+    #[test]
+    fn a_drained_node_is_guarded_again_while_its_deletion_would_lose_something() {
+        let mut node = NodeState { is_deletion_unsafe: true, ..build_drained_node() };
+        assert!(matches!(plan_actions(&node)[..], [Action::CreateGuard(_)]));
+        node.guards = vec![build_guard("old", GuardPhase::Running, false)];
+        assert_eq!(plan_actions(&node), [Action::CreateBudget("old".into())]);
     }
 
     #[test]
