@@ -11,4 +11,4 @@ cause is that multi-threaded emulation ran stale code while the kernel patched i
 
 One passing run does not show that the crash is gone.
 
-**Open: the emulated network card can hang.** Once, under Linux 6.1, `fio_and_postgres_survive_a_rollout_and_a_killed_target` timed out with all four controllers reconnecting. The guest reported `virtio_net: TX timeout` for nine minutes, so it could reach no node. The cause was not traced, and one repetition passed.
+**Open: the emulated network card can hang.** Once, under Linux 6.1, `fio_and_postgres_survive_a_rollout_and_a_killed_target` timed out with all four controllers reconnecting. The guest reported `virtio_net: TX timeout` for nine minutes, so it could reach no node. The cause was not traced, and one repetition passed. The likely cause is a lost notification, which stops a queue for good with `event_idx`, and only until the next packet without it. The guests now run with `event_idx=off`. The hang is too rare for the runs since to prove that.

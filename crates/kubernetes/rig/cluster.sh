@@ -132,6 +132,6 @@ start_guest() {
         -append "console=ttyS0 loglevel=3 panic=-1 mitigations=off tsc=reliable no_timer_check NODE_NAME=$name NODE_ADDRESS=192.0.2.${HOST_NUMBERS[$name]}" \
         -drive "file=$RIG/guest.img,format=raw,if=virtio,snapshot=on" \
         -virtfs "local,mount_tag=share,security_model=none,path=$RIG/share" \
-        -device "virtio-net-pci,netdev=outer,romfile=,mac=$(format_mac_address "$name")" \
+        -device "virtio-net-pci,netdev=outer,romfile=,event_idx=off,mac=$(format_mac_address "$name")" \
         -netdev "tap,id=outer,ifname=$name,script=no,downscript=no") >"$RIG/$name-qemu.log" 2>&1 &
 }

@@ -51,5 +51,12 @@ async fn check_store(name: &str, shared_volumes: &[&str]) {
         events.iter().any(|event| event.kind == "switchover" && event.volume.as_deref() == Some("database"))
     );
 
+    // From this release on, a store without its watermark file may be a restored one.
+    if name == "0.3.0" {
+        client
+            .recover_store(&RecoverStoreRequest { assume_current: true, ..Default::default() })
+            .await
+            .unwrap();
+    }
     assert!(client.delete_volume("database", &DeleteVolumeQuery { force: true }).await.unwrap().existed);
 }

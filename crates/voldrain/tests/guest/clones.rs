@@ -35,7 +35,8 @@ fn second_machine_is_refused_until_the_first_loses_power(kernel: Kernel) {
 }
 
 fn count_live_controllers(guest: &mut Guest) -> usize {
-    guest.run("cat /sys/class/nvme/*/state").matches("live").count()
+    // A controller may disappear after the glob, and is not live then.
+    guest.run("cat /sys/class/nvme/*/state 2>/dev/null || true").matches("live").count()
 }
 
 /// Both guests have one source address, because QEMU translates theirs.

@@ -95,7 +95,8 @@ impl Guest {
                 "-virtfs",
                 &(format_export("binary", Path::new(BINARY).parent().unwrap()) + ",readonly=on"),
             ])
-            .args(["-device", "virtio-net-pci,netdev=outer,romfile=", "-netdev"])
+            // With `event_idx`, one lost notification stops a queue for good.
+            .args(["-device", "virtio-net-pci,netdev=outer,romfile=,event_idx=off", "-netdev"])
             .arg(format!(
                 "user,id=outer,ipv6=off,net=127.0.0.0/24,host=127.0.0.1{}",
                 forwarding.unwrap_or_default()
