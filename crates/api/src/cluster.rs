@@ -184,7 +184,9 @@ impl Event {
 pub enum Condition {
     /// Each volume is `ready`. Completes a create, apply, grow, attach, detach or recover.
     VolumesReady { volumes: Vec<String> },
-    /// The volume is `ready` with its target on `node`.
+    /// The volume is `ready`, or would be without its pending growth. Completes an attach or a detach.
+    VolumeServing { volume: String },
+    /// The volume serves with its target on `node`.
     VolumeMoved { volume: String, node: String },
     /// The volume has no planned move: it has either moved, or its move was abandoned.
     MoveEnded { volume: String },

@@ -48,6 +48,9 @@ pub struct Attachment {
 pub struct Volume {
     pub name: String,
     pub size_bytes: u64,
+    /// The size to which it grows once its replicas are on nodes with that capacity.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pending_size_bytes: Option<u64>,
     pub epoch: u64,
     pub target_node: String,
     pub replicas: Vec<Replica>,
@@ -68,7 +71,7 @@ pub struct Volume {
     pub replica_count: u8,
     pub min_copies: u8,
     pub health: VolumeHealth,
-    /// The target serves in `epoch`, and every online member has applied the latest attachments.
+    /// The target serves in `epoch`, and every online member has applied the latest attachments. No growth is pending.
     pub ready: bool,
     /// The destination of a planned move that is not complete.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -77,6 +80,17 @@ pub struct Volume {
     /// What the volume waits for, and what to do next.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub message: Option<String>,
+}
+
+impl Volume {
+    /// Returns the condition that completes a change other than a growth, and so waits for none.
+    pub fn build_serving_condition(&self) -> crate::Condition {
+        match self.pending_size_bytes {
+            Some(_) => crate::Condition::VolumeServing { volume: self.name.clone() },
+            // A controller that reports no pending size may not know the other condition.
+            None => crate::Condition::VolumesReady { volumes: vec![self.name.clone()] },
+        }
+    }
 }
 
 /// A size in bytes. Also read from a string such as `64MiB`.
@@ -120,6 +134,28 @@ pub struct VolumeSpec {
     /// Host NQNs to attach. Other attachments are kept, so a second host is `unsafe` unless the volume is shared.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hosts: Vec<String>,
+    /// The controller sets it from the call and the caller's role.
+    #[serde(skip)]
+    pub update_scope: UpdateScope,
+}
+
+/// What a `VolumeSpec` may do to a volume that exists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum UpdateScope {
+    Nothing,
+    SizeAndHosts,
+    #[default]
+    Everything,
+}
+
+/// The parameters of `POST /v1/volumes`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct CreateVolumeQuery {
+    /// Refuses to change a volume that exists.
+    #[serde(default)]
+    pub create_only: bool,
 }
 
 /// `POST /v1/apply`, and the format of `voldrain apply -f`. An invalid entry refuses all of it.

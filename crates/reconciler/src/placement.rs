@@ -8,11 +8,12 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use voldrain_types::{DiskKey, Member, MemberKind, NodeId, ReplicaId, Role, VolumeId};
 
+use crate::lost_members::is_member_lost;
 use crate::state::{ClusterState, Node, Volume};
 
 const SAMPLE_SIZE: usize = 16;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Placement {
     pub size_bytes: u64,
     /// A lower bound on the part of `size_bytes` that was never written, and is not copied.
@@ -219,12 +220,7 @@ pub fn build_placement(
     let is_peer = |member: &&Member| {
         let node = &cluster.nodes[&member.node];
         match is_full {
-            true => {
-                member.is_full()
-                    && !node.is_rebuild_due()
-                    && !node.is_disk_abandoned(member.disk)
-                    && !node.record.is_evacuating
-            }
+            true => member.is_full() && !is_member_lost(cluster, volume, member),
             false => member.role != Role::Stale && !node.is_offline() && !node.is_retiring(),
         }
     };
@@ -272,6 +268,12 @@ pub fn place_member(
     let path_nodes = host.map(|attachment| cluster.publisher.list_path_nodes(attachment.host));
     match find_best_node(cluster, &placement, &reservations, path_nodes.into_iter().flatten()) {
         Some((node, 0)) => Some(node),
-        _ => choose_node(cluster, &placement, &reservations),
+        _ => {
+            // A growth that lacks capacity must not keep the volume from its redundancy.
+            let smaller = (placement.size_bytes > record.size_bytes)
+                .then(|| Placement { size_bytes: record.size_bytes, ..placement.clone() });
+            choose_node(cluster, &placement, &reservations)
+                .or_else(|| choose_node(cluster, &smaller?, &reservations))
+        }
     }
 }

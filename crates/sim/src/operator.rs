@@ -29,6 +29,7 @@ pub struct VolumeShape {
 impl VolumeShape {
     pub(crate) fn build_spec(&self, index: usize) -> api::VolumeSpec {
         api::VolumeSpec {
+            update_scope: Default::default(),
             name: get_volume_name(index),
             size: api::Size(VOLUME_BYTES),
             replicas: Some(self.replica_count),

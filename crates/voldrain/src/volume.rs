@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use voldrain_api::{
     ApplyRequest, AttachRequest, Client, Condition, DetachRequest, ErrorKind, GrowRequest, MoveRequest,
-    SetVolumeRequest, Size, VolumeSpec,
+    SetVolumeRequest, Size, UpdateScope, Volume, VolumeSpec,
 };
 
 use crate::context::{Context, WaitOptions, parse_size};
@@ -178,6 +178,7 @@ pub struct SpecArguments {
 impl From<SpecArguments> for VolumeSpec {
     fn from(arguments: SpecArguments) -> Self {
         Self {
+            update_scope: UpdateScope::Nothing,
             name: arguments.name,
             size: arguments.size,
             replicas: arguments.replicas,
@@ -199,7 +200,7 @@ impl VolumeCommand {
         match self {
             Self::Create(CreateCommand::Volume { spec, wait }) => {
                 let spec = VolumeSpec::from(spec);
-                // The API would grow an existing volume of that name, and attach the hosts to it.
+                // A controller of 0.3.0 ignores its `update_scope`, and would change an existing volume of that name.
                 let plan = client.apply(&ApplyRequest { volumes: vec![spec.clone()], dry_run: true }).await;
                 let differs = match plan {
                     // It has another host.
@@ -218,7 +219,8 @@ impl VolumeCommand {
             }
             Self::Grow { volume, size, wait } => {
                 client.grow_volume(&volume, &GrowRequest { size }).await?;
-                print_ready_volume(context, client, &wait, &volume).await
+                wait_until_ready(client, &wait, vec![volume.clone()]).await?;
+                context.output.print_row(&client.get_volume(&volume).await?)
             }
             Self::Set(SetCommand::Volume {
                 name,
@@ -241,8 +243,7 @@ impl VolumeCommand {
             }
             Self::Attach { volume, host, wait } => {
                 client.attach(&volume, &AttachRequest { host_nqn: host }).await?;
-                wait_until_ready(client, &wait, vec![volume.clone()]).await?;
-                let volume = client.get_volume(&volume).await?;
+                let volume = wait_until_serving(client, &wait, &volume).await?;
                 context.output.print(&volume, || format_rows(&volume.attachments))
             }
             Self::Detach { volume, host, force, wait } => {
@@ -273,8 +274,13 @@ pub async fn print_ready_volume(
     wait: &WaitOptions,
     name: &str,
 ) -> Result<()> {
-    wait_until_ready(client, wait, vec![name.to_owned()]).await?;
-    context.output.print_row(&client.get_volume(name).await?)
+    context.output.print_row(&wait_until_serving(client, wait, name).await?)
+}
+
+async fn wait_until_serving(client: &Client, wait: &WaitOptions, name: &str) -> Result<Volume> {
+    let condition = client.get_volume(name).await?.build_serving_condition();
+    wait.wait_until(client, condition, &format!("volume {name} to take I/O")).await?;
+    Ok(client.get_volume(name).await?)
 }
 
 async fn wait_until_ready(client: &Client, wait: &WaitOptions, volumes: Vec<String>) -> Result<()> {

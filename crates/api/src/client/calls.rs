@@ -108,7 +108,8 @@ impl Client {
     }
 
     pub async fn create_volume(&self, spec: &VolumeSpec) -> Result<Volume> {
-        self.post_json(&["volumes"], spec).await
+        let query = CreateVolumeQuery { create_only: spec.update_scope == UpdateScope::Nothing };
+        self.call_route(Method::POST, &["volumes"], |request| request.query(&query).json(spec)).await
     }
 
     /// Splits a request above the size limit, and then validates every part before it applies any.

@@ -11,7 +11,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderName, HeaderValue, Method, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use voldrain_api::{ApiError, ErrorKind};
+use voldrain_api::{ApiError, ErrorKind, UpdateScope};
 use voldrain_transport::Identity;
 
 use super::error::HttpError;
@@ -35,6 +35,16 @@ pub enum Caller {
     Certified(Identity),
 }
 
+impl Caller {
+    /// `apply` must not change the settings for which `set volume` needs an admin.
+    pub fn get_update_scope(&self) -> UpdateScope {
+        match check_role(self, Permission::Admin) {
+            Ok(()) => UpdateScope::Everything,
+            Err(_) => UpdateScope::SizeAndHosts,
+        }
+    }
+}
+
 impl std::fmt::Display for Caller {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
@@ -49,13 +59,24 @@ pub async fn guard_request(Extension(caller): Extension<Caller>, request: Reques
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let required = classify_request(&method, uri.path());
     let permission = check_origin(&caller, &request).and_then(|()| check_role(&caller, required));
-    let mut response = match permission {
-        Ok(()) => next.run(request).await,
-        Err(message) => HttpError(ApiError::new(ErrorKind::PermissionDenied, message)).into_response(),
+    let is_logged = !matches!(required, Permission::Public | Permission::Read) && caller != Caller::Anonymous;
+    let respond = async move {
+        let response = match permission {
+            Ok(()) => next.run(request).await,
+            Err(message) => HttpError(ApiError::new(ErrorKind::PermissionDenied, message)).into_response(),
+        };
+        if is_logged {
+            tracing::info!(%caller, %method, path = uri.path(), status = response.status().as_u16(), "API request");
+        }
+        response
     };
-    if !matches!(required, Permission::Public | Permission::Read) && caller != Caller::Anonymous {
-        tracing::info!(%caller, %method, path = uri.path(), status = response.status().as_u16(), "API request");
-    }
+    // The server drops this future when the client disconnects, and the command takes effect all the same.
+    let mut response = match is_logged {
+        true => tokio::spawn(respond).await.unwrap_or_else(|error| {
+            HttpError(ApiError::new(ErrorKind::Unavailable, error.to_string())).into_response()
+        }),
+        false => respond.await,
+    };
     response
         .headers_mut()
         .extend(RESPONSE_HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));

@@ -90,7 +90,7 @@ impl ServerState {
 /// A request's access to the leader. Refuses the request on a standby.
 pub struct LeaderAccess {
     pub leader: LeaderHandle,
-    actor: String,
+    pub caller: Caller,
 }
 
 impl FromRequestParts<ServerState> for LeaderAccess {
@@ -98,7 +98,7 @@ impl FromRequestParts<ServerState> for LeaderAccess {
 
     async fn from_request_parts(parts: &mut Parts, state: &ServerState) -> Result<Self, HttpError> {
         let caller = parts.extensions.get::<Caller>().expect("the connection sets the caller");
-        Ok(Self { leader: state.get_leader()?, actor: caller.to_string() })
+        Ok(Self { leader: state.get_leader()?, caller: caller.clone() })
     }
 }
 
@@ -113,7 +113,7 @@ impl LeaderAccess {
     pub async fn execute_command(&self, command: Command) -> Result<Reply, ApiError> {
         // The duration of a comparison follows the volume's size.
         let has_timeout = !matches!(command, Command::Verify { .. });
-        let execution = self.leader.execute_command(self.actor.clone(), command);
+        let execution = self.leader.execute_command(self.caller.to_string(), command);
         if !has_timeout {
             return execution.await;
         }

@@ -101,9 +101,9 @@ async fn drain_nodes(access: LeaderAccess, Body(request): Body<DrainRequest>) ->
     responses((status = OK, body = Vec<Drain>)))]
 async fn get_drains(access: LeaderAccess, Body(request): Body<DrainStatusRequest>) -> HttpResult<Vec<Drain>> {
     check_limit("the node count", request.nodes.len(), limits::MAX_NODES_PER_REQUEST)?;
-    access
-        .read_state(move |state| request.nodes.iter().map(|node| state.reconciler.get_drain(node)).collect())
-        .await
+    let (mut nodes, mut seen_nodes) = (request.nodes, std::collections::HashSet::new());
+    nodes.retain(|node| seen_nodes.insert(node.clone()));
+    access.read_state(move |state| nodes.iter().map(|node| state.reconciler.get_drain(node)).collect()).await
 }
 
 /// Plan a drain without starting it

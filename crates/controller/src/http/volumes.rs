@@ -43,9 +43,15 @@ async fn list_volumes(
 }
 
 /// Create a volume, or bring an existing one to this specification
-#[utoipa::path(post, path = "/v1/volumes", tag = "volumes", request_body = VolumeSpec,
+#[utoipa::path(post, path = "/v1/volumes", tag = "volumes", params(CreateVolumeQuery), request_body = VolumeSpec,
     responses((status = OK, body = Volume)))]
-async fn create_volume(access: LeaderAccess, Body(spec): Body<VolumeSpec>) -> HttpResult<Volume> {
+async fn create_volume(
+    access: LeaderAccess,
+    Parameters(query): Parameters<CreateVolumeQuery>,
+    Body(mut spec): Body<VolumeSpec>,
+) -> HttpResult<Volume> {
+    spec.update_scope =
+        if query.create_only { UpdateScope::Nothing } else { access.caller.get_update_scope() };
     let name = spec.name.clone();
     access.execute_command(Command::Apply(ApplyRequest { volumes: vec![spec], dry_run: false })).await?;
     get_volume(access, Name(name)).await
@@ -54,7 +60,11 @@ async fn create_volume(access: LeaderAccess, Body(spec): Body<VolumeSpec>) -> Ht
 /// Create, grow and attach many volumes
 #[utoipa::path(post, path = "/v1/apply", tag = "volumes", request_body = ApplyRequest,
     responses((status = OK, body = ApplyResult)))]
-async fn apply_volumes(access: LeaderAccess, Body(request): Body<ApplyRequest>) -> HttpResult<ApplyResult> {
+async fn apply_volumes(
+    access: LeaderAccess,
+    Body(mut request): Body<ApplyRequest>,
+) -> HttpResult<ApplyResult> {
+    request.volumes.iter_mut().for_each(|spec| spec.update_scope = access.caller.get_update_scope());
     respond_to_command!(access, Command::Apply(request), Applied)
 }
 

@@ -194,3 +194,27 @@ async fn stalled_node_and_unread_watch_delay_no_other_request() {
     assert_condition(&cluster.client, Condition::VolumesReady { volumes: vec!["bystander".to_owned()] })
         .await;
 }
+
+#[tokio::test]
+async fn only_one_of_two_concurrent_creations_with_different_sizes_succeeds() {
+    let cluster = TestCluster::start(3).await;
+    let build_spec = |size_bytes| VolumeSpec {
+        size: Size(size_bytes),
+        update_scope: UpdateScope::Nothing,
+        ..build_volume_spec("v")
+    };
+    let (small, large) = (build_spec(4 << 20), build_spec(8 << 20));
+    let results = tokio::join!(cluster.client.create_volume(&small), cluster.client.create_volume(&large));
+    let ((Ok(volume), Err(error)) | (Err(error), Ok(volume))) = results else { panic!("{results:?}") };
+    assert_eq!(error.get_kind(), Some(ErrorKind::Conflict));
+    let repeated = cluster.client.create_volume(&build_spec(volume.size_bytes)).await.unwrap();
+    assert_eq!((repeated.uuid, repeated.size_bytes), (volume.uuid, volume.size_bytes));
+}
+
+#[tokio::test]
+async fn repeated_node_name_counts_once_in_a_drain_status() {
+    let cluster = TestCluster::start(2).await;
+    let body = r#"{"nodes": ["node-1", "node-0", "node-1"]}"#;
+    let (_, response) = cluster.send_raw("POST /v1/drain-status", &[JSON_TYPE], body).await;
+    assert_eq!(response.matches("\"node\":").count(), 2, "{response}");
+}

@@ -193,3 +193,25 @@ async fn host_secret_appears_in_no_response() {
         assert!(status == 200 && !body.contains(KEY_TEXT), "{path}");
     }
 }
+
+#[tokio::test]
+async fn volumes_role_grows_and_attaches_by_manifest_but_changes_no_setting() {
+    let cluster = SecureCluster::start().await;
+    let credentials = cluster.load_credentials("node/node-0");
+    let _node = EmulatedNode::start("node-0", &[cluster.controller.node_address], Some(credentials));
+    let client = cluster.build_client("volumes/csi");
+    wait_for_online_nodes(&client, 1).await;
+    let spec = VolumeSpec { replicas: Some(1), max_iops: Some(100), ..build_volume_spec("v") };
+    client.create_volume(&spec).await.unwrap();
+    let larger = VolumeSpec { size: Size(spec.size.0 * 2), ..spec.clone() };
+    assert_eq!(client.create_volume(&larger).await.unwrap().size_bytes, larger.size.0);
+    for changed in
+        [VolumeSpec { shared: Some(true), ..larger.clone() }, VolumeSpec { max_iops: Some(0), ..larger }]
+    {
+        let request = ApplyRequest { volumes: vec![changed.clone()], dry_run: false };
+        for error in [client.apply(&request).await.err(), client.create_volume(&changed).await.err()] {
+            assert_eq!(error.and_then(|error| error.get_kind()), Some(ErrorKind::PermissionDenied));
+        }
+        cluster.build_client("admin/operator").apply(&request).await.unwrap();
+    }
+}

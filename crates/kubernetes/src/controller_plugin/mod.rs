@@ -83,7 +83,10 @@ impl ControllerService {
     }
 
     async fn wait_until_ready(&self, volume: &api::Volume) -> Result<(), Status> {
-        let condition = Condition::VolumesReady { volumes: vec![volume.name.clone()] };
+        self.wait_for_condition(volume, volume.build_serving_condition()).await
+    }
+
+    async fn wait_for_condition(&self, volume: &api::Volume, condition: Condition) -> Result<(), Status> {
         let result = self.client.wait_until(&condition, READY_TIMEOUT).await.map_err(convert_error)?;
         if result.satisfied {
             return Ok(());
@@ -167,6 +170,7 @@ impl controller_server::Controller for ControllerService {
             name,
             size: api::Size(sizes.preferred_bytes),
             shared: Some(accesses.iter().any(Access::is_shared)),
+            update_scope: api::UpdateScope::Nothing,
             ..parse_parameters(&request.parameters)?
         };
         let volume = match ignore_missing(self.client.get_volume(&spec.name).await.map_err(convert_error))? {
@@ -250,7 +254,8 @@ impl controller_server::Controller for ControllerService {
             volume =
                 self.client.grow_volume(&request.volume_id, &grow_request).await.map_err(convert_error)?;
         }
-        self.wait_until_ready(&volume).await?;
+        self.wait_for_condition(&volume, Condition::VolumesReady { volumes: vec![volume.name.clone()] })
+            .await?;
         // For raw block too, so that the claim shows the new size only once the host has seen it.
         let capacity_bytes = volume.size_bytes as i64;
         Ok(Response::new(ControllerExpandVolumeResponse { capacity_bytes, node_expansion_required: true }))

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
 use voldrain_api::limits::check_limit;
-use voldrain_api::{ApiError, ApplyRequest, ApplyResult, ErrorKind, VolumeSpec, limits};
+use voldrain_api::{ApiError, ApplyRequest, ApplyResult, ErrorKind, UpdateScope, VolumeSpec, limits};
 use voldrain_types::{
     Attachment, BLOCK_SIZE, Epoch, Lifecycle, MemberKind, MembershipVersion, NodeId, Role, VolumeId,
     VolumeRecord,
@@ -17,9 +17,12 @@ use super::replicas::{DEFAULT_MIN_COPIES, validate_redundancy};
 use super::writers::{check_writers, list_attached_nqns, set_shared};
 use super::{Accepted, PendingReply, Reply};
 use crate::RecordKey;
+use crate::disks::views::list_disk_statuses;
 use crate::placement::{Location, Placement, Reservations, choose_node};
 use crate::replica_moves::{build_move_placement, list_nodes_without_space};
-use crate::state::{ClusterState, MAX_VOLUMES_PER_HOST, Priority, describe_disk, generate_uuid};
+use crate::state::{
+    ClusterState, MAX_VOLUMES_PER_HOST, Priority, describe_disk, generate_uuid, get_disk_name,
+};
 use crate::validation::{
     check_nodes_decided, check_schedulable, find_node, reject_argument, validate_host_nqn, validate_name,
     validate_size,
@@ -94,12 +97,31 @@ fn is_attached(cluster: &ClusterState, id: VolumeId, nqn: &str) -> bool {
     cluster.index.host_names.get(nqn).is_some_and(|&host| cluster.volumes[&id].get_record().is_attached(host))
 }
 
+fn has_settings(record: &VolumeRecord, spec: &VolumeSpec) -> bool {
+    spec.shared.is_none_or(|is_shared| is_shared == record.is_shared)
+        && merge_rate_limits(record.rate_limits, spec) == record.rate_limits
+}
+
 fn is_satisfied(cluster: &ClusterState, id: VolumeId, spec: &VolumeSpec) -> bool {
     let record = cluster.volumes[&id].get_record();
     record.size_bytes == spec.size.0
-        && spec.shared.is_none_or(|is_shared| is_shared == record.is_shared)
-        && merge_rate_limits(record.rate_limits, spec) == record.rate_limits
+        && has_settings(record, spec)
         && spec.hosts.iter().all(|nqn| is_attached(cluster, id, nqn))
+}
+
+fn check_update_scope(cluster: &ClusterState, id: VolumeId, spec: &VolumeSpec) -> Result<(), ApiError> {
+    match spec.update_scope {
+        UpdateScope::Nothing if !is_satisfied(cluster, id, spec) => Err(ApiError::new(
+            ErrorKind::Conflict,
+            "it exists with another size, other hosts or other settings",
+        )),
+        UpdateScope::SizeAndHosts if !has_settings(cluster.volumes[&id].get_record(), spec) => {
+            let message =
+                "only an admin may change `shared`, `max_iops` or `max_bandwidth` of a volume that exists";
+            Err(ApiError::new(ErrorKind::PermissionDenied, message))
+        }
+        UpdateScope::Nothing | UpdateScope::SizeAndHosts | UpdateScope::Everything => Ok(()),
+    }
 }
 
 fn plan_step<'a>(
@@ -114,6 +136,7 @@ fn plan_step<'a>(
     check_limit("the number of hosts", spec.hosts.len(), limits::MAX_HOSTS_PER_VOLUME)?;
     check_limit("the number of replica nodes", spec.replica_nodes.len(), limits::MAX_REPLICA_COUNT.into())?;
     let existing = cluster.index.volume_names.get(&spec.name).copied();
+    existing.map_or(Ok(()), |id| check_update_scope(cluster, id, spec))?;
     let mut host_count = existing.map_or(0, |id| cluster.volumes[&id].get_record().attachments.len());
     for nqn in BTreeSet::from_iter(&spec.hosts) {
         validate_host_nqn(nqn)?;
@@ -165,6 +188,17 @@ fn plan_update(
     for member in record.members.iter().filter(|member| member.is_full() || member.is_backfilling()) {
         let Err(error) = reserve_capacity(cluster, Location::of_member(member), growth_bytes, claims) else {
             continue;
+        };
+        let node = &cluster.nodes[&member.node];
+        let mut statuses = list_disk_statuses(cluster, node).into_iter();
+        let fault = statuses
+            .find(|status| status.path == get_disk_name(node, member.disk))
+            .and_then(|status| status.message);
+        let error = match fault.filter(|_| node.get_disk_space(member.disk).is_none()) {
+            Some(fault) => {
+                ApiError::new(ErrorKind::Conflict, format!("{} {fault}", describe_disk(node, member.disk)))
+            }
+            None => error,
         };
         // The replica moves first, so some other node must have the capacity.
         let mut placement = build_move_placement(cluster, &cluster.volumes[&id], member.node);

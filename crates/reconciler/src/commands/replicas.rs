@@ -9,7 +9,7 @@ use super::{Accepted, Reply, accept_volume};
 use crate::Redundancy;
 use crate::placement::{Reservations, choose_node, find_best_node};
 use crate::replica_moves::background::BackgroundMoves;
-use crate::replica_moves::{build_move_placement, can_move_replica, move_replica};
+use crate::replica_moves::{build_move_placement, can_move_replica_from, move_replica};
 use crate::state::ClusterState;
 use crate::validation::{check_nodes_decided, check_schedulable, find_node, find_volume, reject_argument};
 use crate::views::blockers::describe_volume;
@@ -72,7 +72,7 @@ pub fn request_replica_move(
         return refuse(ErrorKind::Conflict, "that node has none");
     } else if requested.is_some_and(has_member) {
         return refuse(ErrorKind::Conflict, "the destination has one already");
-    } else if !can_move_replica(volume) {
+    } else if !can_move_replica_from(volume, source) {
         let cause = describe_volume(cluster, volume);
         // Only an operator removes a label, so a client must not repeat the request.
         let is_retired = |node| cluster.nodes[node].record.iter_retire_labels().next().is_some();
@@ -117,6 +117,9 @@ pub fn rebalance_replicas(
     let total_bytes = moves.iter().map(|planned| planned.size_bytes).sum();
     if !request.dry_run {
         cluster.record.is_balancing_replicas = true;
+        for id in cluster.index.node_ids.clone() {
+            cluster.observe_node(id).is_excluded_from_balancing = !cluster.nodes[&id].is_schedulable();
+        }
         let message = format!("moving about {} replicas of {}", moves.len(), ByteSize(total_bytes));
         cluster.log_event("rebalance", Some(actor), None, None, message);
     }

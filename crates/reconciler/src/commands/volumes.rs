@@ -56,7 +56,16 @@ pub fn grow_volume(
     name: String,
     request: &api::GrowRequest,
 ) -> Result<Accepted, ApiError> {
-    apply_to_existing(cluster, actor, find_volume(cluster, &name)?, |spec| spec.size = request.size)
+    let id = find_volume(cluster, &name)?;
+    let accepted = apply_to_existing(cluster, actor, id, |spec| spec.size = request.size)?;
+    if let Some(pending) =
+        cluster.volumes[&id].stored.pending_size_bytes.filter(|&size| size > request.size.0)
+    {
+        cluster.update_volume_intent(id, Priority::Command, |stored| stored.pending_size_bytes = None);
+        let message = format!("cancelled the growth to {}", bytesize::ByteSize(pending));
+        cluster.log_event("grow", Some(actor), None, Some(id), message);
+    }
+    Ok(accepted)
 }
 
 pub fn set_volume(

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use voldrain_types::{DiskKey, Member, NodeId, Timestamp, VolumeId};
 
-use crate::moves::destinations::{is_movable, list_destinations};
+use crate::drain::blockers::{BlockerCause, find_move_blocker};
+use crate::moves::destinations::choose_stable_destination;
 use crate::moves::start_move;
-use crate::placement::{Placement, Reservations};
-use crate::replica_moves::{can_move_replica, start_replica_move};
+use crate::placement::{Placement, Reservations, find_best_node};
+use crate::replica_moves::{build_move_placement, can_move_replica_from, start_replica_move};
 use crate::state::{ClusterState, MoveReason, Node, Volume};
 
 const MAX_MOVES_PER_NODE: usize = 4;
@@ -50,6 +51,7 @@ pub fn find_other_disk(node: &Node, volume: &Volume, member: &Member) -> Option<
 /// Whether `member` leaves its disk for another one of its node.
 pub fn is_relocating(node: &Node, volume: &Volume, member: &Member) -> bool {
     node.observed.relocating_replica == Some(member.replica)
+        && member.node != volume.get_record().target_node
         && node.record.evacuating_disks.contains(&member.disk)
         && node.is_schedulable()
         && find_other_disk(node, volume, member).is_some()
@@ -67,7 +69,7 @@ fn evacuate_disks(cluster: &mut ClusterState, id: NodeId) -> bool {
     let may_relocate = node.is_schedulable() && !cluster.iter_node_volumes(node).any(is_rebuilding);
     let leaving = || cluster.iter_node_volumes(node).filter(is_leaving);
     let mut move_count = leaving().filter(|volume| volume.stored.replica_move.is_some()).count();
-    let waiting = leaving().filter(|volume| can_move_replica(volume) && !is_rebuilding(volume));
+    let waiting = leaving().filter(|volume| can_move_replica_from(volume, id) && !is_rebuilding(volume));
     let mut unplaced = Vec::new();
     for volume in Vec::from_iter(waiting.map(|volume| volume.get_record().id)) {
         if move_count >= MAX_MOVES_PER_NODE {
@@ -82,9 +84,36 @@ fn evacuate_disks(cluster: &mut ClusterState, id: NodeId) -> bool {
         || (may_relocate && unplaced.into_iter().any(|volume| start_relocation(cluster, id, volume)))
 }
 
-pub fn has_spare_copy(volume: &Volume) -> bool {
-    let record = volume.get_record();
-    record.replica_count > record.min_copies.max(2)
+/// Returns why the replica of `volume` on an evacuated disk of `node` can neither move nor be relocated.
+pub fn find_disk_evacuation_blocker(
+    cluster: &ClusterState,
+    volume: &Volume,
+    node: &Node,
+) -> Option<BlockerCause> {
+    let (placement, reservations) =
+        (build_move_placement(cluster, volume, node.record.id), Reservations::default());
+    let can_take =
+        |&id: &NodeId| find_best_node(cluster, &placement, &reservations, [id].into_iter()).is_some();
+    match cluster.index.node_ids.iter().any(can_take) {
+        true => None,
+        false => find_relocation_blocker(cluster, volume, node),
+    }
+}
+
+fn find_relocation_blocker(cluster: &ClusterState, volume: &Volume, node: &Node) -> Option<BlockerCause> {
+    let (record, id) = (volume.get_record(), node.record.id);
+    let member = record.find_member(id).expect("the volume is indexed");
+    if record.replica_count <= record.min_copies.max(2) || find_other_disk(node, volume, member).is_none() {
+        Some(BlockerCause::NoReplicaNode)
+    } else if let Some(other) =
+        record.members.iter().find(|other| !cluster.nodes[&other.node].is_schedulable())
+    {
+        Some(BlockerCause::WaitingForNode(other.node))
+    } else if record.target_node == id {
+        find_move_blocker(cluster, volume, |_| false)
+    } else {
+        None
+    }
 }
 
 /// Returns whether it moved the volume's target away, or has `membership` replace its replica.
@@ -92,21 +121,17 @@ fn start_relocation(cluster: &mut ClusterState, id: NodeId, volume_id: VolumeId)
     let volume = &cluster.volumes[&volume_id];
     let record = volume.get_record();
     let member = *record.find_member(id).expect("the volume is indexed");
-    let is_quiet = record.members.iter().all(|member| cluster.nodes[&member.node].is_schedulable());
-    if !is_quiet || !has_spare_copy(volume) || find_other_disk(&cluster.nodes[&id], volume, &member).is_none()
-    {
+    // A move could put the target on a replica that is being relocated, which then never leaves.
+    let is_busy = volume.is_move_in_progress()
+        || record.members.iter().any(|other| is_relocating(&cluster.nodes[&other.node], volume, other));
+    if is_busy || find_relocation_blocker(cluster, volume, &cluster.nodes[&id]).is_some() {
         return false;
     }
     if record.target_node != id {
         cluster.observe_node(id).relocating_replica = Some(member.replica);
         cluster.work.mark_dirty(volume_id);
-    } else if !volume.is_move_in_progress() {
-        let destinations =
-            list_destinations(cluster, volume).into_iter().filter(|_| is_movable(cluster, volume));
-        let Some(node) = destinations.min_by_key(|node| cluster.nodes[node].get_projected_target_count())
-        else {
-            return false;
-        };
+    } else {
+        let Some(node) = choose_stable_destination(cluster, volume) else { return false };
         start_move(cluster, volume_id, node, MoveReason::Rebalance);
     }
     true

@@ -6,10 +6,10 @@ use voldrain_types::{AdditionalDisk, DiskKey, FoundDisk, MAX_ADDITIONAL_DISK_COU
 
 use super::additional::{check_found_disk, find_admitted_path, find_outdated_node, is_displaced};
 use super::claims::Mismatch;
-use super::evacuation::{find_other_disk, has_spare_copy};
-use crate::placement::{Reservations, find_best_node, get_placeable_disk_bytes};
-use crate::replica_moves::build_move_placement;
+use crate::drain::blockers::{BlockerCause, iter_blocker_causes};
+use crate::placement::get_placeable_disk_bytes;
 use crate::state::{ClusterState, Node, get_disk_name};
+use crate::views::blockers::build_blocker;
 
 const HUNG_MESSAGE: &str = "hangs, so it gets no new work";
 
@@ -151,31 +151,28 @@ pub fn list_additional_disk_warnings(cluster: &ClusterState, node: &Node) -> Vec
             Some(format!("the disk {} of node {} {}", status.path, status.node, status.message?))
         }));
     }
-    let blocked = node
-        .record
-        .evacuating_disks
-        .iter()
-        .filter_map(|disk| describe_blocked_evacuation(cluster, node, *disk));
-    warnings.into_iter().chain(blocked).collect()
+    warnings.into_iter().chain(describe_blocked_evacuation(cluster, node)).collect()
 }
 
-/// Names the first volume of the disk, if it has no destination. The others may have one.
-fn describe_blocked_evacuation(cluster: &ClusterState, node: &Node, disk: DiskKey) -> Option<String> {
-    let id = node.record.id;
-    let (volume, member) = cluster.iter_node_volumes(node).find_map(|volume| {
-        let member = volume.get_record().find_member(id).filter(|member| member.disk == disk)?;
-        volume.stored.replica_move.is_none().then_some((volume, member))
+/// Names the first blocker. `get drains` has all.
+fn describe_blocked_evacuation(cluster: &ClusterState, node: &Node) -> Option<String> {
+    if node.record.evacuating_disks.is_empty() {
+        return None;
+    }
+    let (volume, cause, disk) = iter_blocker_causes(cluster, node).find_map(|(volume, cause)| {
+        let disk = volume.get_record().find_member(node.record.id)?.disk;
+        node.record.evacuating_disks.contains(&disk).then_some((volume, cause, disk))
     })?;
-    let (placement, nodes) =
-        (build_move_placement(cluster, volume, id), cluster.index.node_ids.iter().copied());
-    let has_destination = find_best_node(cluster, &placement, &Reservations::default(), nodes).is_some()
-        || (has_spare_copy(volume) && find_other_disk(node, volume, member).is_some());
-    (!has_destination).then(|| {
-        format!(
-            "the evacuation of the disk {} of node {} waits, because no schedulable node can take the replica of volume {}",
-            get_disk_name(node, disk),
-            node.record.name,
-            volume.get_record().name
-        )
-    })
+    let name = &volume.get_record().name;
+    let cause = match cause {
+        BlockerCause::NoReplicaNode => {
+            format!(", because no schedulable node can take the replica of volume {name}")
+        }
+        _ => format!(" for volume {name}: {}", build_blocker(cluster, volume, cause).message),
+    };
+    Some(format!(
+        "the evacuation of the disk {} of node {} waits{cause}",
+        get_disk_name(node, disk),
+        node.record.name
+    ))
 }

@@ -1,10 +1,13 @@
 //! Finds what keeps each volume on a draining node. Views put these causes into words.
 
 use voldrain_api::VolumeHealth;
-use voldrain_types::{HostId, Member, NodeId, Role, TargetPhase};
+use voldrain_types::{HostId, Member, NodeId, Role, TargetPhase, VolumeId};
 
+use crate::disks::evacuation::find_disk_evacuation_blocker;
+use crate::lost_members::is_member_lost;
 use crate::moves::destinations::can_host_target;
 use crate::redundancy::is_ephemeral_disk_needed;
+use crate::replica_moves::can_move_replica_from;
 use crate::state::{ClusterState, MoveStage, Node, Volume};
 
 /// Why a volume does not leave a draining node.
@@ -15,34 +18,51 @@ pub(crate) enum BlockerCause {
     NoDeltaNode,
     NoReplicaNode,
     EphemeralDisk(NodeId),
-    HostHasNoPath { host: HostId, destination: NodeId },
+    HostHasNoPath {
+        host: HostId,
+        destination: NodeId,
+    },
     DestinationNotPrepared(NodeId),
     DestinationNotResponding(NodeId),
     WaitingForResync(NodeId),
     WaitingForCopy(NodeId),
+    /// A label or a fault of this node keeps one of the volume's replicas from catching up or moving.
+    WaitingForNode(NodeId),
+    /// Nothing is in progress, and no other cause applies. The volume's own message says what it waits for.
+    Pending,
 }
 
-/// Returns the blocker of each volume that keeps `node` from being drained, retired or evacuated.
+fn is_drain_pending(node: &Node, id: VolumeId) -> bool {
+    node.index.pending_moves.contains(&id) || node.index.pending_retirements.contains(&id)
+}
+
+/// Returns the volumes that keep `node` from being drained, retired or evacuated, or one of its disks from that.
+pub fn iter_remaining_volumes<'a>(
+    cluster: &'a ClusterState,
+    node: &'a Node,
+) -> impl Iterator<Item = &'a Volume> {
+    let record = &node.record;
+    let is_leaving = node.is_draining() || !record.evacuating_disks.is_empty();
+    is_leaving.then(|| cluster.iter_node_volumes(node)).into_iter().flatten().filter(|volume| {
+        let member = volume.get_record().find_member(record.id);
+        record.is_evacuating
+            || is_drain_pending(node, volume.get_record().id)
+            || member.is_some_and(|member| record.evacuating_disks.contains(&member.disk))
+    })
+}
+
+/// Returns the blocker of each remaining volume. One has none only while a move, a copy or a commit is under way.
 pub fn iter_blocker_causes<'a>(
     cluster: &'a ClusterState,
     node: &'a Node,
 ) -> impl Iterator<Item = (&'a Volume, BlockerCause)> {
-    let (moves, retirements) = (&node.index.pending_moves, &node.index.pending_retirements);
-    let drain_blockers = moves.union(retirements).filter_map(|id| {
-        let volume = &*cluster.volumes[id];
-        Some((volume, find_blocker_cause(cluster, volume, node.record.id)?))
-    });
-    let evacuated = node.record.is_evacuating.then(|| cluster.iter_node_volumes(node)).into_iter().flatten();
-    let evacuation_blockers = evacuated.filter_map(|volume| {
-        let id = volume.get_record().id;
-        let cause = match volume.health {
-            _ if moves.contains(&id) || retirements.contains(&id) => return None,
-            VolumeHealth::Unavailable => BlockerCause::VolumeUnavailable,
-            _ => volume.placement_failure.for_replica.then_some(BlockerCause::NoReplicaNode)?,
+    iter_remaining_volumes(cluster, node).filter_map(|volume| {
+        let cause = match is_drain_pending(node, volume.get_record().id) {
+            true => find_blocker_cause(cluster, volume, node.record.id),
+            false => find_evacuation_blocker(cluster, volume, node),
         };
-        Some((volume, cause))
-    });
-    drain_blockers.chain(evacuation_blockers)
+        Some((volume, cause?))
+    })
 }
 
 /// Whether nothing that is in progress can take another volume off `node`.
@@ -89,16 +109,95 @@ fn find_blocker_cause(cluster: &ClusterState, volume: &Volume, node: NodeId) -> 
     }
     let is_target_draining = cluster.nodes[&record.target_node].is_draining();
     let move_blocker = is_target_draining.then(|| find_move_blocker(cluster, volume, |_| false)).flatten();
-    if record.target_node == node {
+    let cause = if record.target_node == node {
         move_blocker.or(volume.placement_failure.for_replica.then_some(BlockerCause::NoDestination))
     } else if volume.placement_failure.for_delta {
-        Some(BlockerCause::NoDeltaNode)
+        let returning = record.members.iter().find(|member| is_catching_up(cluster, volume, member));
+        Some(returning.map_or(BlockerCause::NoDeltaNode, |member| build_copy_blocker(volume, member)))
     } else if record.members.iter().all(|member| member.role != Role::Syncing)
-        && is_ephemeral_disk_needed(cluster, volume, node)
+        && is_ephemeral_disk_needed(cluster, volume, &[node])
     {
         Some(BlockerCause::EphemeralDisk(node))
     } else {
         move_blocker.filter(|cause| matches!(cause, BlockerCause::WaitingForCopy(_)))
+    };
+    cause.or_else(|| find_stall_cause(cluster, volume, node))
+}
+
+fn find_evacuation_blocker(cluster: &ClusterState, volume: &Volume, node: &Node) -> Option<BlockerCause> {
+    let (record, id) = (volume.get_record(), node.record.id);
+    let is_absent = |member: &&Member| {
+        member.node != id
+            && member.is_full()
+            && member.role == Role::Stale
+            && !is_catching_up(cluster, volume, member)
+            && !is_member_lost(cluster, volume, member)
+    };
+    if volume.health == VolumeHealth::Unavailable {
+        Some(BlockerCause::VolumeUnavailable)
+    } else if volume.placement_failure.for_replica {
+        Some(BlockerCause::NoReplicaNode)
+    } else if let Some(member) = record.members.iter().find(is_absent) {
+        Some(BlockerCause::WaitingForNode(member.node))
+    } else if !node.record.is_evacuating && can_move_replica_from(volume, id) {
+        find_disk_evacuation_blocker(cluster, volume, node)
+    } else {
+        find_stall_cause(cluster, volume, id)
+    }
+}
+
+/// Whether the full `member` is syncing, or only waits for its turn to.
+fn is_catching_up(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
+    let node = &cluster.nodes[&member.node];
+    member.is_full()
+        && member.role != Role::InSync
+        && node.is_healthy()
+        && !node.is_retiring()
+        && node.is_disk_working(member.disk)
+        && !volume.has_storage_failed(member)
+        && !is_failing(cluster, volume, member.node)
+}
+
+/// Whether the volume's member on `node` has failed again after it was given another chance.
+fn is_failing(cluster: &ClusterState, volume: &Volume, node: NodeId) -> bool {
+    volume.observed.get_member_failures(node).count_failures(cluster.now) > 1
+}
+
+fn build_copy_blocker(volume: &Volume, member: &Member) -> BlockerCause {
+    match volume.is_unfinished(member) {
+        true => BlockerCause::WaitingForCopy(member.node),
+        false => BlockerCause::WaitingForResync(member.node),
+    }
+}
+
+/// The last resort for a volume that remains on `node`. Returns `None` only on evidence of progress.
+fn find_stall_cause(cluster: &ClusterState, volume: &Volume, node: NodeId) -> Option<BlockerCause> {
+    let record = volume.get_record();
+    let target = &cluster.nodes[&record.target_node];
+    let is_copying = |member: &Member| {
+        member.node != node
+            && (member.role == Role::Syncing
+                || member.is_backfilling()
+                || is_catching_up(cluster, volume, member))
+            && cluster.nodes[&member.node].is_healthy()
+            && !is_failing(cluster, volume, member.node)
+            && !volume.find_replica_status(member).is_some_and(|status| status.has_no_source())
+    };
+    let mut failed_nodes = volume.observed.member_failures.iter().map(|&(failed, _)| failed);
+    let has_recovered = |id| record.find_member(id).is_some_and(|member| member.role.is_required());
+    if !target.is_reachable() || target.is_unable_to_save() {
+        Some(BlockerCause::WaitingForNode(record.target_node))
+    } else if record.members.iter().any(is_copying) {
+        None
+    } else if let Some(id) =
+        failed_nodes.find(|&id| id != node && is_failing(cluster, volume, id) && !has_recovered(id))
+    {
+        Some(BlockerCause::DestinationNotResponding(id))
+    } else {
+        let is_changing = volume.is_move_in_progress()
+            || volume.get_current_status().is_none()
+            || !cluster.can_write_planned_change();
+        (!is_changing).then_some(BlockerCause::Pending)
     }
 }
 
@@ -128,9 +227,7 @@ pub fn find_move_blocker(
         BlockerCause::HostHasNoPath { host, destination: member.node }
     } else if member.role == Role::InSync || !cluster.nodes[&member.node].is_healthy() {
         BlockerCause::DestinationNotResponding(member.node)
-    } else if volume.is_unfinished(member) {
-        BlockerCause::WaitingForCopy(member.node)
     } else {
-        BlockerCause::WaitingForResync(member.node)
+        build_copy_blocker(volume, member)
     })
 }

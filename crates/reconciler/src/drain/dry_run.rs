@@ -9,7 +9,9 @@ use super::blockers::{BlockerCause, find_move_blocker};
 use crate::moves::destinations::list_destinations;
 use crate::moves::planning::plan_destinations;
 use crate::placement::{Reservations, build_placement, find_best_node};
-use crate::redundancy::{Shortfall, count_missing_deltas, find_shortfall, is_member_leaving};
+use crate::redundancy::{
+    Shortfall, count_missing_deltas, find_shortfall, is_ephemeral_disk_needed, is_member_leaving,
+};
 use crate::state::{ClusterState, Volume};
 
 #[derive(Default)]
@@ -79,6 +81,16 @@ pub fn forecast_drain(cluster: &ClusterState, wave: &[NodeId], should_retire: bo
             } else if should_retire {
                 cause = Some(BlockerCause::NoDeltaNode);
             }
+        }
+        // A new full replica, or one that catches up, is a further copy of every write.
+        let gains_copy = members.len() > record.members.len() + delta_count
+            || record.members.iter().any(|member| member.role == Role::Syncing && !is_leaving(member));
+        if should_retire && cause.is_none() && !gains_copy && is_ephemeral_disk_needed(cluster, volume, wave)
+        {
+            let is_erased = |node: &&NodeId| {
+                cluster.nodes[*node].record.has_ephemeral_disks && record.find_member(**node).is_some()
+            };
+            cause = wave.iter().rfind(is_erased).map(|&node| BlockerCause::EphemeralDisk(node));
         }
         forecast.blockers.extend(cause.map(|cause| (id, cause)));
     }

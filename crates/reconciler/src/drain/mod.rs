@@ -66,6 +66,9 @@ pub fn add_label(
 }
 
 pub fn remove_label(cluster: &mut ClusterState, actor: &str, id: NodeId, label: &str) {
+    if cluster.nodes[&id].record.is_retiring_for(label) {
+        cluster.observe_node(id).released_at = cluster.now;
+    }
     let is_changed = cluster.update_node(id, |record| {
         record.cordon_labels.remove(label);
         record.drain_labels.remove(label);

@@ -103,6 +103,13 @@ impl Membership {
                 self.resyncs.release_slot(node, id);
             }
         }
+        if let Some([_, destination]) = cluster.volumes[&id].stored.find_moving_members()
+            && change.members.iter().all(|member| member.replica != destination.replica)
+        {
+            let (node, message) =
+                (destination.node, "abandoned the move: its destination failed or is evacuated");
+            cluster.log_event("replica-move", None, Some(node), Some(id), message.into());
+        }
         // A diverged replica may hold the only copy of abandoned writes, so it remains as an orphan.
         let deleted_members = Vec::from_iter(record.members.iter().filter(|member| {
             change.members.iter().all(|other| other.replica != member.replica)

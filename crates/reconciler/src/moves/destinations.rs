@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 use voldrain_types::{Member, NodeId, Role, TargetPhase};
 
+use super::silent_paths::has_working_path;
 use crate::state::{ClusterState, Volume};
 
 /// Whether `member` could take the target, if the volume's hosts have a path to it.
@@ -32,4 +33,24 @@ pub fn is_movable(cluster: &ClusterState, volume: &Volume) -> bool {
         && volume
             .get_epoch_status()
             .is_some_and(|status| status.phase == TargetPhase::Serving && status.is_initialized)
+}
+
+/// Chooses where the target goes when its own replica is to leave. Hosts and degraded links must not move it back.
+pub fn choose_stable_destination(cluster: &ClusterState, volume: &Volume) -> Option<NodeId> {
+    let record = volume.get_record();
+    let needs_path = !record.attachments.is_empty() && has_working_path(cluster, volume, record.target_node);
+    let destinations = list_destinations(cluster, volume).into_iter().filter(|_| is_movable(cluster, volume));
+    destinations.filter(|&node| !needs_path || has_working_path(cluster, volume, node)).min_by_key(|&node| {
+        (
+            cluster.degraded_links.affects_target(volume, node),
+            cluster.nodes[&node].get_projected_target_count(),
+        )
+    })
+}
+
+/// Whether a replica move or the evacuation of its disk is about to remove the replica on `node`.
+pub fn is_replica_leaving(cluster: &ClusterState, volume: &Volume, node: NodeId) -> bool {
+    let member = volume.get_record().find_member(node);
+    volume.stored.find_moving_members().is_some_and(|[source, _]| source.node == node)
+        || member.is_some_and(|member| cluster.nodes[&node].record.evacuating_disks.contains(&member.disk))
 }

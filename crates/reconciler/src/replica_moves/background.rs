@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use voldrain_types::{Timestamp, VolumeId};
+use voldrain_types::{NodeId, Timestamp, VolumeId};
 
 use super::balance::MovePlanner;
 use super::move_replica;
@@ -33,6 +33,17 @@ pub fn is_background_work_suspended(cluster: &ClusterState) -> bool {
     };
     cluster.record.is_background_paused
         || cluster.nodes.values().any(|node| node.is_undecided() || is_in_rollout(node))
+}
+
+/// Returns the nodes that a balancing has lost since its start. Plans omit them and their volumes.
+pub fn iter_awaited_nodes(cluster: &ClusterState) -> impl Iterator<Item = NodeId> {
+    let is_awaited = |node: &&Node| {
+        cluster.record.is_balancing_replicas
+            && !node.observed.is_excluded_from_balancing
+            && !node.record.is_evacuating
+            && (!node.is_schedulable() || node.index.out_of_sync_count > 0)
+    };
+    cluster.iter_nodes().filter(is_awaited).map(|node| node.record.id)
 }
 
 impl BackgroundMoves {
@@ -105,6 +116,7 @@ impl BackgroundMoves {
             && moves.is_empty()
             && self.moving_volumes.is_empty()
             && self.next_repair == VolumeId::default()
+            && iter_awaited_nodes(cluster).next().is_none()
             && self.plan_all_moves(cluster).moves.is_empty();
         for planned in moves {
             move_replica(cluster, planned.volume, planned.source, planned.destination, None, planned.reason);

@@ -8,23 +8,33 @@ pub(crate) mod background;
 pub(crate) mod balance;
 
 use voldrain_api::VolumeHealth;
-use voldrain_types::{Member, MemberKind, NodeId, Role, VolumeId};
+use voldrain_types::{Member, MemberKind, NodeId, Role, TargetPhase, TargetStatus, VolumeId};
 
 use crate::ReplicaMove;
-use crate::moves::destinations::{is_movable, list_destinations};
+use crate::moves::destinations::{choose_stable_destination, is_movable};
 use crate::moves::start_move;
 use crate::placement::{Location, Placement, Reservations, build_placement, choose_node};
 use crate::redundancy::is_member_usable;
 use crate::state::{ClusterState, MoveReason, Priority, Volume};
 
-/// Whether the volume has exactly its replicas, all in sync, and no change of them in progress.
-pub fn can_move_replica(volume: &Volume) -> bool {
+/// Whether the volume has exactly its replicas, all but that on `source` in sync, and no change of them in progress.
+pub fn can_move_replica_from(volume: &Volume, source: NodeId) -> bool {
     let record = volume.get_record();
-    volume.health == VolumeHealth::Healthy
+    matches!(volume.health, VolumeHealth::Healthy | VolumeHealth::Degraded)
+        && volume.stored.mismatched_block_count == 0
         && volume.stored.replica_move.is_none()
         && volume.stored.pending_redundancy.is_none()
         && volume.get_current_status().is_some()
         && record.members.len() == usize::from(record.replica_count)
+        && record
+            .members
+            .iter()
+            .all(|member| member.role == Role::InSync || (member.node == source && member.is_full()))
+}
+
+/// Whether any replica of the volume can move.
+pub fn can_move_replica(volume: &Volume) -> bool {
+    volume.health == VolumeHealth::Healthy && can_move_replica_from(volume, volume.get_record().target_node)
 }
 
 /// Returns the constraints on the replica that replaces the one on `source`.
@@ -47,7 +57,7 @@ pub fn start_replica_move(
     excluded_nodes: &[NodeId],
     reason: &str,
 ) -> Option<NodeId> {
-    let volume = Some(&*cluster.volumes[&id]).filter(|volume| can_move_replica(volume))?;
+    let volume = Some(&*cluster.volumes[&id]).filter(|volume| can_move_replica_from(volume, source))?;
     let mut placement = build_move_placement(cluster, volume, source);
     placement.excluded_nodes.extend_from_slice(excluded_nodes);
     let destination = choose_node(cluster, &placement, &Reservations::default())?;
@@ -127,9 +137,7 @@ fn move_target_from_source(cluster: &mut ClusterState, id: VolumeId) {
     if source.node == volume.get_record().target_node
         && destination.role == Role::InSync
         && !volume.is_move_in_progress()
-        && is_movable(cluster, volume)
-        && let Some(node) = (list_destinations(cluster, volume).into_iter())
-            .min_by_key(|node| cluster.nodes[node].get_projected_target_count())
+        && let Some(node) = choose_stable_destination(cluster, volume)
     {
         start_move(cluster, id, node, MoveReason::Rebalance);
     }
@@ -148,9 +156,21 @@ fn apply_pending_redundancy(cluster: &mut ClusterState, id: VolumeId) {
     let is_in_sync =
         |member: &&Member| member.role == Role::InSync && is_member_usable(cluster, volume, member);
     let in_sync_count = volume.get_record().members.iter().filter(is_in_sync).count();
-    if volume.get_current_status().is_some()
-        && is_movable(cluster, volume)
-        && in_sync_count >= pending.replica_count.into()
+    let record = volume.get_record();
+    let is_count_kept = pending.replica_count == record.replica_count;
+    let needed_count = if is_count_kept { pending.min_copies } else { pending.replica_count };
+    // A new target does not serve before it has `min_copies`, so lowering that must not wait for it to serve.
+    let is_waiting_for_copies = |status: &TargetStatus| {
+        is_count_kept
+            && status.phase == TargetPhase::Converging
+            && status.is_initialized
+            && !record.requires_full_comparison()
+            && cluster.is_target_running(volume)
+    };
+    if volume
+        .get_current_status()
+        .is_some_and(|status| is_movable(cluster, volume) || is_waiting_for_copies(status))
+        && in_sync_count >= needed_count.into()
     {
         cluster.update_volume(id, Priority::Command, |record| {
             (record.replica_count, record.min_copies) = (pending.replica_count, pending.min_copies);

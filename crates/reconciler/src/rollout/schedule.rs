@@ -282,7 +282,10 @@ fn check_wave_can_retire(cluster: &ClusterState, nodes: &[NodeId]) -> Result<(),
     blockers.retain(|(_, cause)| {
         matches!(
             cause,
-            BlockerCause::VolumeUnavailable | BlockerCause::NoDestination | BlockerCause::NoDeltaNode
+            BlockerCause::VolumeUnavailable
+                | BlockerCause::NoDestination
+                | BlockerCause::NoDeltaNode
+                | BlockerCause::EphemeralDisk(_)
         )
     });
     if blockers.is_empty() {

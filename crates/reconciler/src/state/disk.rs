@@ -117,10 +117,9 @@ impl Node {
         self.has_disk_stage(disk, Some(DiskHealth::Hung), FaultStage::Confirmed)
     }
 
-    /// Whether the replicas of one of several disks are to be rebuilt.
+    /// Whether the replicas of `disk` are to be rebuilt, whatever the verdict on its node.
     pub fn is_disk_abandoned(&self, disk: DiskKey) -> bool {
         let is_lost = match (disk, self.record.disks.find_additional(disk)) {
-            (DiskKey::DataDirectory, _) if self.record.disks.additional.is_empty() => return false,
             (DiskKey::Additional(_), None) => return self.has_reported(),
             (_, record) => record.is_some_and(|record| record.is_lost),
         };

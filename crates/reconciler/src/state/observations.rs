@@ -69,6 +69,7 @@ impl ClusterState {
         self.set_degradation(id, None);
         let node = self.nodes.0.get_mut(&id).expect("the caller found the node");
         node.observed.statistics = NodeStatistics::default();
+        node.observed.inventory_stalled_since = None;
         node.observed.is_shutdown_permitted = false;
         node.observed.silence_reports.clear();
         for volume_id in &node.index.volumes {
@@ -131,6 +132,7 @@ impl ClusterState {
             }
         }
         if previous.is_inventory_stalled != is_stalled {
+            self.observe_node(id).inventory_stalled_since = is_stalled.then_some(self.now);
             self.mark_node_dirty(id);
             if is_stalled {
                 let message = "it cannot save its records, so it starts no epoch; check its disk";

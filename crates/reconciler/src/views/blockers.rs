@@ -81,8 +81,27 @@ pub fn build_blocker(cluster: &ClusterState, volume: &Volume, cause: BlockerCaus
             "waiting-for-copy",
             format!("a replica is being built on {}; the drain continues after that", get_name(node)),
         ),
+        BlockerCause::WaitingForNode(node) => {
+            ("waiting-for-node", describe_awaited_node(&cluster.nodes[&node]))
+        }
+        BlockerCause::Pending => {
+            let cause = describe_volume(cluster, volume);
+            ("pending", cause.unwrap_or_else(|| format!("see `voldrain describe volume {}`", record.name)))
+        }
     };
     Blocker { volume: record.name.clone(), reason: reason.to_owned(), message }
+}
+
+fn describe_awaited_node(node: &Node) -> String {
+    let (name, labels) = (&node.record.name, node.record.list_labels());
+    if !node.is_reachable() {
+        format!("it waits for {name}, which is out of contact; start that node, or evacuate it")
+    } else if !node.is_healthy() || labels.is_empty() {
+        format!("it waits for its replica on {name}; check that node with `voldrain describe node {name}`")
+    } else {
+        let labels = Vec::from_iter(labels.into_iter().map(String::as_str)).join(", ");
+        format!("it waits until these labels are removed from {name}: {labels}")
+    }
 }
 
 /// Returns what a volume that is not healthy waits for.
@@ -179,7 +198,12 @@ pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String
             )
         }
         Some(TargetPhase::Restoring) if !has_no_source => {
-            format!("the target on {target} is copying the blocks that it lacks")
+            // The target reports a missing source only after it has waited for every member.
+            let sources = match absent.is_empty() {
+                true => String::new(),
+                false => format!(", and may need the replicas on {absent} for that; start those nodes"),
+            };
+            format!("the target on {target} is copying the blocks that it lacks{sources}")
         }
         Some(TargetPhase::Converging | TargetPhase::Serving) if !absent.is_empty() => {
             format!("replacing the replica on {absent}")
@@ -211,7 +235,7 @@ pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String
 }
 
 /// Returns why a replica of `volume` does not catch up although its node is online, if a label is the cause.
-fn describe_retire_labels(cluster: &ClusterState, volume: &Volume) -> Option<String> {
+pub(super) fn describe_retire_labels(cluster: &ClusterState, volume: &Volume) -> Option<String> {
     let nodes = volume.get_record().members.iter().map(|member| &cluster.nodes[&member.node]);
     nodes.filter(|node| node.is_reachable()).find_map(|node| {
         let labels = Vec::from_iter(node.record.iter_retire_labels()).join(", ");

@@ -4,7 +4,7 @@ use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, Blocker, Condition, ErrorKind, NodeState, VolumeHealth, WaitResult, limits};
 
 use super::blockers::{build_blocker, describe_volume, iter_blockers};
-use super::is_volume_ready;
+use super::{is_volume_ready, is_volume_serving};
 use crate::drain::blockers::BlockerCause;
 use crate::state::{ClusterState, MoveState, Node, Volume};
 use crate::validation::{find_node, find_nodes, find_volume};
@@ -37,10 +37,15 @@ impl Reconciler {
                 }
                 build_result(waiting.len() as u64, waiting.iter().map(|volume| explain_wait(cluster, volume)))
             }
+            Condition::VolumeServing { volume } => {
+                let volume = &cluster.volumes[&find_volume(cluster, volume)?];
+                let is_waiting = !is_volume_serving(cluster, volume);
+                build_result(u64::from(is_waiting), std::iter::once_with(|| explain_wait(cluster, volume)))
+            }
             Condition::VolumeMoved { volume, node } => {
                 let (volume, node) =
                     (&cluster.volumes[&find_volume(cluster, volume)?], find_node(cluster, node)?);
-                let is_moved = volume.get_record().target_node == node && is_volume_ready(cluster, volume);
+                let is_moved = volume.get_record().target_node == node && is_volume_serving(cluster, volume);
                 build_result(u64::from(!is_moved), std::iter::once_with(|| explain_move(cluster, volume)))
             }
             Condition::MoveEnded { volume } => {
@@ -78,11 +83,15 @@ impl Reconciler {
                 let waiting = self.list_waiting_nodes(nodes, |node| {
                     !node.index.volumes.is_empty() || cluster.publisher.has_volumes(node.record.id)
                 })?;
+                let blockers = Vec::from_iter(waiting.iter().flat_map(|node| iter_blockers(cluster, node)));
                 let volumes = waiting.iter().flat_map(|node| &node.index.volumes);
-                build_result(
-                    waiting.len() as u64,
-                    volumes.map(|id| explain_wait(cluster, &cluster.volumes[id])),
-                )
+                match blockers.is_empty() {
+                    true => build_result(
+                        waiting.len() as u64,
+                        volumes.map(|id| explain_wait(cluster, &cluster.volumes[id])),
+                    ),
+                    false => build_result(waiting.len() as u64, blockers.into_iter()),
+                }
             }
             Condition::HostSecretApplied { host_nqn } => {
                 let waiting = list_volumes_with_outdated_secrets(cluster, host_nqn);

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 use voldrain_api as api;
-use voldrain_types::{DiskKey, NodeId, VolumeId};
+use voldrain_types::{DiskKey, NodeId, Role, VolumeId};
 
+use super::blockers::describe_retire_labels;
 use crate::Reconciler;
 use crate::disks::views::list_disk_statuses;
 use crate::placement::{get_placeable_bytes, get_placeable_disk_bytes};
-use crate::replica_moves::background::is_background_work_suspended;
+use crate::replica_moves::background::{is_background_work_suspended, iter_awaited_nodes};
 use crate::state::{ClusterState, Node, Volume, describe_disk, get_disk_name};
 
 const SPACE_WARNING_PERCENT: u128 = 85;
@@ -85,6 +86,14 @@ impl Reconciler {
             self.verification_schedule.iter_mismatched_volumes(cluster),
             "replicas that differ; see `voldrain describe volume`",
         ));
+        let awaited = iter_awaited_nodes(cluster).filter(|id| !cluster.nodes[id].is_schedulable());
+        let names = cluster.abbreviate_node_names(awaited);
+        warnings.extend((!names.is_empty()).then(|| {
+            format!(
+                "the balancing of replicas waits for {names} to be schedulable; repeat `voldrain rebalance \
+                 --replicas` to go on without"
+            )
+        }));
         warnings
     }
 }
@@ -150,7 +159,11 @@ pub fn describe_replica_change(cluster: &ClusterState, volume: &Volume) -> Optio
         let [from, to] = members.map(|member| cluster.get_node_name(member.node));
         format!("a replica is moving from {from} to {to}")
     } else if let Some(size_bytes) = stored.pending_size_bytes {
-        format!("it grows to {} once each replica is on a node with that much capacity", ByteSize(size_bytes))
+        format!(
+            "it grows to {} once each replica is on a node with that much capacity; `voldrain grow` to its current \
+             size cancels that",
+            ByteSize(size_bytes)
+        )
     } else if volume.awaits_verification() {
         "it keeps one replica once a comparison finds no corrupt block that another could repair; start or delete \
          the nodes of absent replicas if `voldrain verify` keeps reporting one"
@@ -160,7 +173,18 @@ pub fn describe_replica_change(cluster: &ClusterState, volume: &Volume) -> Optio
             if volume.placement_failure.for_replica { ", and no node is eligible for one" } else { "" };
         format!("it waits until {} replicas are in sync{cause}", pending.replica_count)
     } else if record.count_full_members() > record.replica_count.into() {
-        "a surplus replica is removed once no host depends on its path".to_owned()
+        let absent = record.members.iter().filter(|member| member.is_full() && member.role != Role::InSync);
+        let (names, cause) = (
+            cluster.join_node_names(absent.map(|member| member.node)),
+            describe_retire_labels(cluster, volume),
+        );
+        match names.is_empty() {
+            true => "a surplus replica is removed once no host depends on its path".to_owned(),
+            false => format!(
+                "a surplus replica is removed once the replica on {names} is in sync or replaced{}",
+                cause.map(|cause| format!("; {cause}")).unwrap_or_default()
+            ),
+        }
     } else {
         return None;
     })

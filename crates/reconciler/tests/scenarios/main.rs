@@ -1,6 +1,7 @@
 //! Scenarios for the controller core, on a model of the nodes and the store.
 
 mod access;
+mod blockers;
 mod commands;
 mod deletions;
 mod disks;
@@ -13,6 +14,7 @@ mod hung_disks;
 mod model;
 mod older_releases;
 mod operator;
+mod placement;
 mod planning;
 mod random_commands;
 mod random_faults;
@@ -26,3 +28,4 @@ mod rollout_waves;
 mod saved_records;
 mod store_rollback;
 mod unconfirmed_volumes;
+mod unusable_disks;

@@ -49,6 +49,8 @@ pub struct ModelNode {
     /// If set, each heartbeat reports one disk request that took this long.
     pub disk_latency: Option<Duration>,
     pub disk_health: DiskHealth,
+    /// It cannot save its records, and so sends no report.
+    pub is_inventory_stalled: bool,
     pub disk_space: Option<DiskSpace>,
     /// Targets elsewhere report its replicas as timed out.
     pub has_silent_links: bool,
@@ -518,11 +520,13 @@ impl Model {
                 disk_health: self.nodes[index].disk_health,
                 disk_space: self.nodes[index].disk_space,
                 additional_disks: self.nodes[index].list_disk_statistics(),
+                is_inventory_stalled: self.nodes[index].is_inventory_stalled,
                 ..Default::default()
             };
             self.send_message(index, NodeMessage::Heartbeat(statistics));
         }
-        if self.nodes[index].report.is_some() || !self.nodes[index].dirty_volumes.is_empty() {
+        let node = &self.nodes[index];
+        if !node.is_inventory_stalled && (node.report.is_some() || !node.dirty_volumes.is_empty()) {
             let report = self.build_report(index, id);
             self.send_message(index, NodeMessage::Report(report));
         }

@@ -27,7 +27,24 @@ fn assert_retired_nodes_are_not_needed(model: &Model) {
     }
 }
 
-fn run_seed(seed: u64) -> Model {
+/// With the faults still in place, whatever remains on a node for 10 s after a minute must be a blocker.
+fn assert_remaining_volumes_are_named(model: &mut Model) {
+    model.resume_copying();
+    model.run_for(Duration::from_secs(60));
+    let list_unnamed = |model: &Model| {
+        let drains = model.core.list_drains().into_iter();
+        Vec::from_iter(drains.filter(|drain| (drain.blockers.len() as u64) < drain.remaining_count))
+    };
+    let mut unnamed = list_unnamed(model);
+    for _ in 0..10 {
+        model.run_for(Duration::from_secs(1));
+        let latest = list_unnamed(model);
+        unnamed.retain(|drain| latest.iter().any(|other| other.node == drain.node));
+    }
+    assert_eq!(unnamed, []);
+}
+
+fn inject_faults(seed: u64) -> Model {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut model = Model::new(NODE_COUNT, NODE_COUNT);
     model.create_uneven_fleet(20, seed);
@@ -71,6 +88,11 @@ fn run_seed(seed: u64) -> Model {
             assert_retired_nodes_are_not_needed(&model);
         }
     }
+    model
+}
+
+fn run_seed(seed: u64) -> Model {
+    let mut model = inject_faults(seed);
     model.resume_copying();
     for index in 0..NODE_COUNT {
         model.change_node(index, |node| node.blocks_inbound_links = false);
@@ -103,6 +125,11 @@ pub fn run_seeds<T>(run_seed: fn(u64) -> T) {
 #[test]
 fn cluster_heals_after_random_commands_and_faults() {
     run_seeds(run_seed);
+}
+
+#[test]
+fn every_volume_that_remains_on_a_node_is_a_blocker() {
+    run_seeds(|seed| assert_remaining_volumes_are_named(&mut inject_faults(seed)));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod access;
 mod activity;
+mod audit_log;
 mod backup;
 mod bad_input;
 mod certificate_expiry;

@@ -136,3 +136,16 @@ async fn stalled_volume_leaves_a_retired_node_alone_until_it_is_uncordoned() {
     fixture.host.write(50..150).await;
     fixture.host.check_contents().await;
 }
+
+#[tokio::test]
+async fn volume_whose_survivor_returns_empty_names_the_retired_nodes_that_it_needs() {
+    let fixture = Fixture::with_delta().await;
+    fixture.control("kill", "node-0").await;
+    fixture.erase_disk("node-0");
+    fixture.start_replaced_node("node-0").await;
+    fixture.host.check_stall().await;
+    let message = fixture.workspace.get_json("get volumes v").await[0]["message"].to_string();
+    assert!(message.contains("node-1") && message.contains("node-2"), "{message}");
+    fixture.restart_wave().await;
+    fixture.check_recovery().await;
+}

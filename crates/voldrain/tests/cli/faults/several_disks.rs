@@ -325,3 +325,35 @@ async fn volume_grows_while_the_leader_has_not_heard_the_disks_of_an_offline_nod
     fixture.workspace.run_ok("grow v --size 20MiB").await;
     assert_eq!(get_volume(&fixture.workspace).await["size_bytes"], 20 << 20);
 }
+
+#[tokio::test]
+async fn disks_of_all_three_nodes_are_evacuated_together() {
+    let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 3")).await;
+    add_disks(&workspace, &NODES, &["a"]).await;
+    for (index, node) in NODES.iter().enumerate() {
+        workspace.run_ok(&format!("create volume v{index} --size 1MiB --target-node {node}")).await;
+    }
+    add_disks(&workspace, &NODES, &["a", "b"]).await;
+    // The label makes all evacuations begin in one pass.
+    workspace.run_ok("cordon node-0 --label repair").await;
+    for node in NODES {
+        workspace.run_ok(&format!("evacuate --no-wait {}", get_disk_name(&workspace, node, "a"))).await;
+    }
+    let drains = workspace.get_json("get drains").await;
+    let message = drains[2]["blockers"][0]["message"].to_string();
+    assert!(message.contains("removed from node-0: repair"), "{drains}");
+    workspace.run_ok("uncordon node-0 --label repair").await;
+    for node in NODES {
+        workspace.run_ok(&format!("evacuate --timeout 90s {}", get_disk_name(&workspace, node, "a"))).await;
+    }
+}
+
+#[tokio::test]
+async fn growth_beside_a_missing_disk_names_that_disk() {
+    let fixture = Fixture::with_two_disks("--nodes 3").await;
+    fixture.control("stop", "node-2").await;
+    fixture.rename_disk("node-2", "a", "unmounted");
+    fixture.control("start", "node-2").await;
+    wait_for_disk(&fixture.workspace, "node-2", "b", "working").await;
+    fixture.workspace.run("grow v --size 32MiB").await.expect_error("mount the recorded disk");
+}

@@ -1,0 +1,17 @@
+# A growth that waited for capacity blocked everything else
+
+**Found by** models that tested the public and replication parts: `public/stuck-growth-blocks-rebuild`,
+`replication/pending-growth-blocks-attach-detach`.
+
+**How it showed.** `attach`, `detach` and `move` timed out, a lost replica was not rebuilt, and no command withdrew the
+growth.
+
+**Cause.** Readiness included the growth for every caller, and each new replica was placed at the pending size.
+
+**Fix.** `volume-serving` is readiness without the growth, and the command line and the CSI driver wait for it. A rebuild
+falls back to the current size. `grow` to a smaller size than the pending one cancels that, and the volume's message says so.
+
+**Rejected.** Removing the growth from `volumes-ready`: a program that waits for it after `grow` would go on too early. A
+pending growth still reserves no capacity, so it can lose its space and wait.
+
+**Tests.** The three tests of `placement::create_stuck_growth`.
