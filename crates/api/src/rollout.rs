@@ -5,7 +5,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use crate::{Blocker, RolloutHold, RolloutSettings};
@@ -41,7 +41,7 @@ define_string_enum! {
         /// The client has reported `command-started`.
         Executing = "executing",
         /// The runner that started the command no longer holds the claim, and has reported no result.
-        /// Ends when the node restarts, or with the action `retry` or `skip`.
+        /// Ends when the node restarts, or with the action `retry` or `release`.
         Unresolved = "unresolved",
         /// The command succeeded, and the node's process has not restarted yet.
         Restarting = "restarting",
@@ -71,11 +71,32 @@ pub struct RolloutRequest {
     /// Claims the rollout. With or without it, the request is refused while another runner has the claim.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub runner: Option<ClaimRequest>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_known_settings")]
     pub settings: Box<RolloutSettings>,
     /// Accepts a `command` or `check_command` that differs from the stored one.
     #[serde(default)]
     pub replace_commands: bool,
+}
+
+/// `RolloutSettings` itself must accept unknown fields, because it is part of an answer too.
+fn deserialize_known_settings<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Box<RolloutSettings>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct KnownSettings {
+        #[serde(flatten)]
+        settings: RolloutSettings,
+    }
+    Ok(Box::new(KnownSettings::deserialize(deserializer)?.settings))
+}
+
+/// serde ignores `deny_unknown_fields` for a unit variant of an internally tagged enum.
+fn deserialize_no_fields<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct NoFields {}
+    NoFields::deserialize(deserializer).map(drop)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -87,7 +108,7 @@ pub struct ClaimRequest {
     pub description: String,
     /// The claim expires after this long without a renewal. From 1 s to 1 h.
     pub timeout_ms: u64,
-    /// The runner's window ends this long from now.
+    /// The runner's window ends this long from now. At most 365 days.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub window_ms: Option<u64>,
 }
@@ -141,18 +162,19 @@ pub struct Rollout {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "action", rename_all = "kebab-case", deny_unknown_fields)]
 pub enum RolloutAction {
+    #[serde(deserialize_with = "deserialize_no_fields")]
     Pause,
+    #[serde(deserialize_with = "deserialize_no_fields")]
     Resume,
-    /// Removes the rollout's label from all its nodes.
+    /// Removes the rollout's label from its nodes. While a command may still stop one, that node stays retired, and
+    /// the rollout `paused`. It then becomes `aborted` by itself.
+    #[serde(deserialize_with = "deserialize_no_fields")]
     Abort,
-    /// Refused once the claim has expired. `runner` is the claim's `id`, here and below.
-    RenewClaim {
-        runner: String,
-    },
+    /// Send the results of commands that have ended first. Refused once the claim has expired.
+    /// `runner` is the claim's `id`, here and below.
+    RenewClaim { runner: String },
     /// Lets another runner take over at once.
-    ReleaseClaim {
-        runner: String,
-    },
+    ReleaseClaim { runner: String },
     /// Sent before the command runs, and renews the claim. Refused unless `runner` holds the claim and the
     /// node is still safe to stop. Without `runner`, it succeeds once for a node, and only if there is no claim.
     CommandStarted {
@@ -172,10 +194,7 @@ pub enum RolloutAction {
         message: String,
     },
     /// The runner sent `command-started`, and then did not run the command.
-    CommandCancelled {
-        node: String,
-        runner: String,
-    },
+    CommandCancelled { node: String, runner: String },
     CheckPassed {
         node: String,
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -189,17 +208,40 @@ pub enum RolloutAction {
         message: String,
     },
     /// Makes the fleet's current health the baseline of the health gate.
+    #[serde(deserialize_with = "deserialize_no_fields")]
     Accept,
     /// Returns a node to service. One that has not restarted becomes `pending`, and one that has skips its check.
-    Release {
-        node: String,
-    },
+    Release { node: String },
     /// Offers a node again whose command is unresolved, or succeeded without restarting it.
-    Retry {
-        node: String,
-    },
+    Retry { node: String },
     /// Leaves the node behind. Refused if that is not safe.
-    Skip {
-        node: String,
-    },
+    Skip { node: String },
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn unknown_setting_is_refused_in_a_request_and_ignored_in_an_answer() {
+        let parse_request = |settings| {
+            from_value::<RolloutRequest>(json!({"label": "a", "wave_size": 1, "settings": settings}))
+        };
+        let error = parse_request(json!({"check_comand": "true"})).unwrap_err();
+        assert!(error.to_string().contains("check_comand"), "{error}");
+        let settings = parse_request(json!({"check_command": "true", "max_pause_ms": 700})).unwrap().settings;
+        assert_eq!((settings.check_command.as_deref(), settings.max_pause_ms), (Some("true"), Some(700)));
+        from_value::<RolloutSettings>(json!({"later_setting": 1})).unwrap();
+    }
+
+    #[test]
+    fn action_on_the_whole_rollout_is_refused_with_a_node() {
+        for action in ["pause", "resume", "abort", "accept"] {
+            let error = from_value::<RolloutAction>(json!({"action": action, "node": "node-2"})).unwrap_err();
+            assert!(error.to_string().contains("unknown field `node`"), "{error}");
+            from_value::<RolloutAction>(json!({"action": action})).unwrap();
+        }
+    }
 }

@@ -21,7 +21,7 @@ pub struct RolloutSettings {
     pub check_timeout_ms: Option<u64>,
     /// The first wave has one node.
     pub canary: bool,
-    /// The expected duration of a wave. Default: as measured.
+    /// The expected duration of a wave, until one is measured after this value was given. Default: as measured.
     pub wave_time_ms: Option<u64>,
     /// How long a wave's nodes serve load before the next wave starts. Default: 10 s.
     pub settle_time_ms: Option<u64>,

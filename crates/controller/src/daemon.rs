@@ -12,15 +12,15 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
-use voldrain_transport::{Credentials, Identity, TlsFiles};
+use voldrain_transport::{Credentials, Identity, TlsFiles, resolve_host_aliases};
 
 use crate::certificates::OwnCertificates;
-use crate::leader::{Leader, wait_for_own_fault};
+use crate::leader::{Leader, list_own_hosts, wait_for_own_fault};
 use crate::listener::accept_connections;
 use crate::restore::RestoreDetector;
 use crate::role::Role;
 use crate::store::leader_url::find_leader_url;
-use crate::store::{Backend, Election, Leadership, Maintenance, Records, Standby, StoreError};
+use crate::store::{Backend, Election, Leadership, Maintenance, Presence, Records, Standby, StoreError};
 use crate::{Config, RunArgs, http, node_stream};
 
 const WORKER_THREAD_COUNT: usize = 2;
@@ -87,6 +87,12 @@ impl Controller {
         let (monitor, interval) =
             (maintenance.clone(), config.leader_timeout * LEADER_TIMEOUTS_PER_MEASUREMENT);
         control_runtime.spawn(async move { monitor.measure_usage_periodically(interval).await });
+        let presence = Presence::new(backend.clone(), config.name.clone(), config.leader_timeout);
+        let (own_hosts, own_role) = (list_own_hosts(&config), role.clone());
+        control_runtime.spawn(async move {
+            let is_standby = || matches!(*own_role.borrow(), Role::Standby { .. });
+            presence.announce_standby(resolve_host_aliases(&own_hosts).await, is_standby).await
+        });
         let (name, store_health) = (config.name.clone(), maintenance.subscribe());
         let certificates = OwnCertificates::new(&config, credentials.clone());
         http_runtime.spawn(certificates.clone().watch_etcd_files());

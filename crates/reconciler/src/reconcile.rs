@@ -102,6 +102,8 @@ impl Reconciler {
             self.moves.plan_wave(&mut self.cluster);
             self.reconcile_waiting_volumes();
             self.reconcile_changed_nodes();
+            let outages = self.cluster.take_finished_outages();
+            self.rollouts.record_outages(&self.cluster, outages);
             // An outdated rollout would remove the label of a node that is about to lose power.
             let is_current = !self.cluster.record.history.has_unheard_nodes();
             for id in self.rollouts.take_dirty_rollouts(&self.cluster).into_iter().filter(|_| is_current) {

@@ -134,7 +134,10 @@ pub fn format_size(size_bytes: u64) -> String {
 }
 
 pub fn format_time(time_ms: u64) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms)).to_string()
+    // The end of the year 9999, after which the formatter fails.
+    const MAX_TIME_MS: u64 = 253_402_300_799_000;
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms.min(MAX_TIME_MS)))
+        .to_string()
 }
 
 pub fn format_boolean(value: bool) -> String {

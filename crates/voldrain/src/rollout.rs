@@ -1,17 +1,19 @@
 //! `rollout`. Its durable state machine is the controller's.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use voldrain_api::RolloutAction;
 
+use crate::Incomplete;
 use crate::context::Context;
+use crate::output::format_list;
 use crate::rollout_run::RunArgs;
 use crate::rollout_status::print_rollout;
 
 const RUN_HELP: &str = "\
 The command runs under `sh -c`, for all nodes of a wave at once. It must restart the node's daemon,
-and may return before the node is back. A node that restarts is done, whatever the exit code.
-A rerun repeats any other command that failed. It never repeats one
-whose result is unknown: that node waits for its restart, or for `rollout retry` or `rollout skip`.
+and may return before the node is back. It must exit with 0, or with ssh's 255 if the node then stops.
+A rerun repeats a command that failed. It never repeats one whose result is unknown: that node waits
+for its restart, or for `rollout retry` or `rollout release`.
 
 The commands and settings are stored with the rollout, and a rerun keeps the settings that it omits.
 A rollout has one runner. A second is refused, and takes over if the first has died.
@@ -48,7 +50,7 @@ pub enum RolloutCommand {
     Pause(RolloutSelection),
     /// Continue a paused or failed rollout. Its commands need a running `rollout run`
     Resume(RolloutSelection),
-    /// End a rollout and remove its label from all nodes
+    /// End a rollout and remove its labels. Exits with 3 while a command may still stop a node, which stays retired
     Abort(RolloutSelection),
     /// Run a node's command again, after its runner was lost. Check first that it is not still running
     #[command(after_help = "Example:\n  voldrain rollout retry --label kernel-6.12 node-7")]
@@ -91,6 +93,16 @@ impl RolloutCommand {
             Self::Accept(selection) => (selection, RolloutAction::Accept),
             Self::Skip { selection, node } => (selection, RolloutAction::Skip { node }),
         };
-        context.output.print_row(&client.update_rollout(&selection.label, &action).await?)
+        let rollout = client.update_rollout(&selection.label, &action).await?;
+        context.output.print_row(&rollout)?;
+        ensure!(
+            action != RolloutAction::Abort || rollout.state.is_finished(),
+            Incomplete(format!(
+                "rollout {} starts no further command, and {}",
+                rollout.label,
+                format_list(&rollout.message)
+            ))
+        );
+        Ok(())
     }
 }

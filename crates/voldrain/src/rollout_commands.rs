@@ -3,6 +3,7 @@
 use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use voldrain_api::{Client, Node};
 
@@ -15,7 +16,7 @@ const CHECK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub enum CommandResult {
     Succeeded,
-    /// Until `restart_deadline`, the node may still restart because of the command.
+    /// With `restart_deadline` it may be a lost connection, after which the node stops by then.
     Failed {
         message: String,
         restart_deadline: Option<Instant>,
@@ -33,7 +34,30 @@ pub fn spawn_shell(command: &mut Command) -> std::io::Result<Child> {
     command.stdout(std::io::stderr()).spawn()
 }
 
-/// Returns `None` if the shell was killed at `deadline`.
+/// Kills `root` and its descendants. A process group of its own would keep ssh from prompting on the terminal.
+fn kill_process_tree(root: Pid) {
+    let mut stopped = Vec::new();
+    let mut found = vec![root];
+    // A stopped process starts no further child, and keeps its children from being reparented.
+    while !found.is_empty() {
+        found.iter().for_each(|pid| _ = kill_process(*pid, Signal::STOP));
+        stopped.append(&mut found);
+        let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+        found.extend(processes.filter_map(|process| {
+            let pid = Pid::from_raw(process.file_name().to_str()?.parse().ok()?)?;
+            (!stopped.contains(&pid) && stopped.contains(&read_parent_pid(pid)?)).then_some(pid)
+        }));
+    }
+    stopped.iter().for_each(|pid| _ = kill_process(*pid, Signal::KILL));
+}
+
+fn read_parent_pid(pid: Pid) -> Option<Pid> {
+    let status = std::fs::read(format!("/proc/{}/status", pid.as_raw_nonzero())).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    Pid::from_raw(status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()?)
+}
+
+/// Returns `None` if the shell and its descendants were killed at `deadline`.
 async fn wait_for_shell(
     child: std::io::Result<Child>,
     deadline: Instant,
@@ -41,7 +65,7 @@ async fn wait_for_shell(
     let mut child = child?;
     let Ok(status) = tokio::time::timeout_at(deadline.into(), child.wait()).await else {
         // The result is unknown whether or not the kill succeeds.
-        let _ = child.start_kill();
+        child.id().and_then(|id| Pid::from_raw(id as i32)).into_iter().for_each(kill_process_tree);
         return Ok(None);
     };
     status.map(Some)
@@ -61,10 +85,13 @@ pub async fn wait_for_command(child: std::io::Result<Child>, deadline: Instant) 
     }
 }
 
-/// Turns a lost connection into a success if `node`, as it was before the command, then stops or restarts. A
+/// Turns a lost connection into a success if `node` was online before the command, and then stops or restarts. A
 /// failure would raise an alert in every wave, and keep the wave's other commands from starting.
 pub async fn resolve_disconnection(client: &Client, node: &Node, result: CommandResult) -> CommandResult {
     let CommandResult::Failed { restart_deadline: Some(deadline), .. } = result else { return result };
+    if !node.online {
+        return result;
+    }
     let wait_for_stop = async {
         let has_stopped = |current: Node| !current.online || current.run_id != node.run_id;
         while !client.get_node(&node.name).await.is_ok_and(has_stopped) {

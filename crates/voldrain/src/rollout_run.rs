@@ -61,14 +61,14 @@ pub struct RunArgs {
     /// End the window after this long [default: no limit]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Timing")]
     timeout: Option<Duration>,
-    /// Start a wave only while this much of the window is left [default: as measured]
+    /// The expected duration of a wave, until the next one is measured [default: as measured]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Timing")]
     wave_time: Option<Duration>,
     /// Leave a node behind, if that is safe, when it is not back this long after its command, or is still not
     /// available this long after the last wave [default: wait for it]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Timing")]
     late_node_timeout: Option<Duration>,
-    /// Kill a command's shell after this long, and exit with code 3. Also bounds the wait for a restart
+    /// Kill a command and its children after this long, and exit with code 3. Also bounds the wait for a restart
     /// after exit code 255, which ssh returns when a reboot cuts it off [default: 30m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Timing")]
     command_timeout: Option<Duration>,
@@ -158,7 +158,7 @@ fn print_retired_nodes(rollout: &Rollout) {
     let names = Vec::from_iter(nodes.map(|node| node.name.clone()));
     if !names.is_empty() && rollout.state != RolloutState::Aborted {
         print_message(format!(
-            "these nodes stay retired until their restart and any check, or `voldrain rollout release`: {}",
+            "these nodes stay retired until their command, restart and any check, or `voldrain rollout release`: {}",
             format_short_list(&names)
         ));
     }

@@ -52,7 +52,6 @@ pub struct RolloutRunner {
     /// No command starts this long after `start_time`.
     timeout: Option<Duration>,
     commands: JoinSet<(String, CommandResult)>,
-    restart_deadlines: BTreeMap<String, Instant>,
     /// Until when this runner waits for the restart of each node, in order to check it.
     check_deadlines: BTreeMap<String, Instant>,
     /// Not checked again until the rollout is resumed.
@@ -114,7 +113,6 @@ impl RolloutRunner {
             check_deadlines: BTreeMap::new(),
             failed_checks: BTreeSet::new(),
             commands: JoinSet::new(),
-            restart_deadlines: BTreeMap::new(),
             timed_out_nodes: BTreeSet::new(),
             unreported_results: VecDeque::new(),
             busy_nodes: BTreeSet::new(),
@@ -182,7 +180,7 @@ impl RolloutRunner {
                 if !self.timed_out_nodes.is_empty() {
                     bail!(Incomplete(format!(
                         "the command exceeded --command-timeout {} on {}; a node stays retired until its \
-                         restart, `voldrain rollout retry` or `voldrain rollout skip`",
+                         next restart, `voldrain rollout retry` or `voldrain rollout release`",
                         format_duration(self.rollout.settings.get_command_timeout()),
                         format_list(&self.timed_out_nodes)
                     )));
@@ -211,26 +209,15 @@ impl RolloutRunner {
         Some(format!("the rollout is not complete after {timeout}{status}"))
     }
 
-    fn may_restart(&self, node: &str) -> bool {
-        self.restart_deadlines.get(node).is_some_and(|deadline| Instant::now() < *deadline)
-    }
-
     fn has_rollout_stopped(&self) -> bool {
-        match self.rollout.state {
-            RolloutState::Completed | RolloutState::Aborted => true,
-            RolloutState::Failed => {
-                !get_rollout_nodes(&self.rollout, RolloutNodePhase::Failed).any(|node| self.may_restart(node))
-            }
-            RolloutState::Running | RolloutState::Paused | RolloutState::Rebalancing => false,
-        }
+        self.rollout.state.is_finished() || self.rollout.state == RolloutState::Failed
     }
 
     fn record_result(&mut self, (node, result): (String, CommandResult)) {
         let runner = Some(self.claim.get_id());
         let action = match result {
             CommandResult::Succeeded => RolloutAction::CommandSucceeded { node: node.clone(), runner },
-            CommandResult::Failed { message, restart_deadline } => {
-                self.restart_deadlines.extend(restart_deadline.map(|deadline| (node.clone(), deadline)));
+            CommandResult::Failed { message, .. } => {
                 RolloutAction::CommandFailed { node: node.clone(), runner, message }
             }
             CommandResult::CheckPassed => RolloutAction::CheckPassed { node: node.clone(), runner },
@@ -259,17 +246,23 @@ impl RolloutRunner {
     }
 
     async fn synchronize_rollout(&mut self) -> Result<(), ClientError> {
-        if self.claim.is_renewal_due() {
-            let refusal =
-                self.send_action(&RolloutAction::RenewClaim { runner: self.claim.get_id() }).await?;
-            self.claim.record_renewal(refusal);
+        // Results precede the renewal, which tells the controller that the other commands are still running.
+        while let Some(result) = self.commands.try_join_next() {
+            self.record_result(result.expect("no command's task panics"));
         }
         while let Some((node, action)) = self.unreported_results.front().cloned() {
             if let Some(refusal) = self.send_action(&action).await? {
                 print_message(format!("{node}: the command's result was not recorded: {refusal}"));
+                // A node that stopped again during its check needs another.
+                self.failed_checks.remove(&node);
             }
             self.unreported_results.pop_front();
             self.busy_nodes.remove(&node);
+        }
+        if self.claim.is_renewal_due() {
+            let refusal =
+                self.send_action(&RolloutAction::RenewClaim { runner: self.claim.get_id() }).await?;
+            self.claim.record_renewal(refusal);
         }
         self.cancel_announced_starts().await?;
         let rollout = self.client.get_rollout(&self.rollout.label).await?;
@@ -366,9 +359,7 @@ impl RolloutRunner {
 
     /// Whether a node is about to need its check from this runner.
     fn is_check_expected(&self) -> bool {
-        let mut restarting = get_rollout_nodes(&self.rollout, RolloutNodePhase::Restarting).chain(
-            get_rollout_nodes(&self.rollout, RolloutNodePhase::Failed).filter(|node| self.may_restart(node)),
-        );
+        let mut restarting = get_rollout_nodes(&self.rollout, RolloutNodePhase::Restarting);
         self.check_template.is_some()
             && self.rollout.state != RolloutState::Aborted
             && self.claim.get_loss_cause().is_none()

@@ -10,39 +10,52 @@ use voldrain_transport::resolve_host_aliases;
 
 use super::handle::Request;
 use crate::activity::ActivityStore;
-use crate::store::StoreHealth;
+use crate::store::{Backend, Presence, StoreHealth};
 use crate::{Config, StoreConfig};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns the names and addresses by which this controller knows the machines of the control plane.
-fn list_control_plane_hosts(config: &Config) -> Vec<String> {
-    let mut hosts =
-        vec![config.name.clone(), config.api_listen.ip().to_string(), config.node_listen.ip().to_string()];
-    hosts.push(rustix::system::uname().nodename().to_string_lossy().into_owned());
-    if let StoreConfig::Etcd(etcd) = &config.store {
-        let uris = etcd.endpoints.iter().filter_map(|endpoint| endpoint.parse::<Uri>().ok());
-        hosts.extend(uris.filter_map(|uri| uri.host().map(str::to_owned)));
-    }
-    hosts
+/// Returns the names and addresses of this controller's machine.
+pub fn list_own_hosts(config: &Config) -> Vec<String> {
+    let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    vec![
+        config.name.clone(),
+        config.api_listen.ip().to_string(),
+        config.node_listen.ip().to_string(),
+        host_name,
+    ]
+}
+
+fn list_etcd_hosts(config: &Config) -> Vec<String> {
+    let StoreConfig::Etcd(etcd) = &config.store else { return Vec::new() };
+    let uris = etcd.endpoints.iter().filter_map(|endpoint| endpoint.parse::<Uri>().ok());
+    uris.filter_map(|uri| uri.host().map(str::to_owned)).collect()
 }
 
 /// Runs until the term ends.
 pub async fn send_measurements(
     activity: Arc<ActivityStore>,
     store_health: watch::Receiver<StoreHealth>,
+    backend: Arc<dyn Backend>,
     config: Config,
     requests: mpsc::Sender<Request>,
 ) {
-    let hosts = list_control_plane_hosts(&config);
+    let (own_hosts, etcd_hosts) = (list_own_hosts(&config), list_etcd_hosts(&config));
     // The names serve until a slow resolver has answered.
-    let aliases = watch::Sender::new(hosts.clone());
-    let resolve = async { aliases.send_replace(resolve_host_aliases(&hosts).await) };
+    let aliases = watch::Sender::new((own_hosts.clone(), etcd_hosts.clone()));
+    let standbys = watch::Sender::new(Vec::new());
+    let presence = Presence::new(backend, config.name.clone(), config.leader_timeout);
+    let resolve = async {
+        aliases
+            .send_replace(tokio::join!(resolve_host_aliases(&own_hosts), resolve_host_aliases(&etcd_hosts)))
+    };
     let send = async {
         loop {
+            let ((own_hosts, etcd_hosts), standbys) = (aliases.borrow().clone(), standbys.borrow().clone());
             let measurements = FleetMeasurements {
-                control_plane_hosts: Vec::clone(&aliases.borrow()),
-                is_only_controller: matches!(config.store, StoreConfig::Embedded { .. }),
+                control_plane_hosts: [own_hosts, standbys.concat()].concat(),
+                etcd_hosts,
+                is_only_controller: standbys.is_empty(),
                 is_store_quorum_at_risk: { store_health.borrow().is_quorum_at_risk },
                 ..Default::default()
             };
@@ -54,5 +67,8 @@ pub async fn send_measurements(
             tokio::time::sleep(INTERVAL).await;
         }
     };
-    tokio::join!(resolve, send);
+    tokio::select! {
+        _ = async { tokio::join!(resolve, send) } => {}
+        never = presence.watch_standbys(&standbys) => match never {},
+    }
 }

@@ -33,6 +33,7 @@ use self::event_log::EventLog;
 pub use self::handle::{EXPIRED_LEASE_MESSAGE, LeaderHandle, NodeEvent, NodeSender, QueuedMessage};
 use self::handle::{ReplySender, Request};
 use self::keyring::Keyring;
+pub use self::measurement::list_own_hosts;
 pub use self::self_check::wait_for_own_fault;
 use self::warm_up::WarmUp;
 use crate::Config;
@@ -89,6 +90,7 @@ impl LeaderState {
 pub struct Leader {
     state: LeaderState,
     leadership: Arc<Leadership>,
+    activity: Arc<ActivityStore>,
     reports: Arc<Reports>,
     /// Part of the first transaction.
     url_write: Option<Write>,
@@ -155,12 +157,13 @@ impl Leader {
             changes: changes.subscribe(),
             leadership: leadership.clone(),
             join_permits: Arc::new(Semaphore::new(MAX_JOINING_NODE_COUNT)),
-            activity,
+            activity: activity.clone(),
             reports: reports.clone(),
         };
         tokio::spawn(measurement::send_measurements(
             handle.get_activity(),
             store_health.clone(),
+            leadership.get_backend(),
             config.clone(),
             handle.requests.clone(),
         ));
@@ -179,6 +182,7 @@ impl Leader {
         let leader = Self {
             state,
             leadership,
+            activity,
             reports,
             url_write: Some(build_url_write(&config.name, config.api_listen, config.tls_directory.is_some())),
             detector,
@@ -319,6 +323,9 @@ impl Leader {
             self.state.events.record_pause(pause);
         }
         self.reports.add_pauses(pauses);
+        for (target_node, wait) in self.state.reconciler.take_outage_waits() {
+            self.activity.record_long_waits(Instant::now().into(), target_node, vec![wait]);
+        }
         if let Some(transaction) = self.state.reconciler.poll_transaction(now) {
             self.start_commit(transaction);
         }

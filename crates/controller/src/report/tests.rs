@@ -59,7 +59,7 @@ fn build_rollout(id: u64, state: RolloutState, step: RolloutStep) -> Record {
     let Ok(Record::Rollout(empty)) = Record::decode(&[2, 0x2a, 4, 0x0a, 2, 0x18, 1]) else {
         panic!("expected a rollout")
     };
-    let entries = vec![RolloutEntry { node: NodeId(1), wave: 1, step, message: None }];
+    let entries = vec![RolloutEntry::new(NodeId(1), 1, step)];
     Record::Rollout(RolloutRecord { id, label: format!("label-{id}"), state, entries, ..empty })
 }
 

@@ -8,6 +8,7 @@
 //! | `entry/N` | Transaction N modulo `LOG_LENGTH` |
 //! | `checkpoint` | The term, the last transaction that is not needed from the log, and a counter, in text |
 //! | `unerased` | Present after a migration, until the secrets that format 1 held in clear text are erased |
+//! | `standbys` | The standbys that have registered. Older releases ignore it |
 //! | `record/KEY` | A record of the reconciler, which versions its encoding. A later log entry may replace it |
 
 use std::ops::RangeInclusive;
@@ -23,6 +24,7 @@ pub const LEADER_KEY: &str = "leader";
 pub const HEAD_KEY: &str = "head";
 pub const CHECKPOINT_KEY: &str = "checkpoint";
 pub const UNERASED_KEY: &str = "unerased";
+pub const STANDBYS_KEY: &str = "standbys";
 pub const RECORD_PREFIX: &str = "record/";
 pub const FORMAT_VERSION: &str = "2";
 pub const LOG_LENGTH: u64 = 128;

@@ -1,5 +1,6 @@
 //! One term of a leader: its transactions and its heartbeat.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use bytes::Bytes;
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::backend::{Condition, MAX_OPERATION_COUNT, Records, StoreError, Write};
+use super::backend::{Backend, Condition, MAX_OPERATION_COUNT, Records, StoreError, Write};
 use super::backlog::Backlog;
 use super::checksum::{ChecksummedStore, DigestTracker};
 use super::layout::*;
@@ -93,6 +94,10 @@ impl Leadership {
     /// Whether no standby can have taken over yet. Guards reads only: commits trust no clock.
     pub fn is_lease_valid(&self) -> bool {
         !self.store.backend.is_shared() || self.renewal_time.borrow().elapsed() < self.leader_timeout
+    }
+
+    pub fn get_backend(&self) -> Arc<dyn Backend> {
+        self.store.backend.clone()
     }
 
     /// Reads the committed records from the database.

@@ -23,6 +23,7 @@ pub(crate) mod leader_url;
 mod leadership;
 mod maintenance;
 mod migration;
+mod presence;
 mod snapshot;
 mod standby;
 
@@ -35,4 +36,5 @@ pub use embedded::EmbeddedBackend;
 pub use etcd::{EtcdBackend, EtcdConfig};
 pub use leadership::Leadership;
 pub use maintenance::{Maintenance, StoreHealth};
+pub use presence::Presence;
 pub use standby::{Election, Standby};

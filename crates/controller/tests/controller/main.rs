@@ -3,6 +3,7 @@
 mod activity;
 mod api;
 mod config;
+mod control_plane;
 mod failover;
 mod fixture;
 mod security;

@@ -140,10 +140,12 @@ async fn controllers_warn_before_the_quota_are_unready_at_it_and_resume_after_th
 }
 
 /// Answers as etcd 3.6.9 and later answer a user without the root role, with 600 MiB of a 2 GiB quota in use.
-async fn serve_restricted_etcd(listener: TcpListener) {
-    let answer_call = async |request: hyper::Request<hyper::body::Incoming>| {
+/// Earlier releases of 3.6 deny the status too.
+pub async fn serve_restricted_etcd(listener: TcpListener, is_status_denied: bool) {
+    let answer_call = move |request: hyper::Request<hyper::body::Incoming>| async move {
         let (status, message): (_, &[u8]) = match request.uri().path() {
             "/etcdserverpb.KV/Compact" => ("7", &[]),
+            "/etcdserverpb.Maintenance/Status" if is_status_denied => ("7", &[]),
             // dbSize and dbSizeQuota.
             "/etcdserverpb.Maintenance/Status" => {
                 ("0", &[0x18, 0x80, 0x80, 0x80, 0xac, 0x02, 0x60, 0x80, 0x80, 0x80, 0x80, 0x08])
@@ -173,7 +175,7 @@ async fn serve_restricted_etcd(listener: TcpListener) {
 async fn denied_compaction_raises_an_early_warning_with_the_remedy() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoints = vec![format!("http://{}", listener.local_addr().unwrap())];
-    tokio::spawn(serve_restricted_etcd(listener));
+    tokio::spawn(serve_restricted_etcd(listener, false));
     let backend = connect_backend(EtcdConfig { endpoints, ..EtcdConfig::default() }).await;
     let maintenance = Arc::new(Maintenance::new(backend));
     let mut health = maintenance.subscribe();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use voldrain_api::{RolloutNodePhase, RolloutSettings, RolloutState};
-use voldrain_types::{NodeId, RunId, VolumeId};
+use voldrain_types::{DiskKey, NodeId, RunId, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RolloutRecord {
@@ -30,16 +30,22 @@ pub struct RolloutRecord {
     pub wave_durations: Vec<Duration>,
     /// The longest of the pauses that hold the next wave. Each leader counts that hold from its own start.
     pub excessive_pauses: Vec<crate::SlowVolume>,
+    /// An operator has aborted it. It is paused until no command can stop a node.
+    pub is_aborting: bool,
 }
 
-/// What was wrong with the fleet when the rollout started, or when an operator last accepted its health.
+/// What was wrong with the fleet when the rollout started, or when an operator last accepted its health. A volume or
+/// disk leaves it when it has recovered.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HealthBaseline {
     /// A node leaves it when the rollout has restarted it.
     pub unhealthy_nodes: BTreeSet<NodeId>,
     /// Those that `unhealthy_nodes` does not explain.
     pub degraded_volumes: BTreeSet<VolumeId>,
+    /// A subset of `degraded_volumes`.
+    pub unavailable_volumes: BTreeSet<VolumeId>,
     pub pausing_volumes: BTreeSet<VolumeId>,
+    pub faulty_disks: BTreeSet<(NodeId, DiskKey)>,
     /// The mean latency that the tolerated share of volumes exceeded.
     pub latency: Duration,
 }
@@ -62,6 +68,45 @@ pub struct RolloutEntry {
     pub wave: u32,
     pub step: RolloutStep,
     pub message: Option<String>,
+    /// The latest run of the node that began while its command was running. The command may yet stop that run.
+    pub intermediate_run: Option<RunId>,
+    /// Its command has run without success, so it stays retired while it waits for the next attempt.
+    pub is_repeated: bool,
+    /// It has restarted, and another label has kept it from catching up. Later waves do not wait for it.
+    pub is_deferred: bool,
+}
+
+impl RolloutEntry {
+    pub fn new(node: NodeId, wave: u32, step: RolloutStep) -> Self {
+        Self {
+            node,
+            wave,
+            step,
+            message: None,
+            intermediate_run: None,
+            is_repeated: false,
+            is_deferred: false,
+        }
+    }
+
+    /// Forgets the node's earlier attempt.
+    pub(crate) fn reset_to(&mut self, step: RolloutStep) {
+        *self = Self::new(self.node, self.wave, step);
+    }
+
+    pub(crate) fn is_finished(&self) -> bool {
+        matches!(self.step, RolloutStep::Done | RolloutStep::Skipped)
+    }
+
+    /// Whether its node is retired or draining for a command that is yet to start.
+    pub(crate) fn awaits_command(&self) -> bool {
+        matches!(self.step, RolloutStep::Draining | RolloutStep::Ready | RolloutStep::Failed { .. })
+    }
+
+    /// Whether the next wave waits for it.
+    pub(crate) fn is_in_progress(&self) -> bool {
+        !(self.step == RolloutStep::Pending || self.is_finished() || self.is_deferred)
+    }
 }
 
 /// How far a node has come. `run` is the node's run when its command started, so any other run shows that
@@ -89,12 +134,6 @@ pub enum RolloutStep {
     Skipped,
 }
 
-impl RolloutStep {
-    pub(crate) fn is_in_progress(&self) -> bool {
-        !matches!(self, Self::Pending | Self::Done | Self::Skipped)
-    }
-}
-
 impl RolloutRecord {
     pub fn is_finished(&self) -> bool {
         self.state.is_finished()
@@ -105,7 +144,7 @@ impl RolloutRecord {
     }
 
     pub(crate) fn has_wave_in_progress(&self) -> bool {
-        self.entries.iter().any(|entry| entry.step.is_in_progress())
+        self.entries.iter().any(|entry| entry.is_in_progress())
     }
 
     pub(crate) fn iter_pending_entries(&self) -> impl Iterator<Item = &RolloutEntry> + Clone {

@@ -15,7 +15,7 @@ impl RolloutRecord {
             _ if self.is_finished() => false,
             RolloutState::Rebalancing => true,
             RolloutState::Running if !self.is_runner_missing() => true,
-            _ => self.entries.iter().any(|entry| entry.step.is_in_progress()),
+            _ => self.entries.iter().any(|entry| entry.is_in_progress()),
         }
     }
 }

@@ -15,6 +15,7 @@ use crate::{RolloutRecord, RunnerClaim};
 
 /// The most time that one tick counts. A longer gap means that the controller could take no renewal.
 const MAX_TICK: Duration = Duration::from_millis(250);
+const MAX_WINDOW_MS: u64 = 365 * 86_400_000;
 
 /// Counts the time since a claim's last renewal, during which this leader could have taken another.
 #[derive(Default)]
@@ -65,6 +66,11 @@ impl RunnerClaim {
             let (min, max) = api::CLAIM_TIMEOUT_RANGE.into_inner();
             return reject_argument(format!(
                 "the claim's timeout is {timeout:?}, and must be from {min:?} to {max:?}"
+            ));
+        }
+        if let Some(window_ms) = request.window_ms.filter(|window_ms| *window_ms > MAX_WINDOW_MS) {
+            return reject_argument(format!(
+                "window_ms is {window_ms}, expected at most {MAX_WINDOW_MS} (365 days); omit it for no limit"
             ));
         }
         Ok(Self {

@@ -77,10 +77,28 @@ impl Pass<'_> {
         self.progress.claim_timer.record_renewal(self.cluster.now, unix_time_ms);
     }
 
-    /// Makes `entry` retire again, after which its command is offered.
+    /// A runner that renews its claim has reported each command that has ended, so the others are still running.
+    fn record_running_commands(&self, rollout: &mut RolloutRecord) {
+        for index in 0..rollout.entries.len() {
+            if rollout.has_live_command(&rollout.entries[index]) {
+                self.record_intermediate_run(&mut rollout.entries[index]);
+            }
+        }
+    }
+
+    fn record_intermediate_run(&self, entry: &mut RolloutEntry) {
+        if let RolloutStep::Started { run, .. } = entry.step {
+            let current_run = self.cluster.nodes.get(&entry.node).map(|node| node.record.run);
+            entry.intermediate_run = current_run.filter(|current_run| *current_run != run);
+        }
+    }
+
+    /// Offers the command of `entry` again, once its node is retired.
     fn offer_again(&mut self, label: &str, entry: &mut RolloutEntry) {
-        entry.step = RolloutStep::Draining;
-        entry.message = None;
+        if entry.step != RolloutStep::Draining {
+            entry.reset_to(RolloutStep::Draining);
+            entry.is_repeated = true;
+        }
         if self.cluster.nodes.contains_key(&entry.node) {
             self.retire(entry.node, label);
         }
@@ -110,22 +128,24 @@ impl Pass<'_> {
             _ if rollout.is_finished() => {
                 return reject_action(ErrorKind::Conflict, format!("rollout {label} is {}", rollout.state));
             }
-            RolloutAction::Pause if rollout.state != RolloutState::Running => {}
+            RolloutAction::Pause
+                if matches!(rollout.state, RolloutState::Paused | RolloutState::Rebalancing) => {}
             RolloutAction::Pause => {
-                self.set_rollout_state(Some(actor), &mut rollout, RolloutState::Paused, None)
+                let failure = rollout.message.clone();
+                self.set_rollout_state(Some(actor), &mut rollout, RolloutState::Paused, failure)
             }
-            RolloutAction::Resume => self.resume_rollout(actor, &mut rollout),
+            RolloutAction::Resume => {
+                rollout.check_not_aborting(self.cluster)?;
+                self.resume_rollout(actor, &mut rollout)
+            }
             RolloutAction::Abort => {
-                for entry in &rollout.entries {
-                    if self.cluster.nodes.contains_key(&entry.node) {
-                        self.remove_label(actor, entry.node, &label);
-                    }
-                }
-                self.set_rollout_state(Some(actor), &mut rollout, RolloutState::Aborted, None);
+                rollout.is_aborting = true;
+                self.advance_abort(actor, &mut rollout);
             }
             RolloutAction::RenewClaim { runner } => {
                 rollout.check_runner(Some(&runner))?;
                 self.renew_claim();
+                self.record_running_commands(&mut rollout);
             }
             RolloutAction::ReleaseClaim { runner } => {
                 if let Some(claim) = rollout.claim.take_if(|claim| claim.runner_id == runner) {
@@ -179,9 +199,8 @@ impl Pass<'_> {
             }
             RolloutAction::Skip { node } => {
                 let index = self.find_entry(&rollout, &node)?;
-                let entry = &mut rollout.entries[index];
-                if !matches!(entry.step, RolloutStep::Skipped | RolloutStep::Done) {
-                    self.skip_node(actor, &label, entry)?;
+                if !rollout.entries[index].is_finished() {
+                    self.skip_node(actor, &mut rollout, index)?;
                 }
             }
         }
@@ -247,10 +266,20 @@ impl Pass<'_> {
         let entry = &mut rollout.entries[index];
         let run = match (&entry.step, &outcome) {
             (RolloutStep::Started { run, runner_id: starter }, _) if *starter == runner_id => *run,
-            (RolloutStep::Restarting { .. }, CommandOutcome::Succeeded)
-            | (
+            // The result overrules a restart that was counted while the runner was lost.
+            (
                 RolloutStep::Checking | RolloutStep::CatchingUp | RolloutStep::Done,
-                CommandOutcome::Succeeded | CommandOutcome::Failed(_),
+                CommandOutcome::Failed(_),
+            ) => {
+                self.retire(entry.node, &rollout.label);
+                self.cluster.nodes[&entry.node].record.run
+            }
+            (
+                RolloutStep::Restarting { .. }
+                | RolloutStep::Checking
+                | RolloutStep::CatchingUp
+                | RolloutStep::Done,
+                CommandOutcome::Succeeded,
             )
             | (RolloutStep::Failed { .. }, CommandOutcome::Failed(_))
             | (
@@ -260,11 +289,14 @@ impl Pass<'_> {
             _ => return self.reject_in_phase(rollout, index),
         };
         match outcome {
-            CommandOutcome::Succeeded => entry.step = RolloutStep::Restarting { run },
+            CommandOutcome::Succeeded => {
+                self.record_intermediate_run(entry);
+                (entry.step, entry.message) = (RolloutStep::Restarting { run }, None);
+            }
             // A label that an operator has removed meanwhile stays removed, and pauses the rollout.
             CommandOutcome::Cancelled => entry.step = RolloutStep::Draining,
             CommandOutcome::Failed(message) => {
-                entry.step = RolloutStep::Failed { run };
+                entry.reset_to(RolloutStep::Failed { run });
                 self.record_failure(actor, rollout, index, "command", &message);
             }
         }
@@ -332,18 +364,23 @@ impl Pass<'_> {
                 return Ok(());
             }
             RolloutStep::Checking => entry.step = RolloutStep::CatchingUp,
-            RolloutStep::Started { run, .. }
-                if !has_live_command && self.cluster.nodes[&entry.node].record.run != run =>
+            _ if has_live_command => return self.reject_in_phase(rollout, index),
+            RolloutStep::Started { run, .. } | RolloutStep::Restarting { run }
+                if self.cluster.nodes[&entry.node].record.run != run || entry.intermediate_run.is_some() =>
             {
                 entry.step = RolloutStep::CatchingUp
             }
-            RolloutStep::Started { .. } | RolloutStep::Failed { .. } | RolloutStep::Restarting { .. }
-                if !has_live_command =>
-            {
-                entry.step = RolloutStep::Pending;
+            RolloutStep::Draining | RolloutStep::Ready if !entry.is_repeated => {
+                return self.reject_in_phase(rollout, index);
+            }
+            RolloutStep::Draining
+            | RolloutStep::Ready
+            | RolloutStep::Started { .. }
+            | RolloutStep::Failed { .. }
+            | RolloutStep::Restarting { .. } => {
+                entry.reset_to(RolloutStep::Pending);
                 self.remove_label(actor, entry.node, &rollout.label);
             }
-            _ => return self.reject_in_phase(rollout, index),
         }
         (entry.message, rollout.wave_started_at_ms) = (None, None);
         self.log(Some(actor), Some(entry.node), format!("rollout {} released the node", rollout.label));

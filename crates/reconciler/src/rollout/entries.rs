@@ -3,102 +3,161 @@
 use std::time::Duration;
 
 use voldrain_api::{NodeState, RolloutNodePhase as Phase, RolloutState};
+use voldrain_types::RunId;
 
 use super::timers::NodeCondition;
-use super::{ACTOR, Action, Pass, gate, schedule, window};
+use super::{ACTOR, Action, Pass, gate};
 use crate::state::Node;
 use crate::{RolloutRecord, RolloutStep};
 
 /// How long a node that has caught up waits for its hosts to reconnect, so that it is a destination
 /// in the next wave.
 const HOST_RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a node that restarted during its command stays retired after the command's end. An upgrade may restart the
+/// daemon, and `systemctl reboot` returns before it has stopped it again.
+const REBOOT_GRACE_PERIOD: Duration = Duration::from_secs(3);
 
 impl Pass<'_> {
     pub(super) fn advance_entry(&mut self, rollout: &mut RolloutRecord, index: usize) {
-        let is_unresolved = rollout.get_phase(&rollout.entries[index]) == Phase::Unresolved;
-        let is_suspended = rollout.state == RolloutState::Paused
-            || rollout.is_runner_missing()
-            || window::is_wave_too_late(self.cluster, rollout);
-        let step_after_restart = rollout.get_step_after_restart();
-        let entry = &mut rollout.entries[index];
+        let entry = &rollout.entries[index];
         let node = &self.cluster.nodes[&entry.node];
         match entry.step {
-            RolloutStep::Draining | RolloutStep::Ready
-                if is_suspended || schedule::describe_foreign_label(node, &rollout.label).is_some() =>
-            {
-                entry.step = RolloutStep::Pending;
-                rollout.wave_started_at_ms = None;
-                self.remove_label(ACTOR, entry.node, &rollout.label);
+            RolloutStep::Draining | RolloutStep::Ready => self.advance_offer(rollout, index),
+            RolloutStep::Started { run, .. } if rollout.get_phase(entry) == Phase::Unresolved => {
+                self.advance_unresolved_start(rollout, index, run)
             }
-            // A reboot cuts off the `ssh` that ordered it, so the restart overrules the exit code.
-            RolloutStep::Failed { run } if node.record.run != run => {
-                entry.step = step_after_restart;
-                entry.message = None;
-                let has_failure =
-                    rollout.entries.iter().any(|entry| matches!(entry.step, RolloutStep::Failed { .. }));
-                if rollout.state == RolloutState::Failed && !has_failure {
+            RolloutStep::Restarting { run } => self.advance_restart(rollout, index, run),
+            RolloutStep::Checking | RolloutStep::CatchingUp | RolloutStep::Done
+                if self.is_stopping_again(rollout, index) =>
+            {
+                let entry = &mut rollout.entries[index];
+                (entry.step, entry.message) = (RolloutStep::Restarting { run: node.record.run }, None);
+                self.retire(entry.node, &rollout.label);
+                if rollout.state == RolloutState::Rebalancing {
                     self.set_rollout_state(None, rollout, RolloutState::Running, None);
                 }
             }
-            RolloutStep::Draining | RolloutStep::Ready => {
-                if !node.record.drain_labels.contains_key(&rollout.label) {
-                    entry.step = RolloutStep::Draining;
-                    if rollout.state == RolloutState::Running {
-                        let message =
-                            format!("its label was removed from {}; resume or abort it", node.record.name);
-                        self.set_rollout_state(None, rollout, RolloutState::Paused, Some(message));
-                    }
-                } else if node.get_state() != NodeState::Retired
-                    || !node.record.is_retiring_for(&rollout.label)
-                {
-                    entry.step = RolloutStep::Draining;
-                    self.retire(entry.node, &rollout.label);
-                }
+            RolloutStep::Checking if node.is_reachable() => {
+                rollout.entries[index].step = rollout.get_step_after_restart()
             }
-            RolloutStep::Started { run, .. }
-            | RolloutStep::Failed { run }
-            | RolloutStep::Restarting { run } => {
-                let is_restarting = matches!(entry.step, RolloutStep::Restarting { .. });
-                if node.record.run != run {
-                    // The label stays, so the node catches up and gets no target yet.
-                    if step_after_restart == RolloutStep::CatchingUp {
-                        self.actions.push(Action::ReleaseRetirement {
-                            node: entry.node,
-                            label: rollout.label.clone(),
-                        });
-                    }
-                    if is_restarting || is_unresolved {
-                        entry.step = step_after_restart;
-                    }
-                } else if is_restarting || (is_unresolved && !node.is_reachable()) {
-                    self.skip_late_node(rollout, index, NodeCondition::NotRestarted);
-                }
-            }
-            RolloutStep::Checking if node.is_reachable() => entry.step = step_after_restart,
             RolloutStep::Checking => self.skip_late_node(rollout, index, NodeCondition::OfflineDuringCatchUp),
             RolloutStep::CatchingUp => {
-                // The migration of a store may have marked every label of the node as retiring.
+                // The label stays, so the node catches up and gets no target yet.
                 self.actions
                     .push(Action::ReleaseRetirement { node: entry.node, label: rollout.label.clone() });
                 self.advance_catch_up(rollout, index);
             }
-            RolloutStep::Pending | RolloutStep::Done | RolloutStep::Skipped => {}
+            // No restart shows that a running command has ended, or that a failed one has succeeded.
+            RolloutStep::Started { .. }
+            | RolloutStep::Failed { .. }
+            | RolloutStep::Pending
+            | RolloutStep::Done
+            | RolloutStep::Skipped => {}
         }
+    }
+
+    /// Keeps a node retired for the start of its command, or releases it while that cannot start.
+    fn advance_offer(&mut self, rollout: &mut RolloutRecord, index: usize) {
+        let obstacle = self.find_start_obstacle(rollout, rollout.entries[index].node);
+        let entry = &mut rollout.entries[index];
+        let node = &self.cluster.nodes[&entry.node];
+        if obstacle.is_some() && !entry.is_repeated {
+            entry.reset_to(RolloutStep::Pending);
+            rollout.wave_started_at_ms = None;
+            return self.remove_label(ACTOR, entry.node, &rollout.label);
+        }
+        entry.message =
+            obstacle.map(|obstacle| format!("it stays retired until its command runs again: {obstacle}"));
+        let is_retired =
+            node.get_state() == NodeState::Retired && node.record.is_retiring_for(&rollout.label);
+        if !is_retired || entry.message.is_some() {
+            entry.step = RolloutStep::Draining;
+        }
+        if !node.record.drain_labels.contains_key(&rollout.label) {
+            if rollout.state == RolloutState::Running {
+                let message = format!("its label was removed from {}; resume or abort it", node.record.name);
+                self.set_rollout_state(None, rollout, RolloutState::Paused, Some(message));
+            }
+        } else if !is_retired {
+            self.retire(entry.node, &rollout.label);
+        } else if node.is_offline() {
+            self.skip_late_node(rollout, index, NodeCondition::NotRestarted);
+        }
+    }
+
+    /// Only a restart after the last sign of life of the command's runner can be the command's last effect.
+    fn advance_unresolved_start(&mut self, rollout: &mut RolloutRecord, index: usize, start_run: RunId) {
+        let step_after_restart = rollout.get_step_after_restart();
+        let entry = &mut rollout.entries[index];
+        let node = &self.cluster.nodes[&entry.node];
+        if node.record.run != entry.intermediate_run.unwrap_or(start_run) {
+            (entry.step, entry.message) = (step_after_restart, None);
+            entry.intermediate_run = Some(node.record.run);
+            let message =
+                format!("rollout {} counts the restart, and has no result of the command", rollout.label);
+            self.log(None, Some(entry.node), message);
+        } else if !node.is_reachable() {
+            self.skip_late_node(rollout, index, NodeCondition::NotRestarted);
+        } else if entry.intermediate_run.is_some() {
+            entry.message =
+                Some("it restarted while its command went on, so `release` counts it as done".into());
+        }
+    }
+
+    fn advance_restart(&mut self, rollout: &mut RolloutRecord, index: usize, start_run: RunId) {
+        let step_after_restart = rollout.get_step_after_restart();
+        let entry = &mut rollout.entries[index];
+        let node = &self.cluster.nodes[&entry.node];
+        if node.record.run == start_run || node.record.is_shutdown_requested || !node.is_reachable() {
+            return self.skip_late_node(rollout, index, NodeCondition::NotRestarted);
+        }
+        let (timers, condition) = (&mut self.progress.timers, NodeCondition::RestartedDuringCommand);
+        if entry.intermediate_run != Some(node.record.run)
+            || rollout.settings.daemon_only
+            || timers.measure_duration(entry.node, condition, self.cluster.now) >= REBOOT_GRACE_PERIOD
+        {
+            (entry.step, entry.message) = (step_after_restart, None);
+        }
+    }
+
+    /// Whether a node that has restarted is stopping for what may be its command's reboot.
+    fn is_stopping_again(&self, rollout: &RolloutRecord, index: usize) -> bool {
+        let entry = &rollout.entries[index];
+        let node = &self.cluster.nodes[&entry.node];
+        let is_reboot_expected = || {
+            entry.intermediate_run == Some(node.record.run)
+                && entry.wave == rollout.wave
+                && !rollout.settings.daemon_only
+                && !rollout.is_runner_missing()
+                && !gate::is_node_excused(node)
+        };
+        node.record.is_shutdown_requested
+            && !rollout.is_aborting
+            && (entry.is_in_progress() || is_reboot_expected())
     }
 
     fn advance_catch_up(&mut self, rollout: &mut RolloutRecord, index: usize) {
         let entry = &mut rollout.entries[index];
         let node = &self.cluster.nodes[&entry.node];
         if !node.is_reachable() {
-            return self.skip_late_node(rollout, index, NodeCondition::OfflineDuringCatchUp);
+            if !entry.is_deferred {
+                self.skip_late_node(rollout, index, NodeCondition::OfflineDuringCatchUp);
+            }
+            return;
         }
         let other_labels =
             Vec::from_iter(node.record.iter_retire_labels().filter(|label| *label != rollout.label))
                 .join(", ");
-        entry.message = if !other_labels.is_empty() {
-            Some(format!("it restarted, and catches up once these labels are removed: {other_labels}"))
-        } else if !self.cluster.is_node_in_sync(node) {
-            entry.message = gate::describe_node_fault(node).filter(|_| !node.is_undecided());
+        entry.message = if !self.cluster.is_node_in_sync(node) {
+            if other_labels.is_empty() {
+                entry.message = gate::describe_node_fault(node).filter(|_| !node.is_undecided());
+                return;
+            }
+            entry.message =
+                Some(format!("it restarted, and catches up once these labels are removed: {other_labels}"));
+            if !std::mem::replace(&mut entry.is_deferred, true) {
+                self.remove_label(ACTOR, entry.node, &rollout.label);
+            }
             return;
         } else if self.has_all_host_paths(node) {
             None
@@ -113,7 +172,7 @@ impl Pass<'_> {
                 "it is in sync, but a host had not reconnected to it after {HOST_RECONNECT_TIMEOUT:?}"
             ))
         };
-        entry.step = RolloutStep::Done;
+        (entry.step, entry.is_deferred) = (RolloutStep::Done, false);
         rollout.baseline.unhealthy_nodes.remove(&entry.node);
         if self.measurements.has_load {
             self.progress.settling_since = Some(self.cluster.now);
@@ -139,8 +198,7 @@ impl Pass<'_> {
         {
             return;
         }
-        let entry = &mut rollout.entries[index];
-        entry.message = Some(match self.skip_node(ACTOR, &rollout.label, entry) {
+        rollout.entries[index].message = Some(match self.skip_node(ACTOR, rollout, index) {
             Err(error) => error.message,
             Ok(()) if condition == NodeCondition::NotRestarted => "it did not restart in time".into(),
             Ok(()) => "it restarted, went offline again, and did not return in time".into(),

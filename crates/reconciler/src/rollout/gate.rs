@@ -1,18 +1,19 @@
 //! The health gate: a wave starts only while the fleet is no worse than the rollout's baseline.
 //!
-//! A node is exempt if it is in the baseline, is cordoned or drained, or was left behind, because an operator
+//! A node is exempt if it is in the baseline, has a label or is evacuated, or was left behind, because an operator
 //! knows about it. Unlike a stop condition, a hold ends by itself.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_api::{HoldReason, RolloutSettings, VolumeHealth};
-use voldrain_types::{NodeId, Role, Timestamp, VolumeId};
+use voldrain_types::control::DiskHealth;
+use voldrain_types::{DiskKey, NodeId, Role, Timestamp, VolumeId};
 
 use super::hold::{Hold, VolumeCause};
 use super::measurements::{FleetMeasurements, SlowVolume};
 use crate::degradation::describe_unsafe_wave;
-use crate::state::{ClusterState, Node, Volume};
+use crate::state::{ClusterState, Node, Outage, Volume, describe_disk};
 use crate::{HealthBaseline, RolloutRecord, RolloutStep};
 
 /// One volume in this many may be degraded or slow, as some always are in a large fleet.
@@ -30,7 +31,11 @@ pub(super) struct ExcessivePauses {
 
 impl ExcessivePauses {
     pub fn from_record(rollout: &RolloutRecord, now: Timestamp) -> Option<Self> {
-        let volumes = rollout.excessive_pauses.clone();
+        Self::from_volumes(rollout.excessive_pauses.clone(), now)
+    }
+
+    fn from_volumes(mut volumes: Vec<SlowVolume>, now: Timestamp) -> Option<Self> {
+        volumes.sort_by_key(|volume| std::cmp::Reverse(volume.longest_wait));
         (!volumes.is_empty()).then_some(Self { measured_at: now, volumes })
     }
 
@@ -54,10 +59,23 @@ impl Gate<'_> {
             .values()
             .filter(|node| describe_node_fault(node).is_some() && !node.is_undecided());
         let unhealthy_nodes = BTreeSet::from_iter(unhealthy.map(|node| node.record.id));
-        let degraded = self.list_degraded_volumes(|id| unhealthy_nodes.contains(&id));
+        let mut degraded = Vec::from_iter(self.list_degraded_volumes(|id| unhealthy_nodes.contains(&id)));
+        degraded.sort_by_key(|id| !self.is_volume_unavailable(id));
+        degraded.truncate(MAX_BASELINE_VOLUME_COUNT);
+        // Before a node's first heartbeat none of its additional disks is known to be open.
+        let reporting =
+            self.cluster.nodes.values().filter(|node| node.observed.statistics.disk_space.is_some());
         let pausing = self.iter_pausing_volumes(settings).map(|(id, _)| id);
         HealthBaseline {
-            degraded_volumes: degraded.into_iter().take(MAX_BASELINE_VOLUME_COUNT).collect(),
+            unavailable_volumes: degraded
+                .iter()
+                .copied()
+                .filter(|id| self.is_volume_unavailable(id))
+                .collect(),
+            degraded_volumes: degraded.into_iter().collect(),
+            faulty_disks: reporting
+                .flat_map(|node| iter_faulty_disks(node).map(|disk| (node.record.id, disk)))
+                .collect(),
             pausing_volumes: pausing.take(MAX_BASELINE_VOLUME_COUNT).collect(),
             latency: self
                 .list_slowest_volumes()
@@ -67,12 +85,53 @@ impl Gate<'_> {
         }
     }
 
+    /// A later fault of a volume or disk that has recovered makes the fleet worse than it was.
+    pub fn remove_recovered_exemptions(&self, rollout: &mut RolloutRecord) {
+        let (baseline, cluster) = (&mut rollout.baseline, self.cluster);
+        baseline.degraded_volumes.retain(|id| {
+            cluster.volumes.get(id).is_some_and(|volume| volume.health != VolumeHealth::Healthy)
+        });
+        baseline.unavailable_volumes.retain(|id| self.is_volume_unavailable(id));
+        baseline.faulty_disks.retain(|(id, disk)| {
+            cluster.nodes.get(id).is_some_and(|node| {
+                node.is_undecided()
+                    || node.is_offline()
+                    || iter_faulty_disks(node).any(|other| other == *disk)
+            })
+        });
+        if !baseline.pausing_volumes.is_empty() {
+            let pausing = BTreeSet::from_iter(self.iter_pausing_volumes(&rollout.settings).map(|(id, _)| id));
+            baseline.pausing_volumes.retain(|id| pausing.contains(id));
+        }
+    }
+
+    fn is_volume_unavailable(&self, id: &VolumeId) -> bool {
+        self.cluster.volumes.get(id).is_some_and(|volume| volume.health == VolumeHealth::Unavailable)
+    }
+
     pub fn find_excessive_pauses(&self, rollout: &RolloutRecord) -> Option<ExcessivePauses> {
         let pausing = self.iter_pausing_volumes(&rollout.settings);
         let pausing = pausing.filter(|(id, _)| !rollout.baseline.pausing_volumes.contains(id));
-        let mut volumes = Vec::from_iter(pausing.map(|(_, volume)| volume.clone()));
-        volumes.sort_by_key(|volume| std::cmp::Reverse(volume.longest_wait));
-        (!volumes.is_empty()).then_some(ExcessivePauses { measured_at: self.cluster.now, volumes })
+        ExcessivePauses::from_volumes(pausing.map(|(_, volume)| volume.clone()).collect(), self.cluster.now)
+    }
+
+    pub fn find_excessive_outages(
+        &self,
+        rollout: &RolloutRecord,
+        outages: &[Outage],
+    ) -> Option<ExcessivePauses> {
+        let excessive = outages.iter().filter(|outage| {
+            outage.duration > rollout.settings.get_max_pause()
+                && !rollout.baseline.unavailable_volumes.contains(&outage.volume)
+        });
+        let volumes = excessive.map(|outage| SlowVolume {
+            name: outage.volume_name.clone(),
+            mean_latency: Duration::ZERO,
+            longest_wait: outage.duration,
+            node: self.cluster.get_node_name(outage.cause_node).to_owned(),
+            message: format!("it was unavailable for {:.1?}", outage.duration),
+        });
+        ExcessivePauses::from_volumes(volumes.collect(), self.cluster.now)
     }
 
     pub fn find_hold(
@@ -92,12 +151,31 @@ impl Gate<'_> {
         self.cluster.volumes.len() / TOLERATED_VOLUME_DIVISOR
     }
 
+    /// Returns the nodes that `rollout` has restarted and that are not exempt.
+    fn iter_restarted_nodes(&self, rollout: &RolloutRecord) -> impl Iterator<Item = &Node> {
+        let restarted = rollout.entries.iter().filter(|entry| {
+            entry.step == RolloutStep::Done && !rollout.baseline.unhealthy_nodes.contains(&entry.node)
+        });
+        restarted
+            .filter_map(|entry| self.cluster.nodes.get(&entry.node))
+            .filter(|node| !is_node_excused(node))
+    }
+
+    /// The one finding that also keeps the commands of a retired wave from starting: the patch may not boot.
+    pub fn describe_stopped_node(&self, rollout: &RolloutRecord) -> Option<String> {
+        let node = self.iter_restarted_nodes(rollout).find(|node| is_node_down(node))?;
+        (!rollout.settings.health_gate_disabled)
+            .then(|| format!("the restarted node {} is offline or stopping", node.record.name))
+    }
+
     fn check_restarted_nodes(&self, rollout: &RolloutRecord) -> Option<Hold> {
-        let restarted = rollout.entries.iter().filter(|entry| entry.step == RolloutStep::Done);
-        let nodes = restarted.filter_map(|entry| self.cluster.nodes.get(&entry.node));
-        let faults = Vec::from_iter(nodes.filter(|node| !node.is_cordoned()).filter_map(|node| {
-            let id = node.record.id;
-            Some((id, describe_node_fault(node).filter(|_| !rollout.baseline.unhealthy_nodes.contains(&id))?))
+        let describe_disk_fault = |node: &Node| {
+            let is_exempt = |disk: &DiskKey| rollout.baseline.faulty_disks.contains(&(node.record.id, *disk));
+            let disk = iter_faulty_disks(node).find(|disk| !is_exempt(disk))?;
+            Some(format!("{} does not work", describe_disk(node, disk)))
+        };
+        let faults = Vec::from_iter(self.iter_restarted_nodes(rollout).filter_map(|node| {
+            Some((node.record.id, describe_node_fault(node).or_else(|| describe_disk_fault(node))?))
         }));
         let (_, fault) = faults.first()?;
         let names = self.cluster.abbreviate_node_names(faults.iter().map(|(id, _)| *id));
@@ -116,7 +194,7 @@ impl Gate<'_> {
             let explained = record.members.iter().filter(|member| {
                 member.role == Role::InSync
                     || (member.is_full()
-                        && (is_exempt(member.node) || self.cluster.nodes[&member.node].is_cordoned()))
+                        && (is_exempt(member.node) || is_node_excused(&self.cluster.nodes[&member.node])))
             });
             volume.health == VolumeHealth::Unavailable
                 || (volume.health == VolumeHealth::Degraded
@@ -129,8 +207,11 @@ impl Gate<'_> {
         let skipped = rollout.entries.iter().filter(|entry| entry.step == RolloutStep::Skipped);
         let mut exempt_nodes = rollout.baseline.unhealthy_nodes.clone();
         exempt_nodes.extend(skipped.map(|entry| entry.node));
-        let degraded =
-            &self.list_degraded_volumes(|id| exempt_nodes.contains(&id)) - &rollout.baseline.degraded_volumes;
+        let mut degraded = self.list_degraded_volumes(|id| exempt_nodes.contains(&id));
+        degraded.retain(|id| match self.is_volume_unavailable(id) {
+            true => !rollout.baseline.unavailable_volumes.contains(id),
+            false => !rollout.baseline.degraded_volumes.contains(id),
+        });
         let mut volumes = Vec::from_iter(degraded.iter().map(|id| &*self.cluster.volumes[id]));
         volumes.sort_by_key(|volume| volume.health != VolumeHealth::Unavailable);
         let unavailable_count =
@@ -202,9 +283,29 @@ impl Gate<'_> {
     }
 }
 
+/// Whether an operator has taken `node` out of service. A SIGTERM also cordons it, but may have any cause.
+pub(super) fn is_node_excused(node: &Node) -> bool {
+    let record = &node.record;
+    !record.cordon_labels.is_empty() || !record.drain_labels.is_empty() || record.is_evacuating
+}
+
+pub(super) fn is_node_down(node: &Node) -> bool {
+    node.is_offline() || node.record.is_shutdown_requested
+}
+
+/// Returns the disks that have failed, hang or are not open, and that no operator has given up or evacuates.
+fn iter_faulty_disks(node: &Node) -> impl Iterator<Item = DiskKey> {
+    node.iter_disks().filter(|disk| {
+        node.get_disk_health(*disk) != Some(DiskHealth::Working)
+            && !node.record.evacuating_disks.contains(disk)
+    })
+}
+
 pub(super) fn describe_node_fault(node: &Node) -> Option<String> {
     let name = &node.record.name;
-    if node.is_healthy() {
+    if node.is_reachable() && node.record.is_shutdown_requested {
+        Some(format!("node {name} is stopping"))
+    } else if node.is_healthy() {
         let describe_symptom = || Some(format!("node {name} is slow: {}", node.observed.symptom?.evidence));
         node.get_fault_description().or_else(describe_symptom)
     } else if node.is_reachable() {

@@ -5,10 +5,13 @@
 //! - A rollout's next wave starts only when its previous one is complete.
 //! - No two unfinished rollouts have yet to restart the same node.
 //! - A command's start is committed, under the runner's claim, before the command runs.
-//! - A node whose command may have started stays retired until it restarts or an operator decides.
-//! - Any other node is released when the rollout is paused, has lost its runner or has no time left.
+//! - A node whose command may have started stays retired until the command has succeeded and the node has restarted,
+//!   or an operator decides. If the command's runner is lost, a later restart stands for its result.
+//! - Any other node is released when the rollout is paused, has lost its runner or has no time left, and when
+//!   the node could no longer be chosen for a wave.
 //! - A start is repeated only after its runner has reported the outcome, or on an operator's order.
 
+mod abort;
 mod claim;
 mod commands;
 mod copies;
@@ -26,13 +29,14 @@ mod window;
 use std::collections::BTreeMap;
 
 use voldrain_api::{self as api, ApiError, ErrorKind, HoldReason, NodeState, RolloutState};
-use voldrain_types::{NodeId, Timestamp, VolumeId};
+use voldrain_types::{LongWait, NodeId, Timestamp, VolumeId, WaitCause, WaitSource};
 
+pub(crate) use self::abort::describe_abort;
 use self::claim::ClaimTimer;
 use self::gate::ExcessivePauses;
 pub(crate) use self::hold::{Hold, VolumeCause};
 pub use self::measurements::{FleetMeasurements, SlowVolume};
-pub(crate) use self::schedule::Availability;
+pub(crate) use self::schedule::{Availability, describe_undecided_nodes};
 pub(crate) use self::start::prepare_rollout;
 use self::timers::ConditionTimers;
 pub(crate) use self::waves::is_volume_inside;
@@ -41,15 +45,17 @@ use crate::disks::DiskAdmission;
 use crate::moves::Moves;
 use crate::moves::rebalance::Rebalancer;
 use crate::rollback::RollbackRecovery;
-use crate::state::{ClusterState, Node};
+use crate::state::{ClusterState, Outage};
 use crate::validation::quote_text;
-use crate::{LabelDetails, RolloutEntry, RolloutRecord, RolloutStep};
+use crate::{LabelDetails, RolloutRecord, RolloutStep};
 
 /// How close to the mean the final rebalance brings each node's target count. Fewer waves leave a larger
 /// share of the nodes empty, and the lower tolerance would then exceed 1.5 moves a volume.
 const LONG_ROLLOUT_TOLERANCE_PERCENT: u64 = 10;
 const SHORT_ROLLOUT_TOLERANCE_PERCENT: u64 = 20;
 const MIN_LONG_ROLLOUT_WAVE_COUNT: u32 = 20;
+/// Bounds the outages that are kept for a driver that does not take them.
+const MAX_BUFFERED_OUTAGE_COUNT: usize = 100_000;
 pub(crate) const MAX_ROLLOUT_COUNT: usize = 16;
 pub(crate) const ACTOR: &str = voldrain_api::ROLLOUT_ACTOR;
 
@@ -57,6 +63,8 @@ pub(crate) const ACTOR: &str = voldrain_api::ROLLOUT_ACTOR;
 pub(crate) struct Rollouts {
     is_dirty: bool,
     pub measurements: FleetMeasurements,
+    /// The outages that the driver has not taken, by their target's node.
+    pub outage_waits: Vec<(NodeId, LongWait)>,
     /// By the rollout's id.
     pub progress: BTreeMap<u64, Progress>,
 }
@@ -109,14 +117,38 @@ impl Rollouts {
     }
 
     pub fn set_measurements(&mut self, cluster: &ClusterState, measurements: FleetMeasurements) {
+        self.measurements = measurements;
+        self.record_pauses(cluster, |gate, rollout| gate.find_excessive_pauses(rollout));
+    }
+
+    /// A target returns its requests to their hosts after 2 s, so no measurement of a node shows a longer outage.
+    pub fn record_outages(&mut self, cluster: &ClusterState, outages: Vec<Outage>) {
+        self.record_pauses(cluster, |gate, rollout| gate.find_excessive_outages(rollout, &outages));
+        self.outage_waits.extend(outages.into_iter().map(|outage| {
+            let wait = LongWait {
+                volume_name: Some(outage.volume_name),
+                ended_at_ms: cluster.get_unix_time_ms(),
+                duration: outage.duration,
+                source: WaitSource { cause: WaitCause::Activation, node: outage.target_node },
+                ..Default::default()
+            };
+            (outage.target_node, wait)
+        }));
+        self.outage_waits.truncate(MAX_BUFFERED_OUTAGE_COUNT);
+    }
+
+    fn record_pauses(
+        &mut self,
+        cluster: &ClusterState,
+        find_pauses: impl Fn(&gate::Gate, &RolloutRecord) -> Option<ExcessivePauses>,
+    ) {
+        let gate = gate::Gate { cluster, measurements: &self.measurements };
         for rollout in cluster.iter_active_rollouts() {
-            let gate = gate::Gate { cluster, measurements: &measurements };
-            if let Some(pauses) = gate.find_excessive_pauses(rollout) {
+            if let Some(pauses) = find_pauses(&gate, rollout) {
                 self.progress.entry(rollout.id).or_default().excessive_pauses = Some(pauses);
                 self.is_dirty = true;
             }
         }
-        self.measurements = measurements;
     }
 
     pub fn build_runner_view(&self, rollout: &RolloutRecord) -> Option<api::RolloutRunner> {
@@ -194,16 +226,20 @@ impl Pass<'_> {
         self.log(actor, None, format!("rollout {} is {state}{cause}", rollout.label));
         rollout.state = state;
         rollout.message = message;
-        self.progress.hold = None;
+        (self.progress.hold, self.progress.abandoned_count_before_rebalance) = (None, None);
         if rollout.is_finished() {
             rollout.claim = None;
         }
     }
 
-    /// Leaves a node behind, unless it is down and a volume needs it.
-    fn skip_node(&mut self, actor: &str, label: &str, entry: &mut RolloutEntry) -> Result<(), ApiError> {
+    /// Leaves a node behind, unless its command may still stop it, or it is down and a volume needs it.
+    fn skip_node(&mut self, actor: &str, rollout: &mut RolloutRecord, index: usize) -> Result<(), ApiError> {
+        let entry = &rollout.entries[index];
         let node = &self.cluster.nodes[&entry.node];
         let name = &node.record.name;
+        if let Some(risk) = abort::describe_stop_risk(self.cluster, rollout, entry) {
+            return reject_action(ErrorKind::Unsafe, format!("node {name} cannot be left behind: {risk}"));
+        }
         if !node.is_reachable() {
             let volumes = self.cluster.iter_node_volumes(node);
             let mut unavailable = volumes.filter(|volume| volume.health == api::VolumeHealth::Unavailable);
@@ -215,7 +251,8 @@ impl Pass<'_> {
                 return reject_action(ErrorKind::Unsafe, message);
             }
         }
-        entry.step = RolloutStep::Skipped;
+        let (entry, label) = (&mut rollout.entries[index], &rollout.label);
+        (entry.step, entry.is_deferred) = (RolloutStep::Skipped, false);
         self.remove_label(actor, entry.node, label);
         self.log(Some(actor), Some(entry.node), format!("rollout {label} left the node behind"));
         Ok(())
@@ -225,6 +262,7 @@ impl Pass<'_> {
         let mut rollout = self.cluster.rollouts[&id].clone();
         self.progress.timers.start_pass();
         self.expire_claim(&mut rollout);
+        self.get_gate().remove_recovered_exemptions(&mut rollout);
         let pauses = self.progress.excessive_pauses.as_ref();
         rollout.excessive_pauses =
             pauses.map(|pauses| pauses.list_stored_volumes(self.cluster.now)).unwrap_or_default();
@@ -232,11 +270,14 @@ impl Pass<'_> {
             let entry = &mut rollout.entries[index];
             if !self.cluster.nodes.contains_key(&entry.node) {
                 if entry.step != RolloutStep::Done {
-                    entry.step = RolloutStep::Skipped;
+                    (entry.step, entry.is_deferred) = (RolloutStep::Skipped, false);
                 }
-            } else if entry.step.is_in_progress() {
+            } else {
                 self.advance_entry(&mut rollout, index);
             }
+        }
+        if rollout.is_aborting {
+            self.advance_abort(ACTOR, &mut rollout);
         }
         if rollout.state != RolloutState::Running || rollout.is_runner_missing() {
             rollout.wave_started_at_ms = None;
@@ -271,19 +312,23 @@ impl Pass<'_> {
                 rollout.entries.iter_mut().filter(|entry| entry.step == RolloutStep::Draining).collect();
             if draining.iter().all(|entry| self.cluster.nodes[&entry.node].get_state() == NodeState::Retired)
             {
+                draining.retain(|entry| entry.message.is_none());
                 draining.iter_mut().for_each(|entry| entry.step = RolloutStep::Ready);
             }
             return self.prepare_next_wave(rollout);
         }
         window::record_wave_end(self.cluster, rollout);
-        self.start_next_wave(rollout);
+        // Until this pass has removed its labels, the gate would excuse the wave that has just ended.
+        if !self.cluster.rollouts[&rollout.id].has_wave_in_progress() {
+            self.start_next_wave(rollout);
+        }
     }
 
     fn advance_final_rebalance(&mut self, rollout: &mut RolloutRecord) {
         let abandoned_count = self.moves.get_abandoned_count();
         match self.progress.abandoned_count_before_rebalance {
             // A new leader first hears from the nodes.
-            None if self.cluster.nodes.values().any(Node::is_undecided)
+            None if describe_undecided_nodes(self.cluster).is_some()
                 || self.rebalancer.check_capacity().is_err() => {}
             None => {
                 let tolerance_percent = if rollout.wave >= MIN_LONG_ROLLOUT_WAVE_COUNT {

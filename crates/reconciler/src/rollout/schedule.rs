@@ -9,7 +9,7 @@ use std::time::Duration;
 use voldrain_api::{HoldReason, RolloutState};
 use voldrain_types::NodeId;
 
-use super::gate::Gate;
+use super::gate::{Gate, is_node_down, is_node_excused};
 use super::hold::{Hold, VolumeCause};
 use super::measurements::FleetMeasurements;
 use super::timers::NodeCondition;
@@ -27,12 +27,24 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const HOLD_LOG_DELAY: Duration = Duration::from_secs(2);
 
 /// Returns the drain label by which somebody other than the rollout `label` holds `node`, with its details.
-pub(super) fn describe_foreign_label(node: &Node, label: &str) -> Option<String> {
+fn describe_foreign_label(node: &Node, label: &str) -> Option<String> {
     let name = node.record.drain_labels.keys().find(|name| *name != label)?;
     let details = node.record.label_details.get(name);
     let owner = details.map(|details| format!(" of {}", details.owner)).unwrap_or_default();
     let reason = details.and_then(|details| details.reason.as_ref()).map(|reason| format!(" ({reason})"));
     Some(format!("it has the label {name}{owner}{}", reason.unwrap_or_default()))
+}
+
+/// Names the nodes that are about to report or to be declared offline, unless an operator knows about them.
+pub(crate) fn describe_undecided_nodes(cluster: &ClusterState) -> Option<String> {
+    let undecided = cluster.nodes.values().filter(|node| node.is_undecided() && !is_node_excused(node));
+    let names = cluster.abbreviate_node_names(undecided.map(|node| node.record.id));
+    (!names.is_empty()).then(|| format!("these nodes have yet to report: {names}"))
+}
+
+/// Whether the rollout cannot end, and no wave waits, until the node of `entry` is available.
+fn is_awaited_at_end(entry: &RolloutEntry) -> bool {
+    entry.step == RolloutStep::Pending || entry.is_deferred
 }
 
 /// Tells which pending nodes a rollout must pass over now.
@@ -48,24 +60,23 @@ impl<'a> Availability<'a> {
         measurements: &'a FleetMeasurements,
         rollout: &RolloutRecord,
     ) -> Self {
-        let rollouts = cluster.iter_active_rollouts().chain([rollout]);
-        let hosts = Vec::from_iter(rollouts.flat_map(|rollout| rollout.settings.control_plane_hosts.clone()));
         Self {
             cluster,
             measurements,
             control_plane_nodes: match rollout.settings.daemon_only {
                 true => BTreeSet::new(),
-                false => measurements.find_control_plane_nodes(cluster, &hosts),
+                false => {
+                    measurements.find_control_plane_nodes(cluster, &rollout.settings.control_plane_hosts)
+                }
             },
         }
     }
 
     pub fn describe_wait_reason(&self, rollout: &RolloutRecord, id: NodeId) -> Option<String> {
         let node = self.cluster.nodes.get(&id)?;
-        let is_down = |node: &Node| node.is_offline() || node.record.is_shutdown_requested;
         if let Some(description) = describe_foreign_label(node, &rollout.label) {
             Some(description)
-        } else if is_down(node) {
+        } else if is_node_down(node) {
             Some("it is offline or stopping".into())
         } else if !self.control_plane_nodes.contains(&id) || rollout.settings.health_gate_disabled {
             None
@@ -73,8 +84,14 @@ impl<'a> Availability<'a> {
             Some("it runs part of the control plane, and an etcd member does not answer".into())
         } else {
             let mut others = self.control_plane_nodes.iter().map(|other| &self.cluster.nodes[other]);
-            let other =
-                others.find(|other| other.record.id != id && (is_down(other) || other.is_retiring()))?;
+            // Of two nodes that this rollout has retired, the first to start its command holds the other.
+            let awaits_command = |other: &Node| {
+                rollout.entries.iter().any(|entry| entry.node == other.record.id && entry.awaits_command())
+            };
+            let other = others.find(|other| {
+                other.record.id != id
+                    && (is_node_down(other) || (other.is_retiring() && !awaits_command(other)))
+            })?;
             Some(format!(
                 "it runs part of the control plane, like {}, which is down or retired",
                 other.record.name
@@ -144,7 +161,7 @@ impl Pass<'_> {
 
     /// Starts the next wave, or records what holds it. No wave is in progress.
     pub(super) fn start_next_wave(&mut self, rollout: &mut RolloutRecord) {
-        if rollout.iter_pending_entries().next().is_none() {
+        if !rollout.entries.iter().any(is_awaited_at_end) {
             return self.set_rollout_state(None, rollout, RolloutState::Rebalancing, None);
         }
         let hold = self.progress.hold.as_ref();
@@ -184,15 +201,14 @@ impl Pass<'_> {
     /// Leaves the last nodes behind once the rollout has waited for them for its `late_node_timeout`.
     fn skip_unavailable_nodes(&mut self, rollout: &mut RolloutRecord) {
         let Some(timeout) = rollout.late_node_timeout else { return };
-        for entry in rollout.entries.iter_mut().filter(|entry| entry.step == RolloutStep::Pending) {
-            let duration = self.progress.timers.measure_duration(
-                entry.node,
-                NodeCondition::Unavailable,
-                self.cluster.now,
-            );
-            if duration >= timeout {
-                let result = self.skip_node(ACTOR, &rollout.label, entry);
-                entry.message = Some(
+        for index in 0..rollout.entries.len() {
+            let (entry, timers) = (&rollout.entries[index], &mut self.progress.timers);
+            if is_awaited_at_end(entry)
+                && timers.measure_duration(entry.node, NodeCondition::Unavailable, self.cluster.now)
+                    >= timeout
+            {
+                let result = self.skip_node(ACTOR, rollout, index);
+                rollout.entries[index].message = Some(
                     result.map_or_else(|error| error.message, |()| "it was not available in time".into()),
                 );
             }
@@ -217,14 +233,13 @@ impl Pass<'_> {
 
     fn check_fleet(&mut self, rollout: &RolloutRecord) -> Result<(u32, Vec<NodeId>), Hold> {
         let cluster = self.cluster;
-        let undecided = cluster.nodes.values().filter(|node| node.is_undecided() && !node.is_cordoned());
-        let names = cluster.abbreviate_node_names(undecided.map(|node| node.record.id));
-        if !names.is_empty() {
-            return Err(Hold::new(HoldReason::Settling, format!("these nodes have yet to report: {names}")));
+        if let Some(message) = describe_undecided_nodes(cluster) {
+            return Err(Hold::new(HoldReason::Settling, message));
         }
         let availability = Availability::new(cluster, self.measurements, rollout);
         let Some((wave, nodes)) = availability.select_wave(rollout) else {
-            let nodes = Vec::from_iter(rollout.iter_pending_entries().map(|entry| entry.node));
+            let awaited = rollout.entries.iter().filter(|entry| is_awaited_at_end(entry));
+            let nodes = Vec::from_iter(awaited.map(|entry| entry.node));
             let wait_reason =
                 nodes.first().and_then(|&id| Some((id, availability.describe_wait_reason(rollout, id)?)));
             let cause = wait_reason

@@ -25,7 +25,7 @@ const MIN_COMMAND_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_PAUSE_LIMIT: Duration = Duration::from_millis(100);
 const MIN_LATENCY_LIMIT: Duration = Duration::from_millis(20);
 
-/// Returns a new rollout, the unfinished one with the request's settings, or the completed one.
+/// Returns a new rollout, the unfinished one with the request's settings, or the finished one.
 pub(crate) fn prepare_rollout(
     cluster: &ClusterState,
     measurements: &FleetMeasurements,
@@ -45,13 +45,16 @@ pub(crate) fn prepare_rollout(
     }
     let mut rollout = match cluster.iter_active_rollouts().find(|rollout| rollout.label == *label) {
         Some(rollout) => {
-            check_nodes_included(cluster, label, if request.nodes.is_empty() { &[] } else { &nodes })?;
+            rollout.check_not_aborting(cluster)?;
+            if !request.nodes.is_empty() {
+                check_named_nodes(cluster, rollout, &nodes)?;
+            }
             check_commands_unchanged(rollout, request)?;
             rollout.clone()
         }
         None => {
-            if let Some(completed) = remove_restarted_nodes(cluster, request, &mut nodes)? {
-                return Ok(completed.clone());
+            if let Some(finished) = remove_restarted_nodes(cluster, request, &mut nodes)? {
+                return Ok(finished.clone());
             }
             check_coexistence(cluster, &nodes)?;
             build_rollout(cluster, measurements, request, nodes)
@@ -59,6 +62,10 @@ pub(crate) fn prepare_rollout(
     };
     let previous_settings = std::mem::take(&mut rollout.settings);
     *rollout.settings = merge_settings(&previous_settings, *request.settings.clone())?;
+    // A new estimate is how an operator overrules measured waves that no window fits.
+    if rollout.settings.wave_time_ms != previous_settings.wave_time_ms {
+        rollout.wave_durations.clear();
+    }
     rollout.late_node_timeout =
         request.late_node_timeout_ms.map(Duration::from_millis).or(rollout.late_node_timeout);
     if std::mem::replace(&mut rollout.wave_size, request.wave_size) != request.wave_size
@@ -76,7 +83,7 @@ fn build_rollout(
     request: &api::RolloutRequest,
     nodes: Vec<NodeId>,
 ) -> RolloutRecord {
-    let build_entry = |node| RolloutEntry { node, wave: 1, step: RolloutStep::Pending, message: None };
+    let build_entry = |node| RolloutEntry::new(node, 1, RolloutStep::Pending);
     RolloutRecord {
         id: cluster.record.last_rollout + 1,
         revision: Default::default(),
@@ -95,6 +102,7 @@ fn build_rollout(
         wave_started_at_ms: None,
         wave_durations: Vec::new(),
         excessive_pauses: Vec::new(),
+        is_aborting: false,
     }
 }
 
@@ -197,23 +205,85 @@ fn check_commands_unchanged(rollout: &RolloutRecord, request: &api::RolloutReque
     Ok(())
 }
 
-/// Refuses a request that the unfinished rollout `label` would complete without having fulfilled it.
-fn check_nodes_included(cluster: &ClusterState, label: &str, named_nodes: &[NodeId]) -> Result<(), ApiError> {
-    let rollouts = cluster
-        .rollouts
-        .values()
-        .filter(|other| other.label == label && other.state != RolloutState::Aborted);
-    let covered_nodes =
-        BTreeSet::from_iter(rollouts.flat_map(|other| &other.entries).map(|entry| entry.node));
-    let names = cluster
-        .abbreviate_node_names(named_nodes.iter().copied().filter(|node| !covered_nodes.contains(node)));
-    if names.is_empty() {
-        return Ok(());
+/// What the finished rollouts of one label have done to each node.
+#[derive(Default)]
+struct LabelHistory {
+    restarted_nodes: BTreeSet<NodeId>,
+    /// Skipped, or aborted after the start of their command. Neither a second start nor a success is right for them.
+    abandoned_nodes: BTreeSet<NodeId>,
+}
+
+impl LabelHistory {
+    fn new(cluster: &ClusterState, label: &str) -> Self {
+        let mut history = Self::default();
+        for entry in iter_finished_rollouts(cluster, label).flat_map(|rollout| &rollout.entries) {
+            match entry.step {
+                RolloutStep::CatchingUp | RolloutStep::Done => history.restarted_nodes.insert(entry.node),
+                RolloutStep::Started { .. }
+                | RolloutStep::Restarting { .. }
+                | RolloutStep::Checking
+                | RolloutStep::Skipped => history.abandoned_nodes.insert(entry.node),
+                RolloutStep::Pending
+                | RolloutStep::Draining
+                | RolloutStep::Ready
+                | RolloutStep::Failed { .. } => {
+                    continue;
+                }
+            };
+        }
+        history
     }
-    let message = format!(
-        "rollout {label} is unfinished, and does not include {names}; finish it first, and then name them"
+
+    fn check_none_abandoned(
+        &self,
+        cluster: &ClusterState,
+        label: &str,
+        nodes: &[NodeId],
+    ) -> Result<(), ApiError> {
+        let is_abandoned =
+            |node: &NodeId| self.abandoned_nodes.contains(node) && !self.restarted_nodes.contains(node);
+        let names = cluster.abbreviate_node_names(nodes.iter().copied().filter(is_abandoned));
+        if names.is_empty() {
+            return Ok(());
+        }
+        let message =
+            format!("a finished rollout {label} left behind {names}; use another label, or name other nodes");
+        reject_action(ErrorKind::Unsafe, message)
+    }
+}
+
+fn iter_finished_rollouts<'a>(
+    cluster: &'a ClusterState,
+    label: &str,
+) -> impl DoubleEndedIterator<Item = &'a RolloutRecord> {
+    cluster.rollouts.values().filter(move |rollout| rollout.label == label && rollout.is_finished())
+}
+
+/// Refuses a request for which the unfinished `rollout` would restart fewer or more nodes than `named_nodes`.
+fn check_named_nodes(
+    cluster: &ClusterState,
+    rollout: &RolloutRecord,
+    named_nodes: &[NodeId],
+) -> Result<(), ApiError> {
+    let (label, history) = (&rollout.label, LabelHistory::new(cluster, &rollout.label));
+    let own_nodes = BTreeSet::from_iter(rollout.entries.iter().map(|entry| entry.node));
+    let other_nodes = Vec::from_iter(named_nodes.iter().copied().filter(|node| !own_nodes.contains(node)));
+    history.check_none_abandoned(cluster, label, &other_nodes)?;
+    let missing_names = cluster.abbreviate_node_names(
+        other_nodes.into_iter().filter(|node| !history.restarted_nodes.contains(node)),
     );
-    reject_action(ErrorKind::Conflict, message)
+    let due =
+        rollout.entries.iter().filter(|entry| entry.step == RolloutStep::Pending || entry.awaits_command());
+    let unnamed_names =
+        cluster.abbreviate_node_names(due.map(|entry| entry.node).filter(|node| !named_nodes.contains(node)));
+    let problem = if !missing_names.is_empty() {
+        format!("does not include {missing_names}; finish it first, and then name them")
+    } else if !unnamed_names.is_empty() {
+        format!("would also restart {unnamed_names}; name them too or no node, or abort it first")
+    } else {
+        return Ok(());
+    };
+    reject_action(ErrorKind::Conflict, format!("rollout {label} is unfinished, and {problem}"))
 }
 
 /// A mistyped label must not start a second pass over the nodes of an unfinished rollout.
@@ -221,10 +291,7 @@ fn check_coexistence(cluster: &ClusterState, nodes: &[NodeId]) -> Result<(), Api
     let count = cluster.iter_active_rollouts().count() + 1;
     check_limit("the number of unfinished rollouts", count, MAX_UNFINISHED_ROLLOUT_COUNT)?;
     for rollout in cluster.iter_active_rollouts() {
-        let unfinished = rollout
-            .entries
-            .iter()
-            .filter(|entry| !matches!(entry.step, RolloutStep::Done | RolloutStep::Skipped));
+        let unfinished = rollout.entries.iter().filter(|entry| !entry.is_finished());
         let names = cluster
             .abbreviate_node_names(unfinished.map(|entry| entry.node).filter(|node| nodes.contains(node)));
         if !names.is_empty() {
@@ -238,35 +305,33 @@ fn check_coexistence(cluster: &ClusterState, nodes: &[NodeId]) -> Result<(), Api
     Ok(())
 }
 
-/// No command restarts a node a second time under the same label. Returns the completed rollout if no node is left.
+/// No command restarts a node a second time under the same label. Returns the finished rollout if no node is left.
 fn remove_restarted_nodes<'a>(
     cluster: &'a ClusterState,
     request: &api::RolloutRequest,
     nodes: &mut Vec<NodeId>,
 ) -> Result<Option<&'a RolloutRecord>, ApiError> {
     let label = &request.label;
-    let completed = (cluster.rollouts.values())
-        .filter(|rollout| rollout.label == *label && rollout.state == RolloutState::Completed);
-    let Some(latest) = completed.clone().next_back() else { return Ok(None) };
-    let earlier_entries =
-        completed.clone().filter(|rollout| rollout.id != latest.id).flat_map(|rollout| &rollout.entries);
-    let skipped =
-        earlier_entries.filter(|entry| entry.step == RolloutStep::Skipped && nodes.contains(&entry.node));
-    let skipped_names = cluster.abbreviate_node_names(skipped.map(|entry| entry.node));
-    let covered_nodes =
-        BTreeSet::from_iter(completed.flat_map(|rollout| &rollout.entries).map(|entry| entry.node));
-    nodes.retain(|node| !covered_nodes.contains(node));
-    if nodes.is_empty() && !skipped_names.is_empty() {
-        let message =
-            format!("rollout {label} is completed, but left behind {skipped_names}; use another label");
-        reject_action(ErrorKind::Unsafe, message)
-    } else if !nodes.is_empty() && request.nodes.is_empty() {
-        let names = cluster.abbreviate_node_names(nodes.iter().copied());
-        let message = format!(
-            "rollout {label} is completed, and did not include {names}; name the nodes to add, or use another label"
-        );
-        reject_action(ErrorKind::Conflict, message)
-    } else {
-        Ok(nodes.is_empty().then_some(latest))
+    let Some(latest) = iter_finished_rollouts(cluster, label).next_back() else { return Ok(None) };
+    let history = LabelHistory::new(cluster, label);
+    nodes.retain(|node| !history.restarted_nodes.contains(node));
+    let includes_node =
+        |rollout: &RolloutRecord, node: &NodeId| rollout.entries.iter().any(|entry| entry.node == *node);
+    // The answer then shows the nodes that were left behind.
+    if latest.state == RolloutState::Completed && nodes.iter().all(|node| includes_node(latest, node)) {
+        return Ok(Some(latest));
     }
+    history.check_none_abandoned(cluster, label, nodes)?;
+    let is_new =
+        |node: &NodeId| !iter_finished_rollouts(cluster, label).any(|rollout| includes_node(rollout, node));
+    let new_names = cluster.abbreviate_node_names(nodes.iter().copied().filter(is_new));
+    let was_completed =
+        iter_finished_rollouts(cluster, label).any(|rollout| rollout.state == RolloutState::Completed);
+    if was_completed && request.nodes.is_empty() && !new_names.is_empty() {
+        let message = format!(
+            "rollout {label} is completed, and did not include {new_names}; name the nodes to add, or use another label"
+        );
+        return reject_action(ErrorKind::Conflict, message);
+    }
+    Ok(nodes.is_empty().then_some(latest))
 }

@@ -6,7 +6,7 @@ use voldrain_api::{ApiError, ErrorKind, NodeState, RolloutState};
 use voldrain_types::NodeId;
 
 use super::timers::NodeCondition;
-use super::{Pass, reject_action};
+use super::{Availability, Pass, reject_action, window};
 use crate::certificates::{describe_expired_node, describe_rejoin_risk};
 use crate::{RolloutRecord, RolloutStep};
 
@@ -53,6 +53,21 @@ impl Pass<'_> {
         )
     }
 
+    /// Returns why the command of node `id` must wait although its wave has begun. It ends without an operator, or
+    /// with the next run.
+    pub fn find_start_obstacle(&self, rollout: &RolloutRecord, id: NodeId) -> Option<String> {
+        if rollout.state == RolloutState::Paused {
+            Some("the rollout is paused".into())
+        } else if rollout.is_runner_missing() {
+            Some("the rollout has no runner".into())
+        } else if window::is_wave_too_late(self.cluster, rollout) {
+            Some("too little of the window is left".into())
+        } else {
+            (Availability::new(self.cluster, self.measurements, rollout).describe_wait_reason(rollout, id))
+                .or_else(|| self.get_gate().describe_stopped_node(rollout))
+        }
+    }
+
     /// Refuses the start of a command unless the node can be restarted now.
     pub fn check_command_may_start(&self, rollout: &RolloutRecord, id: NodeId) -> Result<(), ApiError> {
         let node = &self.cluster.nodes[&id];
@@ -62,6 +77,10 @@ impl Pass<'_> {
             || node.get_state() != NodeState::Retired
         {
             format!("node {name} is no longer retired")
+        } else if let Some(obstacle) = self.find_start_obstacle(rollout, id) {
+            format!("node {name} must wait: {obstacle}")
+        } else if !node.is_reachable() {
+            format!("node {name} is out of contact")
         } else if let Some(volume) = volumes.find(|volume| volume.is_restoring()) {
             format!("volume {} is being restored, and may copy from node {name}", volume.get_record().name)
         } else if let Some((_, stop_condition)) = self.iter_stop_conditions(rollout).next() {

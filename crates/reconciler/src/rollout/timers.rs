@@ -8,6 +8,7 @@ use voldrain_types::{NodeId, Timestamp};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum NodeCondition {
     NotRestarted,
+    RestartedDuringCommand,
     OfflineDuringCatchUp,
     HostsNotReconnected,
     StopCondition,

@@ -16,10 +16,10 @@ fn get_remaining_time(cluster: &ClusterState, rollout: &RolloutRecord) -> Option
     Some(Duration::from_millis(ends_at_ms.saturating_sub(cluster.get_unix_time_ms())))
 }
 
-/// Returns the longest of the latest waves, except for one outlier in five. Before the first wave it uses the
-/// latest rollout with the same command.
+/// Returns the longest of the latest waves, except for one outlier in five. Before the first wave it uses
+/// `wave_time_ms`, or else the latest rollout with the same command.
 pub(crate) fn estimate_wave_duration(cluster: &ClusterState, rollout: &RolloutRecord) -> Option<Duration> {
-    if let Some(wave_time_ms) = rollout.settings.wave_time_ms {
+    if let Some(wave_time_ms) = rollout.settings.wave_time_ms.filter(|_| rollout.wave_durations.is_empty()) {
         return Some(Duration::from_millis(wave_time_ms));
     }
     let earlier =

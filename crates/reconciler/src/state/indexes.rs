@@ -200,6 +200,7 @@ impl ClusterState {
     /// Recomputes the volume's health, and whether it keeps its members' nodes from being drained or retired.
     pub fn refresh_volume(&mut self, id: VolumeId) {
         let health = self.compute_health(&self.volumes[&id]);
+        self.track_outage(id, health);
         let volume = self.volumes.0.get_mut(&id).expect("the caller found the volume");
         let counts = &mut self.index.0.volume_counts;
         *get_health_counter(counts, std::mem::replace(&mut volume.health, health)) -= 1;

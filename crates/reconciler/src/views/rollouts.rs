@@ -1,9 +1,12 @@
 //! Rollouts in the API's types.
 
-use voldrain_api::{self as api, ApiError, HoldReason, RolloutNodePhase as Phase};
+use voldrain_api::{self as api, ApiError, HoldReason, RolloutNodePhase as Phase, RolloutState};
+use voldrain_types::{LongWait, NodeId};
 
 use super::blockers::{build_blocker, describe_volume, iter_blockers};
-use crate::rollout::{Hold, VolumeCause, estimate_wave_duration, find_rollout};
+use crate::rollout::{
+    Hold, VolumeCause, describe_abort, describe_undecided_nodes, estimate_wave_duration, find_rollout,
+};
 use crate::state::ClusterState;
 use crate::{Reconciler, RolloutEntry, RolloutRecord, RolloutStep};
 
@@ -19,6 +22,11 @@ impl Reconciler {
     pub fn list_rollouts(&self) -> Vec<api::Rollout> {
         let cluster = &self.cluster;
         cluster.rollouts.values().map(|rollout| self.build_rollout_view(rollout)).collect()
+    }
+
+    /// Returns each outage of a volume under load that has ended since the last call, as a wait at its target's node.
+    pub fn take_outage_waits(&mut self) -> Vec<(NodeId, LongWait)> {
+        std::mem::take(&mut self.rollouts.outage_waits)
     }
 
     /// Names the unresolved starts, and the holds that the fleet's health causes.
@@ -44,11 +52,8 @@ impl Reconciler {
             wave: Some(entry.wave),
             message: entry.message.clone(),
         });
-        let in_progress: Vec<&RolloutEntry> = rollout
-            .entries
-            .iter()
-            .filter(|entry| !rollout.is_finished() && entry.step.is_in_progress())
-            .collect();
+        let in_progress: Vec<&RolloutEntry> =
+            rollout.entries.iter().filter(|entry| !rollout.is_finished() && entry.is_in_progress()).collect();
         let draining = in_progress.iter().filter(|entry| entry.step == RolloutStep::Draining);
         let waiting = (!in_progress.is_empty()).then(|| {
             let describe_entry = |entry: &&RolloutEntry| {
@@ -72,10 +77,12 @@ impl Reconciler {
                 .filter_map(|entry| cluster.nodes.get(&entry.node))
                 .flat_map(|node| iter_blockers(cluster, node))
                 .collect(),
-            message: rollout
-                .message
-                .clone()
+            message: describe_abort(cluster, rollout)
+                .or_else(|| rollout.message.clone())
                 .or(waiting)
+                .or_else(|| {
+                    describe_undecided_nodes(cluster).filter(|_| rollout.state == RolloutState::Rebalancing)
+                })
                 .or_else(|| hold.as_ref().map(|hold| hold.message.clone())),
             started_at_ms: rollout.started_at_ms,
             runner: self.rollouts.build_runner_view(rollout),
@@ -119,7 +126,7 @@ fn describe_unresolved_starts(cluster: &ClusterState, rollout: &RolloutRecord) -
         format!(
             "rollout {} has no result for the command that a former runner started on {names}, and waits for \
              the restart; once the command is certain not to be running, `voldrain rollout retry` runs it \
-             again, `voldrain rollout release` returns the node to service, and `voldrain rollout skip` leaves the node behind",
+             again, and `voldrain rollout release` returns the node to service",
             rollout.label
         )
     })

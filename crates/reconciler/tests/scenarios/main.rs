@@ -24,6 +24,7 @@ mod retirement;
 mod rollout;
 mod rollout_evidence;
 mod rollout_gate;
+mod rollout_phases;
 mod rollout_waves;
 mod saved_records;
 mod store_rollback;

@@ -25,6 +25,8 @@ struct RandomRollout {
     settings: RolloutSettings,
     runner: Option<String>,
     started_nodes: BTreeSet<usize>,
+    /// The nodes that another label has retired after their command's start.
+    foreign_retirements: BTreeSet<String>,
 }
 
 impl RandomRollout {
@@ -47,7 +49,13 @@ impl RandomRollout {
             1 => model.restart_controller(),
             2 => _ = model.update_rollout(RolloutAction::Pause),
             3..=6 => _ = model.update_rollout(RolloutAction::Resume),
-            7 | 8 => model.drain(&[index], "firmware", self.rng.random()),
+            7 | 8 => {
+                let retire = self.rng.random();
+                model.drain(&[index], "firmware", retire);
+                if retire && self.started_nodes.contains(&index) {
+                    self.foreign_retirements.insert(get_name(index));
+                }
+            }
             9 | 10 => model.uncordon(&Vec::from_iter(0..NODE_COUNT), "firmware"),
             _ => {}
         }
@@ -87,7 +95,12 @@ impl RandomRollout {
         let is_suspended = rollout.runner.is_none() || rollout.state == RolloutState::Paused;
         for node in &rollout.nodes {
             let has_label = model.core.get_node(&node.name).unwrap().drain_labels.contains(&rollout.label);
-            assert_eq!(has_label, !matches!(node.phase, Phase::Pending | Phase::Done), "{node:?}");
+            let is_deferred =
+                node.phase == Phase::CatchingUp && self.foreign_retirements.contains(&node.name);
+            assert!(
+                has_label != matches!(node.phase, Phase::Pending | Phase::Done) || is_deferred,
+                "{node:?}"
+            );
             assert!(!(is_suspended && matches!(node.phase, Phase::Draining | Phase::Ready)), "{node:?}");
         }
     }
@@ -106,8 +119,14 @@ fn disturbed_rollout_restarts_each_node_once_and_fails_no_target_over() {
             control_plane_hosts: get_names(&CONTROL_PLANE_NODES),
             ..Default::default()
         };
-        let mut rollout =
-            RandomRollout { model, rng, settings, runner: None, started_nodes: BTreeSet::new() };
+        let mut rollout = RandomRollout {
+            model,
+            rng,
+            settings,
+            runner: None,
+            started_nodes: BTreeSet::new(),
+            foreign_retirements: BTreeSet::new(),
+        };
         rollout.start_runner(0);
         for step in 1.. {
             if rollout.model.get_rollout().state == RolloutState::Completed {

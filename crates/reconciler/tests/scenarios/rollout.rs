@@ -364,7 +364,11 @@ fn rollout_releases_only_its_own_retirement() {
     model.drain(&wave[1..], "inspection", false);
     wave.iter().for_each(|&index| model.start_node(index));
     assert_eq!(model.finish_rollout().concat().len(), 4);
-    assert_eq!(model.list_nodes_in_phase(Phase::Done).len(), 6);
+    // The other label keeps the first from catching up until the late node timeout.
+    assert_eq!(
+        (model.list_nodes_in_phase(Phase::Done).len(), model.list_nodes_in_phase(Phase::Skipped)),
+        (5, vec![wave[0]])
+    );
     assert_eq!(
         (model.get_node(wave[0]).state, model.get_node(wave[1]).state),
         (NodeState::Retired, NodeState::Drained)

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use voldrain_api::RolloutNodePhase as Phase;
+use voldrain_api::{self as api, HoldReason, RolloutAction, RolloutNodePhase as Phase, VolumeHealth};
 use voldrain_reconciler::{Command, FleetMeasurements};
+use voldrain_types::control::{NodeMessage, NodeStatistics};
 
-use crate::model::Model;
+use crate::model::{Model, ModelNode};
 use crate::operator::*;
-use crate::rollout_gate::{build_request, create_model};
+use crate::rollout::build_rollout;
+use crate::rollout_gate::{build_request, create_model, measure_slow_volume};
 
 impl Model {
     /// Gives each disk request 30 ms with a probability of 20%, and always on `slow_node`.
@@ -22,6 +24,28 @@ impl Model {
             self.run_for(Duration::from_millis(100));
         }
     }
+
+    /// Sends SIGTERM to the node, which exits once it is permitted to.
+    pub fn shut_down_node(&mut self, index: usize) {
+        self.send_message(index, NodeMessage::ShutdownRequested);
+        self.wait_until("the shutdown is permitted", |model| model.nodes[index].is_shutdown_permitted);
+        self.kill_node(index);
+    }
+
+    /// Restarts the first wave, which has one node, and leaves the rollout paused.
+    pub fn restart_first_node_and_pause(&mut self) -> usize {
+        let wave = self.wait_for_wave();
+        self.stop_wave(&wave);
+        self.update_rollout(RolloutAction::Pause).unwrap();
+        self.start_node(wave[0]);
+        self.wait_until("the node is done", |model| model.list_nodes_in_phase(Phase::Done) == wave);
+        wave[0]
+    }
+}
+
+fn unmount_disk(node: &mut ModelNode) {
+    let disk = &mut node.additional_disks[0];
+    (disk.claim, disk.error) = (None, Some("no such directory".into()));
 }
 
 #[test]
@@ -53,5 +77,122 @@ fn noise_on_every_disk_does_not_delay_a_wave() {
         model.restart_wave();
         model.run_with_disk_noise(&mut rng, None, Duration::from_secs(15));
         assert_eq!(model.list_nodes_in_phase(Phase::Ready).len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn node_that_stays_down_after_a_sigterm_holds_the_rollout() {
+    for is_restarted in [true, false] {
+        let mut model = create_model();
+        model.execute(build_rollout("patch", &[0, 1, 2])).unwrap();
+        let restarted_node = model.restart_first_node_and_pause();
+        let index = if is_restarted { restarted_node } else { 5 };
+        model.shut_down_node(index);
+        model.update_rollout(RolloutAction::Resume).unwrap();
+        let reason = if is_restarted { HoldReason::UnhealthyNode } else { HoldReason::Redundancy };
+        assert_eq!(model.expect_hold(reason).nodes, [get_name(index)]);
+        model.start_node(index);
+        assert_eq!(model.finish_rollout().len(), 2);
+    }
+}
+
+#[test]
+fn node_that_returns_without_one_of_its_disks_holds_the_rollout() {
+    let mut model = create_model();
+    model.add_disk(0);
+    model.run_for(Duration::from_secs(2));
+    model.execute(build_rollout("patch", &[0, 1])).unwrap();
+    let wave = model.wait_for_wave();
+    model.stop_wave(&wave);
+    let disks = model.nodes[0].additional_disks.clone();
+    unmount_disk(&mut model.nodes[0]);
+    model.start_node(0);
+    let hold = model.expect_hold(HoldReason::UnhealthyNode);
+    assert!(hold.message.contains("of node node-0 does not work"), "{hold:?}");
+    model.restart_node_with(0, |node| node.additional_disks = disks);
+    assert_eq!(model.finish_rollout(), [[1]]);
+}
+
+#[test]
+fn disk_that_was_missing_at_the_start_does_not_hold_the_rollout() {
+    let mut model = create_model();
+    model.add_disk(0);
+    model.run_for(Duration::from_secs(2));
+    model.restart_node_with(0, unmount_disk);
+    model.run_for(Duration::from_secs(2));
+    model.execute(build_rollout("patch", &[0, 1])).unwrap();
+    model.restart_controller();
+    assert_eq!(model.finish_rollout(), [[0], [1]]);
+}
+
+#[test]
+fn volume_that_was_catching_up_at_the_start_holds_the_rollout_when_it_gets_worse() {
+    for (has_recovered, failed_nodes) in [(true, &[5][..]), (true, &[3, 4, 5]), (false, &[3, 4, 5])] {
+        let mut model = Model::new(6, 6);
+        model.create_volume(&[3, 4, 5]);
+        model.is_copying_stalled = true;
+        model.kill_node(5);
+        model.run_for(Duration::from_secs(5));
+        model.start_node(5);
+        model.run_for(Duration::from_secs(1));
+        assert_eq!(model.get_volume().health, VolumeHealth::Degraded);
+        model.execute(build_rollout("patch", &[0, 1])).unwrap();
+        model.restart_first_node_and_pause();
+        if has_recovered {
+            model.resume_copying();
+            model.run_for(Duration::from_secs(2));
+        }
+        failed_nodes.iter().for_each(|&index| model.kill_node(index));
+        model.run_for(Duration::from_secs(60));
+        model.update_rollout(RolloutAction::Resume).unwrap();
+        assert_eq!(model.expect_hold(HoldReason::Redundancy).volumes[0].volume, "volume");
+        model.update_rollout(RolloutAction::Accept).unwrap();
+        assert_eq!(model.wait_for_wave(), [1]);
+    }
+}
+
+#[test]
+fn volume_that_paused_at_the_start_holds_the_rollout_when_it_pauses_again() {
+    let mut model = create_model();
+    model.core.set_measurements(measure_slow_volume(1, 5001));
+    model.start_rollout(1);
+    model.core.set_measurements(measure_slow_volume(1, 5001));
+    model.restart_wave();
+    model.core.set_measurements(FleetMeasurements::default());
+    model.wait_for_wave();
+    model.core.set_measurements(measure_slow_volume(1, 5001));
+    model.restart_wave();
+    model.expect_hold(HoldReason::Pause);
+}
+
+#[test]
+fn outage_of_a_volume_under_load_counts_as_a_pause() {
+    for (load_iops, outage_seconds, failed_nodes, is_held) in
+        [(100, 12, [2, 3], true), (100, 12, [3, 4], true), (100, 3, [3, 4], false), (0, 12, [3, 4], false)]
+    {
+        let mut model = Model::new(5, 5);
+        model.create_volumes(vec![api::VolumeSpec {
+            target_node: Some(get_name(2)),
+            ..build_spec("volume", &[2, 3, 4])
+        }]);
+        model.cordon(&[0, 1], "no-delta");
+        let volume_loads = Vec::from_iter(model.nodes[2].assignments.keys().map(|id| (*id, load_iops)));
+        model.send_message(2, NodeMessage::Heartbeat(NodeStatistics { volume_loads, ..Default::default() }));
+        model.execute(build_rollout("patch", &[0, 1])).unwrap();
+        model.restart_first_node_and_pause();
+        failed_nodes.iter().for_each(|&index| model.kill_node(index));
+        model.run_for(Duration::from_secs(outage_seconds));
+        failed_nodes.iter().for_each(|&index| model.start_node(index));
+        model.wait_until_healthy();
+        model.update_rollout(RolloutAction::Resume).unwrap();
+        let longest_wait = model.core.take_outage_waits().into_iter().map(|(_, wait)| wait.duration).max();
+        let seconds = longest_wait.map(|duration| duration.as_secs_f64().round() as u64);
+        assert_eq!(seconds, (load_iops > 0).then_some(outage_seconds));
+        if is_held {
+            let hold = model.expect_hold(HoldReason::Pause);
+            assert!(hold.message.contains("paused for up to 12."), "{hold:?}");
+            model.run_for(Duration::from_secs(290));
+        }
+        assert_eq!(model.finish_rollout().len(), 1);
     }
 }

@@ -333,14 +333,19 @@ async fn node_stays_retired_for_another_team_through_a_rollout_and_a_restart() {
     let rollout = spawn_held_rollout(&workspace, 2, "node-0 node-1").await;
     workspace.run_ok("drain node-0 --label firmware --retire").await;
     remove_file(&workspace, "hold");
-    wait_for_outcome(rollout).await.expect_exit_code(0);
+    wait_until("only node-0 is unfinished", async || {
+        get_rollout(&workspace).await["hold"]["nodes"] == json!(["node-0"])
+    })
+    .await;
     workspace.run_ok("cluster kill --dir cluster node-0").await;
     workspace.run_ok("cluster start --dir cluster node-0").await;
     let outcome = workspace.run("wait node-0 --timeout 2s").await.expect_exit_code(3);
     assert!(outcome.stderr.contains("labels are removed: firmware"), "{outcome:?}");
     let node = workspace.get_node("node-0").await;
     assert_eq!((&node["state"], &node["retire_labels"]), (&json!("retired"), &json!(["firmware"])));
+    assert_eq!(wait_for_node_in_phase(&workspace, "catching-up").await, "node-0");
     workspace.run_ok("uncordon node-0 --label firmware").await;
+    wait_for_outcome(rollout).await.expect_exit_code(0);
     workspace.finish_load(load).await;
 }
 
@@ -366,7 +371,9 @@ async fn paused_rollout_starts_no_wave_until_it_is_resumed() {
 async fn aborted_rollout_exits_with_3_and_removes_its_labels() {
     let workspace = create_cluster(4).await;
     let rollout = spawn_held_rollout(&workspace, 1, "").await;
-    workspace.run_ok("rollout abort --label patch").await;
+    let outcome = workspace.run("rollout abort --label patch").await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("its command is running"), "{outcome:?}");
+    assert_eq!(workspace.get_node(&list_started_nodes(&workspace)[0]).await["state"], "retired");
     remove_file(&workspace, "hold");
     assert_eq!(wait_for_outcome(rollout).await.expect_exit_code(3).parse_json()["state"], "aborted");
     assert_eq!(list_started_nodes(&workspace).len(), 1);
@@ -473,14 +480,16 @@ async fn node_that_restarts_after_exit_code_255_is_done() {
 }
 
 #[tokio::test]
-async fn exit_code_255_fails_a_node_that_keeps_running_until_it_restarts() {
+async fn exit_code_255_fails_a_node_that_keeps_running_also_if_it_restarts_later() {
     let workspace = create_cluster(4).await;
     let command = "rollout run --label patch --wave-size 1 --command-timeout 3s --exec 'exit 255' node-0";
     assert_ne!(workspace.run(command).await.exit_code, Some(0));
     wait_for_node_in_phase(&workspace, "failed").await;
     workspace.run_ok("cluster kill --dir cluster node-0").await;
     workspace.run_ok("cluster start --dir cluster node-0").await;
-    wait_for_node_in_phase(&workspace, "done").await;
+    let rerun = spawn_rollout(&workspace, "--wave-size 1 --command-timeout 10m --replace-commands node-0");
+    wait_for_outcome(rerun).await.expect_exit_code(0);
+    assert_eq!(list_started_nodes(&workspace), ["node-0"]);
 }
 
 #[tokio::test]
@@ -492,4 +501,26 @@ async fn hung_command_times_out_and_leaves_its_node_unresolved() {
     assert!(outcome.stderr.contains("exceeded --command-timeout 1s on node-2"), "{outcome:?}");
     assert_eq!(wait_for_node_in_phase(&workspace, "unresolved").await, "node-2");
     assert_eq!(workspace.get_node("node-2").await["state"], "retired");
+}
+
+#[tokio::test]
+async fn timeout_kills_the_descendants_of_a_command_and_abort_waits_for_the_operator() {
+    let workspace = create_cluster(4).await;
+    workspace.write_file("outer.sh", "sh -c 'echo $$ >pid; exec sleep 600' >/dev/null 2>&1; true");
+    let command =
+        "rollout run --label patch --wave-size 1 --command-timeout 5s --exec 'sh outer.sh; true' node-2";
+    workspace.run(command).await.expect_exit_code(3);
+    let status_path = format!("/proc/{}/status", workspace.read_file("pid").trim());
+    wait_until("the command's grandchild has ended", async || {
+        std::fs::read_to_string(&status_path).map_or(true, |status| status.contains("zombie"))
+    })
+    .await;
+
+    wait_for_node_in_phase(&workspace, "unresolved").await;
+    let outcome = workspace.run("rollout abort --label patch").await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("node-2 (its command may still stop it"), "{outcome:?}");
+    assert_eq!(workspace.get_node("node-2").await["state"], "retired");
+    workspace.run_ok("rollout release --label patch node-2").await;
+    wait_until("the rollout is aborted", async || get_rollout(&workspace).await["state"] == "aborted").await;
+    assert_no_labels(&workspace).await;
 }

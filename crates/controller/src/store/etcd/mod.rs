@@ -290,7 +290,11 @@ impl Backend for EtcdBackend {
     }
 
     async fn is_quorum_at_risk(&self) -> bool {
-        let answer_count = self.read_member_statuses().await.iter().flatten().count();
+        // A linearizable read needs the member's part in the quorum, and unlike a status never needs the root role.
+        let request = RangeRequest { key: self.key_prefix.clone(), ..RangeRequest::default() };
+        let reads = (self.members.iter())
+            .map(|member| self.call_member::<_, RangeResponse>(member, RANGE_METHOD, request.clone()));
+        let answer_count = futures::future::join_all(reads).await.iter().flatten().count();
         answer_count < self.members.len() && answer_count <= self.members.len() / 2 + 1
     }
 

@@ -205,6 +205,7 @@ fn convert_rollout(rollout: v1::RolloutRecord) -> RolloutRecord {
         wave_started_at_ms: None,
         wave_durations: Vec::new(),
         excessive_pauses: Vec::new(),
+        is_aborting: false,
     }
 }
 
@@ -225,5 +226,8 @@ fn convert_rollout_entry(entry: v1::RolloutEntry) -> RolloutEntry {
             v1::RolloutNodePhase::Skipped => RolloutStep::Skipped,
         },
         message: entry.message,
+        intermediate_run: None,
+        is_repeated: false,
+        is_deferred: false,
     }
 }

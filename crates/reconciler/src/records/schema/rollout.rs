@@ -1,6 +1,7 @@
 //! A rollout's record.
 
 use voldrain_schema::define_schema;
+use voldrain_types::{DiskKey, NodeId};
 
 define_schema! {
     message RolloutRecord for crate::RolloutRecord {
@@ -21,6 +22,7 @@ define_schema! {
         14 => wave_started_at_ms: Option<u64>,
         15 => wave_durations: Vec<u64>,
         16 => excessive_pauses: Vec<SlowVolume>,
+        100 => is_aborting: bool,
     }
 
     message SlowVolume for crate::SlowVolume {
@@ -52,6 +54,13 @@ define_schema! {
         3 => degraded_volumes: Vec<u64>,
         4 => pausing_volumes: Vec<u64>,
         5 => latency: u64,
+        100 => unavailable_volumes: Vec<u64>,
+        101 => faulty_disks: Vec<NodeDisk>,
+    }
+
+    entry NodeDisk for (NodeId, DiskKey) {
+        1 => node: u32,
+        2 => disk: Bytes,
     }
 
     message RunnerClaim for crate::RunnerClaim {
@@ -76,6 +85,9 @@ define_schema! {
         2 => wave: u32,
         3 => step: RolloutStep,
         4 => message: Option<String>,
+        100 => intermediate_run: Option<u64>,
+        101 => is_repeated: bool,
+        102 => is_deferred: bool,
     }
 
     oneof RolloutStep for crate::RolloutStep {

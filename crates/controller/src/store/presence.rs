@@ -1,0 +1,133 @@
+//! Tells the leader which standbys are alive, and on which machines. No election depends on it.
+//!
+//! A standby registers once, and then writes heartbeats as a leader does, which add nothing to the store's history.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use voldrain_schema::{Schema, define_schema};
+
+use super::backend::{Backend, Condition, Heartbeat, StoreError, Write};
+use super::checksum::ChecksummedStore;
+use super::layout::STANDBYS_KEY;
+
+/// The oldest registration makes room for a further name.
+const MAX_REGISTRATION_COUNT: usize = 16;
+const HEARTBEATS_PER_TIMEOUT: u32 = 4;
+
+#[derive(Clone)]
+struct Registration {
+    name: String,
+    /// Chosen at random by each process. Its heartbeats use it as their term.
+    id: u64,
+    /// The names and addresses of its machine.
+    hosts: Vec<String>,
+}
+
+#[derive(Default)]
+struct Registry {
+    standbys: Vec<Registration>,
+}
+
+define_schema! {
+    message RegistrySchema for Registry {
+        1 => standbys: Vec<RegistrationSchema>,
+    }
+
+    message RegistrationSchema for Registration {
+        1 => name: String,
+        2 => id: u64,
+        3 => hosts: Vec<String>,
+    }
+}
+
+/// One controller's access to the registry of standbys.
+pub struct Presence {
+    store: ChecksummedStore,
+    name: String,
+    /// A standby counts as alive for this long after a heartbeat.
+    leader_timeout: Duration,
+}
+
+impl Presence {
+    pub fn new(backend: Arc<dyn Backend>, name: String, leader_timeout: Duration) -> Self {
+        Self { store: ChecksummedStore { backend }, name, leader_timeout }
+    }
+
+    /// Returns the registry, and the condition that it is unchanged.
+    async fn read_registry(&self) -> Result<(Registry, Condition), StoreError> {
+        let key = STANDBYS_KEY.to_owned();
+        let value = self.store.read_keys(std::slice::from_ref(&key)).await?.pop().flatten();
+        let registry = value.clone().and_then(|value| RegistrySchema::decode_value(value).ok());
+        Ok((registry.unwrap_or_default(), Condition { key, value }))
+    }
+
+    /// Writes heartbeats for the machine `hosts` whenever `is_standby` returns true.
+    pub async fn announce_standby(&self, hosts: Vec<String>, is_standby: impl Fn() -> bool) -> Infallible {
+        let registration = Registration { name: self.name.clone(), id: rand::random(), hosts };
+        let mut number = 0;
+        loop {
+            if is_standby() {
+                number += 1;
+                if let Err(error) = self.write_heartbeat(&registration, number).await {
+                    tracing::debug!(%error, "cannot announce this standby");
+                }
+            }
+            sleep(self.leader_timeout / HEARTBEATS_PER_TIMEOUT).await;
+        }
+    }
+
+    /// Registers first if necessary. A registration that loses a race is repeated with the next heartbeat.
+    async fn write_heartbeat(&self, registration: &Registration, number: u64) -> Result<(), StoreError> {
+        let (mut registry, condition) = self.read_registry().await?;
+        if registry.standbys.iter().all(|standby| standby.id != registration.id) {
+            registry.standbys.retain(|standby| standby.name != registration.name);
+            registry.standbys.insert(0, registration.clone());
+            registry.standbys.truncate(MAX_REGISTRATION_COUNT);
+            let value = Some(RegistrySchema::encode_value(&registry).into());
+            self.store
+                .apply_transaction(&[condition], &[Write { key: STANDBYS_KEY.to_owned(), value }])
+                .await?;
+        }
+        self.store.backend.write_heartbeat(registration.id, number).await
+    }
+
+    /// Keeps `live_standbys` at the hosts of each other controller whose heartbeat changes.
+    pub async fn watch_standbys(&self, live_standbys: &watch::Sender<Vec<Vec<String>>>) -> Infallible {
+        // By registration: its hosts, its latest heartbeat, and when that was seen to change.
+        let mut standbys = HashMap::<u64, (Vec<String>, Heartbeat, Option<Instant>)>::new();
+        while self.store.backend.is_shared() {
+            if let Ok(Ok(heartbeats)) = timeout(self.leader_timeout, self.read_heartbeats()).await {
+                let previous = std::mem::take(&mut standbys);
+                for (Registration { id, hosts, .. }, heartbeat) in heartbeats {
+                    let changed_at = previous.get(&id).and_then(|(_, previous_heartbeat, changed_at)| {
+                        // An expired heartbeat has changed too.
+                        let is_new = heartbeat != *previous_heartbeat && heartbeat != Heartbeat::default();
+                        if is_new { Some(Instant::now()) } else { *changed_at }
+                    });
+                    standbys.insert(id, (hosts, heartbeat, changed_at));
+                }
+            }
+            let live = (standbys.values()).filter(|(_, _, changed_at)| {
+                changed_at.is_some_and(|time| time.elapsed() < self.leader_timeout)
+            });
+            live_standbys.send_replace(live.map(|(hosts, ..)| hosts.clone()).collect());
+            sleep(self.leader_timeout / HEARTBEATS_PER_TIMEOUT).await;
+        }
+        std::future::pending().await
+    }
+
+    async fn read_heartbeats(&self) -> Result<Vec<(Registration, Heartbeat)>, StoreError> {
+        let others =
+            self.read_registry().await?.0.standbys.into_iter().filter(|standby| standby.name != self.name);
+        futures::future::try_join_all(others.map(async |standby| {
+            let heartbeat = self.store.backend.read_heartbeat(standby.id).await?;
+            Ok((standby, heartbeat))
+        }))
+        .await
+    }
+}

@@ -1,0 +1,22 @@
+# A node whose command failed counted as patched, or returned to service
+
+**Found by** models that tested the known and patching parts: `known/k13-failed-command-counts-as-done`,
+`patching/resume-releases-failed-node`, `patching/pause-ignored-while-failed`.
+
+**Symptom.** A crash after exit code 100 made the node done, and continued the rollout even after `rollout pause`.
+`rollout resume` without a runner released the half-patched node.
+
+**Cause.** A restart overruled a failure, for the sake of ssh's 255, which the runner already resolves. `resume` forgot
+that a command had run, and `pause` worked only in a running rollout.
+
+**Fix.** A restart leaves `failed` unchanged, and a late report of a failure overrules a restart. A node that waits for
+a second attempt stays retired. `pause` applies to a failed rollout.
+
+**Not decidable.** After 255 or a lost runner, an unrelated crash looks like the command's reboot. Only `--check` tells
+them apart. Waiting for an operator would stop every `ssh reboot`.
+
+**Cost.** A command that reboots its node and exits with another code than 0 or 255, or whose node takes over 2 minutes
+to stop, fails the rollout.
+
+**Tests.** `node_whose_command_failed_is_done_only_after_the_command_has_succeeded`,
+`pause_of_a_failed_rollout_lasts_until_it_is_resumed`, `each_event_in_each_phase_has_the_outcome_of_the_table`.
