@@ -223,6 +223,19 @@ async fn each_discovered_node_is_connected_once_with_the_recommended_options() {
 }
 
 #[tokio::test]
+async fn host_id_of_a_connect_that_outlived_the_previous_agent_is_adopted() {
+    let (_cluster, ports, kernel) = start_cluster().await;
+    let host_id = "766f6c64-726e-8c0b-9d65-1f0a2b3c4d5e";
+    // The test's runtime has one thread, so the agent's first pass follows these lines.
+    let _agent = kernel.start_agent(ports[0], &[]);
+    kernel.add_controller(ports[0], SUBSYSTEM_NQN, "live", &[]);
+    write_attributes(&kernel.get_directory(ports[0]), &[("hostid", host_id)]);
+    wait_until(|| kernel.get_directory(ports[1]).exists()).await;
+    let lines = kernel.connect_lines.lock().unwrap();
+    assert!(lines[0].contains(&format!("hostid={host_id},")), "{lines:?}");
+}
+
+#[tokio::test]
 async fn silent_node_is_never_passed_to_the_kernel() {
     let (cluster, ports, kernel) = start_cluster().await;
     let silent_listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();

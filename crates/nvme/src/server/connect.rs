@@ -189,6 +189,12 @@ impl NvmeServer {
         Ok(())
     }
 
+    pub(super) fn refuse_connection(&mut self, key: ConnectionKey, status: Status) {
+        if let Some(connection) = self.connections.get_mut(&key).filter(|open| open.phase_deadline.is_some()) {
+            connection.phase = Phase::Refused(status);
+        }
+    }
+
     /// Makes a held admin queue the host's association.
     pub(super) fn finish_connect(&mut self, now: Timestamp, held: &HeldConnect) -> Result<(), Status> {
         self.bind_queue(now, held.key, None)?;
@@ -251,9 +257,10 @@ impl NvmeServer {
                 let host = connection.host.ok_or(Status::INTERNAL_ERROR)?;
                 match connection.phase {
                     Phase::Authenticating { association: None } => {
-                        return self.request_association(now, key, command, Some(message));
+                        let result = self.request_association(now, key, command, Some(message));
+                        return result.inspect_err(|status| self.refuse_connection(key, *status));
                     }
-                    Phase::Authenticating { association } => self.bind_queue(now, key, association)?,
+                    Phase::Authenticating { association } => self.bind_queue(now, key, association).inspect_err(|status| self.refuse_connection(key, *status))?,
                     _ => {}
                 }
                 self.report_host_status(host);

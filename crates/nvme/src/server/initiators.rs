@@ -268,6 +268,7 @@ impl NvmeServer {
                 Decision::Admit => self.finish_connect(now, &held),
             };
             if let Err(status) = result {
+                self.refuse_connection(held.key, status);
                 self.fail_command(held.key, held.command.id, status);
             }
         }

@@ -204,6 +204,35 @@ fn secret_that_is_revoked_during_an_authentication_admits_no_queue() {
     assert_eq!(receive_message(&mut fixture, key), Err(Status::CONNECT_INVALID_HOST));
 }
 
+#[test]
+fn queue_that_is_refused_after_its_authentication_repeats_the_retryable_status() {
+    let secret = Secret::from_key([1; 32]);
+    let mut fixture = Fixture::new();
+    let host = HostEntry {
+        secret: Some(HostSecret(secret.to_text()).into()),
+        admission: HostAdmission::Nobody,
+        ..create_host(HOST)
+    };
+    fixture.apply_update(Update { hosts: vec![host.into()], ..Update::default() });
+    let transaction = create_transaction(&secret);
+    // The last one exceeds the limit on held Connects, and is refused at once.
+    let keys = [(); 9].map(|()| {
+        let key = open_unauthenticated_queue(&mut fixture, 0);
+        let challenge = exchange_messages(&mut fixture, key, &transaction.encode_negotiation()).unwrap();
+        let reply = transaction.answer_challenge(&challenge).unwrap();
+        fixture.send_capsule(key, Operation::AuthenticationSend { length: reply.len() as u32 }, &reply);
+        assert_eq!(fixture.receive_completion(key).status, Status::SUCCESS);
+        let receive = Operation::AuthenticationReceive { length: 4096 };
+        fixture.send_command(key, receive, DataTransfer::Transport(4096), &[]);
+        key
+    });
+    fixture.advance_time(ADMISSION_TIMEOUT);
+    for key in keys {
+        assert_eq!(fixture.receive_completion(key).status, Status::CONNECT_CONTROLLER_BUSY);
+        assert_eq!(receive_message(&mut fixture, key), Err(Status::CONNECT_CONTROLLER_BUSY));
+    }
+}
+
 fn start_rotation(fixture: &mut Fixture, previous: &Secret, current: &Secret) {
     let secret = AcceptedSecrets {
         current: HostSecret(current.to_text()),

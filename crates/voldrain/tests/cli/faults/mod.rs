@@ -1,5 +1,6 @@
 //! Crashes, freezes, bad disks and restored stores, on real processes.
 
+mod clones;
 mod control_plane;
 mod controller_files;
 mod deltas;
