@@ -188,7 +188,8 @@ impl<K: Kernel> Agent<K> {
         self.collect_connect_results()?;
         let controllers = self.read_own_controllers(&nodes.subsystem_nqn)?;
         // A connect of an earlier agent may have finished since the start, and the kernel takes one ID for an NQN.
-        self.settings.host_id = controllers.iter().find_map(|controller| controller.host_id).unwrap_or(self.settings.host_id);
+        self.settings.host_id =
+            controllers.iter().find_map(|controller| controller.host_id).unwrap_or(self.settings.host_id);
         self.monitored_controllers.send_replace(controllers.as_slice().into());
         self.source_addresses.declare_addresses(&self.kernel, &controllers, &listed);
         for &address in &listed {

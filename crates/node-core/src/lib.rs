@@ -268,6 +268,11 @@ impl NodeCore {
                 long_waits: self.outbox.take_long_waits(),
                 health_samples: self.outbox.take_health_samples(),
                 is_inventory_stalled,
+                connected_hosts: if is_inventory_stalled {
+                    self.outbox.list_connected_hosts()
+                } else {
+                    Vec::new()
+                },
                 ..statistics
             }));
         }

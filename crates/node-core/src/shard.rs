@@ -10,7 +10,7 @@ use voldrain_replication::{
 };
 use voldrain_storage::ReplicaStore;
 use voldrain_types::control::NodeMessage;
-use voldrain_types::{HostId, HostRequest, HostResponse, NodeId, PathState, Timestamp, VolumeId};
+use voldrain_types::{HostError, HostId, HostRequest, HostResponse, NodeId, PathState, Timestamp, VolumeId};
 
 use crate::{Reporter, ShardCommand};
 
@@ -145,6 +145,13 @@ pub trait ShardDriver {
         }
         let (now, core) = (self.get_time(), self.get_core());
         match message {
+            // It expired between the shards, so a later write of another host may have overtaken it.
+            RoutedMessage::HostRequest { origin_index, request }
+                if request.deadline.is_some_and(|deadline| now >= deadline) =>
+            {
+                let response = HostResponse { tag: request.tag, result: Err(HostError::Busy) };
+                route_message(self, origin_index, RoutedMessage::HostResponse(response));
+            }
             RoutedMessage::HostRequest { origin_index, mut request } => {
                 request.tag = core.request_origins.insert(RequestOrigin {
                     shard_index: origin_index,

@@ -29,6 +29,8 @@ pub struct MemoryCluster {
     pub failing_volumes: BTreeMap<u32, HostError>,
     /// Requests received by the backend, refused ones included.
     pub request_count: usize,
+    /// The latest status that a node has reported.
+    pub host_status: voldrain_types::HostStatus,
     host: HostEntry,
     volumes: BTreeMap<u32, MemoryVolume>,
     held_requests: BTreeMap<u32, Vec<(usize, HostRequest)>>,
@@ -53,6 +55,7 @@ impl MemoryCluster {
             isolated_nodes: BTreeSet::new(),
             failing_volumes: BTreeMap::new(),
             request_count: 0,
+            host_status: Default::default(),
             host: HostEntry {
                 id: HostId(1),
                 host_nqn: HOST_NQN.into(),
@@ -154,6 +157,11 @@ impl MemoryCluster {
         self.fail_over(nsid, node);
     }
 
+    pub fn set_admission(&mut self, admission: voldrain_types::HostAdmission) {
+        self.host.admission = admission;
+        self.publish_state();
+    }
+
     pub fn set_secret(&mut self, secret: &str) {
         self.host.secret = Some(HostSecret(secret.into()).into());
         self.publish_state();
@@ -226,6 +234,7 @@ impl MemoryCluster {
                     self.request_count += 1;
                     self.execute_request(node, request);
                 }
+                Output::HostStatus(status) => self.host_status = status,
                 other => return Some(other),
             }
         }

@@ -9,7 +9,9 @@ use voldrain_types::{HostId, HostStatus, NodeId};
 
 use crate::HostRecord;
 use crate::host_clones::CloneConflict;
-use crate::host_initiators::{HostInitiators, record_declared_addresses};
+use crate::host_initiators::{
+    HostInitiators, MAX_FENCED_INITIATOR_COUNT, Refusal, RefusalCause, record_declared_addresses,
+};
 use crate::moves::silent_paths::record_silent_path;
 use crate::state::ClusterState;
 
@@ -94,7 +96,7 @@ impl HostAccess {
     }
 
     pub fn list_conflicting_addresses(&self, cluster: &ClusterState, host: HostId) -> Vec<String> {
-        let refused = self.initiators.find_refused_initiator(host);
+        let refused = self.initiators.find_refusal(host).map(|refusal| &refusal.initiator);
         let incumbent = cluster.hosts[&host]
             .record
             .initiator
@@ -161,11 +163,20 @@ impl HostAccess {
 
     fn describe_conflict(&self, cluster: &ClusterState, host: HostId) -> String {
         let record = &cluster.hosts[&host].record;
-        let refusal = match self.initiators.find_refused_initiator(host) {
-            Some(refused) if record.fenced_initiators.contains(&refused.id) => {
-                format!("{refused} was fenced, and is refused until it reboots or its program restarts")
+        let refusal = match self.initiators.find_refusal(host) {
+            Some(Refusal { initiator, cause: RefusalCause::Fenced, .. }) => {
+                format!("{initiator} was fenced, and is refused until it reboots or its program restarts")
             }
-            Some(refused) => format!("{refused} is refused while the first one answers"),
+            Some(Refusal { initiator, cause: RefusalCause::IncumbentAnswers, .. }) => {
+                format!("{initiator} is refused while the first one answers")
+            }
+            Some(Refusal { initiator, cause: RefusalCause::RecordFull, .. }) => {
+                return format!(
+                    "{initiator} is refused, because the host {} has its limit of {MAX_FENCED_INITIATOR_COUNT} fenced boots and \
+                     programs; once none of them can still run, detach its volumes, run `voldrain delete host`, and attach them again",
+                    record.host_nqn
+                );
+            }
             None => {
                 "they also share a host ID and an address, so neither gets a new connection until one stops \
                  and, without the agent, the other disconnects its refused paths"

@@ -9,33 +9,45 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use voldrain_nvme::server::CONFLICT_LIFETIME;
+use voldrain_nvme::server::{CONFLICT_LIFETIME, PROBE_TIMEOUT};
 use voldrain_types::{
-    Feature, HostId, HostStatus, Initiator, MAX_INITIATOR_ADDRESS_COUNT, NodeId, Timestamp,
+    Feature, HostId, HostStatus, Initiator, MAX_INITIATOR_ADDRESS_COUNT, NodeId, Timestamp, is_process_id,
 };
 
-use crate::RecordKey;
-use crate::state::{ClusterState, HostProbe, Priority};
+use crate::state::{ClusterState, HostProbe, Node, Priority};
+use crate::{HostRecord, RecordKey};
 
 /// The delay before an incumbent that has answered is probed again.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a fence waits for a failover. A volume that still has none stays with a target that the newcomer
 /// cannot use, and its next epoch fences that target, so it never has two writers either.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_FENCED_INITIATOR_COUNT: usize = 16;
+/// The fenced programs of the client library that a record keeps. An older one says that it was admitted before.
+const RECORDED_PROCESS_COUNT: usize = 16;
+/// Other fenced initiators are never dropped from a record, so at this count no further one is admitted.
+pub const MAX_FENCED_INITIATOR_COUNT: usize = 4096;
 
 type Statuses = BTreeMap<NodeId, HostStatus>;
 
 #[derive(Clone, Copy)]
 enum Stage {
     Waiting { until: Timestamp },
-    Probing { number: u64 },
+    Probing { number: u64, started_at: Timestamp },
     Fencing { number: u64, failover_deadline: Timestamp },
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum RefusalCause {
+    IncumbentAnswers,
+    Fenced,
+    /// The record could not remember the initiator once it is fenced.
+    RecordFull,
+}
+
 /// An initiator that was refused recently.
-struct Refusal {
-    initiator: Initiator,
+pub(crate) struct Refusal {
+    pub initiator: Initiator,
+    pub cause: RefusalCause,
     expires_at: Timestamp,
 }
 
@@ -47,34 +59,81 @@ pub(crate) struct HostInitiators {
     last_probe_number: u64,
 }
 
-/// Returns whether the incumbent has answered probe `number`, or `None` while a node has yet to report.
+fn find_probe_result(statuses: &Statuses, node: NodeId, number: u64) -> Option<bool> {
+    Some(statuses.get(&node)?.probe_result.filter(|result| result.number == number)?.is_answered)
+}
+
+/// Returns the online nodes of the host's paths that have yet to report the result of probe `number`.
+fn list_awaited_nodes<'a>(
+    cluster: &'a ClusterState,
+    host: HostId,
+    statuses: &Statuses,
+    number: u64,
+) -> Vec<&'a Node> {
+    let path_nodes = cluster.publisher.list_path_nodes(host).into_iter();
+    (path_nodes.filter(|id| find_probe_result(statuses, *id, number).is_none()))
+        .filter_map(|id| cluster.nodes.get(&id))
+        .filter(|node| !node.is_offline() && node.has_feature(Feature::HostProbes))
+        .collect()
+}
+
+fn is_stalled(node: &Node) -> bool {
+    node.observed.statistics.is_inventory_stalled
+}
+
+/// Returns whether the incumbent has answered probe `number`, or `None` while that is unknown.
+///
+/// A node whose inventory is stalled starts no probe. There the incumbent counts as answering while it is connected.
 fn collect_probe_results(
     cluster: &ClusterState,
     host: HostId,
     statuses: &Statuses,
     number: u64,
+    started_at: Timestamp,
 ) -> Option<bool> {
-    let find_result = |id: &NodeId| statuses.get(id)?.probe_result.filter(|result| result.number == number);
-    if statuses.keys().filter_map(find_result).any(|result| result.is_answered) {
+    let results = Vec::from_iter(statuses.keys().filter_map(|id| find_probe_result(statuses, *id, number)));
+    let awaited_nodes = list_awaited_nodes(cluster, host, statuses, number);
+    let may_be_connected = |node: &Node| {
+        !node.has_feature(Feature::StalledHostReports)
+            || node.observed.statistics.connected_hosts.contains(&host)
+    };
+    if results.contains(&true) || awaited_nodes.iter().any(|node| is_stalled(node) && may_be_connected(node))
+    {
         return Some(true);
     }
-    let is_awaited = |id: &NodeId| {
-        cluster.nodes.get(id).is_some_and(|node| {
-            !node.is_offline()
-                && !node.observed.statistics.is_inventory_stalled
-                && node.has_feature(Feature::HostProbes)
-        })
-    };
-    let path_nodes = cluster.publisher.list_path_nodes(host);
-    path_nodes.iter().all(|id| find_result(id).is_some() || !is_awaited(id)).then_some(false)
+    let has_had_time_to_connect = !results.is_empty() && cluster.now >= started_at + PROBE_TIMEOUT;
+    awaited_nodes.iter().all(|node| is_stalled(node) && has_had_time_to_connect).then_some(false)
 }
 
 /// Whether every volume of `host` is served by a node that has confirmed fence `number`.
 fn are_volumes_fenced(cluster: &ClusterState, host: HostId, statuses: &Statuses, number: u64) -> bool {
     cluster.hosts[&host].namespaces.values().filter_map(|id| cluster.volumes.get(id)).all(|volume| {
-        let result = statuses.get(&volume.get_record().target_node).and_then(|status| status.probe_result);
-        volume.has_served() && result.is_some_and(|result| result.number == number)
+        volume.has_served() && find_probe_result(statuses, volume.get_record().target_node, number).is_some()
     })
+}
+
+fn count_fenced_processes(record: &HostRecord) -> usize {
+    record.fenced_initiators.iter().filter(|id| is_process_id(id)).count()
+}
+
+/// Returns why `candidate`, which `status` reports and which is not the incumbent, is refused without a probe.
+fn find_refusal_cause(
+    record: &HostRecord,
+    status: &HostStatus,
+    candidate: &Initiator,
+) -> Option<RefusalCause> {
+    let process_count = count_fenced_processes(record);
+    // With fewer, the record has dropped none, and a node of release 0.2.0 may have admitted the candidate.
+    let was_dropped =
+        process_count >= RECORDED_PROCESS_COUNT && status.returning_candidates.contains(&candidate.id);
+    let needs_entry = candidate.has_instance_id() && !is_process_id(&candidate.id);
+    if was_dropped || record.fenced_initiators.contains(&candidate.id) {
+        Some(RefusalCause::Fenced)
+    } else if needs_entry && record.fenced_initiators.len() - process_count >= MAX_FENCED_INITIATOR_COUNT {
+        Some(RefusalCause::RecordFull)
+    } else {
+        None
+    }
 }
 
 fn admit_initiator(cluster: &mut ClusterState, host: HostId, initiator: &Initiator) {
@@ -85,15 +144,18 @@ fn admit_initiator(cluster: &mut ClusterState, host: HostId, initiator: &Initiat
             format!("{nqn} now connects from {initiator}; {incumbent} answered on no path and is fenced");
         cluster.log_event("host-takeover", None, None, None, message);
     }
+    let kept_process_count = match cluster.iter_nodes_without(Feature::ReturningCandidates).next() {
+        None => RECORDED_PROCESS_COUNT,
+        Some(_) => MAX_FENCED_INITIATOR_COUNT,
+    };
     cluster.update_host(host, Priority::Urgent, |record| {
         // A boot or process that was fenced may hold cached data and queued writes from before the takeover.
         let incumbent = record.initiator.replace(initiator.clone());
         record
             .fenced_initiators
             .extend(incumbent.filter(Initiator::has_instance_id).map(|incumbent| incumbent.id));
-        if record.fenced_initiators.len() > MAX_FENCED_INITIATOR_COUNT {
-            record.fenced_initiators.remove(0);
-        }
+        let dropped_count = count_fenced_processes(record).saturating_sub(kept_process_count);
+        record.fenced_initiators.extract_if(.., |id| is_process_id(id)).take(dropped_count).for_each(drop);
     });
 }
 
@@ -122,13 +184,15 @@ impl HostInitiators {
         self.stages.keys().chain(self.refusals.keys()).copied().collect()
     }
 
-    pub fn find_refused_initiator(&self, host: HostId) -> Option<&Initiator> {
-        self.refusals.get(&host).map(|refusal| &refusal.initiator)
+    pub fn find_refusal(&self, host: HostId) -> Option<&Refusal> {
+        self.refusals.get(&host)
     }
 
-    fn record_refusal(&mut self, now: Timestamp, host: HostId, initiator: &Initiator) {
-        self.refusals
-            .insert(host, Refusal { initiator: initiator.clone(), expires_at: now + CONFLICT_LIFETIME });
+    fn record_refusal(&mut self, now: Timestamp, host: HostId, initiator: &Initiator, cause: RefusalCause) {
+        self.refusals.insert(
+            host,
+            Refusal { initiator: initiator.clone(), cause, expires_at: now + CONFLICT_LIFETIME },
+        );
     }
 
     fn start_probe(&mut self, cluster: &mut ClusterState, host: HostId, is_fence: bool) -> u64 {
@@ -144,12 +208,15 @@ impl HostInitiators {
             self.refusals.remove(&host);
         }
         let mut candidate = None;
-        for initiator in statuses.values().flat_map(|status| &status.candidates) {
-            if record.fenced_initiators.contains(&initiator.id) {
-                self.record_refusal(now, host, initiator);
-            } else if !record.initiator.as_ref().is_some_and(|incumbent| incumbent.is_same_machine(initiator))
-            {
-                candidate.get_or_insert(initiator);
+        let is_incumbent = |initiator| {
+            record.initiator.as_ref().is_some_and(|incumbent| incumbent.is_same_machine(initiator))
+        };
+        for status in statuses.values() {
+            for initiator in status.candidates.iter().filter(|initiator| !is_incumbent(*initiator)) {
+                match find_refusal_cause(record, status, initiator) {
+                    Some(cause) => self.record_refusal(now, host, initiator, cause),
+                    None => candidate = candidate.or(Some(initiator)),
+                }
             }
         }
         let stage = self.stages.remove(&host);
@@ -183,14 +250,17 @@ impl HostInitiators {
             Stage::Waiting { .. }
                 if candidate.is_some() && cluster.hosts[&host].record.initiator.is_some() =>
             {
-                return Some(Stage::Probing { number: self.start_probe(cluster, host, false) });
+                return Some(Stage::Probing {
+                    number: self.start_probe(cluster, host, false),
+                    started_at: now,
+                });
             }
             Stage::Waiting { .. } => {}
-            Stage::Probing { number } => {
-                match (collect_probe_results(cluster, host, statuses, number), candidate) {
+            Stage::Probing { number, started_at } => {
+                match (collect_probe_results(cluster, host, statuses, number, started_at), candidate) {
                     (None, _) => return Some(stage),
                     (Some(true), Some(candidate)) => {
-                        self.record_refusal(now, host, candidate);
+                        self.record_refusal(now, host, candidate, RefusalCause::IncumbentAnswers);
                         cluster.publish_host_probe(host, None);
                         return Some(Stage::Waiting { until: now + PROBE_INTERVAL });
                     }
@@ -202,7 +272,8 @@ impl HostInitiators {
                 }
             }
             Stage::Fencing { number, failover_deadline } => {
-                if collect_probe_results(cluster, host, statuses, number).is_none()
+                // A stalled node admits the newcomer only after it has applied the fence.
+                if !list_awaited_nodes(cluster, host, statuses, number).into_iter().all(is_stalled)
                     || (now < failover_deadline && !are_volumes_fenced(cluster, host, statuses, number))
                 {
                     return Some(stage);

@@ -147,7 +147,7 @@ pub struct HostRecord {
     pub last_nsid: u32,
     /// The one machine or program that may connect. `None` until the first one has.
     pub initiator: Option<voldrain_types::Initiator>,
-    /// The instance identifiers of its latest predecessors, which are never admitted again.
+    /// The instance identifiers of its predecessors, which are never admitted again. Of process identifiers, only the latest.
     pub fenced_initiators: Vec<Uuid>,
     /// The version of all fields but the secret and `last_nsid`.
     pub revision: StoreRevision,

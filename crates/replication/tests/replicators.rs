@@ -244,6 +244,7 @@ impl Cluster {
             volume: VolumeId(volume),
             epoch: Epoch(epoch),
             received_at: self.now,
+            deadline: None,
             operation,
         }
     }

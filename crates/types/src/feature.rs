@@ -9,6 +9,10 @@ pub enum Feature {
     SavedRecords,
     /// It keeps `Member::disk` and `NodeDisks::additional` in its inventory.
     AdditionalDisks,
+    /// It sends `HostStatus::returning_candidates`.
+    ReturningCandidates,
+    /// It sends `NodeStatistics::connected_hosts`.
+    StalledHostReports,
 }
 
 /// The level of this release. Release 0.3.0 has 1. Release 0.2.0 sends none, which is 0.
@@ -18,6 +22,7 @@ impl Feature {
     pub const fn get_level(self) -> u32 {
         match self {
             Self::AdditionalDisks | Self::HostProbes | Self::SavedRecords => 1,
+            Self::ReturningCandidates | Self::StalledHostReports => 2,
         }
     }
 }

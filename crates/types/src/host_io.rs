@@ -46,6 +46,8 @@ pub struct HostRequest {
     pub received_at: Timestamp,
     /// What the command mostly waited for between `received_at` and its submission.
     pub delay_cause: WaitCause,
+    /// The host may report a write as timed out from then on, so it must not get its sequence after a later request.
+    pub deadline: Option<Timestamp>,
     pub operation: HostOperation,
 }
 

@@ -12,6 +12,16 @@ pub fn create_instance_id(mut random_bytes: [u8; 16]) -> Uuid {
     uuid::Builder::from_custom_bytes(random_bytes).into_uuid()
 }
 
+/// Returns an instance identifier for a program whose Connects say whether it was admitted before.
+pub fn create_process_id(random_bytes: [u8; 16]) -> Uuid {
+    uuid::Builder::from_random_bytes(create_instance_id(random_bytes).into_bytes()).into_uuid()
+}
+
+/// Whether `create_process_id` has made the instance identifier `id`.
+pub fn is_process_id(id: &Uuid) -> bool {
+    id.get_version() == Some(uuid::Version::Random)
+}
+
 /// One machine or program that connects with a host's NQN.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Initiator {

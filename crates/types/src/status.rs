@@ -176,6 +176,8 @@ pub struct HostStatus {
     pub conflicting_addresses: Vec<String>,
     /// The authenticated initiators that wait to be admitted.
     pub candidates: Vec<crate::Initiator>,
+    /// The Host Identifiers of the `candidates` that say that they were admitted before.
+    pub returning_candidates: Vec<uuid::Uuid>,
     pub probe_result: Option<crate::HostProbeResult>,
     /// The connected initiator, if it has declared further source addresses.
     pub declared_initiator: Option<crate::Initiator>,

@@ -12,6 +12,7 @@ use voldrain_types::Timestamp;
 use super::admin::Purpose;
 use super::discovery::DiscoveredPort;
 use super::namespaces::Namespaces;
+use super::node_clock::NodeClock;
 use super::queue::{Payload, Queue, QueueOutput, Response};
 use super::setup::SetupStep;
 use super::silence::SilenceThreshold;
@@ -76,6 +77,8 @@ pub(super) struct Association {
     pub(super) next_keep_alive_at: Option<Timestamp>,
     pub(super) last_keep_alive_at: Timestamp,
     pub(super) silence_threshold: SilenceThreshold,
+    /// `None` for a target that does not report its clock.
+    node_clock: Option<NodeClock>,
     pub(super) discovery_log_bytes: usize,
     /// A discovery notice arrived while the log was being read.
     pub(super) is_discovery_log_stale: bool,
@@ -101,6 +104,7 @@ impl Association {
             next_keep_alive_at: None,
             last_keep_alive_at: Timestamp::ZERO,
             silence_threshold: SilenceThreshold::default(),
+            node_clock: None,
             discovery_log_bytes: 0,
             is_discovery_log_stale: false,
         }
@@ -164,6 +168,9 @@ impl Association {
         response: Response,
     ) -> Result<(), Failure> {
         let Response { purpose, status, result, data } = response;
+        if self.controller.is_voldrain && matches!(purpose, Purpose::KeepAlive | Purpose::Io { .. }) {
+            self.node_clock = NodeClock::decode(shared.now, result).or(self.node_clock);
+        }
         match purpose {
             Purpose::Io { request_index, nsid } if status.is_path_error() && !status.has_do_not_retry() => {
                 // A node that is overloaded returns a command with this status, and its path stays usable.
@@ -206,6 +213,7 @@ impl Association {
         request_index: usize,
         volume: &VolumeInfo,
         operation: &Operation,
+        deadline: Timestamp,
     ) {
         let nsid = volume.nsid;
         let block_shift = volume.block_size.trailing_zeros();
@@ -228,7 +236,14 @@ impl Association {
             ),
         };
         let queue = self.io_queue.as_mut().expect("paths are reported only after the I/O queue is connected");
-        queue.send_command(shared, Purpose::Io { request_index, nsid }, command, payload);
+        let deadline_ns = self.node_clock.map_or(0, |clock| clock.encode_deadline(deadline));
+        queue.send_command_with_deadline(
+            shared,
+            Purpose::Io { request_index, nsid },
+            command,
+            payload,
+            deadline_ns,
+        );
     }
 
     /// Returns when the oldest unanswered admin command was sent. Event requests do not count.

@@ -8,6 +8,7 @@
 //! - A request is outstanding on at most one association. It is sent again, or fails, only after
 //!   the target completed it or after all connections of that association were closed. The target
 //!   can then no longer apply it after a later write.
+//! - A write carries its timeout in the node's clock, so it cannot follow another host's later write either.
 //! - Nothing is sent on a closed association, so it never answers the round trip that a new target
 //!   requires before it executes writes.
 //! - A waiting request is sent as soon as its volume has a usable path with a free queue slot.
@@ -18,6 +19,7 @@ mod admin;
 mod association;
 mod discovery;
 mod namespaces;
+mod node_clock;
 mod operation;
 mod peer;
 mod queue;
@@ -103,6 +105,8 @@ struct Shared {
     statistics: HostStatistics,
     /// The offset of this host's Keep Alive tick, which spreads the ticks of many hosts.
     keep_alive_phase: Timestamp,
+    /// The latest subsystem that has admitted this host. It refuses the host for good once another has taken over.
+    admitting_subsystem: Option<Arc<str>>,
 }
 
 /// One NVMe/TCP host: discovery, associations, path selection, retries and timeouts.
@@ -137,7 +141,7 @@ impl HostMachine {
         now: Timestamp,
     ) -> Result<Self, Error> {
         let mut random = SmallRng::seed_from_u64(seed);
-        let host_id = host_id.unwrap_or_else(|| voldrain_types::create_instance_id(random.random()));
+        let host_id = host_id.unwrap_or_else(|| voldrain_types::create_process_id(random.random()));
         let settings = Settings::new(config, host_id)?;
         let keep_alive_phase = settings.config.keep_alive_interval.mul_f64(random.random());
         let mut machine = Self {
@@ -150,6 +154,7 @@ impl HostMachine {
                 notices: VecDeque::new(),
                 statistics: HostStatistics::default(),
                 keep_alive_phase,
+                admitting_subsystem: None,
             },
             peers: Slab::new(),
             volumes: Vec::new(),

@@ -107,7 +107,7 @@ impl HostMachine {
         while let Some(notice) = self.shared.notices.pop_front() {
             match notice {
                 Notice::Completed { request_index, result } => self.complete_request(request_index, result),
-                Notice::PathError { request_index } => self.requeue_request(request_index),
+                Notice::PathError { request_index } => self.retry_request(request_index),
                 Notice::PathChanged { info, access } => self.update_path(peer_index, info, access),
                 Notice::PathRemoved { nsid } => self.remove_path(peer_index, nsid),
                 Notice::Ready => {

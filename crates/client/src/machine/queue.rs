@@ -126,6 +126,17 @@ impl Queue {
         operation: Operation,
         payload: Payload,
     ) {
+        self.send_command_with_deadline(shared, purpose, operation, payload, 0);
+    }
+
+    pub fn send_command_with_deadline(
+        &mut self,
+        shared: &mut Shared,
+        purpose: Purpose,
+        operation: Operation,
+        payload: Payload,
+        deadline_ns: u64,
+    ) {
         let (descriptor, transfer, data) = match payload {
             Payload::None => (DataTransfer::None, Transfer::None, Bytes::new()),
             Payload::Send(data) if data.len() <= self.max_capsule_data_bytes => {
@@ -143,7 +154,7 @@ impl Queue {
         self.command_counter = self.command_counter.wrapping_add(1);
         let id = self.command_counter << COMMAND_INDEX_BITS | self.commands.vacant_key() as u16;
         self.commands.insert(PendingCommand { id, purpose, sent_at: shared.now, transfer });
-        let mut command = Command::new(id, operation, descriptor);
+        let mut command = Command { deadline_ns, ..Command::new(id, operation, descriptor) };
         if self.should_force_unit_access
             && matches!(operation, Operation::Write { .. } | Operation::WriteZeroes { .. })
         {

@@ -151,11 +151,13 @@ impl HostMachine {
             peer.large_bytes_in_flight += request.operation.get_transfer_bytes();
         }
         let association = peer.association.as_mut().expect("has_room found the association");
+        let deadline = request.submitted_at + self.shared.settings.config.io_timeout;
         association.send_io(
             &mut self.shared,
             request_index,
             &self.volumes[key.volume.0].info,
             &request.operation,
+            deadline,
         );
     }
 
@@ -233,6 +235,22 @@ impl HostMachine {
         self.shared.events.push_back(Event::Completed { tag, result });
     }
 
+    /// Repeats a request that the target has returned, unless the target would return it again for its deadline.
+    pub(super) fn retry_request(&mut self, request_index: usize) {
+        if self.shared.now
+            < self.requests[request_index].submitted_at + self.shared.settings.config.io_timeout
+        {
+            self.requeue_request(request_index);
+        } else {
+            self.expire_request(request_index);
+        }
+    }
+
+    fn expire_request(&mut self, request_index: usize) {
+        self.shared.statistics.timeout_count += 1;
+        self.complete_request(request_index, Err(Error::Timeout(self.shared.settings.config.io_timeout)));
+    }
+
     /// Returns an outstanding request to its lane, in submission order.
     pub(super) fn requeue_request(&mut self, request_index: usize) {
         let key = self.clear_dispatch(request_index);
@@ -250,8 +268,7 @@ impl HostMachine {
             && self.requests[request_index].submitted_at <= submitted_by
         {
             self.get_lane(key).waiting.pop_front();
-            self.shared.statistics.timeout_count += 1;
-            self.complete_request(request_index, Err(Error::Timeout(self.shared.settings.config.io_timeout)));
+            self.expire_request(request_index);
         }
     }
 

@@ -77,6 +77,8 @@ impl Association {
             controller_id: if is_io_queue { self.controller.id } else { ANY_CONTROLLER_ID },
             subsystem_nqn: self.get_subsystem_nqn().into(),
             host_nqn: shared.settings.config.host_nqn.clone(),
+            was_admitted: (self.subsystem_nqn.is_some() && self.subsystem_nqn == shared.admitting_subsystem)
+                .into(),
         };
         let payload = Payload::Send(Bytes::copy_from_slice(&data.encode()));
         self.get_queue(is_io_queue).send_command(
@@ -191,6 +193,10 @@ impl Association {
             SetupStep::EnableNotices => {
                 self.request_event(shared);
                 if self.subsystem_nqn.is_some() {
+                    // The answer has the node's clock, and precedes that of the scan and so every write.
+                    if self.controller.is_voldrain {
+                        self.send_keep_alive(shared);
+                    }
                     self.request_scan(shared);
                 } else {
                     self.read_discovery_log(shared);
@@ -203,6 +209,7 @@ impl Association {
     fn finish_queue_setup(&mut self, shared: &mut Shared, is_io_queue: bool) {
         self.get_queue(is_io_queue).setup_deadline = None;
         if is_io_queue && let Some(queue) = &mut self.io_queue {
+            shared.admitting_subsystem = self.subsystem_nqn.clone();
             queue.max_capsule_data_bytes = self.controller.max_capsule_data_bytes;
             queue.should_force_unit_access = self.controller.has_write_cache;
             self.enable_notices(shared, Notice::AnaChanged.get_mask() | Notice::NamespacesChanged.get_mask());

@@ -2,6 +2,7 @@
 
 mod discovery;
 mod failover;
+mod fencing;
 mod memory;
 mod network;
 mod random_faults;

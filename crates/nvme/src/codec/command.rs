@@ -88,6 +88,9 @@ define_layout! {
         id: u16 = [2..4],
         /// A fabrics command has its type in the low byte instead.
         nsid: u32 = [4..8],
+        /// Vendor specific, in reserved dwords 2 and 3. Unless it is 0, a write that reaches its volume at or after
+        /// this time is returned. It is in nanoseconds of the clock that the result of Keep Alive reports.
+        deadline_ns: u64 = [8..16],
         data_offset: u64 = [24..32],
         data_length: u32 = [32..36],
         data_descriptor_type: u8 = [39..40],
@@ -103,6 +106,8 @@ define_layout! {
         controller_id: u16 = [16..18],
         subsystem_nqn: String = [256..512],
         host_nqn: String = [512..768],
+        /// Vendor specific, in a reserved byte. 1 if this subsystem has admitted `host_id` before.
+        was_admitted: u8 = [768..769],
     }
 }
 
@@ -269,7 +274,17 @@ impl Command {
             DataTransfer::InCapsule(length) => (SGL_IN_CAPSULE, length),
             DataTransfer::Transport(length) => (SGL_TRANSPORT, length),
         };
-        Self { opcode, flags: USES_SGL, id, nsid, data_offset: 0, data_length, data_descriptor_type, dwords }
+        Self {
+            opcode,
+            flags: USES_SGL,
+            id,
+            nsid,
+            deadline_ns: 0,
+            data_offset: 0,
+            data_length,
+            data_descriptor_type,
+            dwords,
+        }
     }
 
     /// Returns `None` for a data descriptor that is not supported.

@@ -54,6 +54,7 @@ impl NvmeServer {
         let owned_host = self.host_ids.get(&request.host_nqn).copied().filter(|id| self.owns_host(*id));
         let Some(connection) = self.connections.get_mut(&key) else { return Ok(()) };
         connection.host_identifier = request.host_id;
+        connection.was_admitted = request.was_admitted == 1;
         connection.queue_id = queue_id;
         connection.queue_size = queue_size;
         connection.is_flow_control_disabled = disable_flow_control;
@@ -190,7 +191,8 @@ impl NvmeServer {
     }
 
     pub(super) fn refuse_connection(&mut self, key: ConnectionKey, status: Status) {
-        if let Some(connection) = self.connections.get_mut(&key).filter(|open| open.phase_deadline.is_some()) {
+        if let Some(connection) = self.connections.get_mut(&key).filter(|open| open.phase_deadline.is_some())
+        {
             connection.phase = Phase::Refused(status);
         }
     }
@@ -260,7 +262,9 @@ impl NvmeServer {
                         let result = self.request_association(now, key, command, Some(message));
                         return result.inspect_err(|status| self.refuse_connection(key, *status));
                     }
-                    Phase::Authenticating { association } => self.bind_queue(now, key, association).inspect_err(|status| self.refuse_connection(key, *status))?,
+                    Phase::Authenticating { association } => self
+                        .bind_queue(now, key, association)
+                        .inspect_err(|status| self.refuse_connection(key, *status))?,
                     _ => {}
                 }
                 self.report_host_status(host);

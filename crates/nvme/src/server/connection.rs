@@ -115,6 +115,7 @@ pub(super) struct Connection {
     /// Set by the Connect of a queue that is not for discovery.
     pub host: Option<HostId>,
     pub host_identifier: Uuid,
+    pub was_admitted: bool,
     pub authentication: Authentication,
     /// The fingerprint of the secret of the latest successful authentication.
     pub proven_secret: Option<u64>,
@@ -147,6 +148,7 @@ impl Connection {
             phase_deadline: Some(now + TRANSFER_TIMEOUT),
             host: None,
             host_identifier: Uuid::nil(),
+            was_admitted: false,
             authentication: Authentication::Idle,
             proven_secret: None,
             queue_id: 0,

@@ -52,6 +52,7 @@ pub(super) struct HeldConnect {
     pub command: Command,
     pub authentication_outcome: Option<Vec<u8>>,
     initiator: Initiator,
+    was_admitted: bool,
     deadline: Timestamp,
     replacement_probe: Option<Probe>,
 }
@@ -129,7 +130,7 @@ impl Initiators {
     }
 
     pub fn build_status(&self, entry: &HostEntry, has_association: bool) -> HostStatus {
-        let initiators = self.held_connects.iter().map(|held| &held.initiator);
+        let candidates = self.held_connects.iter().filter(|held| !entry.admission.admits(&held.initiator));
         HostStatus {
             host: entry.id,
             contested_path: self.classify_path(entry, has_association),
@@ -139,7 +140,11 @@ impl Initiators {
                 .flat_map(|(addresses, _)| addresses)
                 .cloned()
                 .collect(),
-            candidates: initiators.filter(|initiator| !entry.admission.admits(initiator)).cloned().collect(),
+            candidates: candidates.clone().map(|held| held.initiator.clone()).collect(),
+            returning_candidates: candidates
+                .filter(|held| held.was_admitted)
+                .map(|held| held.initiator.id)
+                .collect(),
             probe_result: match self.controller_probe {
                 ControllerProbe::Finished(result) => Some(result),
                 _ => None,
@@ -185,6 +190,7 @@ impl NvmeServer {
             command: *command,
             authentication_outcome,
             initiator,
+            was_admitted: connection.was_admitted,
             deadline: now + ADMISSION_TIMEOUT,
             replacement_probe: None,
         });

@@ -17,7 +17,10 @@ use voldrain_types::{
 };
 
 use super::buffers::{LaneKey, RetryReservation};
-use super::{BUFFER_TIMEOUT, ChangeCount, ConnectionKey, HOLD_TIMEOUT, NvmeServer, Output, TRANSFER_TIMEOUT};
+use super::{
+    BUFFER_TIMEOUT, ChangeCount, ConnectionKey, HOLD_TIMEOUT, NvmeServer, Output, TRANSFER_TIMEOUT,
+    encode_clock,
+};
 use crate::codec::{
     AnaState, BlockRange, Command, DataRange, DataTransfer, Operation, Pdu, ProtocolError, Status,
 };
@@ -37,6 +40,7 @@ pub(super) struct IoCommand {
     length_bytes: u32,
     lane: LaneKey,
     received_at: Timestamp,
+    deadline: Option<Timestamp>,
     /// When `state` was entered, and the longest stay in an earlier one.
     state_changed_at: Timestamp,
     longest_delay: (Duration, WaitCause),
@@ -188,6 +192,8 @@ impl NvmeServer {
             length_bytes,
             lane,
             received_at: now,
+            deadline: (command.deadline_ns > 0 && !is_read)
+                .then(|| Timestamp::from_nanos(command.deadline_ns)),
             state_changed_at: now,
             longest_delay: Default::default(),
             data: if is_reserved { data } else { Bytes::new() },
@@ -330,6 +336,14 @@ impl NvmeServer {
     /// Submits, holds or refuses a command that has all its data, by the volume's current state.
     fn admit_command(&mut self, now: Timestamp, index: usize) {
         let command = &self.commands[index];
+        if command.deadline.is_some_and(|deadline| now >= deadline) {
+            // The host's estimate of this clock may be outdated, and then it repeats the write with a later deadline.
+            let IoCommand { connection, id, .. } = self.remove_command(index);
+            if let Some(connection) = self.connections.get_mut(&connection) {
+                connection.complete(&mut self.outputs, id, Status::INTERNAL_PATH_ERROR, encode_clock(now));
+            }
+            return;
+        }
         let Some((volume, record)) = self.find_namespace(command.host, command.nsid) else {
             return self.return_command(now, index, Status::ANA_INACCESSIBLE);
         };
@@ -373,8 +387,8 @@ impl NvmeServer {
         let command = &mut self.commands[index];
         command.record_delay(now);
         let (_, delay_cause) = command.longest_delay;
-        let (host, received_at, data) =
-            (command.host, command.received_at, std::mem::take(&mut command.data));
+        let (host, received_at, deadline, data) =
+            (command.host, command.received_at, command.deadline, std::mem::take(&mut command.data));
         assert!(
             command.is_read() || self.hosts.get(&host).is_none_or(|host| host.abandoned_write_count == 0),
             "I8: a write of {host:?} could overtake one that the host has abandoned"
@@ -390,6 +404,7 @@ impl NvmeServer {
                 epoch,
                 received_at,
                 delay_cause,
+                deadline,
                 operation,
             }));
         };

@@ -345,6 +345,7 @@ impl Fixture {
             host_nqn: host_nqn.into(),
             subsystem_nqn: subsystem_nqn.into(),
             host_id: self.host_identifier,
+            was_admitted: 0,
         };
         let command = Command::new(0, connect, DataTransfer::InCapsule(1024));
         let mut handshake = Handshake::new();

@@ -28,5 +28,6 @@ mod rollout_phases;
 mod rollout_waves;
 mod saved_records;
 mod store_rollback;
+mod takeovers;
 mod unconfirmed_volumes;
 mod unusable_disks;

@@ -45,6 +45,8 @@ pub struct ModelNode {
     pub blocks_outbound_links: bool,
     pub blocks_hosts: bool,
     pub has_failed_storage: bool,
+    /// The connected hosts in its heartbeats.
+    pub stalled_connections: Vec<HostId>,
     /// Sent with its heartbeats.
     /// If set, each heartbeat reports one disk request that took this long.
     pub disk_latency: Option<Duration>,
@@ -519,6 +521,7 @@ impl Model {
                 health_samples: Vec::from_iter(sample),
                 disk_health: self.nodes[index].disk_health,
                 disk_space: self.nodes[index].disk_space,
+                connected_hosts: self.nodes[index].stalled_connections.clone(),
                 additional_disks: self.nodes[index].list_disk_statistics(),
                 is_inventory_stalled: self.nodes[index].is_inventory_stalled,
                 ..Default::default()

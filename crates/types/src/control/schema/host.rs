@@ -50,6 +50,7 @@ define_schema! {
         6 => declared_initiator: Option<Initiator>,
         7 => silent_nodes: Vec<u32>,
         20 => contested_path: Option<ContestedPath>,
+        70 => returning_candidates: Vec<Bytes>,
     }
 
     oneof ContestedPath for crate::ContestedPath {

@@ -20,7 +20,12 @@ struct Queue {
 
 impl Queue {
     /// Returns the queue and its controller's identifier.
-    async fn connect(attachment: &Attachment, node: &str, queue_id: u16, controller_id: u16) -> Result<(Self, u16)> {
+    async fn connect(
+        attachment: &Attachment,
+        node: &str,
+        queue_id: u16,
+        controller_id: u16,
+    ) -> Result<(Self, u16)> {
         let path = attachment.paths.iter().find(|path| path.node == node).unwrap();
         let stream = TcpStream::connect((path.address.as_str(), path.port)).await?;
         let mut queue = Self { stream, decoder: Decoder::new(Sender::Controller, 0), input: BytesMut::new() };
@@ -32,7 +37,12 @@ impl Queue {
             host_nqn: attachment.host_nqn.clone(),
             ..Default::default()
         };
-        let connect = Operation::Connect { queue_id, queue_size: 32, disable_flow_control: false, keep_alive_timeout_ms: 0 };
+        let connect = Operation::Connect {
+            queue_id,
+            queue_size: 32,
+            disable_flow_control: false,
+            keep_alive_timeout_ms: 0,
+        };
         let result = queue.execute_command(connect, DataTransfer::InCapsule(1024), &data.encode()).await?;
         Ok((queue, result as u16))
     }
@@ -49,10 +59,18 @@ impl Queue {
         }
     }
 
-    async fn execute_command(&mut self, operation: Operation, transfer: DataTransfer, data: &[u8]) -> Result<u64> {
+    async fn execute_command(
+        &mut self,
+        operation: Operation,
+        transfer: DataTransfer,
+        data: &[u8],
+    ) -> Result<u64> {
         let data = Bytes::copy_from_slice(data);
-        let capsule_data = if matches!(transfer, DataTransfer::InCapsule(_)) { data.clone() } else { Bytes::new() };
-        let mut reply = self.exchange_pdu(Pdu::Command { command: Command::new(0, operation, transfer), data: capsule_data }).await?;
+        let capsule_data =
+            if matches!(transfer, DataTransfer::InCapsule(_)) { data.clone() } else { Bytes::new() };
+        let mut reply = self
+            .exchange_pdu(Pdu::Command { command: Command::new(0, operation, transfer), data: capsule_data })
+            .await?;
         if let Pdu::ReadyToTransfer(range) = reply {
             reply = self.exchange_pdu(Pdu::HostData { range, is_last: true, data }).await?;
         }
@@ -66,7 +84,8 @@ impl Queue {
 /// Connects to `node` and writes block 0. The association lasts until the returned queues are dropped.
 async fn connect_and_write(attachment: &Attachment, node: &str) -> Result<[Queue; 2]> {
     let (mut admin, controller_id) = Queue::connect(attachment, node, 0, ANY_CONTROLLER_ID).await?;
-    let enable = Operation::SetProperty { offset: property::CONFIGURATION, value: property::CONFIGURATION_ENABLE };
+    let enable =
+        Operation::SetProperty { offset: property::CONFIGURATION, value: property::CONFIGURATION_ENABLE };
     admin.execute_command(enable, DataTransfer::None, &[]).await?;
     let (mut io, _) = Queue::connect(attachment, node, 1, controller_id).await?;
     let write = Operation::Write { nsid: attachment.nsid, start_block: 0, block_count: 1 };
