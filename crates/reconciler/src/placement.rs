@@ -120,15 +120,22 @@ impl Reservations {
             .is_some_and(|space| space.is_overcommitted() && space.free_bytes < copied_bytes)
     }
 
+    /// Whether `disk` can be allocated `added_bytes` more. A delta may also take the headroom beyond the capacity.
+    pub fn has_capacity(&self, node: &Node, disk: DiskKey, added_bytes: u64, is_delta: bool) -> bool {
+        let storable_bytes = node.get_disk_space(disk).map_or(0, |space| space.storable_bytes);
+        (is_delta && self.get_allocated_bytes(node, disk) + added_bytes <= storable_bytes)
+            || self.get_free_bytes(node, disk) >= added_bytes
+    }
+
     /// Returns the least full disk of `node` that can take the member, whether or not the node is schedulable.
     pub fn choose_disk(&self, node: &Node, placement: &Placement) -> Option<DiskKey> {
         let size_bytes = placement.size_bytes;
         let can_place = |&disk: &DiskKey| {
-            let storable_bytes = node.get_disk_space(disk).map_or(0, |space| space.storable_bytes);
-            let fits_in_headroom = self.get_allocated_bytes(node, disk) + size_bytes <= storable_bytes;
             node.is_disk_schedulable(disk)
                 && placement.excluded_disk != Some(disk)
-                && ((placement.is_delta && fits_in_headroom) || self.get_free_bytes(node, disk) >= size_bytes)
+                // A volume requires a delta at once, and would stall on it.
+                && !(placement.is_delta && node.is_disk_full(disk))
+                && self.has_capacity(node, disk, size_bytes, placement.is_delta)
         };
         node.iter_disks().filter(can_place).min_by_key(|&disk| self.get_disk_cost(node, disk, placement))
     }

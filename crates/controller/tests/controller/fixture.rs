@@ -51,12 +51,14 @@ async fn check_store(name: &str, shared_volumes: &[&str]) {
         events.iter().any(|event| event.kind == "switchover" && event.volume.as_deref() == Some("database"))
     );
 
-    // From this release on, a store without its watermark file may be a restored one.
+    // From 0.3.0 on, a store without its watermark file may be a restored one, and takes no command without its nodes.
     if name == "0.3.0" {
-        client
-            .recover_store(&RecoverStoreRequest { assume_current: true, ..Default::default() })
-            .await
-            .unwrap();
+        let query = EventQuery { kind: Some("store-unverified".to_owned()), ..EventQuery::default() };
+        wait_until("the leader has committed its verdict", async || {
+            client.list_events(&query).await.ok()?.pop()
+        })
+        .await;
+    } else {
+        assert!(client.delete_volume("database", &DeleteVolumeQuery { force: true }).await.unwrap().existed);
     }
-    assert!(client.delete_volume("database", &DeleteVolumeQuery { force: true }).await.unwrap().existed);
 }

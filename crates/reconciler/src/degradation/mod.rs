@@ -120,15 +120,26 @@ impl DegradationMonitor {
     fn apply_evidence(&mut self, cluster: &mut ClusterState, id: NodeId, evidence: Evidence) {
         let node = &cluster.nodes[&id];
         // Targets do not start waiting for a replica with a high latency, so a verdict would only delay its return.
+        // But only a verdict keeps new replicas away from it, and has those rebuilt that never catch up.
+        let since = node
+            .observed
+            .symptom
+            .filter(|symptom| symptom.is_confirmed)
+            .map_or(cluster.now, |symptom| symptom.since);
+        let is_building = |volume: &Volume| {
+            volume.get_record().find_member(id).is_some_and(|member| volume.is_unfinished(member))
+        };
         let is_harmless = matches!(evidence, Evidence::DiskLatency { .. })
-            && node.index.out_of_sync_count == node.index.volumes.len() as u64;
+            && node.index.out_of_sync_count == node.index.volumes.len() as u64
+            && cluster.now < since + cluster.config.rebuild_after
+            && !cluster.iter_node_volumes(node).any(is_building);
         match node.degradation {
             None if !is_harmless && is_below_cap(cluster, evidence) => {
                 self.exclude_node(cluster, id, evidence)
             }
             None => cluster.set_symptom(
                 id,
-                Some(Symptom { evidence, is_confirmed: true, until: cluster.now + SYMPTOM_LIFETIME }),
+                Some(Symptom { evidence, is_confirmed: true, since, until: cluster.now + SYMPTOM_LIFETIME }),
             ),
             Some(verdict)
                 if node.is_probing()
@@ -195,7 +206,7 @@ impl DegradationMonitor {
 fn suspect_node(cluster: &mut ClusterState, id: NodeId, evidence: Evidence) {
     if cluster.nodes[&id].observed.symptom.is_none_or(|symptom| !symptom.is_confirmed) {
         let until = cluster.now + SUSPICION_LIFETIME;
-        cluster.set_symptom(id, Some(Symptom { evidence, is_confirmed: false, until }));
+        cluster.set_symptom(id, Some(Symptom { evidence, is_confirmed: false, since: cluster.now, until }));
     }
 }
 

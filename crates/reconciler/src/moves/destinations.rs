@@ -4,14 +4,19 @@ use smallvec::SmallVec;
 use voldrain_types::{Member, NodeId, Role, TargetPhase};
 
 use super::silent_paths::has_working_path;
-use crate::state::{ClusterState, Volume};
+use crate::state::{ClusterState, Move, MoveReason, Volume};
 
 /// Whether `member` could take the target, if the volume's hosts have a path to it.
 pub fn can_host_target(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
+    !cluster.nodes[&member.node].is_cordoned() && can_serve(cluster, volume, member)
+}
+
+fn can_serve(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
     let node = &cluster.nodes[&member.node];
     member.role == Role::InSync
         && member.node != volume.get_record().target_node
-        && node.is_schedulable()
+        && node.is_healthy()
+        && !node.is_draining()
         && node.is_disk_working(member.disk)
         && node.has_reported()
         && !volume.is_member_faulty(member)
@@ -19,12 +24,25 @@ pub fn can_host_target(cluster: &ClusterState, volume: &Volume, member: &Member)
 }
 
 pub fn list_destinations(cluster: &ClusterState, volume: &Volume) -> SmallVec<[NodeId; 4]> {
+    let mut nodes = list_last_resorts(cluster, volume);
+    nodes.retain(|node| !cluster.nodes[node].is_cordoned());
+    nodes
+}
+
+/// Returns the destinations for a target that its hosts cannot reach, which include cordoned nodes.
+pub fn list_last_resorts(cluster: &ClusterState, volume: &Volume) -> SmallVec<[NodeId; 4]> {
     let record = volume.get_record();
-    let members = record.members.iter().filter(|member| can_host_target(cluster, volume, member));
+    let members = record.members.iter().filter(|member| can_serve(cluster, volume, member));
     members
         .map(|member| member.node)
         .filter(|&node| cluster.find_host_without_path(volume, record.target_node, node).is_none())
         .collect()
+}
+
+pub fn is_destination_eligible(cluster: &ClusterState, volume: &Volume, planned: &Move) -> bool {
+    let list_nodes =
+        if planned.reason == MoveReason::HostPath { list_last_resorts } else { list_destinations };
+    list_nodes(cluster, volume).contains(&planned.destination)
 }
 
 pub fn is_movable(cluster: &ClusterState, volume: &Volume) -> bool {

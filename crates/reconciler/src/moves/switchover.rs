@@ -5,7 +5,7 @@ use std::time::Duration;
 use voldrain_types::{NodeId, VolumeId};
 
 use super::Moves;
-use super::destinations::list_destinations;
+use super::destinations::is_destination_eligible;
 use crate::state::{ClusterState, MoveReason, MoveStage, Priority};
 
 /// A switchover that takes longer has failed, and gives up its pacing slot.
@@ -39,7 +39,7 @@ impl Moves {
             };
             let (record, destination) = (volume.get_record(), planned.destination);
             let is_switchable = volume.get_current_status().is_some()
-                && list_destinations(cluster, volume).contains(&destination)
+                && is_destination_eligible(cluster, volume, planned)
                 && record.find_member(destination).is_some_and(|member| volume.is_member_ready(member));
             if !is_switchable {
                 // The volume's next report queues it again.

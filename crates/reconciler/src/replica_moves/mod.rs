@@ -98,11 +98,12 @@ pub fn list_nodes_without_space(
     reservations: &Reservations,
 ) -> Vec<NodeId> {
     let record = volume.get_record();
-    let members = record.members.iter().filter(|member| member.is_full() || member.is_backfilling());
+    let growth_bytes = size_bytes.saturating_sub(record.size_bytes);
+    let members = record.members.iter().filter(|member| member.is_full() || member.role != Role::Stale);
     members
         .filter(|member| {
-            record.size_bytes + reservations.get_free_bytes(&cluster.nodes[&member.node], member.disk)
-                < size_bytes
+            let is_delta = !member.is_full() && !member.is_backfilling();
+            !reservations.has_capacity(&cluster.nodes[&member.node], member.disk, growth_bytes, is_delta)
         })
         .map(|member| member.node)
         .collect()

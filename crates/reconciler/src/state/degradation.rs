@@ -98,6 +98,7 @@ impl fmt::Display for Evidence {
 pub(crate) struct Symptom {
     pub evidence: Evidence,
     pub is_confirmed: bool,
+    pub since: Timestamp,
     pub until: Timestamp,
 }
 

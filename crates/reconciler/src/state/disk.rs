@@ -5,6 +5,9 @@ use voldrain_types::{DiskKey, DiskStatistics, Timestamp};
 
 use super::node::Node;
 
+/// A store takes space from its file system in whole MiBs.
+const MIN_FREE_BYTES: u64 = 1 << 20;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct DiskAllocation {
     pub replica_count: u64,
@@ -98,6 +101,11 @@ impl Node {
         self.get_disk_health(disk) == Some(DiskHealth::Working)
             && !self.record.disks.is_disk_lost(disk)
             && self.degradation.is_none_or(|degradation| degradation.single_disk != Some(disk))
+    }
+
+    /// Whether its file system has too little free space to take any write to a new block.
+    pub fn is_disk_full(&self, disk: DiskKey) -> bool {
+        self.get_disk_space(disk).is_some_and(|space| space.free_bytes < MIN_FREE_BYTES)
     }
 
     /// Whether the disk may receive a new replica, if the node may.

@@ -95,8 +95,9 @@ impl ClusterState {
             for (disk, space) in [(DiskKey::DataDirectory, space)].into_iter().chain(additional) {
                 let previous = node.get_disk_space(disk).unwrap_or_default();
                 // Other programs' files change the free space all the time, so only a gain of 1% counts.
-                self.work.has_new_capacity |=
-                    space.storable_bytes.saturating_sub(previous.storable_bytes) > space.usable_bytes / 100;
+                self.work.has_new_capacity |= space.storable_bytes.saturating_sub(previous.storable_bytes)
+                    > space.usable_bytes / 100
+                    || (node.is_disk_full(disk) && space.free_bytes > previous.free_bytes);
                 capacity_bytes = capacity_bytes.saturating_add(space.capacity_bytes);
             }
             if capacity_bytes != node.record.capacity_bytes {

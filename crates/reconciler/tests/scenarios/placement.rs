@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_api::{self as api, NodeState, Role};
-use voldrain_reconciler::Command;
-use voldrain_types::control::{NodeMessage, NodeStatistics};
+use voldrain_reconciler::{Command, Config};
+use voldrain_types::control::{DiskSpace, NodeMessage, NodeStatistics};
 use voldrain_types::health::{HealthSample, LinkSample};
 use voldrain_types::{NodeId, Timestamp};
 
@@ -188,4 +188,91 @@ fn balancing_waits_for_a_label_that_is_added_meanwhile_and_not_for_an_earlier_on
         Vec::from_iter((0..7).map(|index| model.get_node(index).replica_count)),
         [8, 8, 8, 8, 8, 8, 0]
     );
+}
+
+fn build_space(storable_bytes: u64, free_bytes: u64) -> Option<DiskSpace> {
+    let (capacity_bytes, usable_bytes) = (NODE_CAPACITY, NODE_CAPACITY);
+    Some(DiskSpace { capacity_bytes, usable_bytes, storable_bytes, used_bytes: 0, free_bytes })
+}
+
+#[test]
+fn restore_avoids_a_base_whose_disk_is_full_while_another_node_has_space() {
+    for (node_count, expected) in [(4, "node-3"), (3, "node-1")] {
+        let mut model = Model::new(node_count, node_count);
+        model.cordon(&[node_count - 1], "spare");
+        model.uncordon(&[2], "spare");
+        model.create_volume(&[0, 1]);
+        model.nodes[1].disk_space = build_space(NODE_CAPACITY, 0);
+        model.change_node(1, |node| node.blocks_inbound_links = true);
+        model.wait_until("a delta replaces it", |model| model.get_role(1) == Some(Role::Stale));
+        model.uncordon(&[node_count - 1], "spare");
+        model.kill_node(0);
+        model.wait_until("the restore", |model| model.get_volume().target_node != "node-0");
+        assert_eq!(model.get_volume().target_node, expected);
+    }
+}
+
+#[test]
+fn full_disk_takes_no_delta() {
+    let mut model = Model::new(4, 4);
+    model.create_volume(&[0, 1, 2]);
+    model.nodes[3].disk_space = build_space(NODE_CAPACITY, 0);
+    model.run_for(Duration::from_secs(1));
+    model.drain(&[1, 2], "patch", true);
+    model.run_for(Duration::from_secs(2));
+    assert_eq!((model.get_role(3), model.list_blocker_reasons(2)), (None, vec!["no-delta-node".into()]));
+    model.nodes[3].disk_space = build_space(NODE_CAPACITY, NODE_CAPACITY);
+    model.wait_for_state(&[1, 2], NodeState::Retired);
+}
+
+#[test]
+fn growth_waits_while_the_disk_of_a_delta_cannot_store_it() {
+    let mut model = Model::new(4, 4);
+    model.create_volume(&[0, 1, 2]);
+    model.nodes[3].disk_space = build_space(4 * VOLUME_SIZE, 4 * VOLUME_SIZE);
+    model.drain(&[1, 2], "patch", true);
+    model.wait_for_state(&[1, 2], NodeState::Retired);
+    for (requested, expected) in [(4, 4), (5, 4)] {
+        grow_volume(&mut model, requested * VOLUME_SIZE);
+        model.run_for(Duration::from_secs(2));
+        assert_eq!(model.get_volume().size_bytes, expected * VOLUME_SIZE);
+    }
+    model.uncordon(&[1, 2], "patch");
+    model.wait_until("the growth", |model| model.get_volume().size_bytes == 5 * VOLUME_SIZE);
+}
+
+#[test]
+fn target_follows_its_host_to_a_cordoned_node_but_not_to_a_draining_one() {
+    let mut model = Model::new(2, 2);
+    model.create_volume(&[0, 1]);
+    model.cordon(&[1], "spare");
+    model.drain(&[1], "patch", false);
+    model.set_hosts_blocked(0, true);
+    model.run_for(Duration::from_secs(10));
+    assert_eq!(model.get_volume().target_node, "node-0");
+    model.uncordon(&[1], "patch");
+    model.wait_until("the target moves", |model| model.get_volume().target_node == "node-1");
+}
+
+#[test]
+fn slow_disk_that_keeps_a_replica_from_catching_up_gets_a_verdict() {
+    for is_rebuild in [true, false] {
+        let config = Config { rebuild_after: Duration::from_secs(30), ..Config::default() };
+        let mut model = Model::with_config(5, 5, config);
+        model.create_volume(&[0, 1, 2]);
+        model.nodes.iter_mut().for_each(|node| node.disk_latency = Some(Duration::from_millis(1)));
+        model.is_copying_stalled = true;
+        let index = if is_rebuild { 3 } else { 2 };
+        if is_rebuild {
+            move_replica(&mut model, 2, 3);
+        } else {
+            model.drain(&[2], "patch", true);
+            model.wait_for_state(&[2], NodeState::Retired);
+            model.uncordon(&[2], "patch");
+        }
+        model.nodes[index].disk_latency = Some(Duration::from_millis(12));
+        let delay =
+            model.wait_until("the verdict", |model| !model.core.get_summary().degraded_nodes.is_empty());
+        assert_eq!(delay < Duration::from_secs(30), is_rebuild, "{delay:?}");
+    }
 }
