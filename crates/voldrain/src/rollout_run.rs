@@ -91,7 +91,7 @@ pub struct RunArgs {
     /// Let restarted nodes serve load for this long before the next wave [default: 10s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Health gate")]
     settle_time: Option<Duration>,
-    /// Ignore the health of the fleet and of the control plane in this run. Waves are still retired first
+    /// Ignore the health of the fleet in this run. Waves are still retired first, and the control plane keeps its quorum
     #[arg(long, help_heading = "Health gate")]
     no_health_gate: bool,
 }

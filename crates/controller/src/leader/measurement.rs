@@ -10,10 +10,12 @@ use voldrain_transport::resolve_host_aliases;
 
 use super::handle::Request;
 use crate::activity::ActivityStore;
-use crate::store::{Backend, Presence, StoreHealth};
+use crate::store::{Backend, Presence, Quorum};
 use crate::{Config, StoreConfig};
 
 const INTERVAL: Duration = Duration::from_secs(1);
+/// How long the first measurement waits for the store's members, which count as silent until they answer.
+const FIRST_PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Returns the names and addresses of this controller's machine.
 pub fn list_own_hosts(config: &Config) -> Vec<String> {
@@ -35,7 +37,6 @@ fn list_etcd_hosts(config: &Config) -> Vec<String> {
 /// Runs until the term ends.
 pub async fn send_measurements(
     activity: Arc<ActivityStore>,
-    store_health: watch::Receiver<StoreHealth>,
     backend: Arc<dyn Backend>,
     config: Config,
     requests: mpsc::Sender<Request>,
@@ -44,19 +45,29 @@ pub async fn send_measurements(
     // The names serve until a slow resolver has answered.
     let aliases = watch::Sender::new((own_hosts.clone(), etcd_hosts.clone()));
     let standbys = watch::Sender::new(Vec::new());
-    let presence = Presence::new(backend, config.name.clone(), config.leader_timeout);
+    let presence = Presence::new(backend.clone(), config.name.clone(), config.leader_timeout);
     let resolve = async {
         aliases
             .send_replace(tokio::join!(resolve_host_aliases(&own_hosts), resolve_host_aliases(&etcd_hosts)))
     };
+    let (quorum_sender, mut quorums) = watch::channel(Quorum::AtRisk);
+    let probe_quorum = async {
+        loop {
+            quorum_sender.send_replace(backend.probe_quorum().await);
+            tokio::time::sleep(INTERVAL).await;
+        }
+    };
     let send = async {
+        _ = tokio::time::timeout(FIRST_PROBE_TIMEOUT, quorums.changed()).await;
         loop {
             let ((own_hosts, etcd_hosts), standbys) = (aliases.borrow().clone(), standbys.borrow().clone());
+            let quorum = *quorums.borrow();
             let measurements = FleetMeasurements {
                 control_plane_hosts: [own_hosts, standbys.concat()].concat(),
                 etcd_hosts,
                 is_only_controller: standbys.is_empty(),
-                is_store_quorum_at_risk: { store_health.borrow().is_quorum_at_risk },
+                is_only_etcd_member: quorum == Quorum::SingleMember,
+                is_store_quorum_at_risk: quorum == Quorum::AtRisk,
                 ..Default::default()
             };
             let measurements =
@@ -69,6 +80,7 @@ pub async fn send_measurements(
     };
     tokio::select! {
         _ = async { tokio::join!(resolve, send) } => {}
+        () = probe_quorum => {}
         never = presence.watch_standbys(&standbys) => match never {},
     }
 }

@@ -162,7 +162,6 @@ impl Leader {
         };
         tokio::spawn(measurement::send_measurements(
             handle.get_activity(),
-            store_health.clone(),
             leadership.get_backend(),
             config.clone(),
             handle.requests.clone(),

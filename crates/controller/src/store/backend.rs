@@ -83,6 +83,15 @@ pub enum Compaction {
     Denied,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quorum {
+    /// The database is embedded, or can lose any one member.
+    Sufficient,
+    SingleMember,
+    /// It has several voting members, and the loss of one that answers would end its quorum.
+    AtRisk,
+}
+
 /// Where the database is in its own log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogPosition {
@@ -137,9 +146,9 @@ pub trait Backend: Send + Sync {
         Ok(None)
     }
 
-    /// Whether a member of the database does not answer, and the loss of another would end its quorum.
-    async fn is_quorum_at_risk(&self) -> bool {
-        false
+    /// Asks each member of the database, and returns within a few seconds.
+    async fn probe_quorum(&self) -> Quorum {
+        Quorum::Sufficient
     }
 
     /// Discards the history from before the previous call, if the database keeps any.

@@ -21,7 +21,6 @@ pub struct StoreHealth {
     /// `None` for a store without a quota, and until the store has reported.
     pub usage: Option<Usage>,
     pub is_compaction_denied: bool,
-    pub is_quorum_at_risk: bool,
 }
 
 impl StoreHealth {
@@ -67,17 +66,14 @@ impl Maintenance {
     pub async fn measure_usage_periodically(&self, interval: Duration) -> Infallible {
         let mut was_failing = false;
         loop {
-            let (result, is_quorum_at_risk) =
-                tokio::join!(self.backend.measure_usage(), self.backend.is_quorum_at_risk());
+            let result = self.backend.measure_usage().await;
             if let Err(error) = &result
                 && !was_failing
             {
                 tracing::warn!(%error, "cannot read the size of the store");
             }
             was_failing = result.is_err();
-            self.update_health(|health| {
-                (health.usage, health.is_quorum_at_risk) = (result.ok().flatten(), is_quorum_at_risk)
-            });
+            self.update_health(|health| health.usage = result.ok().flatten());
             sleep(interval).await;
         }
     }

@@ -28,8 +28,8 @@ mod snapshot;
 mod standby;
 
 pub use backend::{
-    Backend, Compaction, Condition, Heartbeat, LogPosition, MAX_OPERATION_COUNT, Records, StoreError, Usage,
-    Write, count_value_bytes,
+    Backend, Compaction, Condition, Heartbeat, LogPosition, MAX_OPERATION_COUNT, Quorum, Records, StoreError,
+    Usage, Write, count_value_bytes,
 };
 pub use checksum::{append_checksum, strip_checksum};
 pub use embedded::EmbeddedBackend;

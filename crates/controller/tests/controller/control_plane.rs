@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use rustix::process::Signal;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use voldrain_api::*;
-use voldrain_controller::store::{Backend, EtcdBackend, EtcdConfig};
+use voldrain_cluster::reserve_address;
+use voldrain_controller::store::{Backend, EtcdBackend, EtcdConfig, Quorum};
 use voldrain_controller::{Settings, StoreKind};
 
 use crate::store_quota::serve_restricted_etcd;
@@ -63,7 +65,38 @@ async fn etcd_member_that_denies_its_status_counts_for_the_quorum() {
     let silent_member = members.pop().unwrap();
     members.into_iter().for_each(|listener| _ = tokio::spawn(serve_restricted_etcd(listener, true)));
     let backend = EtcdBackend::new(EtcdConfig { endpoints, ..EtcdConfig::default() }).unwrap();
-    assert!(backend.is_quorum_at_risk().await);
+    assert_eq!(backend.probe_quorum().await, Quorum::AtRisk);
     tokio::spawn(serve_restricted_etcd(silent_member, true));
-    wait_until("all members answer", async || (!backend.is_quorum_at_risk().await).then_some(())).await;
+    wait_for_quorum(&backend, Quorum::Sufficient).await;
+}
+
+async fn wait_for_quorum(backend: &EtcdBackend, expected: Quorum) {
+    wait_until(&format!("{expected:?}"), async || (backend.probe_quorum().await == expected).then_some(()))
+        .await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn only_voters_that_answer_count_for_the_quorum() {
+    let mut etcd = EtcdCluster::start(3);
+    let backend = EtcdBackend::new(etcd.build_config()).unwrap();
+    wait_for_quorum(&backend, Quorum::Sufficient).await;
+    let first_endpoint = EtcdConfig { endpoints: etcd.endpoints[..1].to_vec(), ..etcd.build_config() };
+    wait_for_quorum(&EtcdBackend::new(first_endpoint.clone()).unwrap(), Quorum::Sufficient).await;
+    etcd.members[2].send_signal(Signal::STOP);
+    assert_eq!(backend.probe_quorum().await, Quorum::AtRisk);
+
+    // Two voters and a learner, although every endpoint answers.
+    etcd.endpoints.pop();
+    let members = wait_until("the members", async || etcd.run_etcdctl(&["member", "list"]).ok()).await;
+    let id = members.lines().find(|line| line.contains("member-2")).unwrap().split(',').next().unwrap();
+    wait_until("the removal", async || etcd.run_etcdctl(&["member", "remove", id]).ok()).await;
+    let peer_url = format!("http://{}", reserve_address().unwrap());
+    let add_learner = ["member", "add", "learner", "--learner", "--peer-urls", &peer_url];
+    wait_until("the learner", async || etcd.run_etcdctl(&add_learner).ok()).await;
+    wait_for_quorum(&EtcdBackend::new(first_endpoint).unwrap(), Quorum::AtRisk).await;
+    assert_eq!(EtcdBackend::new(etcd.build_config()).unwrap().probe_quorum().await, Quorum::AtRisk);
+
+    let single = EtcdCluster::start(1);
+    wait_for_quorum(&EtcdBackend::new(single.build_config()).unwrap(), Quorum::SingleMember).await;
 }

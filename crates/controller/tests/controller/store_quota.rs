@@ -140,12 +140,14 @@ async fn controllers_warn_before_the_quota_are_unready_at_it_and_resume_after_th
 }
 
 /// Answers as etcd 3.6.9 and later answer a user without the root role, with 600 MiB of a 2 GiB quota in use.
-/// Earlier releases of 3.6 deny the status too.
+/// Earlier releases of 3.6 deny the status too. With `is_status_denied` the list of members is denied as well.
 pub async fn serve_restricted_etcd(listener: TcpListener, is_status_denied: bool) {
     let answer_call = move |request: hyper::Request<hyper::body::Incoming>| async move {
         let (status, message): (_, &[u8]) = match request.uri().path() {
             "/etcdserverpb.KV/Compact" => ("7", &[]),
-            "/etcdserverpb.Maintenance/Status" if is_status_denied => ("7", &[]),
+            "/etcdserverpb.Maintenance/Status" | "/etcdserverpb.Cluster/MemberList" if is_status_denied => {
+                ("7", &[])
+            }
             // dbSize and dbSizeQuota.
             "/etcdserverpb.Maintenance/Status" => {
                 ("0", &[0x18, 0x80, 0x80, 0x80, 0xac, 0x02, 0x60, 0x80, 0x80, 0x80, 0x80, 0x08])

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use voldrain_types::NodeId;
 
-use crate::state::ClusterState;
+use super::gate::is_node_down;
+use crate::state::{ClusterState, Node};
 
 /// Covers the last 10 s.
 #[derive(Clone, Debug, Default)]
@@ -18,7 +19,8 @@ pub struct FleetMeasurements {
     pub etcd_hosts: Vec<String>,
     /// No standby is known to be alive.
     pub is_only_controller: bool,
-    /// An etcd member does not answer, and the loss of another would end the quorum.
+    pub is_only_etcd_member: bool,
+    /// etcd has several voting members, and the loss of one that answers would end its quorum.
     pub is_store_quorum_at_risk: bool,
 }
 
@@ -38,9 +40,42 @@ impl FleetMeasurements {
         self.find_only_controller(cluster, nodes).is_some()
     }
 
-    fn find_only_controller(&self, cluster: &ClusterState, nodes: &[NodeId]) -> Option<NodeId> {
-        let hosts = self.control_plane_hosts.iter().filter(|_| self.is_only_controller);
-        find_nodes_on_hosts(cluster, hosts).into_iter().find(|id| nodes.contains(id))
+    /// Returns the one of `nodes` without whose machine no controller can lead, and what it runs.
+    fn find_only_controller(
+        &self,
+        cluster: &ClusterState,
+        nodes: &[NodeId],
+    ) -> Option<(NodeId, &'static str)> {
+        [
+            (self.is_only_controller, &self.control_plane_hosts, "controller"),
+            (self.is_only_etcd_member, &self.etcd_hosts, "etcd member"),
+        ]
+        .into_iter()
+        .filter(|(is_only, ..)| *is_only)
+        .find_map(|(_, hosts, daemon)| {
+            Some((
+                find_nodes_on_hosts(cluster, hosts.iter()).into_iter().find(|id| nodes.contains(id))?,
+                daemon,
+            ))
+        })
+    }
+
+    /// Returns why the control plane cannot spare a machine beside those of `other_nodes`. A node that `is_waiting` is
+    /// retired for a restart that waits its turn.
+    pub(super) fn describe_missing_spare<'a>(
+        &self,
+        mut other_nodes: impl Iterator<Item = &'a Node>,
+        is_waiting: impl Fn(&Node) -> bool,
+    ) -> Option<String> {
+        if self.is_store_quorum_at_risk {
+            return Some(
+                "runs part of the control plane, and etcd cannot spare a member: one does not answer, or it has only two voters"
+                    .into(),
+            );
+        }
+        let other =
+            other_nodes.find(|other| is_node_down(other) || (other.is_retiring() && !is_waiting(other)))?;
+        Some(format!("runs part of the control plane, like {}, which is down or retired", other.record.name))
     }
 
     /// Returns why the control plane could not fail over the volumes of `nodes`, of which `pausing_count` need that.
@@ -50,24 +85,23 @@ impl FleetMeasurements {
         nodes: &[NodeId],
         pausing_count: u64,
     ) -> Option<String> {
-        let mut machines = self.find_control_plane_nodes(cluster, &[]);
-        machines.retain(|id| nodes.contains(id));
+        let (machines, others): (Vec<_>, Vec<_>) =
+            self.find_control_plane_nodes(cluster, &[]).into_iter().partition(|id| nodes.contains(id));
         let names = cluster.abbreviate_node_names(machines.iter().copied());
-        if let Some(id) = self.find_only_controller(cluster, nodes).filter(|_| pausing_count > 0) {
+        // Several nodes may share the one machine of a controller with an embedded store.
+        let is_one_machine = self.is_only_controller && self.etcd_hosts.is_empty();
+        if let Some((id, daemon)) = self.find_only_controller(cluster, nodes).filter(|_| pausing_count > 0) {
             Some(format!(
-                "the machine of {} runs the only controller, so {pausing_count} volumes would stall until it is back; \
+                "the machine of {} runs the only {daemon}, so {pausing_count} volumes would stall until it is back; \
                  drain with --retire first",
                 cluster.get_node_name(id)
             ))
-        } else if self.is_store_quorum_at_risk && !machines.is_empty() {
-            Some(format!(
-                "the machine of {names} runs part of the control plane, and an etcd member does not answer"
-            ))
+        } else if machines.len() > 1 && !is_one_machine {
+            Some(format!("the machines of {names} run the control plane; stop one at a time"))
         } else {
-            // Several nodes may share the one machine of a controller with an embedded store.
-            let is_one_machine = self.is_only_controller && self.etcd_hosts.is_empty();
-            (machines.len() > 1 && !is_one_machine)
-                .then(|| format!("the machines of {names} run the control plane; stop one at a time"))
+            let others = others.iter().filter(|_| !is_one_machine).map(|id| &cluster.nodes[id]);
+            let reason = self.describe_missing_spare(others, |_| false).filter(|_| !machines.is_empty())?;
+            Some(format!("the machine of {names} {reason}"))
         }
     }
 

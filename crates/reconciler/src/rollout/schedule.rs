@@ -78,24 +78,19 @@ impl<'a> Availability<'a> {
             Some(description)
         } else if is_node_down(node) {
             Some("it is offline or stopping".into())
-        } else if !self.control_plane_nodes.contains(&id) || rollout.settings.health_gate_disabled {
+        } else if !self.control_plane_nodes.contains(&id) {
             None
-        } else if self.measurements.is_store_quorum_at_risk {
-            Some("it runs part of the control plane, and an etcd member does not answer".into())
         } else {
-            let mut others = self.control_plane_nodes.iter().map(|other| &self.cluster.nodes[other]);
+            let others = self
+                .control_plane_nodes
+                .iter()
+                .filter(|other| **other != id)
+                .map(|other| &self.cluster.nodes[other]);
             // Of two nodes that this rollout has retired, the first to start its command holds the other.
             let awaits_command = |other: &Node| {
                 rollout.entries.iter().any(|entry| entry.node == other.record.id && entry.awaits_command())
             };
-            let other = others.find(|other| {
-                other.record.id != id
-                    && (is_node_down(other) || (other.is_retiring() && !awaits_command(other)))
-            })?;
-            Some(format!(
-                "it runs part of the control plane, like {}, which is down or retired",
-                other.record.name
-            ))
+            Some(format!("it {}", self.measurements.describe_missing_spare(others, awaits_command)?))
         }
     }
 

@@ -320,7 +320,7 @@ fn command_of_a_control_plane_machine_does_not_start_while_the_quorum_is_at_risk
         scenario.model.core.set_measurements(measure(true));
         assert!(!scenario.apply_event(Start), "{events:?}");
         let message = scenario.model.get_rollout().message.unwrap();
-        assert!(message.contains("an etcd member does not answer"), "{events:?}: {message}");
+        assert!(message.contains("etcd cannot spare a member"), "{events:?}: {message}");
         scenario.model.core.set_measurements(measure(false));
         assert_eq!(scenario.model.wait_for_wave(), [0]);
         scenario.apply_events(&[Start]);

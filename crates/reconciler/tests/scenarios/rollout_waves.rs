@@ -185,9 +185,7 @@ fn wave_takes_one_control_plane_machine_and_none_while_the_quorum_is_at_risk() {
         restarted.extend(model.restart_wave());
     }
     assert!(restarted.iter().all(|index| index % 3 != 0), "{restarted:?}");
-    assert!(
-        model.expect_hold(HoldReason::NodesUnavailable).message.contains("an etcd member does not answer")
-    );
+    assert!(model.expect_hold(HoldReason::NodesUnavailable).message.contains("etcd cannot spare a member"));
     model.core.set_measurements(measure(false));
     model.run_for(Duration::from_secs(1));
     assert_eq!(Vec::from_iter(model.finish_rollout().iter().map(Vec::len)), [1, 1, 1]);
@@ -233,4 +231,60 @@ fn machine_of_the_only_controller_is_ok_to_stop_only_once_it_is_retired() {
     model.drain(&[0, 1], "patch", false);
     model.wait_for_state(&[0, 1], NodeState::Retired);
     assert!(model.check_ok_to_stop(&[0, 1]).ok);
+}
+
+#[test]
+fn disabled_health_gate_does_not_exempt_the_control_plane() {
+    let mut model = Model::new(4, 4);
+    model.create_fleet(20);
+    let measure = |is_store_quorum_at_risk| FleetMeasurements {
+        control_plane_hosts: get_names(&[0]),
+        is_store_quorum_at_risk,
+        ..Default::default()
+    };
+    model.core.set_measurements(measure(true));
+    let settings = RolloutSettings { health_gate_disabled: true, ..Default::default() };
+    let request = api::RolloutRequest { nodes: get_names(&[0]), ..build_request(1, settings) };
+    model.execute(Command::StartRollout(request)).unwrap();
+    model.expect_hold(HoldReason::NodesUnavailable);
+    model.core.set_measurements(measure(false));
+    assert_eq!(model.finish_rollout(), [[0]]);
+}
+
+#[test]
+fn control_plane_machine_is_not_ok_to_stop_while_another_is_down_or_retired() {
+    let mut model = Model::new(6, 6);
+    model.create_volume(&[3, 4, 5]);
+    model.core.set_measurements(FleetMeasurements {
+        control_plane_hosts: get_names(&[0, 1, 2]),
+        ..Default::default()
+    });
+    let assert_refusal = |model: &mut Model, is_refused: bool| {
+        model.run_for(Duration::from_secs(5));
+        let answer = model.check_ok_to_stop(&[0]);
+        assert_eq!(answer.ok, !is_refused);
+        assert_eq!(answer.control_plane_risk.is_some_and(|risk| risk.contains("like node-1")), is_refused);
+        assert!(model.check_ok_to_stop(&[3]).ok);
+    };
+    model.kill_node(1);
+    assert_refusal(&mut model, true);
+    model.start_node(1);
+    assert_refusal(&mut model, false);
+    model.drain(&[1], "firmware", true);
+    assert_refusal(&mut model, true);
+}
+
+#[test]
+fn machine_of_the_only_etcd_member_is_ok_to_stop_only_once_it_is_retired() {
+    let mut model = Model::new(4, 4);
+    model.create_fleet(20);
+    model.core.set_measurements(FleetMeasurements {
+        etcd_hosts: get_names(&[0]),
+        is_only_etcd_member: true,
+        ..Default::default()
+    });
+    assert!(model.check_ok_to_stop(&[0]).control_plane_risk.unwrap().contains("the only etcd member"));
+    model.drain(&[0], "patch", false);
+    model.wait_for_state(&[0], NodeState::Retired);
+    assert!(model.check_ok_to_stop(&[0]).ok);
 }

@@ -11,6 +11,7 @@ pub const LEASE_GRANT_METHOD: &str = "/etcdserverpb.Lease/LeaseGrant";
 pub const LEASE_REVOKE_METHOD: &str = "/etcdserverpb.Lease/LeaseRevoke";
 pub const LEASE_READ_METHOD: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
 pub const STATUS_METHOD: &str = "/etcdserverpb.Maintenance/Status";
+pub const MEMBER_LIST_METHOD: &str = "/etcdserverpb.Cluster/MemberList";
 pub const AUTHENTICATE_METHOD: &str = "/etcdserverpb.Auth/Authenticate";
 
 /// The texts of etcd's `rpctypes/error.go`. Other errors share their status codes.
@@ -178,4 +179,16 @@ pub struct StatusResponse {
     /// Zero before etcd 3.6, and negative without a quota.
     #[prost(int64, tag = "12")]
     pub quota_bytes: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct ListedMember {
+    #[prost(bool, tag = "5")]
+    pub is_learner: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberListResponse {
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<ListedMember>,
 }

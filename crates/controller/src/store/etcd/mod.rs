@@ -8,10 +8,11 @@
 mod heartbeat;
 mod member;
 mod messages;
+mod quorum;
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -24,7 +25,9 @@ use tonic::{Code, Status};
 
 use self::member::Member;
 use self::messages::*;
-use super::backend::{Backend, Compaction, Condition, Heartbeat, LogPosition, StoreError, Usage, Write};
+use super::backend::{
+    Backend, Compaction, Condition, Heartbeat, LogPosition, Quorum, StoreError, Usage, Write,
+};
 
 const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// A page of a scan takes long even on a healthy member.
@@ -57,6 +60,7 @@ pub struct EtcdBackend {
     preferred_index: AtomicUsize,
     latest_revision: AtomicI64,
     next_compaction_revision: AtomicI64,
+    is_member_list_denied: AtomicBool,
 }
 
 impl EtcdBackend {
@@ -80,6 +84,7 @@ impl EtcdBackend {
             preferred_index: AtomicUsize::default(),
             latest_revision: AtomicI64::default(),
             next_compaction_revision: AtomicI64::default(),
+            is_member_list_denied: AtomicBool::default(),
         })
     }
 
@@ -254,8 +259,7 @@ impl Backend for EtcdBackend {
                 Ok(StatusResponse { raft_index: index, .. }) => {
                     Ok(LogPosition::Raft { index, earlier_revision, later_revision: read_revision().await? })
                 }
-                // Those releases do not all set the status code.
-                Err(status) if status.message().contains("permission denied") => Ok(LogPosition::Forbidden),
+                Err(status) if is_denial(&status) => Ok(LogPosition::Forbidden),
                 Err(status) => Err(status),
             }
         };
@@ -289,13 +293,8 @@ impl Backend for EtcdBackend {
         Ok(usages.min_by_key(|usage| usage.quota_bytes.saturating_sub(usage.size_bytes)))
     }
 
-    async fn is_quorum_at_risk(&self) -> bool {
-        // A linearizable read needs the member's part in the quorum, and unlike a status never needs the root role.
-        let request = RangeRequest { key: self.key_prefix.clone(), ..RangeRequest::default() };
-        let reads = (self.members.iter())
-            .map(|member| self.call_member::<_, RangeResponse>(member, RANGE_METHOD, request.clone()));
-        let answer_count = futures::future::join_all(reads).await.iter().flatten().count();
-        answer_count < self.members.len() && answer_count <= self.members.len() / 2 + 1
+    async fn probe_quorum(&self) -> Quorum {
+        self.probe_members().await
     }
 
     async fn compact_history(&self) -> Result<Compaction, StoreError> {
@@ -315,6 +314,11 @@ impl Backend for EtcdBackend {
             }
         }
     }
+}
+
+/// Not all releases set the status code.
+fn is_denial(status: &Status) -> bool {
+    status.code() == Code::PermissionDenied || status.message().contains("permission denied")
 }
 
 fn describe_status(status: &Status) -> String {
