@@ -245,7 +245,7 @@ impl NodeConfig {
         let disk_paths = DiskPaths::new(get_setting!(disks), &data_directory)?;
         let tls_directory = get_setting!(tls_dir);
         let name =
-            get_setting!(name).unwrap_or_else(|| get_default_name(&data_directory, tls_directory.as_deref()));
+            get_setting!(name).map_or_else(|| get_default_name(&data_directory, tls_directory.as_deref()), Ok)?;
         let advertised_address = get_setting!(advertise_address);
         let controllers = get_setting!(controllers).unwrap_or_default();
         let max_log_size = get_setting!(max_log_size);
@@ -384,14 +384,16 @@ fn parse_endpoint(text: &str) -> Result<Endpoint> {
 
 /// Returns the name in the data directory, so that a changed host name changes nothing. A disk whose name
 /// is not that of this machine's certificate connects under the host name, and the controller reports it.
-fn get_default_name(data_directory: &Path, tls_directory: Option<&Path>) -> String {
+fn get_default_name(data_directory: &Path, tls_directory: Option<&Path>) -> Result<String> {
     let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let has_credentials = |name: &String| {
         let identity = Identity::Node(name.clone());
         tls_directory
             .is_none_or(|path| Credentials::load_for(&TlsFiles::in_directory(path), &identity).is_ok())
     };
-    read_node_name(data_directory, &host_name).filter(has_credentials).unwrap_or(host_name)
+    let name = read_node_name(data_directory, &host_name)
+        .with_context(|| format!("cannot use data directory {}", data_directory.display()))?;
+    Ok(name.filter(has_credentials).unwrap_or(host_name))
 }
 
 /// Returns a host name or an IP address, without the brackets of an IPv6 address.

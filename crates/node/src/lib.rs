@@ -64,7 +64,7 @@ fn run_once(config: &NodeConfig) -> Result<Exit> {
     let endpoint = config.replication.get_advertised_endpoint(config.replication.address.port()).to_string();
     // Opening the data directory converts its identity, after which release 0.1.0 cannot start again.
     let migrations =
-        disk::plan_migrations(&data_directory::list_shard_paths(&config.data_directory), &config.disk)?;
+        disk::plan_migrations(&data_directory::list_shard_paths(&config.data_directory)?, &config.disk)?;
     if !migrations.is_empty() {
         control::controller_probe::wait_for_controller(&config.controllers, credentials.as_ref())?;
     }

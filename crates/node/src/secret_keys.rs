@@ -2,16 +2,23 @@
 //!
 //! It is a sequence of keys, each followed by its CRC-32C, in the order of preference, and then the same
 //! sequence again. A key that is damaged in both is left out, and the leader sends it again.
+//! A file that stays unreadable is renamed and never overwritten, and each start tries to read its keys.
 
 use std::fs;
-use std::io::{ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use voldrain_types::control::SecretKey;
 
+use crate::data_directory::read_optional_file;
+
 const FILE_NAME: &str = "secret-keys";
+const UNREADABLE_PREFIX: &str = "secret-keys.unreadable-";
+const READ_RETRY_COUNT: u32 = 10;
+const READ_RETRY_DELAY: Duration = Duration::from_millis(500);
 const ENTRY_BYTES: usize = size_of::<SecretKey>() + size_of::<u32>();
 /// A cluster gains a key only when a leader admits a node before any that has its key.
 const MAX_KEY_COUNT: usize = 64;
@@ -26,12 +33,20 @@ pub(crate) struct SecretKeyFile {
 impl SecretKeyFile {
     /// Creates a key if the file has none.
     pub fn open(directory: &Path) -> Result<Self> {
+        Self::open_with(directory, READ_RETRY_DELAY)
+    }
+
+    fn open_with(directory: &Path, retry_delay: Duration) -> Result<Self> {
         let path = directory.join(FILE_NAME);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            result => result.with_context(|| format!("cannot read {}", path.display()))?,
-        };
-        let mut keys = list_distinct_keys(bytes.chunks_exact(ENTRY_BYTES).filter_map(decode_entry));
+        let bytes = read_or_set_aside(&path, retry_delay)?;
+        let mut entries = Vec::from_iter(decode_entries(&bytes));
+        for entry in fs::read_dir(directory)? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(UNREADABLE_PREFIX) {
+                entries.extend(decode_entries(&fs::read(entry.path()).unwrap_or_default()));
+            }
+        }
+        let mut keys = list_distinct_keys(entries.into_iter());
         if keys.is_empty() {
             keys.push(SecretKey(rand::random()));
         }
@@ -55,6 +70,29 @@ impl SecretKeyFile {
         }
         Ok(())
     }
+}
+
+/// Returns no bytes if the file at `path` is missing, or has been renamed because it stays unreadable.
+fn read_or_set_aside(path: &Path, retry_delay: Duration) -> Result<Vec<u8>> {
+    let result = (0..READ_RETRY_COUNT).fold(read_optional_file(path), |result, _| {
+        result.or_else(|_| {
+            std::thread::sleep(retry_delay);
+            read_optional_file(path)
+        })
+    });
+    match result {
+        Err(error) if error.downcast_ref().map(io::Error::kind) != Some(ErrorKind::PermissionDenied) => {
+            let destination = path.with_file_name(format!("{UNREADABLE_PREFIX}{}", uuid::Uuid::new_v4()));
+            tracing::error!(error = format!("{error:#}"), destination = %destination.display(), "renaming the secret keys");
+            fs::rename(path, destination).with_context(|| format!("{error:#}, and cannot rename it"))?;
+            Ok(Vec::new())
+        }
+        result => result,
+    }
+}
+
+fn decode_entries(bytes: &[u8]) -> impl Iterator<Item = SecretKey> {
+    bytes.chunks_exact(ENTRY_BYTES).filter_map(decode_entry)
 }
 
 fn list_distinct_keys(keys: impl Iterator<Item = SecretKey>) -> Vec<SecretKey> {
@@ -93,6 +131,16 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
+    use crate::data_directory::tests::with_read_error;
+
+    #[test]
+    fn unreadable_file_prevents_no_start_and_its_keys_return_with_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let list_keys = || SecretKeyFile::open_with(directory.path(), Duration::ZERO).unwrap().list_keys();
+        let original = list_keys();
+        let interim = with_read_error(&directory.path().join(FILE_NAME), list_keys);
+        assert_eq!(list_keys(), [interim, original].concat());
+    }
 
     #[test]
     fn keys_survive_a_restart_and_any_flipped_bit() {

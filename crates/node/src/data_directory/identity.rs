@@ -2,9 +2,9 @@
 //!
 //! The copies are overwritten in place, one after the other, so one survives a crash and a save needs no
 //! free space. Opening the directory repairs a copy that is damaged, missing or older than the other.
+//! A read error never leads to a new identity.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -16,7 +16,7 @@ use uuid::Uuid;
 use voldrain_node_core::MAX_SHARD_COUNT;
 use voldrain_types::{DiskClaim, DiskGeneration, DiskId, DiskOrigin, GenerationToken};
 
-use super::{count_shard_directories, sync_directory};
+use super::{count_shard_directories, read_optional_file, sync_directory};
 
 const FORMAT_VERSION: u32 = 2;
 /// In the order of writing. Release 0.1.0 has only the last, which so stays intact until the other exists.
@@ -150,35 +150,38 @@ impl Contents {
     }
 }
 
-/// Returns the bytes of each copy. Those of a missing or unreadable one are empty.
-fn read_copies(path: &Path) -> Result<Vec<Vec<u8>>> {
-    let read_copy = |name| match fs::read(path.join(name)) {
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-            Err(error).context(format!("cannot read {name}"))
-        }
-        result => Ok(result.unwrap_or_default()),
-    };
-    FILE_NAMES.into_iter().map(read_copy).collect()
-}
-
-/// Returns the best copy. Only a copy from another directory can name another node, so `node_name` decides.
-fn choose_copy(path: &Path, copies: &[Vec<u8>], node_name: &str) -> Result<Option<Contents>> {
+/// Returns the best copy, and the bytes of each copy. Those of a missing or unreadable one are empty.
+/// Only a copy from another directory can name another node, so `node_name` decides.
+///
+/// Fails if no copy is intact and one is unreadable, because that one may be intact.
+fn read_copies(path: &Path, node_name: &str) -> Result<(Option<Contents>, [Vec<u8>; 2])> {
+    let mut read_error = None;
+    let copies = FILE_NAMES.map(|name| {
+        read_optional_file(&path.join(name)).map_err(|error| read_error = Some(error)).unwrap_or_default()
+    });
     let intact = copies.iter().filter_map(|bytes| Contents::decode(bytes).transpose());
     let best = (intact.collect::<Result<Vec<_>>>()?.into_iter())
         .max_by_key(|contents| (contents.node_name == node_name, contents.save_count));
-    let directory_count = count_shard_directories(path);
-    Ok(best.or_else(|| copies.iter().find_map(|bytes| Contents::migrate(bytes, directory_count))))
+    if best.is_some() {
+        return Ok((best, copies));
+    }
+    if let Some(error) = read_error {
+        bail!("{error:#}; the identity is unchanged: repair the disk, or erase it to replace it");
+    }
+    let directory_count = count_shard_directories(path)?;
+    Ok((copies.iter().find_map(|bytes| Contents::migrate(bytes, directory_count)), copies))
 }
 
 /// Returns the name under which the directory at `path` has joined a cluster.
-pub(crate) fn read_node_name(path: &Path, host_name: &str) -> Option<String> {
-    let contents = choose_copy(path, &read_copies(path).ok()?, host_name).ok()??;
-    matches!(contents.origin, Origin::Joined { .. }).then_some(contents.node_name)
+pub(crate) fn read_node_name(path: &Path, host_name: &str) -> Result<Option<String>> {
+    let contents = read_copies(path, host_name)?.0;
+    let joined = contents.filter(|contents| matches!(contents.origin, Origin::Joined { .. }));
+    Ok(joined.map(|contents| contents.node_name))
 }
 
 /// Reads the identity of the directory at `path` without changing it.
 pub(super) fn read_claim(path: &Path, node_name: &str) -> Option<DiskClaim> {
-    Some(choose_copy(path, &read_copies(path).ok()?, node_name).ok()??.get_claim())
+    Some(read_copies(path, node_name).ok()?.0?.get_claim())
 }
 
 fn get_default_shard_count() -> u16 {
@@ -202,21 +205,19 @@ impl IdentityFiles {
         shard_count: Option<u16>,
         replication_endpoint: String,
     ) -> Result<Self> {
-        let copies = read_copies(path)?;
-        let contents =
-            choose_copy(path, &copies, node_name)?.unwrap_or_else(|| match count_shard_directories(path) {
-                Some(count) => {
-                    tracing::error!(
-                        "every copy of the identity is lost: the data is kept, and the disk gets a new id"
-                    );
-                    Contents::new(node_name, count, Origin::Unidentified)
-                }
-                None => Contents::new(
-                    node_name,
-                    shard_count.unwrap_or_else(get_default_shard_count),
-                    Origin::Empty,
-                ),
-            });
+        let (contents, copies) = read_copies(path, node_name)?;
+        let contents = match (contents, count_shard_directories(path)?) {
+            (Some(contents), _) => contents,
+            (None, Some(count)) => {
+                tracing::error!(
+                    "every copy of the identity is lost: the data is kept, and the disk gets a new id"
+                );
+                Contents::new(node_name, count, Origin::Unidentified)
+            }
+            (None, None) => {
+                Contents::new(node_name, shard_count.unwrap_or_else(get_default_shard_count), Origin::Empty)
+            }
+        };
         if let Some(count) = shard_count.filter(|count| *count != contents.shard_count) {
             bail!(
                 "it was formatted with shards = {}, and cannot be changed to {count}",

@@ -9,11 +9,11 @@ mod identity;
 mod inventory;
 
 use std::fs::{self, File, TryLockError};
-use std::io::Write;
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use voldrain_node_core::MAX_SHARD_COUNT;
 use voldrain_types::{DiskClaim, DiskOrigin};
@@ -120,14 +120,40 @@ fn get_shard_path(path: &Path, shard_index: u16) -> PathBuf {
 }
 
 /// Returns the shard directories that exist, without opening the data directory at `path`.
-pub(crate) fn list_shard_paths(path: &Path) -> Vec<PathBuf> {
-    (0..MAX_SHARD_COUNT).map(|index| get_shard_path(path, index)).filter(|path| path.exists()).collect()
+pub(crate) fn list_shard_paths(path: &Path) -> Result<Vec<PathBuf>> {
+    Ok(list_shard_indexes(path)?.into_iter().map(|index| get_shard_path(path, index)).collect())
 }
 
 /// Returns the shard count that the directories imply, if there are any.
-fn count_shard_directories(path: &Path) -> Option<u16> {
-    (0..MAX_SHARD_COUNT).rfind(|index| get_shard_path(path, *index).exists()).map(|index| index + 1)
+fn count_shard_directories(path: &Path) -> Result<Option<u16>> {
+    Ok(list_shard_indexes(path)?.last().map(|index| index + 1))
+}
+
+fn list_shard_indexes(path: &Path) -> Result<Vec<u16>> {
+    let mut indexes = Vec::new();
+    for index in 0..MAX_SHARD_COUNT {
+        let shard_path = get_shard_path(path, index);
+        match fs::metadata(&shard_path) {
+            Ok(_) => indexes.push(index),
+            Err(error) if is_absent(&error) => {}
+            Err(error) => return Err(error).context(format!("cannot read {}", shard_path.display())),
+        }
+    }
+    Ok(indexes)
+}
+
+/// Whether `error` proves that no file exists at its path. Any other error says nothing about the contents.
+fn is_absent(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::IsADirectory)
+}
+
+/// Returns the contents of the file at `path`, which are empty if it does not exist.
+pub(crate) fn read_optional_file(path: &Path) -> Result<Vec<u8>> {
+    match fs::read(path) {
+        Err(error) if is_absent(&error) => Ok(Vec::new()),
+        result => result.with_context(|| format!("cannot read {}", path.display())),
+    }
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -29,6 +29,20 @@ fn assert_refused(path: &Path, shard_count: Option<u16>, expected: &str) {
     assert!(error.contains(expected), "{error}");
 }
 
+/// Calls `function` while each read of the file at `path` fails with `EIO`.
+pub(crate) fn with_read_error<T>(path: &Path, function: impl FnOnce() -> T) -> T {
+    let contents = fs::read(path).unwrap();
+    fs::remove_file(path).unwrap();
+    // Address 0 is not mapped.
+    std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+    let result = function();
+    let entries = path.parent().unwrap().read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let link = entries.into_iter().find(|path| path.is_symlink()).expect("the file was replaced");
+    fs::remove_file(&link).unwrap();
+    fs::write(link, contents).unwrap();
+    result
+}
+
 fn copy_identity(source: &Path) -> tempfile::TempDir {
     let copy = tempfile::tempdir().unwrap();
     FILE_NAMES.iter().for_each(|name| _ = fs::copy(source.join(name), copy.path().join(name)).unwrap());
@@ -74,6 +88,37 @@ fn data_without_any_identity_is_kept_as_an_unidentified_disk() {
 }
 
 #[test]
+fn unreadable_identity_is_not_replaced() {
+    let (root, claim) = create_directory();
+    let [lost_path, intact_path] = FILE_NAMES.map(|name| root.path().join(name));
+    fs::remove_file(&lost_path).unwrap();
+    with_read_error(&intact_path, || {
+        assert_refused(root.path(), None, "the identity is unchanged");
+        read_node_name(root.path(), "b").unwrap_err();
+    });
+    assert!(!lost_path.exists());
+    assert_eq!(open_directory(root.path(), "a").get_claim(), claim);
+}
+
+#[test]
+fn unreadable_shard_directory_is_not_taken_for_an_empty_disk() {
+    let root = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink("shard-0", root.path().join("shard-0")).unwrap();
+    assert_refused(root.path(), None, "shard-0");
+    list_shard_paths(root.path()).unwrap_err();
+}
+
+#[test]
+fn unreadable_inventory_is_not_taken_for_an_empty_one() {
+    let (root, claim) = create_directory();
+    let path = root.path().join("inventory.0");
+    fs::write(&path, "").unwrap();
+    let error = with_read_error(&path, || open_inventory(root.path(), claim.id).unwrap_err());
+    assert!(error.to_string().contains("inventory.0"), "{error}");
+    open_inventory(root.path(), claim.id).unwrap();
+}
+
+#[test]
 fn identity_of_release_0_1_0_migrates_once_and_its_shard_count_is_checked() {
     let (root, cluster) = (tempfile::tempdir().unwrap(), Uuid::new_v4());
     let text =
@@ -107,10 +152,10 @@ fn only_a_directory_that_never_joined_gets_a_new_id_under_another_name() {
     let id = open_directory(root.path(), "a").get_claim().id;
     assert_eq!(open_directory(root.path(), "a").get_claim().id, id);
     assert_ne!(open_directory(root.path(), "b").get_claim().id, id);
-    assert_eq!(read_node_name(root.path(), "b"), None);
+    assert_eq!(read_node_name(root.path(), "b").unwrap(), None);
     let (root, claim) = create_directory();
     assert_eq!(open_directory(root.path(), "b").get_claim(), claim);
-    assert_eq!(read_node_name(root.path(), "b").as_deref(), Some("a"));
+    assert_eq!(read_node_name(root.path(), "b").unwrap().as_deref(), Some("a"));
 }
 
 #[test]

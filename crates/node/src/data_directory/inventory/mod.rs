@@ -9,18 +9,19 @@
 mod version_1;
 mod writer;
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use voldrain_types::DiskId;
 use voldrain_types::control::Inventory;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 pub(crate) use self::writer::InventoryWriter;
+use super::read_optional_file;
 
 const FILE_NAMES: [&str; 2] = ["inventory.0", "inventory.1"];
 const BLOCK_BYTES: usize = 4096;
@@ -87,12 +88,20 @@ impl InventoryFiles {
     }
 
     /// Returns the newest intact inventory, or an empty one, which confirms no volume's record. Call it
-    /// before the first save.
+    /// before the first save. Fails if no copy is intact and one is unreadable, because that one may be intact.
     pub fn load(&mut self) -> Result<Inventory> {
-        let mut copies = FILE_NAMES.map(|name| (name, read_copy(&self.directory.join(name), self.owner)));
+        let mut read_error = None;
+        let mut copies = FILE_NAMES.map(|name| {
+            let copy = read_copy(&self.directory.join(name), self.owner);
+            (name, copy.map_err(|error| read_error = Some(error)).unwrap_or_default())
+        });
         copies.sort_by_key(|(_, copy)| copy.as_ref().map(|(inventory, count)| (inventory.revision, *count)));
         let [(older_name, _), (newer_name, newest)] = copies;
         self.names = [older_name, newer_name];
+        if let Some(error) = read_error {
+            ensure!(newest.is_some(), "{error:#}; repair the disk, or remove that file to give up its records");
+            tracing::warn!(error = format!("{error:#}"), "ignoring a copy of the inventory");
+        }
         let Some((inventory, save_count)) = newest else { return version_1::load_inventory(&self.directory) };
         self.save_count = save_count;
         Ok(inventory)
@@ -187,16 +196,13 @@ fn compute_checksum(owner: DiskId, frame: &[u8]) -> U32 {
 }
 
 /// Returns the inventory and save count of the file's intact prefix.
-fn read_copy(path: &Path, owner: DiskId) -> Option<(Inventory, u64)> {
-    let copy = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return None,
-        Err(error) => Err(error.to_string()),
-        Ok(bytes) => decode_log(&bytes, owner).ok_or_else(|| "it is corrupt".to_owned()),
-    };
-    copy.inspect_err(
-        |error| tracing::warn!(path = %path.display(), error, "ignoring a copy of the inventory"),
-    )
-    .ok()
+fn read_copy(path: &Path, owner: DiskId) -> Result<Option<(Inventory, u64)>> {
+    let bytes = read_optional_file(path)?;
+    let copy = decode_log(&bytes, owner);
+    if copy.is_none() && !bytes.is_empty() {
+        tracing::warn!(path = %path.display(), "ignoring a copy of the inventory, which is corrupt");
+    }
+    Ok(copy)
 }
 
 fn decode_log(bytes: &[u8], owner: DiskId) -> Option<(Inventory, u64)> {
@@ -224,6 +230,8 @@ fn decode_frame(bytes: &[u8], owner: DiskId) -> Option<(&FrameHeader, Inventory,
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
     use uuid::Uuid;

@@ -8,11 +8,13 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::Deserialize;
 use voldrain_types::control::{self, Endpoint};
 use voldrain_types::version_1::VolumeRecord;
 use voldrain_types::{NodeDisks, NodeId, RunId, StoreRevision, VolumeId};
+
+use crate::data_directory::read_optional_file;
 
 const REVISION_FILE_NAME: &str = "seen-revision";
 const REVISION_DIGIT_COUNT: usize = 20;
@@ -43,9 +45,9 @@ struct Peer {
 
 /// Returns an empty inventory if the files are missing or corrupt.
 pub(super) fn load_inventory(directory: &Path) -> Result<control::Inventory> {
-    let inventory = decode_inventory(&read_file(&directory.join(INVENTORY_FILE_NAME))?);
+    let inventory = decode_inventory(&read_optional_file(&directory.join(INVENTORY_FILE_NAME))?);
     let mut inventory = inventory.map(convert_inventory).unwrap_or_default();
-    let seen_revision = decode_revision(&read_file(&directory.join(REVISION_FILE_NAME))?);
+    let seen_revision = decode_revision(&read_optional_file(&directory.join(REVISION_FILE_NAME))?);
     inventory.revision = inventory.revision.max(seen_revision.unwrap_or_default());
     Ok(inventory)
 }
@@ -57,13 +59,6 @@ pub(super) fn remove_files(directory: &Path) -> io::Result<()> {
             result => result,
         }
     })
-}
-
-fn read_file(path: &Path) -> Result<Vec<u8>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        result => result.with_context(|| format!("cannot read {}", path.display())),
-    }
 }
 
 /// The file is a line of digits. Its CRC-32C may follow, with a NUL or newline byte for each bit.

@@ -1,5 +1,6 @@
 //! Reads that fail with `EIO` for a while. The volume has one replica, so nothing else could repair a loss.
 
+use super::several_disks::{add_disks, get_disk_path, wait_for_disk};
 use super::*;
 
 const NODE: &str = "node-0";
@@ -79,5 +80,23 @@ async fn read_errors_in_writeback_lose_no_neighbouring_block() {
     // Three are of the container's header. Only writeback reads the block's leaf.
     wait_for_failed_reads(&fixture, 6).await;
     restart_node(&fixture, "stop").await;
+    fixture.host.check_contents().await;
+}
+
+#[tokio::test]
+#[ignore = "needs strace"]
+async fn read_errors_at_a_start_leave_the_identity_of_a_disk_unchanged() {
+    let workspace = Workspace::with_cluster("--nodes 1 --node-setting shards=2").await;
+    add_disks(&workspace, &[NODE], &["a"]).await;
+    workspace.run_ok("create volume v --size 16MiB --replicas 1").await;
+    let mut host = TestHost::connect(&workspace, HOST_NQN).await;
+    host.write(0..BLOCK_COUNT).await;
+    let fixture = Fixture { workspace, host };
+    fixture.control("stop", NODE).await;
+    let directory = get_disk_path(&fixture.workspace, NODE, "a");
+    let paths = ["identity.json", "identity.copy.json"].map(|name| directory.join(name));
+    fixture.workspace.spawn_with_faults(NODE, "read:error=EIO:when=1..4", &paths);
+    wait_for_failed_reads(&fixture, 4).await;
+    wait_for_disk(&fixture.workspace, NODE, "a", "working").await;
     fixture.host.check_contents().await;
 }
