@@ -1,13 +1,14 @@
 //! What the node has found at the paths of its additional disks, and which of them it may serve from.
 //!
-//! A disk is admitted while this node's own committed entry has the token that the disk saved last. The
-//! driver learns that before the shards get the update that carries the entry.
+//! A disk is admitted once this node's own committed entry has the token that the disk saved last. It stays
+//! admitted while it proposes a further token. The driver learns the recorded tokens before the shards get the
+//! update that carries the entry.
 
 use std::collections::VecDeque;
 
 use uuid::Uuid;
 use voldrain_types::control::{NodeMessage, Peer, Update};
-use voldrain_types::{DiskClaim, DiskOrigin, FoundDisk, NodeId};
+use voldrain_types::{DiskClaim, DiskKey, DiskOrigin, FoundDisk, NodeId};
 
 use crate::{Output, StreamId};
 
@@ -56,7 +57,8 @@ impl FoundDisks {
     fn update_admitted_disks(&mut self, outputs: &mut VecDeque<Output>) {
         let (Some((cluster, _)), Some(peer)) = (self.membership, &self.own_entry) else { return };
         let confirm_claim = |claim: &DiskClaim| {
-            let record = peer.disks.additional.iter().find(|disk| disk.is_admitted(claim))?.identity;
+            let disk = peer.disks.find_additional(DiskKey::Additional(claim.id));
+            let record = disk.filter(|disk| !disk.is_lost && claim.tokens.contains(&disk.identity.token))?.identity;
             Some(DiskClaim {
                 id: claim.id,
                 node_name: peer.name.clone(),

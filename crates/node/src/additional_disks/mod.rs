@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use voldrain_types::{DiskClaim, DiskId, FoundDisk};
+use voldrain_types::{DiskClaim, DiskId, FoundDisk, GenerationToken};
 
 pub(crate) use self::worker::DiskEvent;
 use self::worker::{OpenedDisk, Worker, WorkerCommand};
@@ -29,6 +29,8 @@ pub(crate) type DiskEvents = UnboundedReceiver<(PathBuf, DiskEvent)>;
 /// A disk whose stores the shards have.
 pub(crate) struct AttachedDisk {
     claim: DiskClaim,
+    /// The last token that the worker was told to outdate.
+    copied_token: Option<GenerationToken>,
     pub disk: Arc<SharedDisk>,
     pub usage: FileSystemUsage,
     pub inventory_writer: InventoryWriter,
@@ -164,6 +166,13 @@ impl AdditionalDisks {
         let is_admitted = |claim: &DiskClaim| admitted.iter().any(|other| other.has_last_token_of(claim));
         let mut opened_disks = Vec::new();
         for (path, state) in &mut self.paths {
+            // The worker reports `Closed` before the claim of any other directory.
+            let found_claim = state.found.as_ref().and_then(|found| found.claim.as_ref());
+            if let (Some(attached), Some(claim)) = (&mut state.attached, found_claim)
+                && is_admitted(claim)
+            {
+                attached.claim = claim.clone();
+            }
             if state.attached.as_ref().is_some_and(|attached| !is_admitted(&attached.claim)) {
                 state.detach_disk(shards);
             }
@@ -187,7 +196,23 @@ impl AdditionalDisks {
                 shards.get_shard(index).send(ShardMessage::AddDisk(claim.id, Box::new(store)));
             }
             self.paths.get_mut(&path).expect("it was just listed").attached =
-                Some(AttachedDisk { claim, disk, usage, inventory_writer });
+                Some(AttachedDisk { claim, copied_token: None, disk, usage, inventory_writer });
+        }
+        self.outdate_copies();
+    }
+
+    /// Makes each disk in use save a new token if a disk at another path has its current one.
+    fn outdate_copies(&mut self) {
+        let unattached = self.paths.values().filter(|state| state.attached.is_none());
+        let others = Vec::from_iter(unattached.filter_map(|state| state.found.as_ref()?.claim.clone()));
+        for state in self.paths.values_mut() {
+            let Some(AttachedDisk { claim, copied_token, .. }) = &mut state.attached else { continue };
+            let Some(&token) = claim.tokens.last() else { continue };
+            let has_copy = others.iter().any(|other| other.id == claim.id && other.tokens.contains(&token));
+            if has_copy && copied_token.replace(token) != Some(token) {
+                // A worker that has panicked has no disk open.
+                let _ = state.commands.send(WorkerCommand::OutdateToken(token));
+            }
         }
     }
 

@@ -1,7 +1,8 @@
 //! The thread of one path of the `disks` setting. All blocking work on that disk runs here, so a disk that
 //! hangs delays no other.
 //!
-//! A disk that is not admitted is neither locked nor open, so it can be unmounted.
+//! A disk that is not admitted is neither locked nor open, so it can be unmounted. A disk in use saves a new token
+//! when a copy of it is found, so that the copy stays refused after the disk has gone.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 
 use anyhow::Result;
 use tokio::sync::mpsc::UnboundedSender;
-use voldrain_types::{DiskClaim, DiskOrigin, FoundDisk};
+use voldrain_types::{DiskClaim, DiskOrigin, FoundDisk, GenerationToken};
 
 use crate::data_directory::{DiskDirectory, InventoryWriter, NodeLayout, SavedInventory, open_inventory};
 use crate::disk::{DiskConfig, OpenStore, SharedDisk, open_stores};
@@ -20,6 +21,8 @@ const MAX_ERROR_CHARACTERS: usize = 250;
 pub(super) enum WorkerCommand {
     /// The confirmed claims of all admitted disks of the node.
     Admit(Arc<[DiskClaim]>),
+    /// A copy of the open disk has this token.
+    OutdateToken(GenerationToken),
     /// The shards have closed their stores.
     Stop,
 }
@@ -51,11 +54,21 @@ pub(super) struct Worker {
 #[derive(Default)]
 struct WorkerState {
     claim: Option<DiskClaim>,
+    /// `claim` with a further token, which the open disk has saved and no controller has confirmed.
+    proposed_claim: Option<DiskClaim>,
+    copied_token: Option<GenerationToken>,
     /// Set while the stores are open.
     directory: Option<DiskDirectory>,
     /// `None` until a controller has answered.
     admitted: Option<Arc<[DiskClaim]>>,
     reported: Option<FoundDisk>,
+}
+
+impl WorkerState {
+    fn find_confirmation(&self, claim: &Option<DiskClaim>) -> Option<DiskClaim> {
+        let claim = claim.as_ref()?;
+        self.admitted.as_ref()?.iter().find(|other| other.has_last_token_of(claim)).cloned()
+    }
 }
 
 impl Worker {
@@ -67,6 +80,7 @@ impl Worker {
             self.report_disk(&mut state, error);
             match commands.recv_timeout(MEASUREMENT_INTERVAL) {
                 Ok(WorkerCommand::Admit(claims)) => state.admitted = Some(claims),
+                Ok(WorkerCommand::OutdateToken(token)) => state.copied_token = Some(token),
                 Ok(WorkerCommand::Stop) => break,
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -90,7 +104,8 @@ impl Worker {
     fn report_disk(&self, state: &mut WorkerState, error: Option<anyhow::Error>) {
         let error =
             error.map(|error| String::from_iter(format!("{error:#}").chars().take(MAX_ERROR_CHARACTERS)));
-        let found = FoundDisk { path: self.path.display().to_string(), claim: state.claim.clone(), error };
+        let claim = state.proposed_claim.clone().or(state.claim.clone());
+        let found = FoundDisk { path: self.path.display().to_string(), claim, error };
         if state.reported.replace(found.clone()).as_ref() != Some(&found) {
             if let Some(error) = &found.error {
                 tracing::error!(path = found.path, error, "cannot use a disk");
@@ -100,17 +115,12 @@ impl Worker {
     }
 
     fn advance(&self, state: &mut WorkerState) -> Result<()> {
-        let find_confirmation = |state: &WorkerState| {
-            let claim = state.claim.as_ref()?;
-            state
-                .admitted
-                .iter()
-                .flat_map(|claims| claims.iter())
-                .find(|other| other.has_last_token_of(claim))
-                .cloned()
-        };
-        let is_refused = state.admitted.is_some() && find_confirmation(state).is_none();
+        if state.find_confirmation(&state.proposed_claim).is_some() {
+            state.claim = state.proposed_claim.take();
+        }
+        let is_refused = state.admitted.is_some() && state.find_confirmation(&state.claim).is_none();
         if state.directory.take_if(|directory| is_refused || directory.has_moved()).is_some() {
+            state.claim = state.proposed_claim.take().or(state.claim.take());
             self.send_event(DiskEvent::Closed);
         }
         if state.directory.is_none()
@@ -119,11 +129,14 @@ impl Worker {
             state.claim = None;
             state.claim = Some(DiskDirectory::open(&self.path, &self.layout)?.add_token()?);
         }
-        let confirmed = find_confirmation(state);
+        let confirmed = state.find_confirmation(&state.claim);
         if let Some(directory) = &mut state.directory {
             self.send_event(DiskEvent::Measured(measure_usage(&self.path)?));
-            if let Some(confirmed) = confirmed {
+            if let Some(confirmed) = confirmed.filter(|_| state.proposed_claim.is_none()) {
                 directory.confirm_claim(&confirmed)?;
+                if confirmed.tokens.last() == state.copied_token.as_ref() {
+                    state.proposed_claim = Some(directory.add_token()?);
+                }
                 state.claim = Some(confirmed);
             }
             return Ok(());

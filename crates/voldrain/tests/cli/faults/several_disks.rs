@@ -218,6 +218,38 @@ async fn old_copy_and_disk_of_another_node_are_refused() {
 }
 
 #[tokio::test]
+async fn copy_that_was_refused_beside_its_original_stays_refused_without_it() {
+    let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 1")).await;
+    add_disks(&workspace, &["node-0"], &["a"]).await;
+    workspace.run_ok("create volume v --size 16MiB --replicas 1").await;
+    let host = TestHost::connect(&workspace, HOST_NQN).await;
+    let mut fixture = Fixture { workspace, host };
+    fixture.host.write(0..BLOCK_COUNT).await;
+    let [original, copy] = ["a", "copy"].map(|disk| get_disk_path(&fixture.workspace, "node-0", disk));
+    let read_tokens = |path: &Path| {
+        let identity = serde_json::from_slice::<Value>(&fs::read(path.join("identity.json")).unwrap());
+        identity.unwrap_or_default()["tokens"].as_array().cloned().unwrap_or_default()
+    };
+    copy_directory(&original, &copy);
+    let copied_tokens = read_tokens(&copy);
+    set_disks(&fixture.workspace, "node-0", &["a", "copy"]);
+    wait_for_disk(&fixture.workspace, "node-0", "copy", "refused").await;
+    wait_until("the original has only a token that the copy lacks", async || {
+        matches!(&read_tokens(&original)[..], [token] if !copied_tokens.contains(token))
+    })
+    .await;
+    fixture.host.write(0..300).await;
+    assert!(!fixture.workspace.read_file("cluster/node-0/log").contains("closing a disk"));
+
+    fixture.rename_disk("node-0", "a", "unmounted");
+    wait_for_disk(&fixture.workspace, "node-0", "a", "missing").await;
+    fixture.host.check_stall().await;
+    wait_for_disk(&fixture.workspace, "node-0", "copy", "refused").await;
+    fixture.rename_disk("node-0", "unmounted", "a");
+    fixture.host.check_contents().await;
+}
+
+#[tokio::test]
 async fn disk_with_the_only_copy_is_not_given_up_and_serves_again_when_it_returns() {
     let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 1")).await;
     add_disks(&workspace, &["node-0"], &["a"]).await;
