@@ -46,6 +46,8 @@ pub trait Directory: Any + Debug + Send + Sync {
     /// Makes the earlier creations, renames and removals in this directory durable.
     fn sync(&self) -> io::Result<()>;
     fn get_space(&self) -> io::Result<Space>;
+    /// Whether a hole of any size returns its space. If not, only one that covers an aligned MiB does.
+    fn can_free_single_blocks(&self) -> bool;
     /// Returns a number that hosts cannot predict. The crash model derives it from its seed.
     fn generate_salt(&self) -> u64;
 

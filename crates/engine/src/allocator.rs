@@ -2,7 +2,7 @@
 //!
 //! Only partly used extents have an entry, so memory follows fragmentation, not size.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeSet;
@@ -14,6 +14,8 @@ use crate::partial_extents::{PartialExtents, SIZE_CLASS_COUNT};
 
 /// Shorter runs of free blocks are used only once much space is in them, so that writes stay sequential.
 const MIN_PREFERRED_RUN: u64 = 16;
+/// From this many runs in one extent, its bitmap takes less space in the catalog than their addresses.
+const MIN_BITMAP_RUN_COUNT: usize = 5;
 
 #[derive(Default)]
 pub struct Allocator {
@@ -27,10 +29,14 @@ pub struct Allocator {
     /// and the catalog lists them as free.
     holes: BTreeMap<u32, FreeBlocks>,
     hole_block_count: u64,
+    /// The extents with holes and without a used block. Only a punch can return their space.
+    unused_with_holes: BTreeSet<u32>,
     backed_extent_count: u64,
     free_extent_count: u64,
     /// The extents whose state the catalog lacks.
     changed: RangeSet<u32>,
+    /// While the `LeakCollector` runs: the blocks that it has marked, and all that have been allocated.
+    marked: Option<BTreeMap<u32, FreeBlocks>>,
 }
 
 fn count_overlap(set: &RangeSet<u32>, extents: &Range<u32>) -> u64 {
@@ -50,6 +56,11 @@ fn split_by_extent(addresses: Range<Address>) -> impl Iterator<Item = (u32, Free
         let indexes = addresses.start.saturating_sub(first_address)..addresses.end - first_address;
         (extent as u32, FreeBlocks::from_indexes(indexes))
     })
+}
+
+fn list_addresses(extent: u32, blocks: FreeBlocks) -> impl Iterator<Item = Range<Address>> {
+    let first_address = u64::from(extent) * EXTENT_BLOCKS;
+    blocks.list_runs().map(move |run| first_address + run.start..first_address + run.end)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -99,13 +110,17 @@ impl Allocator {
         if *holes == FreeBlocks::ALL {
             self.set_extents(extent..extent + 1, ExtentState::Absent);
         }
-        let first_address = u64::from(extent) * EXTENT_BLOCKS;
-        blocks.list_runs().map(|run| first_address + run.start..first_address + run.end).collect()
+        list_addresses(extent, blocks).collect()
     }
 
     /// Returns the partial extent with the longest free run, roughly, and its number of free blocks.
     pub fn find_emptiest_extent(&self) -> Option<(u32, u64)> {
         self.find_longest_fit(1).map(|(extent, blocks)| (extent, blocks.count_blocks()))
+    }
+
+    /// Returns an extent that has only holes and free blocks, and the number of the latter.
+    pub fn find_unused_extent_with_holes(&self) -> Option<(u32, u64)> {
+        self.unused_with_holes.first().map(|extent| (*extent, self.get_free_blocks(*extent).count_blocks()))
     }
 
     pub fn list_partial_extents(&self, extents: &Range<u32>) -> Vec<Range<u32>> {
@@ -114,6 +129,7 @@ impl Allocator {
     }
 
     fn remove_holes(&mut self, extents: Range<u32>) {
+        self.unused_with_holes.extract_if(extents.clone(), |_| true).for_each(drop);
         let removed = self.holes.extract_if(extents, |_, _| true);
         self.hole_block_count -= removed.map(|(_, holes)| holes.count_blocks()).sum::<u64>();
     }
@@ -153,6 +169,11 @@ impl Allocator {
 
     fn set_free_blocks(&mut self, extent: u32, blocks: FreeBlocks) {
         let extents = extent..extent + 1;
+        match self.holes.get(&extent).map(|holes| holes.combine(blocks, |a, b| a | b)) {
+            Some(FreeBlocks::ALL) => _ = self.unused_with_holes.insert(extent),
+            Some(_) => _ = self.unused_with_holes.remove(&extent),
+            None => {}
+        }
         match blocks {
             FreeBlocks::ALL => return self.set_extents(extents, ExtentState::Free),
             FreeBlocks::NONE => return self.set_extents(extents, ExtentState::Full),
@@ -199,7 +220,33 @@ impl Allocator {
         let allocated = FreeBlocks::from_indexes(start..start + length);
         self.set_free_blocks(extent, blocks.combine(allocated, |a, b| a & !b));
         let address = u64::from(extent) * EXTENT_BLOCKS + start;
+        self.mark_reachable(address..address + length);
         Some(address..address + length)
+    }
+
+    /// Forgets all marks, and sets whether new ones are kept.
+    pub fn set_marking(&mut self, is_marking: bool) {
+        self.marked = is_marking.then(BTreeMap::new);
+    }
+
+    pub fn mark_reachable(&mut self, addresses: Range<Address>) {
+        let Some(marked) = &mut self.marked else { return };
+        for (extent, blocks) in split_by_extent(addresses) {
+            let marks = marked.entry(extent).or_insert(FreeBlocks::NONE);
+            *marks = marks.combine(blocks, |a, b| a | b);
+        }
+    }
+
+    /// Returns the blocks of `extent` that are in use and not marked.
+    pub fn list_unmarked_runs(&self, extent: u32) -> impl Iterator<Item = Range<Address>> {
+        let marks = self.marked.as_ref().expect("the marks exist").get(&extent).copied();
+        let blocks =
+            self.get_unused_blocks(extent).combine(marks.unwrap_or(FreeBlocks::NONE), |a, b| !(a | b));
+        list_addresses(extent, blocks)
+    }
+
+    pub fn get_backed_end(&self) -> u32 {
+        self.backed.last().map_or(0, |extents| extents.end)
     }
 
     /// Marks blocks that a replayed record refers to. Returns false if one of them is in use.
@@ -272,16 +319,49 @@ impl Allocator {
         backed.filter_map(|range| self.free.gaps(&range).last().map(|used| used.end)).max()
     }
 
+    fn get_unused_blocks(&self, extent: u32) -> FreeBlocks {
+        let holes = self.holes.get(&extent).copied().unwrap_or(FreeBlocks::NONE);
+        self.get_free_blocks(extent).combine(holes, |a, b| a | b)
+    }
+
+    /// Returns the catalog entry of one extent, as it will be once `freed` are free.
+    fn describe_extent(&self, index: u32, freed: FreeBlocks) -> CatalogChange {
+        let blocks = self.get_unused_blocks(index).combine(freed, |a, b| a | b);
+        CatalogChange::PartialExtent(PartialExtent { index, free_blocks: blocks.encode().into() })
+    }
+
+    /// Removes those of `runs` that share an extent with many others, and returns catalog entries that list their
+    /// blocks as free. That bounds the size of a checkpoint by the number of extents, however fragmented a discard is.
+    /// The entries must be the last of their checkpoint.
+    pub fn describe_fragmented_runs(&mut self, runs: &mut Vec<Range<Address>>) -> Vec<CatalogChange> {
+        let get_extents =
+            |run: &Range<Address>| [run.start, run.end - 1].map(|address| address / EXTENT_BLOCKS);
+        runs.sort_unstable_by_key(|run| run.start);
+        let mut changes = Vec::new();
+        for group in std::mem::take(runs).chunk_by(|first, second| get_extents(first) == get_extents(second))
+        {
+            if group.len() < MIN_BITMAP_RUN_COUNT {
+                runs.extend_from_slice(group);
+                continue;
+            }
+            let extent = (group[0].start / EXTENT_BLOCKS) as u32;
+            let parts = group.iter().cloned().flat_map(split_by_extent);
+            let freed = parts.fold(FreeBlocks::NONE, |all, (_, blocks)| all.combine(blocks, |a, b| a | b));
+            changes.push(self.describe_extent(extent, freed));
+            // The next checkpoint may list some of the runs by address, as blocks in use.
+            self.changed.insert(extent..extent + 1);
+        }
+        changes
+    }
+
     /// Returns the catalog entry for a prefix of `extents`, and the end of that prefix.
     fn describe_extents(&self, extents: Range<u32>) -> (CatalogChange, u32) {
         let start = extents.start;
         let get_next_start =
             |set: &RangeSet<u32>| set.overlapping(&extents).next().map_or(extents.end, |range| range.start);
         let next_holes = self.holes.range(extents.clone()).next();
-        if let Some((_, holes)) = next_holes.filter(|(index, _)| **index == start) {
-            let blocks = self.get_free_blocks(start).combine(*holes, |a, b| a | b);
-            let extent = PartialExtent { index: start, free_blocks: blocks.encode().into() };
-            return (CatalogChange::PartialExtent(extent), start + 1);
+        if next_holes.is_some_and(|(index, _)| *index == start) {
+            return (self.describe_extent(start, FreeBlocks::NONE), start + 1);
         }
         let build_span = |end: u32| Span { start: start.into(), end: end.min(extents.end).into() };
         let (change, end) = match (self.free.get(&start), self.backed.get(&start)) {
@@ -316,7 +396,7 @@ impl Allocator {
 
     /// Returns the catalog entry for the extents from `start` on, and its end, unless none is backed.
     pub fn describe_next_extents(&self, start: u32) -> Option<(CatalogChange, u32)> {
-        let end = self.backed.last()?.end;
+        let end = self.get_backed_end();
         (start < end).then(|| self.describe_extents(start..end))
     }
 
@@ -349,8 +429,6 @@ impl Allocator {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
 

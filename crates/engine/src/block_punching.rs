@@ -52,7 +52,9 @@ impl BlockPunching {
             Self::Paced => exceeds_fraction(STOP_FRACTION),
             Self::Urgent => true,
         };
-        let emptiest = is_needed.then(|| allocator.find_emptiest_extent()).flatten();
+        // Punching the rest of an unused extent removes its holes, so no threshold applies.
+        let emptiest = (allocator.find_unused_extent_with_holes())
+            .or_else(|| is_needed.then(|| allocator.find_emptiest_extent()).flatten());
         let extent = emptiest.filter(|(_, count)| *count <= surplus_block_count).map(|(extent, _)| extent);
         *self = match *self {
             _ if extent.is_none() => Self::Off,

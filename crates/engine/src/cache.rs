@@ -16,8 +16,15 @@ const ITEM_BYTES: u64 = BLOCK_BYTES + 192;
 
 type Table<Key, Value> = quick_cache::unsync::Cache<Key, Value, UnitWeighter, FxBuildHasher>;
 
-fn create_table<Key: Eq + std::hash::Hash, Value>(size_bytes: u64) -> Table<Key, Value> {
-    Table::with(size_bytes / ITEM_BYTES, UnitWeighter, FxBuildHasher, DefaultLifecycle::default())
+fn create_table<Key: Eq + std::hash::Hash, Value>(item_count: u64) -> Table<Key, Value> {
+    Table::with(item_count, UnitWeighter, FxBuildHasher, DefaultLifecycle::default())
+}
+
+/// Returns how many group pages, leaves and blocks the caches may hold.
+fn get_capacities(config: &StoreConfig) -> [u64; 3] {
+    let leaf_bytes = config.cache_bytes / 4;
+    [config.map_cache_bytes, leaf_bytes, config.cache_bytes - leaf_bytes]
+        .map(|size_bytes| size_bytes / ITEM_BYTES)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,12 +48,21 @@ pub struct Cache {
 
 impl Cache {
     pub fn new(config: &StoreConfig) -> Self {
-        let leaf_bytes = config.cache_bytes / 4;
+        let [group_count, leaf_count, block_count] = get_capacities(config);
         Self {
-            pages: [config.map_cache_bytes, leaf_bytes].map(create_table),
-            blocks: create_table(config.cache_bytes - leaf_bytes),
-            has_block_capacity: config.cache_bytes - leaf_bytes >= ITEM_BYTES,
+            pages: [group_count, leaf_count].map(create_table),
+            blocks: create_table(block_count),
+            has_block_capacity: block_count > 0,
         }
+    }
+
+    /// Evicts what exceeds the sizes in `config`.
+    pub fn set_capacity(&mut self, config: &StoreConfig) {
+        let [group_count, leaf_count, block_count] = get_capacities(config);
+        self.pages[PageKind::Group as usize].set_capacity(group_count);
+        self.pages[PageKind::Leaf as usize].set_capacity(leaf_count);
+        self.blocks.set_capacity(block_count);
+        self.has_block_capacity = block_count > 0;
     }
 
     pub fn get_page(&self, kind: PageKind, pointer: PagePointer) -> Option<&Bytes> {

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use smallvec::smallvec;
-use voldrain_disk_io::{BufferPool, FileHandle, Operation};
-use voldrain_types::SequenceNumber;
+use voldrain_disk_io::{Buffer, BufferPool, FileHandle, Operation};
+use voldrain_types::{BLOCK_SIZE, SequenceNumber};
 
 use crate::StoreError;
 use crate::allocator::Allocator;
@@ -18,7 +18,7 @@ use crate::format::messages::{
     CatalogChange, CatalogEntry, Empty, Span, Summary, append_message, decode_messages,
 };
 use crate::format::pages::ADDRESS_LIMIT;
-use crate::format::{EXTENT_BLOCKS, GROUP_BLOCKS};
+use crate::format::{BLOCK_BYTES, EXTENT_BLOCKS, GROUP_BLOCKS};
 use crate::io::{Io, Lane, Purpose, is_disk_full};
 use crate::log::LogPosition;
 use crate::map::{BlockMap, MapId, Owner};
@@ -35,6 +35,15 @@ pub struct Catalog {
     /// The space that each file has been asked to hold.
     file_bytes: u64,
     max_used_bytes: u64,
+    unreadable_end: Option<UnreadableEnd>,
+}
+
+/// The block after the last frame of a sweep, in a copy that cannot read it. The other copy has no frame there, so
+/// a frame in this one belongs to a checkpoint that never finished, and the log still covers it.
+struct UnreadableEnd {
+    file: FileHandle,
+    offset: u64,
+    error: std::io::Error,
 }
 
 /// The state at the last checkpoint.
@@ -44,6 +53,8 @@ pub struct Contents {
     pub allocator: Allocator,
     pub summary: Summary,
     pub damage: Vec<String>,
+    /// False until a release after 0.2.0 has written to the store.
+    pub requires_xxh3: bool,
     /// Why a frame could not be rewritten. The store must then write nothing.
     pub write_error: Option<std::io::Error>,
 }
@@ -86,7 +97,8 @@ impl Contents {
                         .zero_groups((&zeros.groups).into(), SequenceNumber(zeros.stamp));
                 }
                 CatalogChange::PutGroup(group) => self.maps.entry(id).or_default().load_group(&group),
-                CatalogChange::DurableFrameEnd(_) | CatalogChange::RequireXxh3(_) => {}
+                CatalogChange::DurableFrameEnd(_) => {}
+                CatalogChange::RequireXxh3(_) => self.requires_xxh3 = true,
                 CatalogChange::Summary(summary) => self.summary = summary,
                 change => self.allocator.load_change(&change),
             }
@@ -96,12 +108,14 @@ impl Contents {
 }
 
 /// The frames of one sweep, each from whichever copy has it.
+#[derive(Default)]
 struct SweepFrames {
     frames: Vec<Frame>,
     /// The indexes in `frames` that each copy lacks.
     missing: [Vec<usize>; 2],
     /// The partial frames after `frames`.
     unfinished_frames: Vec<Frame>,
+    unreadable_end: Option<UnreadableEnd>,
 }
 
 fn create_readers(files: &[FileHandle; 2]) -> std::io::Result<[FrameReader; 2]> {
@@ -109,18 +123,27 @@ fn create_readers(files: &[FileHandle; 2]) -> std::io::Result<[FrameReader; 2]> 
     Ok([first?, second?])
 }
 
-/// Returns each copy's frame at `offset`. A read error counts as a missing frame only if the other copy
-/// has the frame, so it never ends a sweep.
+/// Returns each copy's frame at `offset`, or the index of an unreadable copy and its error. A read error counts
+/// as a missing frame only if the other copy has the frame.
 fn read_copies(
     readers: &mut [FrameReader; 2],
     offset: u64,
     is_expected: impl Fn(&FrameHeader) -> bool,
-) -> Result<[Option<Frame>; 2], StoreError> {
+) -> Result<[Option<Frame>; 2], (usize, std::io::Error)> {
     Ok(match readers.each_mut().map(|reader| reader.read_frame(offset, &is_expected)) {
         [Ok(Some(frame)), Err(_)] => [Some(frame), None],
         [Err(_), Ok(Some(frame))] => [None, Some(frame)],
-        [first, second] => [first.map_err(StoreError::Unreadable)?, second.map_err(StoreError::Unreadable)?],
+        [first, second] => [first.map_err(|error| (0, error))?, second.map_err(|error| (1, error))?],
     })
+}
+
+/// Whether the rest of the file is readable, and has no frame that is later than `frame`.
+fn is_newest_frame(reader: &mut FrameReader, frame: &Frame) -> bool {
+    let is_later = |header: &FrameHeader| {
+        header.store_id == frame.header.store_id && header.number > frame.header.number
+    };
+    let mut offsets = (frame.offsets.end..reader.length).step_by(BLOCK_BYTES as usize);
+    offsets.all(|offset| matches!(reader.read_frame(offset, is_later), Ok(None)))
 }
 
 /// Reads the sweep that starts with the frame `first_number`. After a crash, one copy may still hold an older
@@ -131,8 +154,7 @@ fn read_sweep(
     first_number: Option<u64>,
 ) -> Result<SweepFrames, StoreError> {
     let mut readers = create_readers(files)?;
-    let mut sweep =
-        SweepFrames { frames: Vec::new(), missing: Default::default(), unfinished_frames: Vec::new() };
+    let mut sweep = SweepFrames::default();
     while sweep.frames.last().is_none_or(|frame| !frame.header.is_last) {
         let previous = sweep.frames.last();
         let is_expected = |header: &FrameHeader| {
@@ -141,7 +163,19 @@ fn read_sweep(
                     (header.generation, header.number) == (frame.header.generation, frame.header.number + 1)
                 })
         };
-        let copies = read_copies(&mut readers, previous.map_or(0, |frame| frame.offsets.end), is_expected)?;
+        let offset = previous.map_or(0, |frame| frame.offsets.end);
+        let copies = match read_copies(&mut readers, offset, is_expected) {
+            Ok(copies) => copies,
+            // Only a copy without any sign of damage proves where the sweep ends.
+            Err((index, error))
+                if sweep.missing[1 - index].is_empty()
+                    && previous.is_some_and(|frame| is_newest_frame(&mut readers[1 - index], frame)) =>
+            {
+                sweep.unreadable_end = Some(UnreadableEnd { file: files[index].clone(), offset, error });
+                break;
+            }
+            Err((_, error)) => return Err(StoreError::Unreadable(error)),
+        };
         // The first frame after a start replaces a partial frame of the same number.
         let get_rank = |frame: &Frame| (frame.header.number, !frame.header.is_partial);
         let Some(rank) = copies.iter().flatten().map(get_rank).max() else { break };
@@ -197,6 +231,7 @@ impl Catalog {
             head: LogPosition { generation: 0, number: 0, offset: 0 },
             file_bytes: INITIAL_FILE_BYTES,
             max_used_bytes: 0,
+            unreadable_end: None,
         }
     }
 
@@ -207,7 +242,8 @@ impl Catalog {
             let is_expected = |header: &FrameHeader| {
                 (header.store_id, header.generation % 2) == (self.store_id, parity as u64)
             };
-            let copies = read_copies(&mut create_readers(files)?, 0, is_expected)?;
+            let copies = read_copies(&mut create_readers(files)?, 0, is_expected)
+                .map_err(|(_, error)| StoreError::Unreadable(error))?;
             newest_numbers[parity] = copies.iter().flatten().map(|frame| frame.header.number).max();
         }
         let newer_index = usize::from(newest_numbers[1] > newest_numbers[0]);
@@ -218,6 +254,7 @@ impl Catalog {
         if sweeps[0].1.frames.last().is_none_or(|frame| !frame.header.is_last) {
             sweeps.insert(0, read_sweep_at(1 - newer_index)?);
         }
+        self.unreadable_end = sweeps.iter_mut().find_map(|(_, sweep)| sweep.unreadable_end.take());
         let frames: Vec<&Frame> = sweeps.iter().flat_map(|(_, sweep)| &sweep.frames).collect();
         let Some(last_frame) = frames.last() else { return Ok(None) };
         let file_name = FILE_NAMES[newer_index][0];
@@ -251,6 +288,19 @@ impl Catalog {
             self.file_bytes = self.file_bytes.min(file.get_length()?);
         }
         Ok(Some(contents))
+    }
+
+    /// Returns the read error that `load_contents` took for the end of the catalog, which may have caused `error`.
+    pub fn explain_error(&mut self, error: StoreError) -> StoreError {
+        self.unreadable_end.take().map_or(error, |end| StoreError::Unreadable(end.error))
+    }
+
+    /// Overwrites an unreadable block after the last frame, so that no frame in it can follow later ones. Returns
+    /// a description of the damage.
+    pub fn erase_unreadable_end(&mut self) -> std::io::Result<Option<String>> {
+        let Some(UnreadableEnd { file, offset, error }) = self.unreadable_end.take() else { return Ok(None) };
+        file.write_durably_at(&[Buffer::new_zeroed(BLOCK_SIZE).freeze()], offset)?;
+        Ok(Some(format!("{} was damaged, and has been rewritten: {error}", file.get_name())))
     }
 
     /// Returns the writes of a frame that ends a checkpoint, one for each copy. The checkpoint's partial
@@ -305,7 +355,9 @@ impl Catalog {
     /// Allocates the files ahead of need, so that checkpoints go on when another program fills the disk.
     /// A refusal is ignored: a write that then finds no space is repeated.
     pub fn reserve_space(&mut self, io: &mut Io, container_bytes: u64) {
-        let required_bytes = 2 * self.max_used_bytes + (container_bytes / 1024).min(4 << 20);
+        // One checkpoint may describe every extent three times, in about 50 bytes each.
+        let checkpoint_bytes = (container_bytes / 1024).min(4 << 20).max(container_bytes / 4096);
+        let required_bytes = 2 * self.max_used_bytes + checkpoint_bytes;
         if self.file_bytes < required_bytes {
             self.file_bytes = (required_bytes + required_bytes / 4).next_multiple_of(INITIAL_FILE_BYTES);
             for file in self.files.as_flattened() {

@@ -21,7 +21,8 @@ use crate::devices::LoadedPage;
 use crate::disk::HOST_IDLE_DURATION;
 use crate::format::messages::{CatalogChange, Span, Summary, TailEntry};
 use crate::format::{Address, EXTENT_BYTES, push_range};
-use crate::io::{Lane, Purpose};
+use crate::io::{Io, Lane, Purpose};
+use crate::leak_collector::LeakCollector;
 use crate::log::LogPosition;
 use crate::map::{MapId, Owner};
 use crate::record::{DataSource, compute_checksums, encode_entry, get_entry_data};
@@ -74,6 +75,7 @@ struct Checkpoint {
 
 pub struct Checkpointer {
     pub catalog: Catalog,
+    pub leak_collector: LeakCollector,
     running: Option<Checkpoint>,
     is_requested: bool,
     /// The writes of a partial catalog frame that are in flight.
@@ -93,6 +95,7 @@ impl Checkpointer {
     pub fn new(catalog: Catalog) -> Self {
         Self {
             catalog,
+            leak_collector: LeakCollector::default(),
             running: None,
             is_requested: false,
             partial_write_count: 0,
@@ -157,7 +160,7 @@ impl Checkpointer {
 
     fn is_due(&mut self, context: &Context, pressure: Pressure) -> bool {
         let now = context.devices.io.now;
-        if context.tree.has_entries() {
+        if context.tree.has_entries() || self.leak_collector.needs_checkpoint(context) {
             self.entries_since.get_or_insert(now);
         }
         let has_changes = context.replicas.generation.start_time.is_some();
@@ -234,6 +237,12 @@ impl Checkpointer {
                 self.partial_write_count += 1;
             }
         }
+    }
+
+    /// Repeats a write of the catalog that found the disk full. No later frame is written before it succeeds.
+    pub fn repeat_catalog_write(&mut self, io: &mut Io, write: Operation) {
+        io.push_delayed_operation(Lane::Writeback, Purpose::PartialCatalogFrame, write);
+        self.partial_write_count += 1;
     }
 
     /// Returns whether the checkpoint has reached its next phase.
@@ -347,19 +356,22 @@ impl Checkpointer {
         let bypassed = context.replicas.generation.bypassed.iter().chain(admission.list_bypass_runs());
         let bypassed: Vec<_> =
             bypassed.flat_map(|run| devices.containers.list_intact_parts(run.clone())).collect();
+        let mut unreferenced = [&freed[..], &self.released, &self.pinned].concat();
+        if !reset_containers.is_empty() {
+            self.leak_collector.request_collection();
+        }
+        self.leak_collector.handle_checkpoint(devices, tree, unreferenced.iter().chain(&bypassed));
+        for change in devices.allocator.describe_fragmented_runs(&mut unreferenced) {
+            tree.add_store_entry(change);
+        }
         let summary = Summary {
             generation: checkpoint.log_position.generation,
             first_frame: checkpoint.log_position.number,
             durable_frame_end: context.log.get_durable_frame_end(),
             container_extent_count: devices.containers.extent_count,
             containers: devices.containers.describe_containers(&reset_containers),
-            unreferenced: freed
-                .iter()
-                .chain(&self.released)
-                .chain(&self.pinned)
-                .chain(&bypassed)
-                .map(Span::from)
-                .collect(),
+            unreferenced: unreferenced.iter().chain(&bypassed).map(Span::from).collect(),
+            may_have_leaks: self.leak_collector.may_have_leaks,
         };
         let (entries, is_sweep_finished) = tree.take_final_entries();
         for operation in
@@ -397,6 +409,14 @@ impl Checkpointer {
             Phase::WritingBack(writeback) => Some(writeback),
             _ => None,
         }
+    }
+
+    /// Records `blocks` as lost in the checkpoint that replaces their page.
+    pub fn add_lost_blocks(&mut self, map: MapId, blocks: &Range<u64>) {
+        let replicas = self.running.iter_mut().flat_map(|checkpoint| &mut checkpoint.replicas);
+        replicas
+            .filter(|replica| replica.map == map)
+            .for_each(|replica| replica.state.lost_blocks.push(blocks.into()));
     }
 
     pub fn handle_page(&mut self, step_id: u64, loaded: &LoadedPage) {

@@ -44,6 +44,10 @@ fn is_punch_refused(error: &io::Error) -> bool {
     is_disk_full(error) || error.kind() == io::ErrorKind::Unsupported
 }
 
+fn punch_if_possible(file: &FileHandle, range: Range<u64>) -> io::Result<()> {
+    file.punch_hole(range).or_else(|error| if is_punch_refused(&error) { Ok(()) } else { Err(error) })
+}
+
 struct Container {
     file: FileHandle,
     /// The generation in the header.
@@ -164,8 +168,12 @@ impl Containers {
         self.damaged.contains_key(&index)
     }
 
+    pub fn has_damage(&self) -> bool {
+        !self.damaged.is_empty()
+    }
+
     pub fn is_block_lost(&self, address: Address) -> bool {
-        !self.damaged.is_empty() && self.is_damaged(self.get_index(address))
+        self.has_damage() && self.is_damaged(self.get_index(address))
     }
 
     /// Returns the parts of `addresses` that lie in intact containers.
@@ -268,9 +276,61 @@ impl Containers {
         }
     }
 
-    /// Allocates the free blocks again at start-up, because holes may have been punched in them since the
-    /// last checkpoint. Those for which the disk has no space are given up.
-    pub fn reallocate_free_extents(&self, allocator: &mut Allocator) -> io::Result<()> {
+    /// Makes the allocator agree with the files at start-up, which may have grown or shrunk since the last
+    /// checkpoint. The log may need all the space that they hold.
+    pub fn recover_free_space(&self, allocator: &mut Allocator) -> io::Result<()> {
+        let held_bytes = self.measure_allocated_bytes()?;
+        // A full XFS refuses to allocate a range that has its space, so no growth could take it over.
+        if held_bytes >= allocator.get_backed_block_count() * BLOCK_BYTES + EXTENT_BYTES {
+            self.punch_absent_extents(allocator)?;
+        }
+        self.reallocate_free_extents(allocator)?;
+        // Another store of a full disk would take what this one has just returned.
+        let mut extent_count = held_bytes.saturating_sub(self.measure_allocated_bytes()?) / EXTENT_BYTES;
+        for (index, Container { file, .. }) in &self.intact {
+            let (all_extents, mut step) = (self.get_extents(*index), MAX_GROWTH_EXTENTS);
+            let previous_count = extent_count;
+            while step.min(extent_count) > 0 {
+                let Some(Range { start, end }) = allocator.list_absent_extents(&all_extents).next() else {
+                    break;
+                };
+                let extents = start..end.min(start + step.min(extent_count) as u32);
+                match file.allocate(self.get_byte_range(&extents)) {
+                    Err(error) if is_disk_full(&error) => step = extents.len() as u64 / 2,
+                    Err(error) => return Err(error),
+                    Ok(()) => {
+                        extent_count -= extents.len() as u64;
+                        allocator.set_extents(extents, ExtentState::Free);
+                    }
+                }
+            }
+            if extent_count < previous_count {
+                file.flush()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn measure_allocated_bytes(&self) -> io::Result<u64> {
+        self.intact.values().map(|container| container.file.get_allocated_bytes()).sum()
+    }
+
+    fn punch_absent_extents(&self, allocator: &Allocator) -> io::Result<()> {
+        for (index, Container { file, .. }) in &self.intact {
+            let length = file.get_length()?;
+            for extents in allocator.list_absent_extents(&self.get_extents(*index)) {
+                let Range { start, end } = self.get_byte_range(&extents);
+                if start < length {
+                    punch_if_possible(file, start..end.min(length.next_multiple_of(BLOCK_BYTES)))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Allocates the free blocks again, because holes may have been punched in them. Those for which the disk has
+    /// no space are given up.
+    fn reallocate_free_extents(&self, allocator: &mut Allocator) -> io::Result<()> {
         let has_holes = self.directory.list_files()?.iter().any(|name| name == HOLES_FILE_NAME);
         for (index, Container { file, .. }) in &self.intact {
             let mut ranges = if has_holes {
@@ -316,10 +376,7 @@ impl Containers {
             ranges.push(self.get_byte_range(&extents));
             allocator.set_extents(extents, ExtentState::Absent);
         }
-        ranges.into_iter().try_for_each(|range| match file.punch_hole(range) {
-            Err(error) if is_punch_refused(&error) => Ok(()),
-            result => result,
-        })
+        ranges.into_iter().try_for_each(|range| punch_if_possible(file, range))
     }
 
     fn get_run_range(&self, run: Range<Address>) -> Range<u64> {
@@ -433,12 +490,24 @@ impl Containers {
                 if self.resize.is_none() && self.punchable_extent_count > 0 {
                     self.start_punch(io, allocator, is_disk_full);
                 }
+                // Holes that return no space would only take their blocks out of use.
+                let block_count = if self.directory.can_free_single_blocks() { block_count } else { 0 };
                 if self.resize.is_none()
                     && let Some(extent) = self.block_punching.poll_extent(io.now, allocator, block_count)
                 {
                     self.start_block_punch(io, allocator, extent);
                 }
             }
+        }
+    }
+
+    /// Gives one free extent back in each `RETRY_DELAY`, and lets no growth take its space again meanwhile.
+    pub fn return_spare_extent(&mut self, io: &mut Io, allocator: &mut Allocator) {
+        if self.resize.is_none() && io.now >= self.punch_retry_time {
+            (self.punch_retry_time, self.growth_retry_time) =
+                (io.now + RETRY_DELAY, Some(io.now + 2 * RETRY_DELAY));
+            self.punchable_extent_count = self.punchable_extent_count.max(1);
+            self.start_punch(io, allocator, true);
         }
     }
 

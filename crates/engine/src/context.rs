@@ -65,7 +65,8 @@ impl Context {
     pub fn get_space_balance(&self, demand: SpaceDemand) -> SpaceBalance {
         let free_extent_count = self.devices.allocator.get_free_extent_count();
         if self.tree.maps.is_empty() {
-            return SpaceBalance::Surplus { extent_count: free_extent_count, block_count: 0 };
+            let block_count = self.devices.allocator.get_free_block_count();
+            return SpaceBalance::Surplus { extent_count: free_extent_count, block_count };
         }
         let headroom = self.get_headroom_block_count();
         let spare_count = self.get_available_block_count() - demand.block_count as i64;

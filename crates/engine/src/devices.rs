@@ -41,6 +41,7 @@ pub enum Waiter {
     Query(u64),
     WritebackStep(u64),
     Reclaim,
+    LeakCollector,
     Admission(ReplicaId),
 }
 
@@ -65,6 +66,10 @@ impl Pins {
         self.loading_count > 0
     }
 
+    pub fn has_missing_page(&self) -> bool {
+        self.pages.values().any(Option::is_none)
+    }
+
     pub fn add_page(&mut self, loaded: &LoadedPage) {
         self.pages.insert(loaded.pointer, loaded.page.clone());
         self.has_read_error |= loaded.read_error.is_some();
@@ -76,6 +81,16 @@ pub struct LoadedPage {
     pointer: PagePointer,
     page: Option<Bytes>,
     pub read_error: Option<String>,
+}
+
+impl LoadedPage {
+    pub fn is_missing(&self) -> bool {
+        self.page.is_none()
+    }
+
+    pub fn is_corrupt(&self) -> bool {
+        self.is_missing() && self.read_error.is_none()
+    }
 }
 
 struct PageLoad {

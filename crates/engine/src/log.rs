@@ -110,7 +110,7 @@ pub struct Log {
     growth_retry_time: Option<Timestamp>,
     zeros: Option<Bytes>,
     max_frame_bytes: u64,
-    max_generation_bytes: u64,
+    pub max_generation_bytes: u64,
     commit_write_delay: Duration,
     pub sync_count: u64,
 }

@@ -169,8 +169,8 @@ impl BlockMap {
         self.groups.get(&index)
     }
 
-    pub fn get_first_group(&self) -> Option<(u64, &Group)> {
-        self.groups.first_key_value().map(|(index, group)| (*index, group))
+    pub fn find_next_group(&self, first_index: u64) -> Option<(u64, &Group)> {
+        self.groups.range(first_index..).next().map(|(index, group)| (*index, group))
     }
 
     pub fn get_group_end(&self) -> u64 {

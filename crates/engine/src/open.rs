@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,13 +21,14 @@ use crate::format::frame::{FrameKind, FrameReader};
 use crate::format::messages::{self, Summary};
 use crate::format::pages::ADDRESS_LIMIT;
 use crate::format::{BLOCK_BYTES, EXTENT_BYTES, FORMAT_VERSION, get_length};
-use crate::io::Io;
+use crate::io::{Io, clone_write, is_disk_full};
 use crate::log::{self, Log};
 use crate::map::{MapId, Owner};
 use crate::read_retry::retry_read;
 use crate::record::{Action, Bypass, DataSource, decode_entry, decode_state};
 use crate::replay::{RecoveredLog, create_placeholder};
 use crate::replica::{Health, Replica, Replicas};
+use crate::store::Lifecycle;
 use crate::tree::Tree;
 use crate::{Disk, Store, StoreConfig, StoreError};
 
@@ -120,6 +122,7 @@ impl Files {
         }
         for file in self.catalog.as_flattened() {
             file.allocate(0..catalog::INITIAL_FILE_BYTES)?;
+            file.flush()?;
         }
         let container_extent_count =
             (config.container_bytes.min(ADDRESS_LIMIT * BLOCK_BYTES) / EXTENT_BYTES).max(1) as u32;
@@ -193,8 +196,10 @@ impl Store {
         };
         let files = files.assign_roles(store_id);
         let mut catalog = Catalog::new(store_id, files.catalog);
-        let Contents { maps, mut allocator, summary, mut damage, write_error } =
-            catalog.load_contents(&io.pool)?.ok_or_else(new_lost_catalog_error)?;
+        let contents =
+            catalog.load_contents(&io.pool).and_then(|contents| contents.ok_or_else(new_lost_catalog_error));
+        let Contents { maps, mut allocator, summary, mut damage, requires_xxh3, write_error } =
+            contents.map_err(|error| catalog.explain_error(error))?;
 
         summary.unreferenced.iter().for_each(|run| allocator.free_run(run.into()));
         let mut containers = Containers::new(directory, store_id, summary.container_extent_count);
@@ -205,7 +210,8 @@ impl Store {
                 &mut allocator,
             )?);
         }
-        let mut recovered_log = RecoveredLog::read_log(store_id, &files.log, &summary, &io.pool)?;
+        let mut recovered_log = RecoveredLog::read_log(store_id, &files.log, &summary, &io.pool)
+            .map_err(|error| catalog.explain_error(error))?;
         let [first_file, second_file] =
             files.log.map(|file| file.get_length().map(|length| (file, length / BLOCK_BYTES * BLOCK_BYTES)));
         let mut context = Context {
@@ -223,6 +229,9 @@ impl Store {
         load_replicas(&mut context, &mut read_error)?;
         let mut store = Self::new(context, Checkpointer::new(catalog), lock);
         store.damage = damage;
+        if summary.may_have_leaks {
+            store.request_leak_collection();
+        }
         let write_error = write_error.or(recovered_log.write_error.take());
         let outcome = recovered_log.replay_frames(&mut store)?;
         for id in store.list_replicas() {
@@ -239,18 +248,27 @@ impl Store {
             return Ok(store);
         }
         // The replicas of a store that cannot be written still show which other replicas are outdated.
-        let result = write_error
-            .map_or_else(|| store.finish_recovery(summary, outcome.has_hole), |error| Err(error.into()));
-        if let Err(error) = result {
-            store.fail_store(error.to_string());
+        match write_error {
+            Some(error) => store.fail_store(error.to_string()),
+            None if requires_xxh3 => store.finish_recovery(summary, outcome.has_hole),
+            None => store.lifecycle = Lifecycle::Unconverted { summary, has_hole: outcome.has_hole },
         }
         Ok(store)
     }
 
-    pub(crate) fn finish_recovery(&mut self, summary: Summary, has_hole: bool) -> Result<(), StoreError> {
+    /// Makes the store writable, or fails it.
+    pub(crate) fn finish_recovery(&mut self, summary: Summary, has_hole: bool) {
+        self.lifecycle = Lifecycle::Running;
+        if let Err(error) = self.write_recovered_state(summary, has_hole) {
+            self.fail_store(error.to_string());
+        }
+    }
+
+    fn write_recovered_state(&mut self, summary: Summary, has_hole: bool) -> Result<(), StoreError> {
+        self.damage.extend(self.checkpointer.catalog.erase_unreadable_end()?);
         self.begin_run(summary)?;
         let devices = &mut self.context.devices;
-        devices.containers.reallocate_free_extents(&mut devices.allocator)?;
+        devices.containers.recover_free_space(&mut devices.allocator)?;
         if has_hole {
             // The log cannot be replayed in the same way once new records follow the hole.
             self.request_checkpoint();
@@ -329,7 +347,15 @@ impl Store {
             false,
             &self.context.devices.io.pool,
         );
-        Ok(writes.into_iter().try_for_each(|write| write.execute().map(drop))?)
+        for write in writes {
+            match (clone_write(&write), write.execute()) {
+                (Some(write), Err(error)) if is_disk_full(&error) => {
+                    self.checkpointer.repeat_catalog_write(&mut self.context.devices.io, write)
+                }
+                (_, result) => drop(result?),
+            }
+        }
+        Ok(())
     }
 
     fn check_progress(&self, is_finished: bool) -> io::Result<()> {
@@ -391,7 +417,11 @@ fn load_replica(
         }
         state.tail.push_back(entry);
     }
-    Ok(Replica::new(map, state, sources, stored.damage.clone()))
+    let mut replica = Replica::new(map, state, sources, stored.damage.clone());
+    replica
+        .lost_blocks
+        .extend(stored.lost_blocks.iter().map(Range::from).filter(|blocks| !blocks.is_empty()));
+    Ok(replica)
 }
 
 fn load_replicas(context: &mut Context, read_error: &mut Option<io::Error>) -> Result<(), StoreError> {

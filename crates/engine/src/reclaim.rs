@@ -14,7 +14,7 @@ use crate::io::Lane;
 use crate::map::Group;
 
 /// Bounds the time of one call of `advance`.
-const MAX_GROUPS_PER_CALL: usize = 16;
+pub const MAX_GROUPS_PER_CALL: usize = 16;
 
 #[derive(Default)]
 pub struct Reclaimer {
@@ -22,8 +22,8 @@ pub struct Reclaimer {
 }
 
 /// Returns the addresses of the group's pages and blocks, or the pages that are needed to find them.
-/// The blocks of an unreadable page cannot be found, and stay allocated.
-fn list_addresses(
+/// The blocks of an unreadable page cannot be found, and are left to the `LeakCollector`.
+pub fn list_addresses(
     group: &Group,
     devices: &Devices,
     pins: &Pins,
@@ -62,7 +62,7 @@ impl Reclaimer {
             if self.pins.is_loading() || tree.freed.len() >= MAX_FREED_RANGES {
                 return;
             }
-            let Some((index, group)) = tree.maps[&id].get_first_group() else {
+            let Some((index, group)) = tree.maps[&id].find_next_group(0) else {
                 tree.remove_map(id);
                 // The checkpointer has run already, and must schedule the checkpoint that frees the blocks.
                 context.has_more_work = true;

@@ -420,6 +420,7 @@ pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>)
         gap_end: encode_position(*gap_end),
         has_lost_records: *has_lost_records,
         damage,
+        lost_blocks: Vec::new(),
         source_positions: encode_positions(source_positions),
         epoch_ends: encode_positions(&lineage.epoch_ends),
     }

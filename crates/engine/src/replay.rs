@@ -18,8 +18,9 @@ use crate::log::{FILE_NAMES, LogPosition};
 use crate::record::{Action, Bypass, DataSource, validate_record};
 use crate::{Store, StoreError};
 
-/// How far beyond the last intact frame the next one is searched for. It exceeds the largest frame.
-const MAX_HOLE_BYTES: u64 = (3 + MAX_DEPTH_FACTOR) << 20;
+/// How far beyond the last intact frame the next one is searched for after a clean stop. It exceeds the largest
+/// frame. After a crash the search covers both files, because damage can have any length.
+const CLEAN_SEARCH_BYTES: u64 = (3 + MAX_DEPTH_FACTOR) << 20;
 
 /// Exceeds the number of frames that an unreadable end of the log may hide, so that none of them is replayed
 /// after new ones.
@@ -105,6 +106,7 @@ impl RecoveredLog {
         let (mut read_error, mut is_end_unreadable) = (None, false);
         // After a clean stop the log has no frame.
         let may_have_frames = summary.durable_frame_end > summary.first_frame;
+        let search_bytes = if may_have_frames { u64::MAX } else { CLEAN_SEARCH_BYTES };
         for generation in [start.generation, start.generation + 1] {
             let file_index = (generation % 2) as usize;
             let mut reader = FrameReader::new(files[file_index].clone(), FrameKind::Log)?;
@@ -119,7 +121,7 @@ impl RecoveredLog {
             {
                 return Err(new_corrupt_error(&header, "it is newer than both copies of the catalog"));
             }
-            let (mut offset, mut search_end) = (0, MAX_HOLE_BYTES);
+            let (mut offset, mut search_end) = (0, search_bytes);
             // A bad sector elsewhere hides no frame.
             let is_file_used = generation == start.generation
                 || is_end_unreadable
@@ -143,7 +145,7 @@ impl RecoveredLog {
                 };
                 offset = frame.offsets.end;
                 (next_frame_offset, is_end_unreadable) = (Some(offset), false);
-                search_end = if frame.header.is_last { 0 } else { offset + MAX_HOLE_BYTES };
+                search_end = if frame.header.is_last { 0 } else { offset.saturating_add(search_bytes) };
                 frames.push(frame);
             }
         }

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
 use voldrain_storage::{Entry, Operation, Record, ReplicaState};
 use voldrain_types::{ReplicaId, SequenceNumber, Timestamp};
 
-use crate::changes::ChangeMap;
+use crate::changes::{Change, ChangeMap, Content};
 use crate::containers::Containers;
 use crate::format::{Address, count_regions, get_length, messages, push_range};
 use crate::map::{MapId, Owner};
@@ -28,6 +29,8 @@ pub struct Replica {
     pub health: Health,
     /// Why the replica is damaged for good.
     pub damage: Option<String>,
+    /// See `ReplicaStore::find_lost_blocks`.
+    pub lost_blocks: RangeSet<u64>,
     /// The sources of the tail's entries, apart from those that are intact in the log.
     pub tail_sources: BTreeMap<SequenceNumber, DataSource>,
     tail_reserved_block_count: u64,
@@ -62,6 +65,7 @@ impl Replica {
             state,
             health: Health::Usable,
             damage,
+            lost_blocks: RangeSet::new(),
             tail_sources,
             tail_reserved_block_count: 0,
             changes: ChangeMap::default(),
@@ -92,8 +96,10 @@ impl Replica {
                     self.tail_sources.insert(entry.position.sequence, source);
                 }
             }
-            (Record::Install { extents, source: copy_source, .. }, source) => {
+            (Record::Install { extents, source: copy_source, progress }, source) => {
                 source.list_install_changes(extents, copy_source.as_ref(), &mut |change| {
+                    // A copy into a gap may be older than the lost version.
+                    update_lost_blocks(&mut self.lost_blocks, &change, &source, progress.is_none());
                     self.changes.insert_change(change, freed)
                 });
             }
@@ -103,7 +109,10 @@ impl Replica {
             let source = self.tail_sources.remove(&entry.position.sequence).unwrap_or(DataSource::Logged);
             self.tail_reserved_block_count -=
                 count_reserved_blocks(&entry, matches!(source, DataSource::Bypassed(_)));
-            source.list_entry_changes(entry, &mut |change| self.changes.insert_change(change, freed));
+            source.list_entry_changes(entry, &mut |change| {
+                update_lost_blocks(&mut self.lost_blocks, &change, &source, true);
+                self.changes.insert_change(change, freed)
+            });
         });
         if matches!(record, Record::Truncate(_) | Record::Skip { .. }) {
             let first_dropped =
@@ -111,6 +120,22 @@ impl Replica {
             free_sources(self.tail_sources.split_off(&first_dropped), freed);
             self.recount_tail_reservation();
         }
+    }
+}
+
+/// `is_current` says that `change` has the latest version of its blocks.
+fn update_lost_blocks(
+    lost_blocks: &mut RangeSet<u64>,
+    change: &Change,
+    source: &DataSource,
+    is_current: bool,
+) {
+    match (&change.content, source) {
+        _ if change.blocks.is_empty() => {}
+        (Content::Corrupt, DataSource::Damaged(_)) => lost_blocks.insert(change.blocks.clone()),
+        (Content::Corrupt, _) => {}
+        _ if is_current && !lost_blocks.is_empty() => lost_blocks.remove(change.blocks.clone()),
+        _ => {}
     }
 }
 
@@ -257,7 +282,10 @@ impl Replicas {
             };
             Some(FrozenReplica {
                 map: replica.map,
-                state: encode_state(id, &replica.state, replica.damage.clone()),
+                state: messages::Replica {
+                    lost_blocks: replica.lost_blocks.iter().map(Into::into).collect(),
+                    ..encode_state(id, &replica.state, replica.damage.clone())
+                },
                 tail: replica.state.tail.iter().map(|entry| (entry.clone(), get_source(entry))).collect(),
             })
         };

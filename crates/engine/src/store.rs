@@ -6,8 +6,10 @@
 mod replica_store;
 
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use voldrain_disk_io::{Completion, DirectoryLock, IoQueue, Output, Request};
 use voldrain_storage::{LogIndex, Record, ReplicaState, ReplicaStore, StoreEvent, Urgency};
 use voldrain_types::{ReplicaId, SequenceNumber, Timestamp};
@@ -21,20 +23,28 @@ use crate::devices::Waiter;
 use crate::disk::StoreReport;
 use crate::format::messages::Summary;
 use crate::format::pages::PagePointer;
-use crate::format::{BLOCK_BYTES, GROUP_BLOCKS, REGION_BLOCKS, get_unit_blocks};
+use crate::format::{BLOCK_BYTES, EXTENT_BLOCKS, GROUP_BLOCKS, REGION_BLOCKS, get_unit_blocks};
 use crate::io::{Lane, Purpose};
 use crate::page_repair::PageRepairs;
 use crate::query::{Queries, QueryKind};
 use crate::read_retry::{IMMEDIATE_READ_ATTEMPTS, MAX_READ_ATTEMPTS};
 use crate::reclaim::Reclaimer;
 use crate::record::{Action, DataSource};
-use crate::replica::Health;
-use crate::{SpaceUsage, StoreStatistics};
+use crate::replica::{Health, Replica};
+use crate::{SpaceUsage, StoreConfig, StoreStatistics};
 
-enum Lifecycle {
+pub(crate) enum Lifecycle {
+    /// Release 0.2.0 wrote the store, and can still open it. It only reads until its first change, which a process
+    /// makes only once its disk is admitted.
+    Unconverted {
+        summary: Summary,
+        has_hole: bool,
+    },
     Running,
     Stopping,
-    Failed { reason: String },
+    Failed {
+        reason: String,
+    },
 }
 
 /// The replicas of one shard on one disk.
@@ -49,12 +59,14 @@ pub struct Store {
     /// Set while the recovery waits, because a part of the log is unreadable.
     pub(crate) unrecovered_summary: Option<Summary>,
     page_repairs: PageRepairs,
+    /// The pages that writeback has found corrupt in this run.
+    corrupt_pages: FxHashSet<PagePointer>,
     /// Every deletion is durable once the log frames below this number are.
     deletion_frame_end: u64,
     admission: Admission,
     queries: Queries,
     reclaimer: Reclaimer,
-    lifecycle: Lifecycle,
+    pub(crate) lifecycle: Lifecycle,
     last_index: LogIndex,
     /// A checkpoint follows once the records up to this index have left their queues.
     checkpoint_index: Option<LogIndex>,
@@ -76,6 +88,7 @@ impl Store {
             damage: Vec::new(),
             unrecovered_summary: None,
             page_repairs: PageRepairs::default(),
+            corrupt_pages: FxHashSet::default(),
             deletion_frame_end: 0,
             admission: Admission::default(),
             queries: Queries::default(),
@@ -123,8 +136,9 @@ impl Store {
             self.checkpointer.get_next_deadline(&self.context),
             self.is_copy_paced.then(|| self.get_budget_deadline()).flatten(),
         ];
-        // A failed store still reads.
-        let deadline = deadlines.into_iter().flatten().min().filter(|_| self.get_failure().is_none());
+        // A store that does not write still reads.
+        let is_writing = matches!(self.lifecycle, Lifecycle::Running | Lifecycle::Stopping);
+        let deadline = deadlines.into_iter().flatten().min().filter(|_| is_writing);
         let deadline = deadline
             .into_iter()
             .chain(devices.io.get_next_deadline())
@@ -139,7 +153,9 @@ impl Store {
         let is_stopping = match self.lifecycle {
             Lifecycle::Running => false,
             Lifecycle::Stopping => true,
-            Lifecycle::Failed { .. } => return self.queries.start_next_scan(context, &self.admission),
+            Lifecycle::Unconverted { .. } | Lifecycle::Failed { .. } => {
+                return self.queries.start_next_scan(context, &self.admission);
+            }
         };
         self.admission.writeback_progress = self.checkpointer.get_progress();
         let mut pressure = self.admission.advance(context);
@@ -161,9 +177,17 @@ impl Store {
         self.admission.writeback_progress = progress;
         if !is_stopping {
             self.reclaimer.advance(context);
+            self.checkpointer.leak_collector.advance(context);
             self.queries.start_next_scan(context, &self.admission);
         }
         pressure.space.block_count += self.checkpointer.required_block_count;
+        // Only a finished checkpoint frees space, so its frames come before the headroom.
+        if context.devices.io.has_delayed_frame()
+            && context.get_available_block_count() >= EXTENT_BLOCKS as i64
+        {
+            let devices = &mut context.devices;
+            devices.containers.return_spare_extent(&mut devices.io, &mut devices.allocator);
+        }
         let balance = context.get_space_balance(pressure.space);
         let devices = &mut context.devices;
         devices.containers.balance_space(
@@ -250,10 +274,10 @@ impl Store {
         mut attempt_count: u32,
         result: io::Result<Output>,
     ) -> io::Result<()> {
-        let mut is_needed = false;
+        let (mut is_needed, waiting_step) = (false, self.context.devices.find_waiting_step(pointer, lane));
         if result.is_err()
             && attempt_count >= IMMEDIATE_READ_ATTEMPTS
-            && let Some((kind, step_id)) = self.context.devices.find_waiting_step(pointer, lane)
+            && let Some((kind, step_id)) = waiting_step
         {
             let has_progress;
             (is_needed, has_progress) = self.request_page_repair(pointer, kind, step_id);
@@ -263,12 +287,19 @@ impl Store {
                 attempt_count = IMMEDIATE_READ_ATTEMPTS;
             }
         }
-        let context = &mut self.context;
-        let Some((loaded, waiters)) = context.devices.finish_page_read(pointer, lane, attempt_count, result)
+        let Some((loaded, waiters)) =
+            self.context.devices.finish_page_read(pointer, lane, attempt_count, result)
         else {
             return Ok(());
         };
+        if let Some((kind, step_id)) = waiting_step.filter(|_| loaded.is_corrupt()) {
+            self.record_lost_page(pointer, kind, step_id);
+        }
+        let context = &mut self.context;
         for waiter in waiters {
+            if loaded.is_missing() && matches!(waiter, Waiter::WritebackStep(_) | Waiter::Reclaim) {
+                self.checkpointer.leak_collector.request_collection();
+            }
             match waiter {
                 Waiter::Query(id) => self.queries.handle_page(context, &self.admission, id, &loaded),
                 Waiter::WritebackStep(id) => {
@@ -276,6 +307,7 @@ impl Store {
                     self.checkpointer.handle_page(id, &loaded)
                 }
                 Waiter::Reclaim => self.reclaimer.handle_page(&loaded),
+                Waiter::LeakCollector => self.checkpointer.leak_collector.handle_page(&loaded),
                 Waiter::Admission(replica) => self.admission.handle_page(replica, &loaded),
             }
         }
@@ -286,24 +318,45 @@ impl Store {
         }
     }
 
+    /// Returns the replica and the blocks of the page for which a step of writeback waits, unless it is deleted.
+    fn locate_page(&self, kind: PageKind, step_id: u64) -> Option<(ReplicaId, &Replica, Range<u64>)> {
+        let (map, block) = self.checkpointer.get_writeback()?.locate_step(&self.context, step_id);
+        let unit = if kind == PageKind::Group { GROUP_BLOCKS } else { REGION_BLOCKS };
+        self.list_replicas().into_iter().find_map(|id| {
+            let replica = self.context.replicas.get_replica(id).filter(|replica| replica.map == map)?;
+            Some((id, replica, get_unit_blocks(block / unit, unit)))
+        })
+    }
+
+    /// Asks for the blocks of a corrupt page, which writeback replaces without waiting for them.
+    fn record_lost_page(&mut self, pointer: PagePointer, kind: PageKind, step_id: u64) {
+        let Some((id, replica, blocks)) = self.locate_page(kind, step_id) else { return };
+        let (map, volume) = (replica.map, replica.state.volume);
+        // The writeback of the repair itself may load the page again.
+        if self.corrupt_pages.insert(pointer)
+            && let Some(replica) = self.context.replicas.get_replica_mut(id)
+        {
+            replica.lost_blocks.insert(blocks.clone());
+            self.checkpointer.add_lost_blocks(map, &blocks);
+            self.context.events.push_back(StoreEvent::BlocksUnreadable { replica: id, volume, blocks });
+        }
+    }
+
     /// Asks for the blocks of an unreadable page. Returns whether any is still missing, and whether any has
     /// arrived since the last call.
     fn request_page_repair(&mut self, pointer: PagePointer, kind: PageKind, step_id: u64) -> (bool, bool) {
-        let context = &mut self.context;
-        let Some(writeback) = self.checkpointer.get_writeback() else { return (true, false) };
-        let (map, block) = writeback.locate_step(context, step_id);
-        let find_owner = |id| {
-            let replica = context.replicas.get_replica(id).filter(|replica| replica.map == map)?;
-            Some((id, replica.state.volume))
+        let Some((replica, &Replica { state: ReplicaState { volume, .. }, .. }, blocks)) =
+            self.locate_page(kind, step_id)
+        else {
+            return (self.context.log.get_durable_frame_end() < self.deletion_frame_end, false);
         };
-        let Some((replica, volume)) = context.replicas.list_ids().into_iter().find_map(find_owner) else {
-            return (context.log.get_durable_frame_end() < self.deletion_frame_end, false);
-        };
-        let unit = if kind == PageKind::Group { GROUP_BLOCKS } else { REGION_BLOCKS };
-        let (blocks, has_progress) =
-            self.page_repairs.poll_repair(pointer, replica, get_unit_blocks(block / unit, unit));
+        let (blocks, has_progress) = self.page_repairs.poll_repair(pointer, replica, blocks);
         let is_needed = !blocks.is_empty();
-        context.events.extend(is_needed.then_some(StoreEvent::BlocksUnreadable { replica, volume, blocks }));
+        self.context.events.extend(is_needed.then_some(StoreEvent::BlocksUnreadable {
+            replica,
+            volume,
+            blocks,
+        }));
         (is_needed, has_progress)
     }
 
@@ -354,7 +407,7 @@ impl Store {
     pub fn get_failure(&self) -> Option<&str> {
         match &self.lifecycle {
             Lifecycle::Failed { reason } => Some(reason),
-            Lifecycle::Running | Lifecycle::Stopping => None,
+            Lifecycle::Unconverted { .. } | Lifecycle::Running | Lifecycle::Stopping => None,
         }
     }
 
@@ -363,7 +416,11 @@ impl Store {
         &self.damage
     }
 
+    /// Precedes each change. The first one of a store of release 0.2.0 blocks for the end of its recovery.
     fn generate_index(&mut self) -> LogIndex {
+        if let Lifecycle::Unconverted { summary, has_hole } = &self.lifecycle {
+            self.finish_recovery(summary.clone(), *has_hole);
+        }
         self.has_input = true;
         self.last_index.0 += 1;
         self.last_index
@@ -407,10 +464,18 @@ impl Store {
         self.checkpointer.request_checkpoint();
     }
 
+    /// Frees, in the background, the blocks that nothing refers to.
+    pub fn request_leak_collection(&mut self) {
+        self.has_input = true;
+        self.checkpointer.leak_collector.request_collection();
+    }
+
     /// Ends background work, and makes every submitted change durable and the log unnecessary.
     pub fn begin_shutdown(&mut self) {
         if self.get_failure().is_none() {
-            self.lifecycle = Lifecycle::Stopping;
+            if matches!(self.lifecycle, Lifecycle::Running) {
+                self.lifecycle = Lifecycle::Stopping;
+            }
             self.context.devices.io.probe = None;
             self.has_input = true;
             self.queries.cancel_queries(|_, kind| matches!(kind, QueryKind::Scan { .. }));
@@ -433,7 +498,7 @@ impl Store {
                 Lifecycle::Stopping => {
                     is_blocked || (self.checkpointer.is_idle() && self.context.log.is_idle())
                 }
-                Lifecycle::Failed { .. } => true,
+                Lifecycle::Unconverted { .. } | Lifecycle::Failed { .. } => true,
             }
     }
 
@@ -471,6 +536,16 @@ impl Store {
     pub fn get_replica_bytes(&self, replica: ReplicaId) -> Option<u64> {
         let map = self.context.replicas.get_replica(replica)?.map;
         Some(self.context.tree.maps[&map].get_block_count() * BLOCK_BYTES)
+    }
+
+    /// Applies the sizes of the caches and of the log in `config`, which may change while the store runs.
+    pub fn set_memory_limits(&mut self, config: &StoreConfig) {
+        let StoreConfig { max_log_bytes, cache_bytes, map_cache_bytes, .. } = *config;
+        let context = &mut self.context;
+        context.config = StoreConfig { max_log_bytes, cache_bytes, map_cache_bytes, ..context.config };
+        context.devices.cache.set_capacity(&context.config);
+        context.log.max_generation_bytes = context.config.get_max_generation_bytes();
+        self.has_input = true;
     }
 
     /// Empties the caches, so that the next reads go to the device.

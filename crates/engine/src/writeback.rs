@@ -269,7 +269,7 @@ fn apply_to_region(
             }
             addresses => {
                 context.tree.free_later(leaf.page.address..leaf.page.address + 1);
-                // Without a readable leaf, the other blocks of the region cannot be found and stay allocated.
+                // Without a readable leaf, the other blocks of the region are left to the `LeakCollector`.
                 context.tree.free_later(addresses.filter(|_| old_leaf.is_none()).unwrap_or_default());
             }
         }

@@ -244,8 +244,8 @@ impl NodeConfig {
         let disk_paths_file = flags.config_file.filter(|_| flags.disks.is_none());
         let disk_paths = DiskPaths::new(get_setting!(disks), &data_directory)?;
         let tls_directory = get_setting!(tls_dir);
-        let name =
-            get_setting!(name).map_or_else(|| get_default_name(&data_directory, tls_directory.as_deref()), Ok)?;
+        let name = get_setting!(name)
+            .map_or_else(|| get_default_name(&data_directory, tls_directory.as_deref()), Ok)?;
         let advertised_address = get_setting!(advertise_address);
         let controllers = get_setting!(controllers).unwrap_or_default();
         let max_log_size = get_setting!(max_log_size);

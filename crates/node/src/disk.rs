@@ -58,9 +58,17 @@ pub(crate) struct OpenStore {
     pub store: Store,
     pub queue: DiskQueue,
     pub disk: Arc<SharedDisk>,
+    pub config: DiskConfig,
 }
 
 impl DiskConfig {
+    /// Divides the node's memory among at least `disk_count` disks.
+    pub fn divide_among(&self, disk_count: usize) -> Self {
+        let disk_count = disk_count.max(self.disk_count);
+        let cache_bytes = self.cache_bytes / disk_count as u64 * self.disk_count as u64;
+        Self { cache_bytes, disk_count, ..self.clone() }
+    }
+
     pub fn build_store_config(&self, store_count: usize) -> StoreConfig {
         let (limits, defaults) = (ResourceLimits::get_current(), StoreConfig::default());
         let default_log_bytes = limits.get_memory_share(
@@ -94,11 +102,11 @@ pub(crate) fn open_stores(
     let store_config = config.build_store_config(paths.len());
     let stores = map_in_parallel(config.open_directories(paths)?, "open", |directory, ()| {
         let queue = DiskQueue::new(directory, config.backend)?;
-        Ok(OpenStore {
-            store: Store::open_or_create(directory.clone(), disk.scheduler.clone(), store_config.clone())?,
-            queue,
-            disk: disk.clone(),
-        })
+        let store = Store::open_or_create(directory.clone(), disk.scheduler.clone(), store_config.clone())?;
+        for damage in store.list_damage() {
+            tracing::warn!(path = %directory.get_path().display(), damage, "the store is damaged");
+        }
+        Ok(OpenStore { store, queue, disk: disk.clone(), config: config.clone() })
     })?;
     if let Some(OpenStore { queue, .. }) = stores.first() {
         match queue.get_ring_error() {

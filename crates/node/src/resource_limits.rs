@@ -13,6 +13,8 @@ const MIN_SHARD_MEMORY_BYTES: u64 = 512 << 20;
 const CONTROL_THREAD_COUNT: u64 = 5;
 /// A store has two pools of disk I/O threads, and the workers of its io_uring.
 const POOLS_PER_STORE: u64 = 3;
+/// The thread that submits to its io_uring.
+const FIXED_THREADS_PER_STORE: u64 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ResourceLimits {
@@ -71,15 +73,18 @@ impl ResourceLimits {
 
     /// Returns how many shards fit, which is at least 1.
     pub fn get_max_shard_count(&self) -> usize {
-        let by_threads = self.thread_count.saturating_sub(CONTROL_THREAD_COUNT) / (1 + 2 * POOLS_PER_STORE);
+        let by_threads = self.thread_count.saturating_sub(CONTROL_THREAD_COUNT)
+            / (1 + FIXED_THREADS_PER_STORE + 2 * POOLS_PER_STORE);
         by_threads.min(self.memory_bytes / MIN_SHARD_MEMORY_BYTES).max(1) as usize
     }
 
     /// Returns how many threads each pool of `shard_count` shards on `disk_count` disks may have, or fails if that is none.
     pub fn get_pool_size(&self, shard_count: u16, disk_count: usize) -> anyhow::Result<usize> {
         let (limit, shard_count) = (self.thread_count, u64::from(shard_count));
-        let pool_count = shard_count * disk_count as u64 * POOLS_PER_STORE;
-        let min_count = CONTROL_THREAD_COUNT + shard_count + pool_count;
+        let store_count = shard_count * disk_count as u64;
+        let pool_count = store_count * POOLS_PER_STORE;
+        let min_count =
+            CONTROL_THREAD_COUNT + shard_count + store_count * FIXED_THREADS_PER_STORE + pool_count;
         anyhow::ensure!(
             limit >= min_count,
             "the cgroup's pids.max is {limit}, and {shard_count} shards need {min_count} threads: raise it"
@@ -113,7 +118,7 @@ mod tests {
         let small = ResourceLimits { memory_bytes: 512 * MIB, thread_count: 16 };
         assert_eq!((small.get_max_shard_count(), small.get_memory_share(1, MIB, 1024 * MIB)), (1, 64 * MIB));
         assert_eq!(small.get_pool_size(1, 1).unwrap(), 3);
-        assert!(small.get_pool_size(4, 1).unwrap_err().to_string().contains("4 shards need 21 threads"));
+        assert!(small.get_pool_size(4, 1).unwrap_err().to_string().contains("4 shards need 25 threads"));
         let large = ResourceLimits { memory_bytes: 64 << 30, thread_count: u64::MAX };
         assert!(large.get_max_shard_count() >= 8 && large.get_pool_size(64, 1).unwrap() >= 64);
         assert_eq!(large.get_memory_share(8, MIB, 640 * MIB), 640 * MIB);

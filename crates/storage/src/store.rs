@@ -58,7 +58,8 @@ pub enum StoreEvent {
         result: ScanResult,
     },
     /// Writeback waits until these blocks are installed from another replica, because it cannot read their
-    /// map. The event repeats, and the store fails if no copy arrives.
+    /// map. The event repeats, and the store fails if no copy arrives. If their map is corrupt instead, it comes
+    /// once, and they are among `find_lost_blocks`.
     BlocksUnreadable {
         replica: ReplicaId,
         volume: VolumeId,
@@ -117,6 +118,10 @@ pub trait ReplicaStore {
     /// Whether the replica has failed because its own blocks are missing, outdated or unusable, while the
     /// store could hold a new replica. After any other failure, such as a failed flush, its data is intact.
     fn is_damaged(&self, replica: ReplicaId) -> bool;
+
+    /// Returns the first blocks from `first_block` on that the store knows to be corrupt, although nothing has read
+    /// them. That lasts across restarts, until they are written or installed by a repair.
+    fn find_lost_blocks(&self, replica: ReplicaId, first_block: u64) -> Option<Range<u64>>;
 
     /// Creates an empty replica.
     fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId);

@@ -93,6 +93,10 @@ impl<S: ReplicaStore> ReplicaStore for StoreSet<S> {
         self.get_store(replica).is_damaged(replica)
     }
 
+    fn find_lost_blocks(&self, replica: ReplicaId, first_block: u64) -> Option<Range<u64>> {
+        self.get_store(replica).find_lost_blocks(replica, first_block)
+    }
+
     fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId) {
         self.open_replica(replica, volume, DiskKey::DataDirectory);
     }

@@ -22,6 +22,7 @@ pub struct RealDirectory {
     descriptor: std::fs::File,
     is_direct: bool,
     is_tmpfs: bool,
+    is_btrfs: bool,
 }
 
 impl RealDirectory {
@@ -36,9 +37,10 @@ impl RealDirectory {
         create_directory(&path).map_err(add_context("create", path.display()))?;
         let descriptor = std::fs::File::open(&path).map_err(add_context("open", path.display()))?;
         // tmpfs has no device, and refuses `O_DIRECT` before Linux 6.6.
-        let is_tmpfs = rustix::fs::fstatfs(&descriptor)?.f_type == libc::TMPFS_MAGIC;
+        let file_system = rustix::fs::fstatfs(&descriptor)?.f_type;
+        let (is_tmpfs, is_btrfs) = (file_system == libc::TMPFS_MAGIC, file_system == libc::BTRFS_SUPER_MAGIC);
         disable_copy_on_write(&descriptor);
-        Ok(Arc::new(Self { path, descriptor, is_direct: is_direct && !is_tmpfs, is_tmpfs }))
+        Ok(Arc::new(Self { path, descriptor, is_direct: is_direct && !is_tmpfs, is_tmpfs, is_btrfs }))
     }
 
     pub fn get_path(&self) -> &Path {
@@ -135,6 +137,8 @@ impl Directory for RealDirectory {
             name: name.to_owned(),
             path,
             is_direct: self.is_direct,
+            has_writeback: !self.is_direct && !self.is_tmpfs,
+            is_btrfs: self.is_btrfs,
         }))
     }
 
@@ -159,6 +163,10 @@ impl Directory for RealDirectory {
             total_bytes: status.f_blocks * status.f_frsize,
             available_bytes: status.f_bavail * status.f_frsize,
         })
+    }
+
+    fn can_free_single_blocks(&self) -> bool {
+        !self.is_btrfs
     }
 
     fn generate_salt(&self) -> u64 {

@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::ops::Range;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
@@ -17,6 +17,8 @@ use crate::{ALIGNMENT, File};
 
 /// The most buffers in one system call, `UIO_MAXIOV`.
 pub(super) const MAX_PART_COUNT: usize = 1024;
+/// btrfs frees the space of one `fallocate` call only once all of it is a hole.
+const BTRFS_ALLOCATION_BYTES: u64 = 1 << 20;
 
 #[derive(Debug)]
 pub(super) struct RealFile {
@@ -24,26 +26,34 @@ pub(super) struct RealFile {
     pub name: String,
     pub path: PathBuf,
     pub is_direct: bool,
+    /// Whether the kernel writes its pages back later, and reports a failure to whichever sync comes next.
+    pub has_writeback: bool,
+    pub is_btrfs: bool,
+}
+
+fn write_all_at(
+    file: &std::fs::File,
+    data: &[Bytes],
+    mut offset: u64,
+    flags: ReadWriteFlags,
+) -> io::Result<()> {
+    assert_aligned(offset, data.iter().map(|part| &part[..]));
+    let mut slices: SmallVec<[_; 4]> =
+        data.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+    let mut slices = &mut slices[..];
+    while !slices.is_empty() {
+        let parts = &slices[..slices.len().min(MAX_PART_COUNT)];
+        let length = retry_on_intr(|| rustix::io::pwritev2(file, parts, offset, flags))?;
+        if length == 0 {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        IoSlice::advance_slices(&mut slices, length);
+        offset += length as u64;
+    }
+    Ok(())
 }
 
 impl RealFile {
-    fn write_all_at(&self, data: &[Bytes], mut offset: u64, flags: ReadWriteFlags) -> io::Result<()> {
-        assert_aligned(offset, data.iter().map(|part| &part[..]));
-        let mut slices: SmallVec<[_; 4]> =
-            data.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
-        let mut slices = &mut slices[..];
-        while !slices.is_empty() {
-            let parts = &slices[..slices.len().min(MAX_PART_COUNT)];
-            let length = retry_on_intr(|| rustix::io::pwritev2(&self.file, parts, offset, flags))?;
-            if length == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
-            }
-            IoSlice::advance_slices(&mut slices, length);
-            offset += length as u64;
-        }
-        Ok(())
-    }
-
     fn change_allocation(&self, flags: FallocateFlags, range: Range<u64>) -> rustix::io::Result<()> {
         if range.is_empty() {
             return Ok(());
@@ -86,22 +96,36 @@ impl File for RealFile {
     }
 
     fn write_at(&self, data: &[Bytes], offset: u64) -> io::Result<()> {
-        self.write_all_at(data, offset, ReadWriteFlags::empty())
+        write_all_at(&self.file, data, offset, ReadWriteFlags::empty())
             .map_err(add_context("write", self.path.display()))
     }
 
     fn write_durably_at(&self, data: &[Bytes], offset: u64) -> io::Result<()> {
-        self.write_all_at(data, offset, ReadWriteFlags::DSYNC)
-            .map_err(add_context("write", self.path.display()))
+        let write_through = |file: &std::fs::File| write_all_at(file, data, offset, ReadWriteFlags::DSYNC);
+        // Linux reports a writeback error once for each open file. With a file of its own, this write cannot
+        // consume the error that a flush or another write must see.
+        let result = if self.has_writeback {
+            let path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
+            std::fs::File::options().write(true).open(path).and_then(|file| write_through(&file))
+        } else {
+            write_through(&self.file)
+        };
+        result.map_err(add_context("write", self.path.display()))
     }
 
     fn flush(&self) -> io::Result<()> {
         self.file.sync_data().map_err(add_context("flush", self.path.display()))
     }
 
-    fn allocate(&self, range: Range<u64>) -> io::Result<()> {
-        self.change_allocation(FallocateFlags::empty(), range)
-            .map_err(add_context("allocate space in", self.path.display()))
+    fn allocate(&self, mut range: Range<u64>) -> io::Result<()> {
+        let unit_bytes = if self.is_btrfs { BTRFS_ALLOCATION_BYTES } else { u64::MAX };
+        while !range.is_empty() {
+            let end = range.end.min((range.start + 1).next_multiple_of(unit_bytes));
+            self.change_allocation(FallocateFlags::empty(), range.start..end)
+                .map_err(add_context("allocate space in", self.path.display()))?;
+            range.start = end;
+        }
+        Ok(())
     }
 
     fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {

@@ -4,6 +4,7 @@ mod directory;
 mod file;
 mod queue;
 mod ring;
+mod submitter;
 mod workers;
 
 pub use directory::{RealDirectory, disable_copy_on_write};

@@ -137,11 +137,7 @@ impl IoQueue for DiskQueue {
 
     fn submit(&mut self) {
         match &mut self.transfers {
-            Transfers::Ring(ring) => {
-                if !ring.submit() {
-                    self.workers.signal_event();
-                }
-            }
+            Transfers::Ring(ring) => ring.submit(),
             Transfers::Threads { .. } => {}
             Transfers::Inline { requests, completions } => {
                 completions.extend(requests.drain(..).map(Request::execute))

@@ -10,12 +10,15 @@ use std::any::Any;
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::Arc;
 
 use io_uring::types::{Fd, FsyncFlags};
 use io_uring::{IoUring, Probe, opcode, squeue};
+use rustix::event::{PollFd, PollFlags};
 use slab::Slab;
 
 use super::file::{MAX_PART_COUNT, RealFile};
+use super::submitter::Submitter;
 use crate::buffer::assert_aligned;
 use crate::error::add_context;
 use crate::{Completion, FileHandle, Operation, Output, Priority, Request};
@@ -66,7 +69,8 @@ pub(super) enum RingEvent {
 }
 
 pub(super) struct Ring {
-    ring: IoUring,
+    ring: Arc<IoUring>,
+    submitter: Submitter,
     durable_write_method: DurableWriteMethod,
     active: Slab<ActiveRequest>,
     waiting_foreground: VecDeque<Request>,
@@ -96,7 +100,10 @@ impl Ring {
             let _ = ring.submitter().register_iowq_max_workers(&mut [thread_count as u32, 1]);
         }
         ring.submit()?;
+        let ring = Arc::new(ring);
         Ok(Self {
+            // SAFETY: this type uses only the completion queue.
+            submitter: unsafe { Submitter::start(ring.clone()) }?,
             ring,
             durable_write_method,
             active: Slab::new(),
@@ -109,6 +116,8 @@ impl Ring {
         let is_valid_length = |length| (1..=MAX_TRANSFER_BYTES).contains(&length);
         match operation {
             Operation::Read { buffer, .. } => is_valid_length(buffer.len()),
+            // See `RealFile::write_durably_at`.
+            Operation::WriteDurably { file, .. } if get_real_file(file).has_writeback => false,
             Operation::Write { data, .. } | Operation::WriteDurably { data, .. } => {
                 data.len() <= MAX_PART_COUNT && is_valid_length(data.iter().map(|part| part.len()).sum())
             }
@@ -129,29 +138,23 @@ impl Ring {
         }
     }
 
-    /// Returns false if the kernel was short of resources, so that the caller must call again.
-    pub fn submit(&mut self) -> bool {
+    /// Starts waiting requests. It never blocks.
+    pub fn submit(&mut self) {
+        let mut entries = Vec::new();
         while self.active.len() < MAX_ACTIVE_COUNT
             && let Some(request) =
                 self.waiting_foreground.pop_front().or_else(|| self.waiting_background.pop_front())
         {
-            self.add_entries(request);
+            self.add_entries(request, &mut entries);
         }
-        if !self.ring.submission().is_empty() {
-            self.enter_kernel(0);
-        }
-        self.ring.submission().is_empty()
-    }
-
-    fn enter_kernel(&mut self, min_completion_count: usize) {
-        if let Err(error) = self.ring.submit_and_wait(min_completion_count) {
-            let is_temporary =
-                matches!(error.raw_os_error(), Some(libc::EINTR | libc::EAGAIN | libc::EBUSY | libc::ENOMEM));
-            assert!(is_temporary, "io_uring_enter failed: {error}");
+        if !entries.is_empty() {
+            // SAFETY: the buffers and vectors are on the heap, and `self.active` keeps them and the descriptor
+            // valid and unused until the last completion entry. `drop` waits for that too.
+            unsafe { self.submitter.submit(entries) }
         }
     }
 
-    fn add_entries(&mut self, mut request: Request) {
+    fn add_entries(&mut self, mut request: Request, batch: &mut Vec<squeue::Entry>) {
         let index = self.active.vacant_key() as u64;
         let get_descriptor = |file| Fd(get_real_file(file).file.as_raw_fd());
         let create_flush = |file| opcode::Fsync::new(get_descriptor(file)).flags(FsyncFlags::DATASYNC);
@@ -204,15 +207,13 @@ impl Ring {
             remaining_entry_count,
             status: Status::Succeeding,
         });
-        // SAFETY: the buffers and vectors are on the heap, and `self.active` keeps them and the descriptor
-        // valid and unused until the last completion entry. `drop` waits for that too.
-        unsafe { self.ring.submission().push_multiple(entries) }
-            .expect("each active request has two entries");
+        batch.extend_from_slice(entries);
     }
 
     pub fn poll_event(&mut self) -> Option<RingEvent> {
         loop {
-            let entry = self.ring.completion().next()?;
+            // SAFETY: only this function uses the completion queue, and `self` is borrowed mutably.
+            let entry = unsafe { self.ring.completion_shared() }.next()?;
             let index = (entry.user_data() & !LINKED_FLUSH_BIT) as usize;
             let active = &mut self.active[index];
             let expected_result = if entry.user_data() & LINKED_FLUSH_BIT == 0 { active.length } else { 0 };
@@ -267,7 +268,8 @@ impl Drop for Ring {
         }
         let guard = LeakGuard(self);
         while !guard.0.active.is_empty() {
-            guard.0.enter_kernel(1);
+            // After an error, such as `EINTR`, the loop looks again.
+            _ = rustix::event::poll(&mut [PollFd::new(&guard.0.ring, PollFlags::IN)], None);
             while guard.0.poll_event().is_some() {}
         }
     }

@@ -122,10 +122,6 @@ impl Workers {
         self.outbox.event.as_fd()
     }
 
-    pub fn signal_event(&self) {
-        self.outbox.signal_event();
-    }
-
     pub fn reset_event(&self) {
         // It fails only if the event was not signalled.
         let _ = rustix::io::read(&self.outbox.event, &mut [0; 8]);

@@ -160,6 +160,10 @@ impl Directory for MemoryDirectory {
         })
     }
 
+    fn can_free_single_blocks(&self) -> bool {
+        true
+    }
+
     fn generate_salt(&self) -> u64 {
         self.0.disk.0.lock().random.random()
     }
@@ -183,7 +187,10 @@ impl MemoryFile {
         let state = &mut *self.location.lock_state()?;
         let access = self.describe_access(kind, change.get_range());
         let fault = state.begin_access(&access)?;
-        let required_bytes = state.inodes[&self.inode_number].current.get_required_bytes(&change);
+        let required_bytes = match &change {
+            Change::Allocate(range) if state.reserves_whole_allocations => range.end - range.start,
+            change => state.inodes[&self.inode_number].current.get_required_bytes(change),
+        };
         if required_bytes > 0 && access.range.end > MAX_FILE_BYTES {
             return Err(create_error(&access, libc::EFBIG));
         }

@@ -101,6 +101,7 @@ impl MemoryDisk {
             boot_count: 0,
             capacity_bytes: None,
             is_full: false,
+            reserves_whole_allocations: false,
             is_hung: false,
             should_fail_next_flush: false,
             remaining_operation_count: None,
@@ -164,6 +165,11 @@ impl MemoryDisk {
     /// While `is_full`, whatever needs new space fails with `ENOSPC`, as if another program took it all.
     pub fn set_full(&self, is_full: bool) {
         self.0.lock().is_full = is_full;
+    }
+
+    /// Makes an allocation need free space also for the parts of its range that have space, as on XFS.
+    pub fn reserve_whole_allocations(&self) {
+        self.0.lock().reserves_whole_allocations = true;
     }
 
     /// While `is_hung`, no queued request makes progress. Blocking calls are not affected.

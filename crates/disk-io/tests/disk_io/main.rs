@@ -1,6 +1,7 @@
 mod backends;
 mod buffers;
 mod crash_model;
+mod loop_devices;
 
 use bytes::Bytes;
 use voldrain_disk_io::{ALIGNMENT, Buffer, IoQueue, Operation, Output, Priority, Request};

@@ -105,21 +105,27 @@ pub struct FrameReader {
     pub length: u64,
     buffer_offset: u64,
     buffer: Bytes,
+    /// The end of the last read-ahead that failed. A disk can take seconds for each attempt at a bad sector.
+    failed_read_end: u64,
 }
 
 impl FrameReader {
     pub fn new(file: FileHandle, kind: FrameKind) -> io::Result<Self> {
         let length = file.get_length()? / BLOCK_BYTES * BLOCK_BYTES;
-        Ok(Self { file, kind, length, buffer_offset: 0, buffer: Bytes::new() })
+        Ok(Self { file, kind, length, buffer_offset: 0, buffer: Bytes::new(), failed_read_end: 0 })
     }
 
     fn read_range(&mut self, offset: u64, length: u64) -> io::Result<Bytes> {
         if offset < self.buffer_offset || offset + length > self.buffer_offset + self.buffer.len() as u64 {
             // Most files are opened only for their first header.
-            let read_ahead = if self.buffer.is_empty() { 0 } else { READ_AHEAD_BYTES };
+            let read_ahead =
+                if self.buffer.is_empty() || offset < self.failed_read_end { 0 } else { READ_AHEAD_BYTES };
             let read_length = length.max(read_ahead.min(self.length.saturating_sub(offset))) as usize;
             // The retries omit the read-ahead, which may cover a bad sector that nothing needs.
             let result = self.file.read_bytes(offset, read_length);
+            if result.is_err() {
+                self.failed_read_end = self.failed_read_end.max(offset + read_length as u64);
+            }
             let result = result.or_else(|_| retry_read(|| self.file.read_bytes(offset, length as usize)));
             self.buffer = result?;
             self.buffer_offset = offset;

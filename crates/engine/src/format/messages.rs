@@ -207,6 +207,8 @@ pub struct Replica {
     pub epoch_ends: Vec<Position>,
     #[prost(message, repeated, tag = "12")]
     pub source_positions: Vec<Position>,
+    #[prost(message, repeated, tag = "13")]
+    pub lost_blocks: Vec<Span>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -307,6 +309,9 @@ pub struct Summary {
     /// Addresses that the extent entries show as used, but that nothing in this checkpoint refers to.
     #[prost(message, repeated, tag = "6")]
     pub unreferenced: Vec<Span>,
+    /// Further such addresses may exist, because a page or a container was lost.
+    #[prost(bool, tag = "7")]
+    pub may_have_leaks: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

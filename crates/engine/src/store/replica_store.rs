@@ -28,6 +28,13 @@ impl ReplicaStore for Store {
         self.context.replicas.get_replica(replica).is_some_and(|replica| replica.health == Health::Damaged)
     }
 
+    fn find_lost_blocks(&self, replica: ReplicaId, first_block: u64) -> Option<Range<u64>> {
+        let lost_blocks = &self.context.replicas.get_replica(replica)?.lost_blocks;
+        let blocks =
+            lost_blocks.overlapping(first_block..u64::MAX).next().filter(|_| first_block < u64::MAX)?;
+        Some(blocks.start.max(first_block)..blocks.end)
+    }
+
     fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId) {
         if self.context.replicas.get_replica(replica).is_none() {
             let index = self.generate_index();
@@ -109,8 +116,8 @@ impl ReplicaStore for Store {
 
     fn set_probe_rate(&mut self, _: DiskKey, iops: u32) {
         let (file, size_bytes) = self.context.log.get_permanent_prefix();
-        self.context.devices.io.probe =
-            DiskProbe::new(file, size_bytes, iops).filter(|_| matches!(self.lifecycle, Lifecycle::Running));
+        let is_running = matches!(self.lifecycle, Lifecycle::Unconverted { .. } | Lifecycle::Running);
+        self.context.devices.io.probe = DiskProbe::new(file, size_bytes, iops).filter(|_| is_running);
     }
 
     fn is_waiting_for_space(&self, replica: ReplicaId) -> bool {
@@ -123,16 +130,13 @@ impl ReplicaStore for Store {
 
     fn discard_unreadable_log(&mut self, _: DiskKey) {
         let Some(summary) = self.unrecovered_summary.take() else { return };
-        self.lifecycle = Lifecycle::Running;
         for id in self.list_replicas() {
             let replica = self.context.replicas.get_replica_mut(id);
             replica.into_iter().filter(|replica| replica.health == Health::Failed).for_each(|replica| {
                 replica.health = Health::Usable;
             });
         }
-        if let Err(error) = self.finish_recovery(summary, true) {
-            self.fail_store(error.to_string());
-        }
+        self.finish_recovery(summary, true);
     }
 
     fn poll_event(&mut self) -> Option<StoreEvent> {

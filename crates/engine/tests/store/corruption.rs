@@ -1,5 +1,9 @@
 //! Damaged files never yield wrong data, and cost as little as possible.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::time::Duration;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use voldrain_disk_io::{AccessKind, Fault, MemoryDisk, OpenMode};
@@ -422,6 +426,101 @@ fn corrupt_log_frame_costs_only_its_own_write() {
     assert_eq!(state.gaps, [Gap { blocks: ALL_BLOCKS, after: SequenceNumber(1) }]);
     assert_eq!((state.gap_end.sequence.0, state.committed.sequence.0), (2, 3));
     assert_eq!(read_blocks(&mut store, REPLICA, 2..3), Ok(build_data(3, 1)));
+}
+
+#[test]
+fn frames_after_a_long_damaged_range_of_the_log_are_found() {
+    let (disk, mut store) = create_store_with(1, StoreConfig::default());
+    for index in 0..100 {
+        commit_operation(&mut store, REPLICA, build_write(index * 32, 32, index + 1));
+        store.run_requests();
+    }
+    drop(store);
+    (MIB..10 * MIB).step_by(4096).for_each(|offset| overwrite_file(&disk, "journal-0", offset, &[0; 4096]));
+    let mut store = try_open_with(&disk, StoreConfig::default()).unwrap();
+    let state = store.get_state(REPLICA).unwrap();
+    assert!(state.has_lost_records, "the damage passed as the end of the log");
+    assert_eq!(state.committed.sequence.0, 100);
+    assert_eq!(read_blocks(&mut store, REPLICA, 99 * 32..100 * 32), Ok(build_data(100, 32)));
+}
+
+#[test]
+fn store_without_a_catalog_file_starts_on_a_full_disk_and_rewrites_it_later() {
+    for name in CATALOG_FILES {
+        let disk = create_logged_disk(1, 20);
+        remove_file(&disk, name);
+        disk.set_full(true);
+        let (mut store, mut now) = (open_store(&disk), Default::default());
+        run_for(&mut store, &mut now, Duration::from_secs(30));
+        assert_eq!(store.get_failure(), None, "without {name}");
+        check_complete_replay(&mut store, 20);
+        let crashed_disk = disk.clone_disk();
+        crashed_disk.lose_power();
+        check_complete_replay(&mut open_store(&crashed_disk), 20);
+
+        disk.set_full(false);
+        commit_write(&mut store, REPLICA, 20, 21);
+        run_for(&mut store, &mut now, Duration::from_secs(30));
+        assert_eq!(store.get_statistics().dirty_bytes, 0);
+        check_complete_replay(&mut reopen_after_power_loss(&disk, store), 21);
+    }
+}
+
+#[test]
+fn bad_sector_anywhere_in_one_copy_of_the_catalog_prevents_no_start() {
+    let crashed_disk = create_logged_disk(1, 20);
+    for (name, block) in CATALOG_FILES.into_iter().flat_map(|name| (0..8).map(move |block| (name, block))) {
+        println!("block {block} of {name} is unreadable");
+        let disk = crashed_disk.clone_disk();
+        disk.set_bad_sector(name, block * 4096);
+        let mut store = open_store(&disk);
+        assert_eq!(store.get_failure(), None);
+        check_complete_replay(&mut store, 20);
+        write_checkpoint(&mut store);
+        check_complete_replay(&mut reopen_after_power_loss(&disk, store), 20);
+    }
+}
+
+#[test]
+fn unreadable_frame_is_not_overwritten_if_the_other_copy_is_damaged_too() {
+    let disk = create_logged_disk(1, 20);
+    (0..3).for_each(|_| drop(open_store(&disk)));
+    // Each start has added a frame, so later ones follow these.
+    overwrite_file(&disk, "catalog-b-1", 4096, &[0; 4096]);
+    disk.set_bad_sector("catalog-a-1", 4096);
+    assert!(matches!(try_open_store(&disk), Err(StoreError::Unreadable(_))));
+    disk.clear_fault_rule();
+    check_complete_replay(&mut open_store(&disk), 20);
+}
+
+#[test]
+fn unfinished_checkpoint_in_an_unreadable_sector_never_takes_effect() {
+    // The first write of copy b that fails selects the frame that only copy a has.
+    for write_count in 0..6 {
+        let disk = create_logged_disk(1, 20);
+        let mut store = open_store(&disk);
+        let (remaining_count, offset) = (AtomicI64::new(write_count), Arc::new(AtomicU64::new(0)));
+        let failed_offset = offset.clone();
+        disk.set_fault_rule(move |access| {
+            let is_failing = access.path == "catalog-b-1"
+                && access.kind == AccessKind::Write
+                && remaining_count.fetch_sub(1, Ordering::Relaxed) == 0;
+            is_failing
+                .then(|| failed_offset.store(access.range.start, Ordering::Relaxed))
+                .map(|()| Fault::Fail)
+        });
+        write_checkpoint(&mut store);
+        drop(store);
+        let offset = offset.load(Ordering::Relaxed);
+        disk.clear_fault_rule();
+        overwrite_file(&disk, "catalog-b-1", offset, &[0; 4096]);
+        if offset > 0 {
+            disk.set_bad_sector("catalog-a-1", offset);
+        }
+        let store = open_store(&disk);
+        disk.clear_fault_rule();
+        check_complete_replay(&mut reopen_after_power_loss(&disk, store), 20);
+    }
 }
 
 /// Returns the number of corrupt blocks among those of `create_logged_disk`, which must not be wrong.

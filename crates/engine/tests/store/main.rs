@@ -3,6 +3,7 @@
 mod behaviour;
 mod bypass;
 mod corruption;
+mod lost_blocks;
 mod model;
 mod read_errors;
 mod real_files;

@@ -104,6 +104,47 @@ fn lost_overwrite_of_a_block_with_its_own_checksum_is_corrupt() {
 }
 
 #[test]
+#[should_panic(expected = "another block passed the checksum")]
+fn misplaced_block_with_its_own_checksum_is_corrupt_if_release_0_2_0_wrote_the_original() {
+    let (disk, mut store) = create_store(1);
+    let block = build_checksummed_block(1);
+    commit_operation(&mut store, REPLICA, Operation::Write { first_block: 0, data: block.repeat(4).into() });
+    run_until_idle(&mut store);
+    drop(store);
+    // The third frame has the checksums of the bypassed write. They become those of 0.2.0.
+    let mut frame = disk.open_root().read_file("journal-0").unwrap()[2 * BLOCK_SIZE..3 * BLOCK_SIZE].to_vec();
+    let hash = (twox_hash::XxHash3_64::oneshot(&block) as u32).to_le_bytes();
+    let offset = frame.windows(4).position(|window| window == hash).unwrap();
+    frame[offset..offset + 4].copy_from_slice(&crc_fast::crc32_iscsi(&block).to_le_bytes());
+    let descriptor_end = 64 + u32::from_le_bytes(frame[40..44].try_into().unwrap()) as usize;
+    for (offset, covered) in [(48, 64..descriptor_end), (56, 0..56)] {
+        let checksum = crc_fast::crc64_nvme(&frame[covered]);
+        frame[offset..offset + 8].copy_from_slice(&checksum.to_le_bytes());
+    }
+    overwrite_file(&disk, "journal-0", 2 * BLOCK_SIZE as u64, &frame);
+    let mut store = open_store(&disk);
+    write_checkpoint(&mut store);
+    let location = store.locate_block(REPLICA, 0).unwrap().data;
+    overwrite_file(&disk, &location.file_name, location.offset, &build_checksummed_block(2));
+    assert!(read_blocks(&mut store, REPLICA, 0..1) == Err(vec![0]), "another block passed the checksum");
+}
+
+#[test]
+#[should_panic(expected = "one unreadable leaf has failed the other replica")]
+fn leaf_that_can_be_neither_read_nor_copied_fails_only_its_replica() {
+    let (disk, mut store) = create_store_with(1, StoreConfig::default());
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    write_checksummed_region(&mut store, REPLICA, 1);
+    let leaf = store.locate_block(REPLICA, 0).unwrap().leaf;
+    store.evict_caches();
+    disk.set_bad_sector(&leaf.file_name, leaf.offset);
+    commit_write(&mut store, REPLICA, 0, 2);
+    let events = run_for(&mut store, &mut Timestamp::default(), Duration::from_secs(60));
+    let failed_replicas = list_failed_replicas(&events);
+    assert!(!failed_replicas.contains(&OTHER_REPLICA), "one unreadable leaf has failed the other replica");
+}
+
+#[test]
 fn verification_reads_cached_pages_from_the_disk() {
     for is_leaf in [false, true] {
         let (disk, mut store) =
@@ -200,8 +241,13 @@ fn older_sweep_never_replaces_a_catalog_copy_that_becomes_unreadable() {
         commit_write(&mut store, REPLICA, 0, pattern);
         run_until_idle(&mut store);
         if pattern == 6 {
-            // The last sweep reaches only copy a.
+            // The last sweep reaches only copy a. A failed write may change its sectors, so they are restored.
+            let files =
+                ["catalog-b-0", "catalog-b-1"].map(|name| (name, disk.open_root().read_file(name).unwrap()));
             disk.set_fault_rule(|access| access.path.starts_with("catalog-b").then_some(Fault::Fail));
+            write_checkpoint(&mut store);
+            disk.clear_fault_rule();
+            files.iter().for_each(|(name, contents)| disk.open_root().replace_file(name, contents).unwrap());
         }
         write_checkpoint(&mut store);
     }

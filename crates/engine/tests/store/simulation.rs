@@ -438,6 +438,22 @@ fn store_matches_the_model_across_crashes() {
 }
 
 #[test]
+fn leak_collection_amid_changes_and_crashes_frees_no_block_in_use() {
+    run_seeds(100, |seed| {
+        let mut simulation = Simulation::new(seed, None);
+        for _ in 0..4 {
+            for _ in 0..30 {
+                simulation.store.request_leak_collection();
+                (0..300).for_each(|_| simulation.run_step());
+            }
+            simulation.crash_store();
+            simulation.recover_store();
+        }
+        simulation.delete_replicas();
+    });
+}
+
+#[test]
 fn transient_and_lasting_errors_of_any_access_lose_nothing() {
     use AccessKind::{Allocate, Flush, FlushWrite, Read, Write};
     run_seeds(100, |seed| {

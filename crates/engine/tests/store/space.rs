@@ -261,6 +261,104 @@ fn discard_of_scattered_blocks_on_a_full_disk_fits_in_the_catalog() {
     assert_deletion_frees_all_space(store, Timestamp::ZERO);
 }
 
+#[test]
+fn discard_whose_blocks_do_not_merge_fits_in_the_catalog_of_a_full_disk() {
+    let (disk, mut store) = create_store_with(1, StoreConfig::default());
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    let block_count = 400 * 256;
+    // The two replicas alternate in every extent, and the blocks of a region lie in different extents.
+    assert!(write_sequentially(&mut store, OTHER_REPLICA, 800, 7));
+    for first_block in (0..2 * block_count).step_by(2) {
+        commit_operation(&mut store, OTHER_REPLICA, Operation::Zero { first_block, block_count: 1 });
+        if first_block % 512 == 0 {
+            run_until_idle(&mut store);
+        }
+    }
+    write_checkpoint(&mut store);
+    for block in 0..block_count {
+        commit_write(&mut store, REPLICA, block, 8);
+        if block % 32 == 0 {
+            run_until_idle(&mut store);
+        }
+    }
+    write_checkpoint(&mut store);
+    let used_bytes = store.get_statistics().space.used_bytes;
+    disk.set_full(true);
+    let written_bytes = disk.get_counts().written_bytes;
+    for first_block in (1..block_count).step_by(256) {
+        commit_operation(&mut store, REPLICA, Operation::Zero { first_block, block_count: 254 });
+    }
+    write_checkpoint(&mut store);
+    assert!(
+        store.get_statistics().space.used_bytes < used_bytes - 390 * MIB,
+        "the checkpoint waits for space"
+    );
+    // The leaves take 1.6 MiB. The address of each freed block would add 2 MiB.
+    assert!(disk.get_counts().written_bytes - written_bytes < 5 * MIB / 2);
+    drop(store);
+    disk.lose_power();
+    let mut store = try_open_with(&disk, StoreConfig::default()).unwrap();
+    assert_eq!(read_blocks(&mut store, REPLICA, 255..257), Ok(build_data(8, 2)));
+    assert_deletion_frees_all_space(store, Timestamp::ZERO);
+}
+
+#[test]
+fn space_that_was_allocated_after_the_last_checkpoint_serves_the_log_after_a_crash_on_a_full_xfs() {
+    let (disk, mut store) = create_store_with(1, StoreConfig::default());
+    disk.reserve_whole_allocations();
+    assert!(write_sequentially(&mut store, REPLICA, 4, 7));
+    write_checkpoint(&mut store);
+    assert!((0..160).all(|index| commit_durably(&mut store, REPLICA, build_write(1024 + index * 32, 32, 8))));
+    drop(store);
+    disk.lose_power();
+    disk.set_capacity(Some(disk.get_allocated_bytes("")));
+    let mut store = try_open_with(&disk, StoreConfig::default()).unwrap();
+    // Another store takes whatever this one has left.
+    disk.set_full(true);
+    write_checkpoint(&mut store);
+    assert_eq!(store.get_statistics().dirty_bytes, 0, "the checkpoint waits for space");
+    assert!(commit_durably(&mut store, REPLICA, build_write(0, 1, 9)));
+    assert_eq!(read_blocks(&mut store, REPLICA, 1024..1056), Ok(build_data(8, 32)));
+    assert_deletion_frees_all_space(store, Timestamp::ZERO);
+}
+
+#[test]
+fn catalog_that_finds_the_disk_full_gets_space_from_the_headroom() {
+    let (disk, mut store) = create_store_with(1, build_config());
+    assert!(write_sequentially(&mut store, REPLICA, 16, 7));
+    stop_store(store);
+    ["catalog-a-0", "catalog-a-1"].iter().for_each(|name| disk.open_root().remove_file(name).unwrap());
+    disk.set_capacity(Some(disk.get_allocated_bytes("")));
+    assert_deletion_frees_all_space(try_open_with(&disk, build_config()).unwrap(), Timestamp::ZERO);
+}
+
+#[test]
+fn extents_with_holes_return_to_the_file_system_once_they_are_unused() {
+    // A third replica keeps the free blocks below the fraction at which punching starts.
+    for kept_mib in [0, 400] {
+        let (disk, mut store) = create_store_with(1, build_config());
+        let (kept_replica, mut now) = (ReplicaId(3), Timestamp::ZERO);
+        store.create_replica(OTHER_REPLICA, VolumeId(2));
+        for first_block in (0..64 * 256).step_by(64) {
+            for replica in [REPLICA, OTHER_REPLICA] {
+                assert!(commit_durably(&mut store, replica, build_write(first_block, 64, 7)));
+            }
+        }
+        store.delete_replica(REPLICA);
+        run_for(&mut store, &mut now, Duration::from_secs(60));
+        assert!(disk.get_allocated_bytes("container") < 90 * MIB);
+        if kept_mib > 0 {
+            store.create_replica(kept_replica, VolumeId(3));
+            assert!(write_sequentially(&mut store, kept_replica, kept_mib, 8));
+        }
+        store.delete_replica(OTHER_REPLICA);
+        run_for(&mut store, &mut now, Duration::from_secs(60));
+        // The headroom is at most 1.5 sixteenths.
+        let allocated_mib = disk.get_allocated_bytes("container") / MIB;
+        assert!(allocated_mib <= kept_mib * 9 / 8, "{allocated_mib} MiB remain beside {kept_mib} MiB");
+    }
+}
+
 /// Two stores on one disk of 311 MiB. The first has 264 MiB, of which 48 are freed in runs of 64 KiB. That is too
 /// few to return to the file system before it is full.
 struct FragmentedDisk {

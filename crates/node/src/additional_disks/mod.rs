@@ -18,6 +18,7 @@ use self::worker::{OpenedDisk, Worker, WorkerCommand};
 use crate::data_directory::{InventoryWriter, NodeLayout, SavedInventory};
 use crate::disk::{DiskConfig, SharedDisk};
 use crate::disk_space::FileSystemUsage;
+use crate::resource_limits::ResourceLimits;
 use crate::shard::{ShardMessage, ShardSet};
 
 /// How long the node's start waits for a disk. One that opens later joins then.
@@ -100,6 +101,12 @@ impl AdditionalDisks {
     /// Follows the `disks` setting. A disk that has left it stays in use until the cluster gives it up.
     pub fn set_paths(&mut self, paths: &[PathBuf]) -> Result<()> {
         self.paths.retain(|path, state| paths.contains(path) || state.attached.is_some());
+        // If the threads do not fit at all, the error of the disk that lacks one says so.
+        if let Ok(size) =
+            ResourceLimits::get_current().get_pool_size(self.layout.shard_count, paths.len() + 1)
+        {
+            voldrain_disk_io::limit_pool_size(size);
+        }
         for path in paths {
             if !self.paths.contains_key(path) {
                 let (layout, config, events) =

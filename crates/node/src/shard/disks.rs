@@ -27,7 +27,7 @@ pub(super) struct ShardDisk {
 
 impl ShardDisk {
     pub fn new(key: DiskKey, store: OpenStore, registry: &mio::Registry) -> io::Result<(Self, Store)> {
-        let OpenStore { store, queue, disk } = store;
+        let OpenStore { store, queue, disk, .. } = store;
         let shard_disk = Self {
             key,
             disk,
@@ -69,10 +69,15 @@ impl ShardDisk {
 
 impl Shard {
     pub fn add_disk(&mut self, id: DiskId, store: OpenStore) -> io::Result<()> {
+        let config = store.config.divide_among(self.disks.len() + 1);
         let (disk, mut store) = ShardDisk::new(DiskKey::Additional(id), store, &self.registry)?;
         store.set_time(self.now);
         self.disks.push(disk);
         self.core.replicator.add_disk(self.now, id, store);
+        // The disk may have been listed after the start, when the others had already taken all the memory.
+        let limits = config.build_store_config(self.shards.get_shard_count().into());
+        let stores = self.core.replicator.get_store_mut().iter_stores_mut();
+        stores.for_each(|(_, store)| store.set_memory_limits(&limits));
         Ok(())
     }
 

@@ -154,6 +154,24 @@ async fn disk_of_release_0_1_0_is_unchanged_without_fallocate_or_without_a_contr
 }
 
 #[tokio::test]
+async fn store_of_release_0_2_0_is_unchanged_until_its_disk_is_admitted() {
+    let workspace = unpack_fixture(&get_fixture_directory().join("cluster-0.2.0.tar.gz")).await;
+    let read_store = || {
+        let entries = workspace.get_path("cluster/node-1/data/shard-0").read_dir().unwrap();
+        let paths = entries.map(|entry| entry.unwrap().path());
+        std::collections::BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
+    };
+    let count_starts = || workspace.read_file("cluster/node-1/log").matches("node started").count();
+    let (original, start_count) = (read_store(), count_starts());
+    workspace.open_cluster().spawn(&["node-1"]).unwrap();
+    wait_until("the node has opened its store", async || count_starts() > start_count).await;
+    workspace.run_ok("cluster stop --dir cluster node-1").await;
+    assert!(read_store() == original, "the store has changed");
+    check_cluster(&workspace).await;
+    assert!(read_store() != original);
+}
+
+#[tokio::test]
 async fn empty_mount_point_at_the_first_start_after_the_upgrade_is_refused() {
     let workspace = unpack_fixture(&get_fixture_directory().join("cluster-8422b84.tar.gz")).await;
     let (mount_point, disk) = (workspace.get_path("cluster/node-1/data"), workspace.get_path("disk"));

@@ -12,6 +12,7 @@ use zerocopy::FromBytes;
 
 use super::Replica;
 use super::layout::*;
+use crate::read_retry::retry_read;
 
 /// The groups whose metadata is read at once.
 const WINDOW_GROUP_COUNT: usize = 16;
@@ -229,7 +230,7 @@ impl<'a> ReplicaReader<'a> {
         // One bad sector fails a whole read, so its pages are retried one by one.
         let mut unreadable_count = 0;
         for (page, offset) in pages.iter_mut().zip(offsets).filter(|(page, _)| page.is_none()) {
-            match file.read_bytes(offset, BLOCK_SIZE) {
+            match retry_read(|| file.read_bytes(offset, BLOCK_SIZE)) {
                 Ok(data) => *page = Some(data),
                 Err(_) if unreadable_count < MAX_UNREADABLE_PAGE_COUNT && file.read_bytes(0, 1).is_ok() => {
                     unreadable_count += 1;

@@ -99,7 +99,10 @@ impl InventoryFiles {
         let [(older_name, _), (newer_name, newest)] = copies;
         self.names = [older_name, newer_name];
         if let Some(error) = read_error {
-            ensure!(newest.is_some(), "{error:#}; repair the disk, or remove that file to give up its records");
+            ensure!(
+                newest.is_some(),
+                "{error:#}; repair the disk, or remove that file to give up its records"
+            );
             tracing::warn!(error = format!("{error:#}"), "ignoring a copy of the inventory");
         }
         let Some((inventory, save_count)) = newest else { return version_1::load_inventory(&self.directory) };

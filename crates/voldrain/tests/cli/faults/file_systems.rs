@@ -221,6 +221,30 @@ async fn privileged_full_btrfs_takes_overwrites_and_discards() {
 
 #[tokio::test]
 #[ignore = "needs root"]
+async fn privileged_btrfs_regains_the_space_of_a_volume_that_was_written_beside_another() {
+    let (workspace, disk) = start_node("btrfs", "").await;
+    let mut hosts = Vec::new();
+    // The first and the last share a shard.
+    for index in 0..5 {
+        hosts.push(
+            create_volume(&workspace, &format!("v{index}"), if index % 4 == 0 { 192 } else { 1 }).await,
+        );
+    }
+    for index in 0..192 {
+        write_bytes(&hosts[0], index * MIB, MIB, 1).await;
+        write_bytes(&hosts[4], index * MIB, MIB, 2).await;
+    }
+    // btrfs counts freed space once its transaction is committed.
+    let script = format!("sync -f {0}; df -m --output=avail {0} | tail -1", disk.mount_point);
+    let measure_free_mib = || run_script(&script).parse::<u64>().unwrap();
+    let free_mib = measure_free_mib();
+    hosts[0].volume.deallocate(0, 192 * MIB).await.unwrap();
+    wait_until("the space returns", async || measure_free_mib() > free_mib + 96).await;
+    check_bytes(&hosts[4], 192, 2).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
 async fn privileged_disk_that_freezes_and_fails_is_replaced_online_and_costs_no_other_replica() {
     let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 3")).await;
     let disk = LoopDisk::new(&workspace, "xfs");

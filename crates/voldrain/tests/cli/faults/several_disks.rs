@@ -234,9 +234,10 @@ async fn copy_that_was_refused_beside_its_original_stays_refused_without_it() {
     let copied_tokens = read_tokens(&copy);
     set_disks(&fixture.workspace, "node-0", &["a", "copy"]);
     wait_for_disk(&fixture.workspace, "node-0", "copy", "refused").await;
-    wait_until("the original has only a token that the copy lacks", async || {
-        matches!(&read_tokens(&original)[..], [token] if !copied_tokens.contains(token))
-    })
+    wait_until(
+        "the original has only a token that the copy lacks",
+        async || matches!(&read_tokens(&original)[..], [token] if !copied_tokens.contains(token)),
+    )
     .await;
     fixture.host.write(0..300).await;
     assert!(!fixture.workspace.read_file("cluster/node-0/log").contains("closing a disk"));
@@ -388,4 +389,35 @@ async fn growth_beside_a_missing_disk_names_that_disk() {
     fixture.control("start", "node-2").await;
     wait_for_disk(&fixture.workspace, "node-2", "b", "working").await;
     fixture.workspace.run("grow v --size 32MiB").await.expect_error("mount the recorded disk");
+}
+
+#[tokio::test]
+async fn disks_that_are_added_while_the_node_runs_share_its_cache() {
+    const MIB: u64 = 1 << 20;
+    let settings = ["shards=1", "capacity=128MiB", "cache_size=128MiB", "max_log_size=32MiB"];
+    let workspace =
+        Workspace::with_cluster(&format!("--nodes 1 --node-setting {}", settings.join(" --node-setting ")))
+            .await;
+    add_disks(&workspace, &["node-0"], &["a", "b", "c"]).await;
+    workspace.run_ok("create volume v --size 80MiB --replicas 1").await;
+    let host = TestHost::connect(&workspace, HOST_NQN).await;
+    let offsets = (0..80 * MIB).step_by(MIB as usize);
+    for offset in offsets.clone() {
+        host.volume.write(offset, vec![1; MIB as usize].into()).await.unwrap();
+    }
+    // The volume fits in the whole cache, and not in a quarter of it and the log.
+    let read_bytes = async || {
+        for offset in offsets.clone() {
+            host.volume.read(offset, MIB as usize).await.unwrap();
+        }
+        let daemons = workspace.get_json("cluster status --dir cluster").await;
+        let node = daemons.as_array().unwrap().iter().find(|daemon| daemon["name"] == "node-0").unwrap();
+        let counters = fs::read_to_string(format!("/proc/{}/io", node["pid"])).unwrap();
+        let get_counter =
+            |name| counters.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok());
+        // io_uring counts only in the second, and tmpfs only in the first.
+        ["rchar: ", "read_bytes: "].map(|name| get_counter(name).unwrap())
+    };
+    let (first, second) = (read_bytes().await, read_bytes().await);
+    assert!((0..2).any(|index| second[index] - first[index] > 8 * MIB), "the second pass was cached");
 }
