@@ -9,7 +9,7 @@ use voldrain_storage::{ReplicaStore, ScanMode};
 use voldrain_types::{Epoch, HostError, HostResponse, Member, NodeId, SequenceNumber, Timestamp, VolumeId};
 
 use crate::disk_monitor::DiskMonitors;
-use crate::flow::{Charge, Credits, Grants};
+use crate::flow::{Charge, Credits, Grants, Resource};
 use crate::health_meter::HealthMeter;
 use crate::links::Links;
 use crate::message::{Address, ScanRequest};
@@ -56,7 +56,7 @@ pub(crate) struct Context<S: ?Sized = dyn ReplicaStore> {
     pub local_requests: VecDeque<Request>,
     pub local_replies: VecDeque<Reply>,
     /// The volume and the credit of each read that the store has not finished, by its tag.
-    pub reads: FxHashMap<u64, (VolumeId, Charge)>,
+    pub reads: FxHashMap<u64, (VolumeId, Resource, Charge)>,
     /// Set during `Replicator::process_without_reads`.
     pub defers_reads: bool,
     /// Volumes whose reads start in the next `Replicator::process`.

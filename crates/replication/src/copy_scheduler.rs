@@ -3,6 +3,9 @@
 //! The receiver limits its own copies, so a returning node is not flooded by hundreds of sources. Enough are
 //! requested ahead to hide the sources' latency. Their replies wait here, and are installed one by one as the
 //! disk's budget allows, which follows the latency of host I/O.
+//!
+//! A disk that hangs, or on which a copy waits for space, is *stalled*. It gets no further copies, and those that it
+//! has count against no limit, so it neither delays the other disks nor fills the memory.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::num::NonZeroU64;
@@ -10,7 +13,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use voldrain_storage::{Extent, LogIndex, Urgency};
-use voldrain_types::{BLOCK_SIZE, ReplicaId, Timestamp, VolumeId};
+use voldrain_types::{BLOCK_SIZE, DiskKey, ReplicaId, Timestamp, VolumeId};
 
 use crate::catch_up::{get_copy_urgency, is_additional_replica};
 use crate::context::Context;
@@ -31,20 +34,26 @@ struct Limits {
     /// The copies that are installed and not durable, which a host write can queue behind.
     install_count: usize,
     copy_bytes: usize,
+    stalled_disks: Vec<DiskKey>,
 }
 
 impl Limits {
-    fn new(context: &Context) -> Self {
+    fn new(context: &Context, stalled_disks: Vec<DiskKey>) -> Self {
         let (copy_count, copy_bytes) = (context.config.copy_count, context.config.copy_bytes);
         if context.now < context.last_foreground_at + FOREGROUND_WINDOW {
             Self {
                 request_count: copy_count * 4,
                 install_count: copy_count.div_ceil(2),
                 copy_bytes: (copy_bytes / 4).max(BLOCK_SIZE),
+                stalled_disks,
             }
         } else {
-            Self { request_count: copy_count * 2, install_count: copy_count, copy_bytes }
+            Self { request_count: copy_count * 2, install_count: copy_count, copy_bytes, stalled_disks }
         }
+    }
+
+    fn is_stalled(&self, disk: DiskKey) -> bool {
+        self.stalled_disks.contains(&disk)
     }
 }
 
@@ -61,7 +70,7 @@ pub(crate) struct CopyScheduler {
     /// Volumes that may have something to copy. Repairs come first, then the fewest in-sync members, then the
     /// fewest copies in flight.
     queue: BTreeSet<(usize, usize, VolumeId)>,
-    requested_tags: Vec<u64>,
+    requested_tags: Vec<(u64, DiskKey)>,
     /// The urgent ones come first.
     received_copies: VecDeque<ReceivedCopy>,
     last_install_at: Timestamp,
@@ -99,13 +108,15 @@ impl CopyScheduler {
     }
 
     pub fn is_requested(&self, tag: u64) -> bool {
-        self.requested_tags.contains(&tag)
+        self.requested_tags.iter().any(|(requested, _)| *requested == tag)
     }
 
     /// Takes the reply to the request `tag`. `volume` is `None` if it has been removed since.
     pub fn handle_reply(&mut self, volume: Option<&Volume>, tag: u64, reply: Option<ScanReply>) {
         self.has_pending_event = true;
-        let Some(volume) = volume else { return self.requested_tags.retain(|requested| *requested != tag) };
+        let Some(volume) = volume else {
+            return self.requested_tags.retain(|(requested, _)| *requested != tag);
+        };
         let is_urgent = volume.catch_up.has_repairs()
             || reply.as_ref().is_none_or(|reply| reply.result.extents.is_empty());
         let copy = ReceivedCopy { volume: volume.record.id, tag, reply, is_urgent };
@@ -121,14 +132,14 @@ impl CopyScheduler {
         self.has_pending_event |= self.undurable_indexes.len() < previous_count;
     }
 
-    /// Frees the slots of copies that wait for a hung disk, so that the other disks catch up.
-    pub fn release_hung_installs(&mut self, context: &Context) {
-        let previous_count = self.undurable_indexes.len();
-        if context.disk_monitors.has_hung_disk() && context.store.list_disks().len() > 1 {
-            self.undurable_indexes
-                .retain(|(id, _)| !context.disk_monitors.is_hung(context.store.get_disk(*id)));
+    fn list_stalled_disks(&self, context: &Context) -> Vec<DiskKey> {
+        let Context { store, disk_monitors, .. } = context;
+        let waiting = self.undurable_indexes.iter().filter(|(id, _)| store.is_waiting_for_space(*id));
+        let mut disks = Vec::from_iter(waiting.map(|(id, _)| store.get_disk(*id)));
+        if disk_monitors.has_hung_disk() {
+            disks.extend(store.list_disks().into_iter().filter(|disk| disk_monitors.is_hung(*disk)));
         }
-        self.has_pending_event |= self.undurable_indexes.len() < previous_count;
+        disks
     }
 
     /// Installs and requests copies as far as the limits allow. Returns the volumes whose catch-up state changed.
@@ -140,7 +151,7 @@ impl CopyScheduler {
         let mut changed_volumes = Vec::new();
         self.has_pending_event = false;
         if self.has_waiting_work() {
-            let limits = Limits::new(context);
+            let limits = Limits::new(context, self.list_stalled_disks(context));
             self.install_copies(context, volumes, &limits, &mut changed_volumes);
             self.request_copies(context, volumes, &limits, &mut changed_volumes);
         }
@@ -153,17 +164,18 @@ impl CopyScheduler {
         volumes: &FxHashMap<VolumeId, Volume>,
         limits: &Limits,
     ) -> Option<ReceivedCopy> {
-        let is_congested = |volume: &Volume| {
-            volume
-                .replica
-                .disk
-                .is_some_and(|disk| context.store.is_disk_congested(disk, get_urgency(context, volume)))
+        let installed_disks = self.undurable_indexes.iter().map(|(id, _)| context.store.get_disk(*id));
+        let install_count = installed_disks.filter(|disk| !limits.is_stalled(*disk)).count();
+        let is_overdue = context.now >= self.last_install_at + MAX_INSTALL_INTERVAL;
+        let must_wait = |volume: &Volume| {
+            volume.replica.disk.is_some_and(|disk| {
+                limits.is_stalled(disk)
+                    || (!is_overdue && context.store.is_disk_congested(disk, get_urgency(context, volume)))
+            })
         };
         let index = self.received_copies.iter().position(|copy| {
             copy.is_urgent
-                || (self.undurable_indexes.len() < limits.install_count
-                    && (context.now >= self.last_install_at + MAX_INSTALL_INTERVAL
-                        || !volumes.get(&copy.volume).is_some_and(is_congested)))
+                || (install_count < limits.install_count && !volumes.get(&copy.volume).is_some_and(must_wait))
         })?;
         self.received_copies.remove(index)
     }
@@ -176,7 +188,7 @@ impl CopyScheduler {
         changed_volumes: &mut Vec<VolumeId>,
     ) {
         while let Some(copy) = self.take_installable_copy(context, volumes, limits) {
-            self.requested_tags.retain(|requested| *requested != copy.tag);
+            self.requested_tags.retain(|(requested, _)| *requested != copy.tag);
             let Some(volume) = volumes.get_mut(&copy.volume) else { continue };
             if let Some((limit, reply)) = find_bandwidth_limit(context, volume).zip(copy.reply.as_ref()) {
                 let byte_count: usize = reply.result.extents.iter().map(Extent::get_data_length).sum();
@@ -210,7 +222,8 @@ impl CopyScheduler {
         changed_volumes: &mut Vec<VolumeId>,
     ) {
         let mut deferred_keys = Vec::new();
-        while self.requested_tags.len() < limits.request_count
+        while self.requested_tags.iter().filter(|(_, disk)| !limits.is_stalled(*disk)).count()
+            < limits.request_count
             && let Some(key @ (.., id)) = self.queue.pop_first()
         {
             let Some(volume) = volumes.get_mut(&id).filter(|volume| !volume.catch_up.is_blocked()) else {
@@ -222,7 +235,14 @@ impl CopyScheduler {
             // More requests would hold the slots of volumes that lack a replica.
             let is_at_depth_limit = (is_paced || get_urgency(context, volume) == Urgency::Deferrable)
                 && volume.catch_up.get_copy_count() > 0;
+            let disk = context.store.get_disk(volume.replica.id);
+            // A host read may wait for a repair, which needs no space to be read.
+            let can_repair = volume.catch_up.has_repairs()
+                && !context.disk_monitors.is_hung(disk)
+                && self.requested_tags.iter().filter(|(_, other)| *other == disk).count()
+                    < 2 * limits.request_count;
             if context.now < volume.catch_up.retry_at
+                || (limits.is_stalled(disk) && !can_repair)
                 || is_at_depth_limit
                 || (is_paced && context.now < self.next_paced_request_at)
             {
@@ -231,7 +251,7 @@ impl CopyScheduler {
             }
             match volume.catch_up.start_copy(context, &volume.record, &mut volume.replica, copy_bytes) {
                 Some(tag) => {
-                    self.requested_tags.push(tag);
+                    self.requested_tags.push((tag, disk));
                     self.enqueue(context, volume);
                 }
                 // Each reply queues the volume again.

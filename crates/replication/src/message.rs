@@ -159,6 +159,8 @@ pub enum SessionReply {
     },
     /// Load explains the latency of this replica, so it is not slow.
     Busy,
+    /// A reply is late, because the disk is full.
+    WaitingForSpace,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

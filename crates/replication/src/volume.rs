@@ -11,7 +11,6 @@ use voldrain_types::{
 
 use crate::catch_up::{CatchUp, is_repair_scan};
 use crate::context::Context;
-use crate::flow::Resource;
 use crate::message::{Revocation, ScanReply};
 use crate::replica::Replica;
 use crate::target::{Target, TargetEnv};
@@ -22,6 +21,8 @@ pub(crate) struct Volume {
     pub record: Arc<VolumeRecord>,
     pub replica: Replica,
     pub catch_up: CatchUp,
+    /// The blocks that the store has lost, from this one on, are not queued for repair yet.
+    pub next_lost_block: Option<u64>,
     /// For a replica whose disk arrives later. It exceeds the epoch of an unconfirmed record.
     pub startup_fence: Epoch,
     /// Kept when stopped, until the record has a newer epoch, so that it never starts twice (I1).
@@ -53,6 +54,7 @@ impl Volume {
             record,
             startup_fence: fence,
             catch_up: CatchUp::default(),
+            next_lost_block: Some(0),
             target: None,
             handoff_deadline: None,
             prepare_barrier: None,
@@ -75,7 +77,7 @@ impl Volume {
         if context.store.list_disks().contains(&member.disk) {
             self.shut_down(context, Revocation::StorageFailed);
             self.replica.reopen(context, member, &record, self.startup_fence, is_failed);
-            self.catch_up = CatchUp::default();
+            (self.catch_up, self.next_lost_block) = (CatchUp::default(), Some(0));
             self.apply_assignment(context, &Assignment { record, should_prepare: false });
         }
     }
@@ -204,8 +206,8 @@ impl Volume {
         self.replica.mark_failed();
         self.abort_verification(context);
         let volume = self.record.id;
-        for (_, (_, charge)) in context.reads.extract_if(|_, (reader, _)| *reader == volume) {
-            context.credits.release(Resource::LocalReads, charge, None);
+        for (_, (_, resource, charge)) in context.reads.extract_if(|_, (reader, ..)| *reader == volume) {
+            context.credits.release(resource, charge, None);
         }
         let scans: Vec<_> = context.served_scans.extract_if(.., |_, scan| scan.volume == volume).collect();
         for (_, scan) in scans {
@@ -286,8 +288,19 @@ impl Volume {
         }
     }
 
+    /// Leaves room in the queue for the repairs that reads wait for.
+    fn request_lost_blocks(&mut self, context: &Context) {
+        while let Some(first_block) = self.next_lost_block.filter(|_| self.catch_up.has_repair_capacity()) {
+            let blocks = context.store.find_lost_blocks(self.replica.id, first_block);
+            self.next_lost_block = blocks.as_ref().map(|blocks| blocks.end);
+            self.replica.has_status_change |=
+                blocks.is_some_and(|blocks| self.catch_up.request_repair(blocks));
+        }
+    }
+
     /// Acts on the events of this batch. Returns a deadline that cannot wait for the periodic tick.
     pub fn advance(&mut self, context: &mut Context) -> Option<Timestamp> {
+        self.request_lost_blocks(context);
         let deadline = self.with_target(context, |target, env| {
             target.advance(env);
             target.get_urgent_deadline(env)

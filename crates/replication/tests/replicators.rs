@@ -2,6 +2,8 @@
 
 #[path = "replicators/corrupt_blocks.rs"]
 mod corrupt_blocks;
+#[path = "replicators/disk_faults.rs"]
+mod disk_faults;
 #[path = "replicators/epochs.rs"]
 mod epochs;
 #[path = "replicators/flow_control.rs"]

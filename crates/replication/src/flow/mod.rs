@@ -3,7 +3,8 @@
 //! A target takes credit for each entry from the [`Window`] of every member that it waits for, and returns it
 //! when that member has the entry on disk. A read takes credit from the window of the local disk. So the queues
 //! that volumes share stay short, and the backlog of an overloaded volume stays in that volume's own queue.
-//! A member that stalls holds only the credit of its own link.
+//! Each disk has its own windows, so a member that stalls holds no credit of another disk. One that waits for
+//! space holds none at all.
 //!
 //! Volumes that wait for credit are served by the length of their wait and by their recent [`Usage`].
 
@@ -15,7 +16,7 @@ mod window;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use voldrain_types::{Timestamp, VolumeId};
+use voldrain_types::{DiskKey, Timestamp, VolumeId};
 
 use self::grants::MIN_GRANT_BYTES;
 pub(crate) use self::grants::{DEFAULT_GRANT_BYTES, Grants};
@@ -30,10 +31,10 @@ pub(crate) const CONTENTION_DURATION: Duration = Duration::from_millis(500);
 /// A queue that several volumes share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Resource {
-    /// The link to a peer's shard, and that shard's disk.
-    Link(LinkKey),
-    LocalWrites,
-    LocalReads,
+    /// The link to a peer's shard, and one of that shard's disks.
+    Link(LinkKey, DiskKey),
+    LocalWrites(DiskKey),
+    LocalReads(DiskKey),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -52,6 +53,14 @@ pub(crate) enum TurnOutcome {
     Blocked,
 }
 
+/// The windows of a link share its grant equally.
+#[derive(Default)]
+struct LinkGrant {
+    /// `None` until the peer has sent one.
+    byte_count: Option<usize>,
+    disks: Vec<DiskKey>,
+}
+
 /// The windows of one shard, and the volumes that wait for them.
 pub(crate) struct Credits {
     min_window_bytes: usize,
@@ -60,6 +69,7 @@ pub(crate) struct Credits {
     /// The bytes in flight to members that no target waits for.
     unawaited_bytes: usize,
     windows: FxHashMap<Resource, Window>,
+    links: FxHashMap<LinkKey, LinkGrant>,
     /// By `Direction`.
     waiting_volumes: [Vec<VolumeId>; 2],
     /// The least usage among the waiting volumes, or else that of the last heavy one, by `Direction`.
@@ -78,6 +88,7 @@ impl Credits {
             max_unawaited_bytes: config.buffer_bytes / 2,
             unawaited_bytes: 0,
             windows: FxHashMap::default(),
+            links: FxHashMap::default(),
             waiting_volumes: Default::default(),
             busy_usage: Default::default(),
             is_schedule_due: [false; 2],
@@ -86,8 +97,23 @@ impl Credits {
     }
 
     pub fn get_window(&mut self, resource: Resource) -> &mut Window {
-        let is_remote = matches!(resource, Resource::Link(_));
-        self.windows.entry(resource).or_insert_with(|| Window::new(self.min_window_bytes, is_remote))
+        if let Resource::Link(key, disk) = resource
+            && !self.windows.contains_key(&resource)
+        {
+            self.windows.insert(resource, Window::new(self.min_window_bytes, true));
+            self.links.entry(key).or_default().disks.push(disk);
+            self.divide_grant(key);
+        }
+        self.windows.entry(resource).or_insert_with(|| Window::new(self.min_window_bytes, false))
+    }
+
+    fn divide_grant(&mut self, key: LinkKey) {
+        let LinkGrant { byte_count, disks } = &self.links[&key];
+        for disk in disks {
+            let share_bytes = (byte_count.unwrap_or(DEFAULT_GRANT_BYTES) / disks.len()).max(MIN_GRANT_BYTES);
+            let window = self.windows.get_mut(&Resource::Link(key, *disk));
+            window.expect("each listed disk has a window").granted_bytes = Some(share_bytes);
+        }
     }
 
     /// Returns since when the resource has had work in flight without finishing any.
@@ -122,7 +148,7 @@ impl Credits {
             self.unawaited_bytes -= charge.cost_bytes;
         }
         self.get_window(resource).remove_charge(charge, finished_at);
-        self.request_schedule(if resource == Resource::LocalReads {
+        self.request_schedule(if matches!(resource, Resource::LocalReads(_)) {
             Direction::Read
         } else {
             Direction::Write
@@ -130,7 +156,8 @@ impl Credits {
     }
 
     pub fn set_grant(&mut self, key: LinkKey, byte_count: usize) {
-        self.get_window(Resource::Link(key)).granted_bytes = Some(byte_count.max(MIN_GRANT_BYTES));
+        self.links.entry(key).or_default().byte_count = Some(byte_count);
+        self.divide_grant(key);
         self.request_schedule(Direction::Write);
     }
 

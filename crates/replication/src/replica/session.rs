@@ -295,12 +295,17 @@ impl Replica {
         if context.now < oldest.queued_at + interval / 2 {
             session.write_count = write_count;
         } else if context.now >= session.last_working_notice + interval
-            && write_count > session.write_count
             && !context.disk_monitors.is_hung(disk)
-            && !context.store.is_waiting_for_space(self.id)
         {
-            (session.write_count, session.last_working_notice) = (write_count, context.now);
-            let body = SessionReply::Working { is_busy: context.disk_monitors.is_busy(disk, true) };
+            let body = if context.store.is_waiting_for_space(self.id) {
+                SessionReply::WaitingForSpace
+            } else if write_count > session.write_count {
+                session.write_count = write_count;
+                SessionReply::Working { is_busy: context.disk_monitors.is_busy(disk, true) }
+            } else {
+                return;
+            };
+            session.last_working_notice = context.now;
             context.send_reply(
                 session.connection,
                 Reply::Session { volume: self.volume, session: session.id, body },

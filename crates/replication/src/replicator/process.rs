@@ -9,7 +9,7 @@ use voldrain_types::{ReplicaId, Timestamp, VolumeId};
 
 use super::Replicator;
 use crate::context::Context;
-use crate::flow::{Direction, Resource};
+use crate::flow::Direction;
 use crate::link_silence::{INSPECTION_DELAY, LinkSilence};
 use crate::message::{Revocation, ScanReply};
 use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply};
@@ -137,8 +137,8 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                     self.handle_durable(replica, volume, index)
                 }
                 StoreEvent::ReadFinished { tag, result } => {
-                    if let Some((id, charge)) = self.context.reads.remove(&tag) {
-                        self.context.credits.release(Resource::LocalReads, charge, Some(self.context.now));
+                    if let Some((id, resource, charge)) = self.context.reads.remove(&tag) {
+                        self.context.credits.release(resource, charge, Some(self.context.now));
                         self.handle_read_result(id, tag, result);
                     }
                 }
@@ -161,7 +161,9 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                 StoreEvent::BlocksUnreadable { replica, volume, blocks } => {
                     self.with_volume(volume, |volume, _| {
                         if volume.replica.id == replica {
-                            volume.catch_up.request_repair(blocks);
+                            if !volume.catch_up.request_repair(blocks) {
+                                volume.next_lost_block = Some(0);
+                            }
                             volume.replica.has_status_change = true;
                         }
                     });
@@ -204,7 +206,6 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
     fn handle_tick(&mut self) {
         let (running_time, context) = (self.context.get_age(Timestamp::ZERO), &mut self.context);
         context.disk_monitors.update(&context.config, context.now, running_time, &context.store);
-        self.copy_scheduler.release_hung_installs(context);
         for id in std::mem::take(&mut self.ticking_volumes) {
             let Some(volume) = self.volumes.get_mut(&id) else { continue };
             volume.is_ticking = false;

@@ -140,7 +140,7 @@ impl Target {
         let awaited_members = self.members.iter().filter(|member| member.is_awaited());
         let shared_progress_at = match direction {
             _ if flow.waiting_since.is_none() => None,
-            Direction::Read => Some(get_progress_time(Resource::LocalReads)),
+            Direction::Read => Some(get_progress_time(env.get_read_resource())),
             Direction::Write => awaited_members
                 .map(|member| member.is_complete().then(|| get_progress_time(member.get_resource())))
                 .min()

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use voldrain_types::{
-    Backoff, DeltaCoverage, Epoch, FailureReason, LatencySummary, Member, MemberHealth, MemberKind,
+    Backoff, DeltaCoverage, DiskKey, Epoch, FailureReason, LatencySummary, Member, MemberHealth, MemberKind,
     MemberStatus, MembershipVersion, Position, SequenceNumber, Timestamp,
 };
 
@@ -49,6 +49,8 @@ pub(super) struct MemberState {
     epoch: Epoch,
     /// `None` for the replica on this node.
     pub link: Option<LinkKey>,
+    /// Whose window holds `charges`. It stays the same when `record` changes.
+    disk: DiskKey,
     pub state: SessionState,
     pub failure: Option<FailureReason>,
     /// The log that the member described, in this epoch, after its storage had failed.
@@ -64,6 +66,9 @@ pub(super) struct MemberState {
     sent: SequenceNumber,
     /// The credit of each entry that was sent and is not durable yet.
     charges: VecDeque<(SequenceNumber, Charge)>,
+    /// From its notice until all that it was sent is durable. Those entries hold no credit, so no more may follow
+    /// while it is awaited.
+    pub is_waiting_for_space: bool,
     /// It has made an entry of this session durable.
     has_durable_entry: bool,
     pub latency: LatencyMeter,
@@ -88,6 +93,7 @@ impl MemberState {
             record,
             epoch,
             link: None,
+            disk: record.disk,
             state: SessionState::Closed,
             failure: None,
             failed_log: None,
@@ -98,6 +104,7 @@ impl MemberState {
             sent_committed: SequenceNumber::default(),
             sent: SequenceNumber::default(),
             charges: VecDeque::new(),
+            is_waiting_for_space: false,
             has_durable_entry: false,
             latency: LatencyMeter::default(),
             progress_at: Timestamp::ZERO,
@@ -152,7 +159,7 @@ impl MemberState {
     }
 
     pub fn get_resource(&self) -> Resource {
-        self.link.map_or(Resource::LocalWrites, Resource::Link)
+        self.link.map_or(Resource::LocalWrites(self.disk), |key| Resource::Link(key, self.disk))
     }
 
     pub fn get_status(&self, committed: SequenceNumber, is_promotable: bool) -> MemberStatus {
@@ -238,6 +245,7 @@ impl MemberState {
             let stall_start = context.credits.get_stall_start(self.get_resource());
             self.has_durable_entry
                 && self.failure.is_none()
+                && !self.is_waiting_for_space
                 && stall_start.is_none_or(|start| context.get_age(start) <= context.config.member_timeout / 4)
         };
         self.is_awaited() || (class != Class::Light && is_responsive())
@@ -287,6 +295,20 @@ impl MemberState {
         self.charges.drain(..).for_each(|(_, charge)| context.credits.release(resource, charge, None));
     }
 
+    /// Leaves the window to other volumes, whose overwrites and discards need no space.
+    pub fn handle_space_wait(&mut self, context: &mut Context) {
+        self.is_waiting_for_space |= !self.charges.is_empty();
+        // The charges of a member that is not awaited limit how far it falls behind.
+        let resource = self.get_resource();
+        self.charges.retain(|(_, charge)| {
+            let is_kept = charge.class == Class::Unawaited;
+            if !is_kept {
+                context.credits.release(resource, *charge, None);
+            }
+            is_kept
+        });
+    }
+
     pub fn send_commit(&mut self, env: &mut TargetEnv, committed: SequenceNumber) {
         if self.is_streaming() && self.sent_committed < committed {
             self.sent_committed = committed;
@@ -319,7 +341,7 @@ impl MemberState {
         };
         self.send(env, request);
         let start = shared.unwrap_or(&log.committed).sequence;
-        self.sent = start;
+        (self.sent, self.is_waiting_for_space) = (start, false);
         self.sent_committed = SequenceNumber::default();
         self.abandon_charges(env.context);
         self.latency = LatencyMeter::default();
@@ -345,6 +367,7 @@ impl MemberState {
     pub fn handle_durable(&mut self, context: &mut Context, sequence: SequenceNumber) -> bool {
         let now = context.now;
         self.durable = sequence.min(self.sent);
+        self.is_waiting_for_space &= self.durable < self.sent;
         while let Some((_, charge)) = self.charges.pop_front_if(|(sent, _)| *sent <= sequence) {
             context.credits.release(self.get_resource(), charge, Some(now));
             self.has_durable_entry = true;

@@ -73,7 +73,7 @@ impl Target {
         };
         let now = env.context.now;
         let member = &mut self.members[index];
-        if !matches!(reply, SessionReply::Contended | SessionReply::Busy) {
+        if !matches!(reply, SessionReply::Contended | SessionReply::Busy | SessionReply::WaitingForSpace) {
             member.progress_at = now;
         }
         match reply {
@@ -84,6 +84,7 @@ impl Target {
                 return;
             }
             SessionReply::Busy => return member.is_late_without_load = false,
+            SessionReply::WaitingForSpace => return member.handle_space_wait(env.context),
             SessionReply::Durable(sequence) => {
                 self.has_status_change |= !member.record.role.is_required();
                 if member.handle_durable(env.context, sequence) {

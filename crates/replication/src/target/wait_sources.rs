@@ -82,7 +82,7 @@ impl Target {
 
     /// A full window is a queue as long as its requests finish.
     fn find_credit_source(&self, context: &Context, resource: Resource) -> WaitSource {
-        let node: NodeId = if let Resource::Link(key) = resource { key.node } else { context.node };
+        let node: NodeId = if let Resource::Link(key, _) = resource { key.node } else { context.node };
         let stall_start = context.credits.get_stall_start(resource);
         let member = self.members.iter().find(|member| member.record.node == node);
         match stall_start.filter(|start| context.get_age(*start) > MIN_WAIT).zip(member) {

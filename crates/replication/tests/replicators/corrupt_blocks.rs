@@ -69,6 +69,35 @@ fn reads_succeed_with_more_corrupt_ranges_than_the_repair_queue_holds() {
 }
 
 #[test]
+fn blocks_of_a_corrupt_leaf_that_writeback_replaces_are_repaired_without_a_read_also_after_a_restart() {
+    for has_restart in [false, true] {
+        let mut cluster = Cluster::start();
+        cluster.store_blocks(0..8);
+        let leaf = cluster.locate_block(1, 0).leaf;
+        (0..8).for_each(|index| cluster.disks[1].corrupt_bit(&leaf.file_name, leaf.offset + index, 0));
+        assert_eq!(cluster.run_request(build_write(BLOCK_SIZE)), Some(Ok(Bytes::new())));
+        cluster.run_for(2000 * MILLISECOND);
+        let store = cluster.replicators[1].get_store_mut();
+        store.request_checkpoint();
+        store.run_requests();
+        if has_restart {
+            cluster.replicators[1] =
+                start_replicator(1, build_config(), open_store(&cluster.disks[1].clone_disk()));
+            cluster.move_target(0, None);
+        }
+        cluster.run_for(2000 * MILLISECOND);
+        let store = cluster.replicators[1].get_store_mut();
+        store.start_read(0, ReplicaId(1), 1..8);
+        store.run_requests();
+        let expected = voldrain_storage::StoreEvent::ReadFinished { tag: 0, result: Ok(build_data(1..8)) };
+        assert!(
+            std::iter::from_fn(|| store.poll_event()).any(|event| event == expected),
+            "the blocks are corrupt"
+        );
+    }
+}
+
+#[test]
 fn read_succeeds_while_its_map_page_is_unreadable() {
     let mut cluster = Cluster::start();
     cluster.store_blocks(0..8);

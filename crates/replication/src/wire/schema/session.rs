@@ -44,6 +44,7 @@ define_schema! {
         6 => Failed(LogSummary),
         7 => Working { 1 => is_busy: bool, },
         8 => Busy,
+        90 => WaitingForSpace,
     }
 
     enum Revocation for message::Revocation {
