@@ -58,7 +58,8 @@ impl FoundDisks {
         let (Some((cluster, _)), Some(peer)) = (self.membership, &self.own_entry) else { return };
         let confirm_claim = |claim: &DiskClaim| {
             let disk = peer.disks.find_additional(DiskKey::Additional(claim.id));
-            let record = disk.filter(|disk| !disk.is_lost && claim.tokens.contains(&disk.identity.token))?.identity;
+            let record =
+                disk.filter(|disk| !disk.is_lost && claim.tokens.contains(&disk.identity.token))?.identity;
             Some(DiskClaim {
                 id: claim.id,
                 node_name: peer.name.clone(),

@@ -7,6 +7,8 @@ use crate::{AdditionalDisk, DiskGeneration, DiskKey, GenerationToken};
 
 /// Bounds `NodeDisks::superseded`. A disk that has left the list is unknown, and so still refused.
 const MAX_SUPERSEDED_COUNT: usize = 8;
+/// Bounds `NodeDisks::deleted`. A disk that has left the list joins as a new one, and its replicas are orphans.
+const MAX_DELETED_COUNT: usize = crate::MAX_ADDITIONAL_DISK_COUNT;
 /// Bounds the tokens of a disk whose starts reach no controller. The confirmed one is always kept.
 const MAX_TOKEN_COUNT: usize = 64;
 
@@ -74,6 +76,8 @@ pub struct NodeDisks {
     pub last_generation: DiskGeneration,
     /// The other fields describe the data directory. Each change of these raises `last_generation`.
     pub additional: Vec<AdditionalDisk>,
+    /// The lost disks that have left `additional`, oldest first.
+    pub deleted: Vec<AdditionalDisk>,
 }
 
 impl DiskClaim {
@@ -117,6 +121,13 @@ impl NodeDisks {
 
     pub fn find_additional(&self, key: DiskKey) -> Option<&AdditionalDisk> {
         self.additional.iter().find(|disk| disk.get_key() == key)
+    }
+
+    pub fn remove_additional(&mut self, key: DiskKey) {
+        let removed = self.additional.extract_if(.., |disk| disk.get_key() == key);
+        self.deleted.extend(removed.filter(|disk| disk.is_lost));
+        self.deleted.drain(..self.deleted.len().saturating_sub(MAX_DELETED_COUNT));
+        self.last_generation = self.last_generation.next();
     }
 
     /// Whether no disk has ever been recorded for the node.

@@ -46,6 +46,7 @@ pub(super) fn check_found_disk(
     match claim.origin {
         _ if disks.find_current(claim.id).is_some() => Err(Mismatch::Cloned),
         _ if disks.superseded.contains(&claim.id) => Err(Mismatch::Superseded),
+        _ if disks.deleted.iter().any(|disk| disk.identity.id == claim.id) => Err(Mismatch::Superseded),
         DiskOrigin::Joined { .. } if claim.node_name != node.record.name => {
             Err(Mismatch::OtherNode(claim.node_name.clone()))
         }
@@ -207,8 +208,7 @@ fn remove_unused_disks(cluster: &mut ClusterState, id: NodeId) {
     let unused = disks.iter().find(is_unused).filter(|_| cluster.index.unconfirmed_volumes.is_empty());
     let Some((key, path)) = unused.map(|disk| (disk.get_key(), disk.path.clone())) else { return };
     cluster.update_node(id, |record| {
-        record.disks.additional.retain(|disk| disk.get_key() != key);
-        record.disks.last_generation = record.disks.last_generation.next();
+        record.disks.remove_additional(key);
         record.evacuating_disks.remove(&key);
     });
     let has_several_disks = !cluster.nodes[&id].record.disks.additional.is_empty();

@@ -29,6 +29,13 @@ impl DiskAdmission {
         let (node_name, name) = (&node.record.name, &request.disk);
         let disk = find_disk(node, name).cloned();
         if disk.is_none() && name != api::DATA_DIRECTORY_NAME {
+            // Any other name may be a mistake for a disk that is still in use.
+            let is_named =
+                |disk: &AdditionalDisk| disk.path == *name || disk.identity.id.to_string() == *name;
+            if matches!(request.action, DiskAction::Delete) && node.record.disks.deleted.iter().any(is_named)
+            {
+                return Ok(());
+            }
             let paths = node.record.disks.additional.iter().map(|disk| disk.path.as_str());
             let paths = Vec::from_iter([api::DATA_DIRECTORY_NAME].into_iter().chain(paths)).join(", ");
             let message = format!("node {node_name} has no recorded disk {name}; its disks are {paths}");

@@ -70,6 +70,40 @@ fn additional_disk_joins_only_once_no_node_runs_an_older_release() {
 }
 
 #[test]
+fn deleted_disk_stays_deleted_after_its_path_has_left_the_list() {
+    let mut model = Model::new(3, 3);
+    model.nodes[0].disk_space = Some(Default::default());
+    let claim = build_empty_disk(0, 77);
+    let list_states = |model: &mut Model, claims: &[&DiskClaim]| {
+        let disks = Vec::from_iter(claims.iter().map(|claim| voldrain_types::FoundDisk {
+            path: "/a".into(),
+            claim: Some(DiskClaim::clone(claim)),
+            error: None,
+        }));
+        model.send_message(0, voldrain_types::control::NodeMessage::DisksFound { disks });
+        model.run_for(Duration::from_secs(2));
+        Vec::from_iter(model.get_node(0).disk_statuses.into_iter().skip(1).map(|status| status.state))
+    };
+    let delete_disk = |model: &mut Model, path: &str| {
+        let request =
+            api::DiskRequest { disk: path.into(), action: api::DiskAction::Delete, accept_data_loss: false };
+        model
+            .execute(Command::UpdateDisk { node: get_name(0), request })
+            .map(drop)
+            .map_err(|error| error.kind)
+    };
+    assert_eq!(list_states(&mut model, &[&claim]), [api::DiskState::Opening]);
+    assert_eq!(delete_disk(&mut model, "/a"), Ok(()));
+    assert_eq!(list_states(&mut model, &[]), []);
+    assert_eq!(list_states(&mut model, &[&claim]), [api::DiskState::Refused]);
+    assert_eq!(
+        (delete_disk(&mut model, "/a"), delete_disk(&mut model, "/b")),
+        (Ok(()), Err(ErrorKind::NotFound))
+    );
+    assert_eq!(list_states(&mut model, &[&build_empty_disk(0, 78)]), [api::DiskState::Opening]);
+}
+
+#[test]
 fn disk_is_admitted_after_starts_that_it_never_saw_confirmed_and_its_copies_are_not() {
     let mut model = Model::new(2, 2);
     assert_eq!(model.restart_with_disk(0, model.build_own_disk(0, 1, &[1, 2])), None);

@@ -10,6 +10,7 @@ define_schema! {
         3 => replacement_number: u64,
         4 => last_generation: u64,
         5 => additional: Vec<AdditionalDisk>,
+        90 => deleted: Vec<AdditionalDisk>,
     }
 
     message AdditionalDisk for voldrain_types::AdditionalDisk {

@@ -24,6 +24,7 @@ define_schema! {
         3 => replacement_number: u64,
         4 => last_generation: u64,
         5 => additional: Vec<AdditionalDisk>,
+        90 => deleted: Vec<AdditionalDisk>,
     }
 
     message AdditionalDisk for crate::AdditionalDisk {
