@@ -1,0 +1,11 @@
+# Punched space never returned on btrfs
+
+**Found** by a model that tested the storage part: `storage/btrfs-punch-leaks-space`.
+
+**Cause.** btrfs frees the space of one `fallocate` call only once all of it is a hole. The store allocated 32 MiB in a call, punched parts of that, and then allocated them a second time.
+
+**Fix.** On btrfs each call allocates one MiB, and only whole MiBs are punched. In the script, 473 of 640 discarded MiB return, and the store reuses the rest.
+
+**Cost.** On btrfs, the free blocks of partly used MiBs serve only their own shard. Containers that an earlier release allocated keep their large extents until the disk is replaced.
+
+**Test.** `privileged_btrfs_regains_the_space_of_a_volume_that_was_written_beside_another`.
