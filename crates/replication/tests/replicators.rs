@@ -97,7 +97,24 @@ fn build_config() -> ReplicationConfig {
     ReplicationConfig::new(RunId(1), 0, 1)
 }
 
-fn start_replicator(node: u32, config: ReplicationConfig, store: Store) -> Replicator<Store> {
+fn build_host_request(now: Timestamp, epoch: u64, volume: u64, operation: HostOperation) -> HostRequest {
+    HostRequest {
+        delay_cause: Default::default(),
+        tag: volume,
+        host: HostId(1),
+        volume: VolumeId(volume),
+        epoch: Epoch(epoch),
+        received_at: now,
+        deadline: None,
+        operation,
+    }
+}
+
+fn start_replicator<S: ReplicaStore + 'static>(
+    node: u32,
+    config: ReplicationConfig,
+    store: S,
+) -> Replicator<S> {
     let build_peer = |node| Peer {
         id: NodeId(node),
         name: String::new(),
@@ -239,16 +256,7 @@ impl Cluster {
     }
 
     fn build_request(&self, epoch: u64, volume: u64, operation: HostOperation) -> HostRequest {
-        HostRequest {
-            delay_cause: Default::default(),
-            tag: volume,
-            host: HostId(1),
-            volume: VolumeId(volume),
-            epoch: Epoch(epoch),
-            received_at: self.now,
-            deadline: None,
-            operation,
-        }
+        build_host_request(self.now, epoch, volume, operation)
     }
 
     fn submit_request(&mut self, node: usize, epoch: u64, volume: u64, operation: HostOperation) {

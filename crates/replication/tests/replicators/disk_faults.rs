@@ -30,7 +30,8 @@ impl TwoDiskCluster {
     fn start() -> Self {
         let faulty_disks = [1, 2].map(MemoryDisk::new);
         let replicators = [0, 1].map(|node| {
-            let mut replicator = start_replicator(node, StoreSet::new(open_store(&MemoryDisk::new(1))));
+            let mut replicator =
+                start_replicator(node, build_config(), StoreSet::new(open_store(&MemoryDisk::new(1))));
             replicator.add_disk(Timestamp::ZERO, FAULTY_DISK_ID, open_store(&faulty_disks[node as usize]));
             replicator
         });
@@ -232,38 +233,4 @@ fn catch_up_on_a_full_disk_takes_bounded_memory_and_delays_no_other_disk() {
     cluster.faulty_disks[1].set_full(false);
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.count_copied_mib(IDLE_VOLUME), 100);
-}
-
-fn build_host_request(now: Timestamp, epoch: u64, volume: u64, operation: HostOperation) -> HostRequest {
-    HostRequest {
-        delay_cause: Default::default(),
-        tag: volume,
-        host: HostId(1),
-        volume: VolumeId(volume),
-        epoch: Epoch(epoch),
-        received_at: now,
-        operation,
-    }
-}
-fn start_replicator<S: ReplicaStore + 'static>(node: u32, store: S) -> Replicator<S> {
-    let build_peer = |node| Peer {
-        id: NodeId(node),
-        name: String::new(),
-        run: RunId(1),
-        is_online: true,
-        degradation: None,
-        disks: Default::default(),
-        shard_count: 1,
-        replication_endpoint: Default::default(),
-        nvme_endpoint: Default::default(),
-    };
-    let snapshot = Update {
-        peers: (0..NODE_COUNT).map(|index| build_peer(index).into()).collect(),
-        ..Default::default()
-    };
-    let mut replicator = Replicator::new(ReplicationConfig::new(RunId(1), 0, 1), store);
-    replicator.handle_snapshot(Timestamp::ZERO, NodeId(node), &snapshot);
-    (0..=NODE_COUNT)
-        .for_each(|source| replicator.handle_connection_opened(ConnectionId(source.into()), NodeId(source)));
-    replicator
 }
