@@ -10,6 +10,6 @@
 
 **Wrong guess.** The first test passed without the fix: Linux 7.3 does not wait for a read within one extent.
 
-**Cost.** One thread for each store, and further wake-ups for each request. MEASURED
+**Cost.** One thread for each store, and further wake-ups for each request. Their latency was not measured.
 
 **Test.** `privileged_submission_returns_while_the_queue_of_a_hung_device_is_full`.
